@@ -1,0 +1,1 @@
+tieline_library(base fmt::fmt spdlog::spdlog OpenSSL::Crypto Threads::Threads)

@@ -1,0 +1,37 @@
+#include "base/federation.hpp"
+
+#include <algorithm>
+#include <iterator>
+
+#include "base/check.hpp"
+
+namespace tieline {
+
+const Center* Membership::find(CenterId id) const {
+  const auto found = std::ranges::find(centers, id, &Center::id);
+  return found == centers.end() ? nullptr : &*found;
+}
+
+const Center& Membership::at(CenterId id) const {
+  const Center* center = find(id);
+  check(center != nullptr, "the center is a member");
+  return *center;
+}
+
+std::vector<ReplicaId> Membership::replicas() const {
+  std::vector<ReplicaId> all;
+  for (const Center& center : centers) {
+    std::ranges::copy(replicas_of(center.id), std::back_inserter(all));
+  }
+  return all;
+}
+
+std::vector<ReplicaId> Membership::replicas_of(CenterId id) const {
+  std::vector<ReplicaId> all(at(id).replicas);
+  for (std::uint32_t index = 0; index < all.size(); ++index) {
+    all[index] = {id, index};
+  }
+  return all;
+}
+
+}  // namespace tieline

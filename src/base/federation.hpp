@@ -1,0 +1,45 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace tieline {
+
+enum class SlackRule { shared, reference };
+
+struct Physics {
+  SlackRule slack = SlackRule::shared;
+  bool q_limits = true;
+};
+
+/// What all centers have agreed on. It is part of every pin.
+struct Settings {
+  Physics physics;
+  std::chrono::milliseconds deadline = std::chrono::seconds(30);
+  /// Measurement times of one snapshot may be this far apart.
+  std::chrono::milliseconds cycle = std::chrono::seconds(30);
+};
+
+struct Center {
+  CenterId id{};
+  std::string name;
+  std::uint32_t replicas = 0;
+
+  [[nodiscard]] std::uint32_t majority() const { return replicas / 2 + 1; }
+};
+
+struct Membership {
+  std::vector<Center> centers;  ///< In order of ID.
+
+  /// Null for a stranger.
+  [[nodiscard]] const Center* find(CenterId id) const;
+  [[nodiscard]] const Center& at(CenterId id) const;
+  [[nodiscard]] std::vector<ReplicaId> replicas() const;
+  [[nodiscard]] std::vector<ReplicaId> replicas_of(CenterId id) const;
+};
+
+}  // namespace tieline

@@ -1,0 +1,83 @@
+#pragma once
+
+// All that protocol code may ask of the world. The node gives it threads, sockets and files; the simulator gives it
+// seeded stand-ins. Protocol code runs on one thread, the protocol thread, and no port calls back before it returns.
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/digest.hpp"
+#include "base/ids.hpp"
+
+namespace tieline {
+
+using Instant = std::chrono::steady_clock::time_point;
+using Duration = std::chrono::steady_clock::duration;
+using WallTime = std::chrono::system_clock::time_point;
+using Task = std::function<void()>;
+
+/// Waiting work starts in this order.
+enum class Urgency { critical, batch, read, background };
+
+class Runtime {
+ public:
+  virtual ~Runtime() = default;
+
+  [[nodiscard]] virtual Instant now() const = 0;
+  /// May jump. It serves for ages shown to people, never for a deadline.
+  [[nodiscard]] virtual WallTime wall_time() const = 0;
+  virtual std::uint64_t random() = 0;
+  /// Runs `task` on the protocol thread.
+  virtual void after(Duration delay, Task task) = 0;
+  /// Runs `work` on any thread, then `done` on the protocol thread.
+  virtual void compute(Urgency urgency, Task work, Task done) = 0;
+};
+
+/// Carries one kind of message. A message may be lost, late, doubled or overtaken, but its sender is authentic.
+template <typename Message>
+class Link {
+ public:
+  virtual ~Link() = default;
+
+  /// `to` may include the sender.
+  virtual void send(std::span<const ReplicaId> to, Message message) = 0;
+  /// A hint: false for a replica that is known to be down. A paused replica still looks connected.
+  [[nodiscard]] virtual bool connected(ReplicaId replica) const = 0;
+
+  void send(ReplicaId to, Message message) { send(std::span(&to, 1), std::move(message)); }
+};
+
+/// One replica's own storage: ordered rows, and blobs named by digest.
+class Disk {
+ public:
+  struct Write {
+    std::string key;
+    std::optional<std::string> value;  ///< Empty to erase the row.
+  };
+  using Row = std::pair<std::string, std::string>;
+  /// True once synced. False if the disk refused, as when it is full; the write may be tried again.
+  using Synced = std::function<void(bool)>;
+
+  virtual ~Disk() = default;
+
+  /// Commits are atomic, and take effect in the order of the calls. Reads are sure to see one only after `done`.
+  virtual void commit(std::vector<Write> writes, Synced done) = 0;
+  [[nodiscard]] virtual std::optional<std::string> get(std::string_view key) const = 0;
+  /// Up to `limit` rows with `first <= key < end`, in byte order.
+  [[nodiscard]] virtual std::vector<Row> scan(std::string_view first, std::string_view end,
+                                              std::size_t limit) const = 0;
+
+  virtual void put_blob(Blob blob, Synced done) = 0;
+  /// Gives nothing for a blob that is absent or does not match its digest.
+  virtual void get_blob(const Digest& digest, std::function<void(std::optional<Blob>)> done) = 0;
+  virtual void erase_blob(const Digest& digest) = 0;
+};
+
+}  // namespace tieline

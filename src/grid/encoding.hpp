@@ -1,0 +1,20 @@
+#pragma once
+
+// The stored form of models and snapshots. Equal values give equal bytes. Decoding throws std::runtime_error on bytes
+// of another form.
+
+#include <string>
+#include <string_view>
+
+#include "grid/model.hpp"
+#include "grid/snapshot.hpp"
+
+namespace tieline::grid {
+
+std::string encode(const Model& model);
+Model decode_model(std::string_view bytes);
+
+std::string encode(const Snapshot& snapshot);
+Snapshot decode_snapshot(std::string_view bytes);
+
+}  // namespace tieline::grid

@@ -1,0 +1,120 @@
+#pragma once
+
+// Networks in the units of a MATPOWER file: MW, MVAr, degrees, and per-unit impedances on `base_mva`.
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace tieline::grid {
+
+/// A position in a `buses` vector. Users see `Bus::number` instead.
+using BusIndex = std::int32_t;
+
+enum class BusType { pq = 1, pv = 2, reference = 3, isolated = 4 };
+
+struct Bus {
+  std::int64_t number = 0;
+  BusType type = BusType::pq;
+  double pd_mw = 0;
+  double qd_mvar = 0;
+  double gs_mw = 0;
+  double bs_mvar = 0;
+  std::int32_t area = 1;
+  double vm_pu = 1;  ///< With `va_deg`, the stored voltage: a starting point, which may be flat or stale.
+  double va_deg = 0;
+  double base_kv = 0;
+  std::int32_t zone = 1;
+  double vmax_pu = 1.1;
+  double vmin_pu = 0.9;
+};
+
+/// Limits may be infinite.
+struct Generator {
+  std::int32_t element = 0;  ///< The 1-based row that names it in files and results.
+  BusIndex bus = 0;
+  double pg_mw = 0;
+  double qg_mvar = 0;
+  double qmax_mvar = 0;
+  double qmin_mvar = 0;
+  double vg_pu = 1;
+  bool in_service = true;
+  double pmax_mw = 0;
+  double pmin_mw = 0;
+};
+
+/// 0 means none.
+struct Ratings {
+  double a_mva = 0;
+  double b_mva = 0;
+  double c_mva = 0;
+};
+
+/// A pi section behind an ideal transformer at the from end. The impedance may be zero.
+struct Circuit {
+  double r_pu = 0;
+  double x_pu = 0;
+  double b_pu = 0;
+  Ratings ratings;
+  double tap = 1;  ///< Never 0: readers turn MATPOWER's sentinel into 1.
+  double shift_deg = 0;
+  bool in_service = true;
+};
+
+struct Branch {
+  std::int32_t element = 0;
+  BusIndex from = 0;
+  BusIndex to = 0;
+  Circuit circuit;
+};
+
+/// One center's half of a tie, from its own bus to the X-node at the midpoint.
+///
+/// `circuit` holds the whole tie's r, x and b. The half has (r + jx) / 2 in series, b / 2 at its own bus and nothing
+/// at the X-node. Its tap and shift stand at its own bus; at the to end they are 1 and 0.
+struct HalfTie {
+  TieId id{};
+  std::int32_t element = 0;  ///< Shares its number space with the branches.
+  CenterId peer{};
+  BusIndex bus = 0;
+  bool from_end = true;
+  double base_kv = 0;  ///< Of the X-node.
+  Circuit circuit;
+};
+
+/// One end of a DC line: a fixed injection into `bus`, with no voltage control.
+struct DcTerminal {
+  std::int32_t element = 0;
+  BusIndex bus = 0;
+  double p_mw = 0;
+  double q_mvar = 0;
+  bool in_service = true;
+};
+
+/// A whole study case, which has no `ties`, or one center's part of it.
+struct Grid {
+  double base_mva = 100;
+  std::vector<Bus> buses;
+  std::vector<Generator> generators;  ///< In order of `element`, as are the branches.
+  std::vector<Branch> branches;
+  std::vector<HalfTie> ties;  ///< In order of `id`.
+  std::vector<DcTerminal> dc_terminals;
+};
+
+/// Elements that are lost together, as positions in a Grid's vectors.
+struct Outage {
+  std::string id;
+  std::vector<std::int32_t> branches;
+  std::vector<std::int32_t> ties;
+  std::vector<std::int32_t> generators;
+};
+
+/// What a center registers as one model version.
+struct Model {
+  Grid grid;
+  std::vector<Outage> outages;
+};
+
+}  // namespace tieline::grid

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "grid/model.hpp"
+
+namespace tieline::grid {
+
+enum class Field : std::uint8_t {
+  bus_pd,
+  bus_qd,
+  bus_gs,
+  bus_bs,
+  gen_pg,
+  gen_qg,
+  gen_vg,
+  gen_status,
+  gen_pmax,
+  gen_pmin,
+  gen_qmax,
+  gen_qmin,
+  branch_status,
+  branch_tap,
+  branch_shift,
+  branch_rate_a,
+  branch_rate_b,
+  branch_rate_c,
+};
+
+struct Reading {
+  Field field{};
+  /// A position in the grid's buses or generators, or in its branches followed by its ties.
+  std::int32_t index = 0;
+  double value = 0;
+};
+
+/// Values that replace a grid's own. They are in order of field and index, so equal content compares equal.
+struct Snapshot {
+  std::vector<Reading> readings;
+};
+
+enum class Coverage {
+  study,    ///< Any rows, with no end marker.
+  partial,  ///< A center's file: it ends with `end,,,`.
+  whole,    ///< The same, and it states every load and every running unit.
+};
+
+/// Throws InputError, naming `file_name`, the line and the cause.
+Snapshot read_snapshot(std::string_view text, std::string_view file_name, const Grid& grid, Coverage coverage);
+std::string write_snapshot(const Snapshot& snapshot, const Grid& grid, Coverage coverage);
+
+Grid with_snapshot(Grid grid, const Snapshot& snapshot);
+
+}  // namespace tieline::grid

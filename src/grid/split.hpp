@@ -1,0 +1,21 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "grid/model.hpp"
+#include "grid/snapshot.hpp"
+
+namespace tieline::grid {
+
+/// Sets every bus's `area` to one of 1 to `areas`, in connected parts of like size, avoiding awkward ties.
+void partition(Grid& whole, int areas);
+
+/// Cuts every tie at its midpoint and gives each outage to its owner. Area N becomes center N, and a tie's ID is its
+/// branch row. Throws InputError for an outage that no one center holds.
+std::map<CenterId, Model> split(const Grid& whole, std::span<const Outage> outages);
+
+/// One center's share of a study snapshot, with every load and running unit stated.
+Snapshot split_snapshot(const Grid& whole, const Snapshot& snapshot, const Grid& part);
+
+}  // namespace tieline::grid

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/federation.hpp"
+#include "base/ports.hpp"
+#include "proto/ledger.pb.h"
+
+namespace tieline::ledger {
+
+/// A place in the log, from 1. Position n means that slots 1 to n are known.
+using Slot = std::uint64_t;
+
+struct Entry {
+  Slot slot = 0;
+  Digest chain;  ///< Of this record and the chain before it.
+  peer::Record record;
+};
+
+/// The federation's one log of decisions, at one replica.
+///
+/// It keeps its own rules in every slot: an ID has one outcome for good, and published IDs increase strictly.
+class Ledger {
+ public:
+  struct Events {
+    /// This replica has joined and caught up. Called once.
+    Task enrolled;
+    /// Every entry that this run learns, once, in order. Entries already on the disk at the start are not repeated.
+    std::function<void(const Entry&)> decided;
+  };
+
+  /// Starts at once, and calls no event before it returns.
+  static std::unique_ptr<Ledger> create(ReplicaId self, Membership membership, Duration cold_start_grace,
+                                        Runtime& runtime, Disk& disk, Link<peer::LedgerMessage>& link, Events events);
+
+  virtual ~Ledger() = default;
+
+  virtual void receive(ReplicaId from, const peer::LedgerMessage& message) = 0;
+
+  /// Says that a proposal is coming, so that phase 1 can run meanwhile.
+  virtual void prepare() = 0;
+  /// Keeps trying until the record is decided or the rules exclude it.
+  virtual void propose(peer::Record record) = 0;
+  /// Asks other replicas for entries beyond `position()`, when the caller has heard that there are some.
+  virtual void catch_up() = 0;
+
+  [[nodiscard]] virtual bool enrolled() const = 0;
+  [[nodiscard]] virtual Slot position() const = 0;
+  /// Up to `limit` entries after slot `after`.
+  [[nodiscard]] virtual std::vector<Entry> entries(Slot after, std::size_t limit) const = 0;
+  /// The `published` or `incomplete` entry of a snapshot.
+  [[nodiscard]] virtual std::optional<Entry> outcome(SnapshotId snapshot) const = 0;
+  [[nodiscard]] virtual std::optional<Entry> latest_published() const = 0;
+};
+
+}  // namespace tieline::ledger

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/federation.hpp"
+#include "base/ports.hpp"
+#include "solver/solver.hpp"
+#include "store/vault.hpp"
+
+namespace tieline::round {
+
+/// The short form of a model's digest that people see and type.
+std::string model_version(const Digest& model);
+
+/// The stored form of a model and of a submission, salted from `center_key`.
+Blob model_blob(std::string_view center_key, const grid::Model& model);
+Blob submission_blob(std::string_view center_key, SnapshotId snapshot, const Digest& model, WallTime measured_at,
+                     bool partial, const grid::Snapshot& readings);
+
+/// This center's recently used models, ready to solve.
+class Library {
+ public:
+  using Loaded = std::function<void(std::shared_ptr<const solver::AreaSolver>)>;
+
+  static std::unique_ptr<Library> create(CenterId center, std::string center_key, Physics physics, Runtime& runtime,
+                                         store::Vault& vault);
+
+  virtual ~Library() = default;
+  /// Gives null if no replica in reach has the model.
+  virtual void load(const Digest& model, Loaded done) = 0;
+};
+
+}  // namespace tieline::round

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/federation.hpp"
+#include "base/ports.hpp"
+#include "ledger/ledger.hpp"
+#include "proto/crew.pb.h"
+#include "proto/round.pb.h"
+#include "round/library.hpp"
+#include "store/vault.hpp"
+
+namespace tieline::round {
+
+/// What a replica knows of a snapshot that the ledger has not decided.
+struct Pending {
+  SnapshotId snapshot{};
+  bool overdue = false;
+  /// A majority of this center has marked it refused, so it can never be published.
+  bool refused = false;
+  /// Centers that have not announced it, or do not answer.
+  std::vector<CenterId> missing;
+};
+
+/// When this replica saw each phase of a snapshot end, counted from when it first heard of the snapshot.
+struct Timeline {
+  struct Phase {
+    std::string_view name;
+    Duration at{};
+  };
+  SnapshotId snapshot{};
+  std::vector<Phase> phases;
+};
+
+/// The life of every snapshot at one replica, from its confirmed submission to the ledger's decision.
+class Rounds {
+ public:
+  struct Context {
+    ReplicaId self;
+    Membership membership;
+    Settings settings;
+    std::string center_key;
+    Runtime& runtime;
+    Link<peer::RoundMessage>& peers;
+    Link<center::CrewMessage>& crew;
+    ledger::Ledger& ledger;
+    store::Vault& vault;
+    Library& library;
+  };
+
+  struct Events {
+    /// This center has refused a snapshot by itself; see Pending::refused.
+    std::function<void(SnapshotId)> refused;
+    /// A snapshot has been decided.
+    std::function<void(const Timeline&)> finished;
+    /// Something happened that operators count, such as a hedge or a message dropped for its pin.
+    std::function<void(std::string_view what)> counted;
+  };
+
+  static std::unique_ptr<Rounds> create(Context context, Events events);
+
+  virtual ~Rounds() = default;
+
+  /// Called once the ledger is enrolled and the vault is healthy. Until then this replica takes no part, but it
+  /// remembers what `confirmed` and `decided` tell it.
+  virtual void start() = 0;
+  virtual void receive(ReplicaId from, peer::RoundMessage message) = 0;
+  virtual void receive(ReplicaId from, center::CrewMessage message) = 0;
+  /// From Vault::Events::confirmed.
+  virtual void confirmed(SnapshotId snapshot, const Digest& submission) = 0;
+  /// From Ledger::Events::decided. It settles the snapshot in the vault.
+  virtual void decided(const ledger::Entry& entry) = 0;
+
+  /// Nothing for a snapshot that is decided or not yet heard of.
+  [[nodiscard]] virtual std::optional<Pending> pending(SnapshotId snapshot) const = 0;
+  [[nodiscard]] virtual std::vector<Pending> all_pending() const = 0;
+};
+
+}  // namespace tieline::round

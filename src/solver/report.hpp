@@ -1,0 +1,71 @@
+#pragma once
+
+// An area's stored results, in its operators' names and units.
+
+#include <complex>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "solver/solver.hpp"
+
+namespace tieline::solver {
+
+struct BusReport {
+  std::int64_t bus = 0;
+  bool energised = false;
+  double vm_pu = 0;
+  double va_deg = 0;
+};
+
+struct GeneratorReport {
+  std::int32_t element = 0;
+  std::complex<double> power_mva;
+};
+
+struct BranchReport {
+  std::int32_t element = 0;
+  std::complex<double> from_mva;
+  std::complex<double> to_mva;
+};
+
+struct TieReport {
+  TieId id{};
+  std::complex<double> power_mva;  ///< Into the tie at this center's end.
+};
+
+struct ViolationReport {
+  std::optional<OutageKey> outage;  ///< Absent for the base case.
+  center::ViolationKind kind{};
+  std::int64_t element = 0;  ///< A branch's or tie's row, or a bus's number.
+  double value = 0;          ///< MVA or pu, as are the next two.
+  double base_value = 0;
+  double limit = 0;
+};
+
+struct LossReport {
+  OutageKey outage{};
+  double lost_load_mw = 0;
+  std::uint32_t dark_buses = 0;
+};
+
+struct AreaReport {
+  std::vector<BusReport> buses;
+  std::vector<GeneratorReport> generators;
+  std::vector<BranchReport> branches;
+  std::vector<TieReport> ties;
+  std::vector<ViolationReport> violations;
+  std::vector<LossReport> losses;
+  double lost_load_mw = 0;  ///< In the state shown.
+  double slack_mw = 0;
+  std::uint32_t unrated_branches = 0;
+};
+
+/// The base case, with the violations and losses of the base case and of every outage.
+AreaReport report_base(const AreaSolver& solver, const grid::Snapshot& snapshot, const center::AreaResults& results);
+
+/// The state after one solved outage of any center, rebuilt from `state`, with that outage's violations and losses.
+AreaReport report_outage(const AreaSolver& solver, const grid::Snapshot& snapshot, const center::AreaResults& results,
+                         const peer::OutageResult& outage, const center::OutageState& state);
+
+}  // namespace tieline::solver

@@ -1,0 +1,28 @@
+#pragma once
+
+// Turns the manifests of a finished solve into what is stored.
+
+#include <functional>
+#include <span>
+
+#include "solver/solver.hpp"
+
+namespace tieline::solver {
+
+/// Appends `more` to `manifest`.
+void merge(peer::Manifest& manifest, const peer::Manifest& more);
+
+/// The public part. The same arguments give the same bytes at every center, whatever the order of the manifests.
+peer::Assessment assess(SnapshotId snapshot, const peer::BaseResult& base, std::span<const peer::Manifest> manifests);
+
+struct AreaRecord {
+  center::AreaResults results;
+  center::OutageStates states;
+};
+
+/// One center's private part: exactly the answers that `base` and `manifests` name for it. `find` is called once
+/// for each of them, and must have it.
+AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<const peer::Manifest> manifests,
+                   const std::function<center::Detail(AnswerId)>& find);
+
+}  // namespace tieline::solver

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/federation.hpp"
+#include "base/ports.hpp"
+#include "proto/vault.pb.h"
+
+namespace tieline::store {
+
+enum class Saved {
+  yes,          ///< Synced on a majority of the center's replicas.
+  conflict,     ///< The write-once value is already something else.
+  unavailable,  ///< No majority answered in time. The write may still take effect.
+  disk_full,
+};
+
+/// The blobs of one attempt at a snapshot.
+struct Bundle {
+  Blob seal;  ///< Its digest is the one that the ledger may name.
+  std::vector<Blob> kept;
+  std::vector<Blob> expiring;
+};
+
+struct Retention {
+  Duration detail_age = std::chrono::hours(24);
+  std::uint64_t detail_bytes = std::uint64_t{8} << 30;
+  std::optional<Duration> solution_age;
+  std::optional<std::uint64_t> solution_bytes;
+};
+
+/// One center's replicated storage, at one replica. It needs no consensus: blobs never change, and the two values of
+/// a snapshot ID, its submission and its mark, are written once at each replica and count at a majority.
+///
+/// Every `done` is called exactly once, within a bounded time.
+class Vault {
+ public:
+  using Done = std::function<void(Saved)>;
+
+  struct Events {
+    /// This replica has caught up with its siblings. Called once.
+    Task healthy;
+    /// A submission is known to be on a majority. Called at every replica that learns of it, and again after a
+    /// restart for each one that is undecided.
+    std::function<void(SnapshotId, const Digest& submission)> confirmed;
+    /// A model is known here, whether new, copied from a sibling, or found on the disk at the start.
+    std::function<void(const Digest& model)> model;
+  };
+
+  struct Fetched {
+    std::optional<Blob> blob;
+    bool expired = false;  ///< With no blob: gone for good, not merely out of reach.
+  };
+
+  /// Starts at once, and calls no event before it returns.
+  static std::unique_ptr<Vault> create(ReplicaId self, Center center, Duration grace, Retention retention,
+                                       Runtime& runtime, Disk& disk, Link<center::VaultMessage>& link, Events events);
+
+  virtual ~Vault() = default;
+
+  virtual void receive(ReplicaId from, const center::VaultMessage& message) = 0;
+  [[nodiscard]] virtual bool healthy() const = 0;
+
+  virtual void add_model(Blob model, Done done) = 0;
+  /// Every model that a majority has confirmed, oldest first. Nothing without a majority.
+  virtual void list_models(std::function<void(std::optional<std::vector<Digest>>)> done) = 0;
+
+  virtual void submit(SnapshotId snapshot, Blob submission, Done done) = 0;
+  /// Syncs the bundle and the mark `sealed`. A conflict means that the ID is marked `refused`.
+  virtual void seal(SnapshotId snapshot, Bundle bundle, Done done) = 0;
+  /// Writes the mark `refused`. After a yes, no attempt at this ID can ever be sealed here.
+  virtual void refuse(SnapshotId snapshot, Done done) = 0;
+  /// The ledger has decided. `seal` names the bundle to keep, if the snapshot was published; the others may go.
+  /// It is harmless to say this again.
+  virtual void settle(SnapshotId snapshot, std::optional<Digest> seal) = 0;
+
+  /// From this disk, or else through a sibling.
+  virtual void fetch(const Digest& digest, std::function<void(Fetched)> done) = 0;
+
+  /// Raises the center's read position to at least `known`, and gives the highest one, once a majority has synced
+  /// it. Nothing without a majority.
+  virtual void read_position(std::uint64_t known, std::function<void(std::optional<std::uint64_t>)> done) = 0;
+};
+
+}  // namespace tieline::store
