@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/ports.hpp"
+#include "node/config.hpp"
+#include "node/desk.hpp"
+
+namespace tieline::api {
+
+/// A replica's HTTP service for its own center's staff and programs. It runs on a thread of its own.
+class Server {
+ public:
+  struct Context {
+    const node::NodeConfig& config;
+    node::Desk& desk;  ///< Used on the protocol thread only, as is `runtime`.
+    Runtime& runtime;
+    /// Runs a task on the protocol thread. It is called from the server's thread.
+    std::function<void(Task)> post;
+    /// Prometheus text. It is called from the server's thread, so that it answers while the replica is stuck.
+    std::function<std::string()> metrics;
+  };
+
+  /// Listens before it returns. Throws InputError if the address cannot be used.
+  static std::unique_ptr<Server> start(Context context);
+
+  /// Closes every connection. Tasks that were already posted may still run afterwards, or be dropped.
+  virtual ~Server() = default;
+
+  /// Differs from the configured port if that is 0.
+  [[nodiscard]] virtual std::uint16_t port() const = 0;
+};
+
+}  // namespace tieline::api

@@ -1,0 +1,166 @@
+#pragma once
+
+// What a center's clients can do at one replica. This is protocol code: it has no I/O and its results are typed, so
+// the HTTP server and the simulator drive the same logic.
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/federation.hpp"
+#include "base/ports.hpp"
+#include "ledger/ledger.hpp"
+#include "round/library.hpp"
+#include "round/round.hpp"
+#include "solver/report.hpp"
+#include "store/vault.hpp"
+
+namespace tieline::node {
+
+enum class Obstacle {
+  bad_input,
+  not_found,
+  conflict,
+  expired,      ///< Gone for good.
+  unavailable,  ///< Not now, or not at this replica. A write may still take effect, and may be tried again.
+  disk_full,
+};
+
+struct Refusal {
+  Obstacle obstacle{};
+  std::string message;
+};
+
+template <typename Value>
+using Answer = std::variant<Value, Refusal>;
+
+/// Called exactly once and within a bounded time, possibly before the call that takes it has returned.
+template <typename Value>
+using Answered = std::function<void(Answer<Value>)>;
+
+struct ModelFiles {
+  std::string case_text;
+  std::string case_name = "case";           ///< For messages.
+  std::optional<std::string> outages_text;  ///< Without it, every single outage.
+  std::string outages_name = "contingencies";
+};
+
+struct SnapshotFile {
+  SnapshotId snapshot{};
+  WallTime measured_at;
+  std::optional<std::string> model_version;
+  bool partial = false;
+  std::string text;
+};
+
+struct SnapshotState {
+  enum class Stage { pending, published, incomplete };
+
+  SnapshotId snapshot{};
+  Stage stage = Stage::pending;
+  std::optional<ledger::Slot> slot;  ///< Once the ledger has decided.
+  bool overdue = false;
+  peer::Reason reason = peer::REASON_NONE;
+  std::vector<CenterId> missing;
+  std::vector<TieId> disputed_ties;
+  std::optional<ReplicaId> combiner;  ///< Of a published snapshot.
+  std::optional<double> age_s;        ///< Of a published snapshot.
+};
+
+/// The public part of a published solution, and the names of this center's private part.
+struct Solution {
+  peer::Published record;
+  peer::Assessment assessment;
+  Digest digest;         ///< Of the record, which names every input and result.
+  WallTime measured_at;  ///< The oldest of all areas.
+  Digest model;
+  Digest submission;
+  Digest results;
+  Digest outage_states;
+};
+
+struct SolutionRead {
+  std::shared_ptr<const Solution> solution;
+  double age_s = 0;
+  bool possibly_stale = false;
+};
+
+struct AreaRead {
+  std::shared_ptr<const solver::AreaSolver> solver;
+  std::shared_ptr<const solver::AreaReport> report;
+};
+
+struct Overview {
+  struct Peer {
+    CenterId center{};
+    std::vector<bool> connected;  ///< By replica.
+  };
+  struct Outcome {
+    SnapshotState state;
+    std::optional<round::Timeline> timeline;  ///< If this run of the replica took part.
+  };
+
+  bool healthy = false;
+  ledger::Slot position = 0;
+  std::vector<Peer> centers;
+  std::vector<SnapshotState> pending;
+  std::vector<Outcome> recent;  ///< Newest first.
+  std::optional<SnapshotState> latest;
+  std::optional<std::vector<std::string>> model_versions;  ///< Oldest first. Absent without a majority.
+};
+
+class Desk {
+ public:
+  struct Context {
+    ReplicaId self;
+    Membership membership;
+    std::string center_key;
+    Runtime& runtime;
+    ledger::Ledger& ledger;
+    store::Vault& vault;
+    round::Library& library;
+    round::Rounds& rounds;
+    std::function<bool(ReplicaId)> connected;  ///< As Link::connected, for any replica of the federation.
+  };
+
+  static std::unique_ptr<Desk> create(Context context);
+
+  virtual ~Desk() = default;
+
+  /// From Ledger::Events::decided, after Rounds has heard it.
+  virtual void decided(const ledger::Entry& entry) = 0;
+  /// From Rounds::Events.
+  virtual void refused(SnapshotId snapshot) = 0;
+  virtual void finished(const round::Timeline& timeline) = 0;
+
+  /// Until then every call but `overview` is refused as unavailable.
+  [[nodiscard]] virtual bool healthy() const = 0;
+  virtual void overview(std::function<void(Overview)> done) = 0;
+
+  /// Both give the model's version, once a majority of the center has synced the write.
+  virtual void register_model(ModelFiles files, Answered<std::string> done) = 0;
+  virtual void submit(SnapshotFile file, Answered<std::string> done) = 0;
+
+  /// Holds the answer for up to `wait` while the snapshot is pending or not yet heard of.
+  virtual void snapshot(SnapshotId snapshot, Duration wait, Answered<SnapshotState> done) = 0;
+  /// Some of the ledger's outcomes after slot `after`, in order. While there are none, it holds the answer for up to
+  /// `wait`.
+  virtual void outcomes(ledger::Slot after, Duration wait, Answered<std::vector<SnapshotState>> done) = 0;
+  /// The slot after which every outcome is still to come.
+  [[nodiscard]] virtual ledger::Slot position() const = 0;
+
+  /// Never older than one that any replica of this center gave before, unless it is marked as possibly stale.
+  virtual void latest(bool allow_stale, Answered<SolutionRead> done) = 0;
+  virtual void solution(SnapshotId snapshot, Answered<SolutionRead> done) = 0;
+  /// This center's base case, or its state after any center's outage.
+  virtual void area(std::shared_ptr<const Solution> solution, std::optional<solver::OutageKey> outage,
+                    Answered<AreaRead> done) = 0;
+  /// Never negative, whatever the clocks say.
+  [[nodiscard]] virtual double age_s(const Solution& solution) const = 0;
+};
+
+}  // namespace tieline::node
