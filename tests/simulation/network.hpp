@@ -1,0 +1,86 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <span>
+#include <utility>
+
+#include "base/ports.hpp"
+#include "simulation/world.hpp"
+
+namespace tieline::simulation {
+
+/// Carries one kind of message between the machines of a world, under its conditions and cuts.
+/// A message that is under way when its receiver restarts reaches the new life.
+template <typename Message>
+class Network {
+ public:
+  using Receiver = std::function<void(ReplicaId from, const Message&)>;
+  using Tap = std::function<void(ReplicaId from, ReplicaId to, const Message&)>;
+  using Filter = std::function<bool(ReplicaId from, ReplicaId to, const Message&)>;
+
+  explicit Network(World& world) : world_(world) {}
+
+  Link<Message>& link(ReplicaId self) { return endpoint(self); }
+  /// Holds until the machine, which must be up, next crashes.
+  void listen(ReplicaId self, Receiver receiver) {
+    endpoint(self).receiver = std::move(receiver);
+    endpoint(self).life = world_.machine(self).life();
+  }
+  /// Sees every message as it is sent, once for each addressee, lost ones too.
+  void tap(Tap tap) { tap_ = std::move(tap); }
+  /// Loses the messages for which `filter` is true, to script a race. An empty filter loses none.
+  void drop_if(Filter filter) { filter_ = std::move(filter); }
+  /// Hands over a message now, whatever the conditions: one that a tap recorded earlier, say.
+  void inject(ReplicaId from, ReplicaId to, Message message) {
+    deliver(from, to, std::make_shared<const Message>(std::move(message)));
+  }
+
+ private:
+  struct Endpoint final : Link<Message> {
+    Endpoint(Network& network, ReplicaId self) : network(network), self(self) {}
+
+    void send(std::span<const ReplicaId> to, Message message) override {
+      const auto shared = std::make_shared<const Message>(std::move(message));
+      for (const ReplicaId addressee : to) {
+        network.carry(self, addressee, shared);
+      }
+    }
+    [[nodiscard]] bool connected(ReplicaId replica) const override { return network.world_.machine(replica).up(); }
+
+    Network& network;
+    ReplicaId self;
+    Receiver receiver;
+    std::uint64_t life = 0;
+  };
+
+  Endpoint& endpoint(ReplicaId self) { return endpoints_.try_emplace(self, *this, self).first->second; }
+
+  void carry(ReplicaId from, ReplicaId to, const std::shared_ptr<const Message>& message) {
+    if (tap_) {
+      tap_(from, to, *message);
+    }
+    if (filter_ && filter_(from, to, *message)) {
+      return;
+    }
+    for (const Duration delay : world_.route(from, to)) {
+      world_.after(delay, [this, from, to, message] { deliver(from, to, message); });
+    }
+  }
+
+  void deliver(ReplicaId from, ReplicaId to, const std::shared_ptr<const Message>& message) {
+    Machine& machine = world_.machine(to);
+    Endpoint& target = endpoint(to);
+    if (target.receiver && target.life == machine.life()) {
+      machine.run([&target, from, message] { target.receiver(from, *message); });
+    }
+  }
+
+  World& world_;
+  std::map<ReplicaId, Endpoint> endpoints_;
+  Tap tap_;
+  Filter filter_;
+};
+
+}  // namespace tieline::simulation
