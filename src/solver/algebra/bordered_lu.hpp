@@ -1,0 +1,98 @@
+#pragma once
+
+// Sparse LU in 2x2 blocks that stops before the border:
+//
+//   | A  B |   | L  0 | | U  W |
+//   | C  D | = | K  I | | 0  S |      S = D - C A^-1 B
+//
+// With an area's buses as the interior and its X-nodes as the border, one pass gives both the factors of the area and
+// its equivalent S. The order of the pivots is fixed by the pattern, which a model keeps through all its snapshots,
+// outages and limit states: those only change values.
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "solver/algebra/matrix.hpp"
+
+namespace tieline::solver {
+
+/// A bus or an X-node of one area. The buses come first.
+using Node = std::int32_t;
+
+/// One node's two equations (P, Q) or two unknowns (angle, magnitude).
+struct Pair {
+  double p = 0;
+  double q = 0;
+};
+
+/// How one node's equations depend on one node's unknowns.
+struct Block {
+  double p_by_angle = 0;
+  double p_by_magnitude = 0;
+  double q_by_angle = 0;
+  double q_by_magnitude = 0;
+};
+
+/// Where the blocks of a matrix and its factors stand. Rows and columns are in pivot order; the border keeps its own.
+class Pattern {
+ public:
+  /// Nodes from `interior_count` on are the border. An edge gives both of its off-diagonal blocks.
+  Pattern(int node_count, int interior_count, std::span<const std::pair<Node, Node>> edges);
+
+  [[nodiscard]] int node_count() const { return static_cast<int>(node_at_.size()); }
+  [[nodiscard]] int interior_count() const { return interior_count_; }
+  [[nodiscard]] int slot_count() const { return static_cast<int>(columns_.size()); }
+  /// Found by search, so keep the slots of the edges.
+  [[nodiscard]] int slot(Node row, Node column) const;
+  [[nodiscard]] int diagonal_slot(Node node) const { return diagonals_[position_of_[node]]; }
+
+  [[nodiscard]] int position_of(Node node) const { return position_of_[node]; }
+  [[nodiscard]] Node node_at(int position) const { return node_at_[position]; }
+  /// By position: a row's slots run from its start to the next row's, and its multipliers end at `lower_ends`.
+  [[nodiscard]] std::span<const int> row_starts() const { return row_starts_; }
+  [[nodiscard]] std::span<const int> lower_ends() const { return lower_ends_; }
+  /// By slot, the position of its column.
+  [[nodiscard]] std::span<const int> columns() const { return columns_; }
+
+ private:
+  int interior_count_;
+  std::vector<Node> node_at_;
+  std::vector<int> position_of_;
+  std::vector<int> row_starts_;
+  std::vector<int> lower_ends_;
+  std::vector<int> diagonals_;
+  std::vector<int> columns_;
+};
+
+class BorderedLu {
+ public:
+  explicit BorderedLu(std::shared_ptr<const Pattern> pattern);
+
+  [[nodiscard]] const Pattern& pattern() const { return *pattern_; }
+
+  /// Fill the matrix by clearing it and adding to its blocks, then factor it.
+  void clear();
+  Block& at(int slot) { return blocks_[slot]; }
+  /// A vanishing pivot is nudged, so the solution for a singular interior is huge, not undefined.
+  void factor();
+
+  /// After `factor`: multipliers left of the diagonal, the pivots' inverses on it, and U and W, divided by their
+  /// row's pivot, to its right.
+  [[nodiscard]] std::span<const Block> blocks() const { return blocks_; }
+  /// Writes S to the top left of `out`: two rows and two columns for each border node.
+  void schur_complement(View<double> out) const;
+
+  /// `side` is by node. Turns (r_i, r_b) into (an intermediate, r_b - C A^-1 r_i).
+  void forward(std::span<Pair> side) const;
+  /// Turns (that intermediate, x_b) into (A^-1 (r_i - B x_b), x_b). It is linear in both, like `forward`.
+  void backward(std::span<Pair> side) const;
+
+ private:
+  std::shared_ptr<const Pattern> pattern_;
+  std::vector<Block> blocks_;
+};
+
+}  // namespace tieline::solver

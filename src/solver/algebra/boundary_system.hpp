@@ -1,0 +1,79 @@
+#pragma once
+
+// The boundary system: at each X-node, the flows into its halves cancel.
+//
+//   sum over areas a of  J_a * (step of a's X-nodes, step of the slack) = side
+//
+// X-nodes are numbered from 0 over the whole interconnection. In a matrix of sides or steps, X-node x has rows 2x and
+// 2x + 1 (P and Q, or angle and magnitude), the last row is the slack's step, and each column is a case.
+
+#include <span>
+#include <vector>
+
+#include "solver/algebra/dense.hpp"
+#include "solver/algebra/matrix.hpp"
+
+namespace tieline::solver {
+
+/// One area's J, or that of several together.
+struct BoundaryPart {
+  std::vector<int> x_nodes;
+  /// Two rows and two columns for each of `x_nodes`, then a column for the slack.
+  Matrix jacobian;
+};
+
+/// Eliminates every X-node but the kept ones, by merging neighbouring parts, cheapest first. Two areas that do not
+/// touch meet only in a late, small front, so the work follows the sparsity of the interconnection.
+class Reduction {
+ public:
+  /// An X-node that is in no part is ignored, and its rows are left alone.
+  Reduction(std::span<const BoundaryPart* const> parts, int x_count, std::vector<int> kept);
+
+  /// All the parts as the kept X-nodes see them, in the order of `kept`.
+  [[nodiscard]] const BoundaryPart& equivalent() const { return equivalent_; }
+  /// Leaves the equivalent's sides in the rows of the kept X-nodes, and intermediates in the others.
+  void reduce(Matrix& sides) const;
+  /// Given those intermediates, and the steps of the kept X-nodes and the slack, fills in the other steps.
+  void expand(Matrix& steps) const;
+
+ private:
+  struct Front {
+    std::vector<int> inner_rows;
+    std::vector<int> outer_rows;  ///< The slack's row is last.
+    DenseLu inner;
+    Matrix outer_by_inner;
+    Matrix response;  ///< inner^-1 * inner_by_outer.
+  };
+
+  BoundaryPart merge(std::span<const BoundaryPart* const> parts, std::vector<int>& holders);
+
+  std::vector<Front> fronts_;
+  BoundaryPart equivalent_;
+};
+
+/// Solves a part that holds a whole interconnection. Its first X-node's angle is the gauge, and does not move.
+class GaugedLu {
+ public:
+  explicit GaugedLu(const BoundaryPart& whole);
+  /// Touches only the rows of the part's X-nodes and the slack.
+  void solve(Matrix& sides) const;
+
+ private:
+  std::vector<int> rows_;
+  DenseLu factors_;
+};
+
+/// Solves the boundary system of one connected island. A singular one gives steps that are huge or not finite.
+class BoundaryLu {
+ public:
+  /// Some part has an X-node.
+  BoundaryLu(std::span<const BoundaryPart* const> parts, int x_count);
+  /// Replaces sides with steps. `sides` has 2 * x_count + 1 rows.
+  void solve(Matrix& sides) const;
+
+ private:
+  Reduction reduction_;
+  GaugedLu root_;
+};
+
+}  // namespace tieline::solver

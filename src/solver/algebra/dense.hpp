@@ -1,0 +1,26 @@
+#pragma once
+
+#include <vector>
+
+#include "solver/algebra/matrix.hpp"
+
+namespace tieline::solver {
+
+/// c += scale * a * b.
+void multiply_add(View<double> c, double scale, View<const double> a, View<const double> b);
+
+/// LU factors of a square matrix, with partial pivoting. A singular matrix gives solutions that are not finite.
+class DenseLu {
+ public:
+  DenseLu() = default;
+  explicit DenseLu(Matrix matrix);
+
+  /// Replaces each column of `sides` with its solution.
+  void solve(View<double> sides) const;
+
+ private:
+  Matrix factors_;
+  std::vector<int> pivots_;
+};
+
+}  // namespace tieline::solver

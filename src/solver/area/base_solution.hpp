@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "solver/algebra/bordered_lu.hpp"
+#include "solver/algebra/boundary_system.hpp"
+#include "solver/area/network.hpp"
+#include "solver/solver.hpp"
+
+namespace tieline::solver {
+
+/// The values past which a flow or a voltage is listed after an outage. They allow for standing violations.
+struct Thresholds {
+  std::vector<double> flow_pu;  ///< By line; infinite when unrated. A half tie is judged at its bus.
+  std::vector<double> vm_low;   ///< By bus.
+  std::vector<double> vm_high;
+};
+
+/// One area at the base solution. It never changes: outages are overlays on it.
+///
+/// The equations at a node are F = (power into its lines and shunt) + load - generation. `factors` holds dF/d(angle,
+/// magnitude), except that the Q row of a `holding` bus is that of vm = setpoint, and both rows of a bus that is not
+/// energised are the identity's. At an X-node, F is the flow into the half tie.
+struct BaseSolution {
+  std::shared_ptr<const AreaSolver> solver;
+  Network network;
+  State state;
+  BorderedLu factors;
+  std::vector<double> p_by_slack;  ///< By bus: dF_P / d(slack), which is minus the weight of the units with headroom.
+  Thresholds thresholds;
+  std::optional<Node> reference;  ///< The reference bus, if it is in this area.
+  double rotation_rad = 0;        ///< Added to every angle, it puts that bus at its angle in the case.
+
+  std::vector<int> x_node_of_tie;     ///< Its number in the interconnection, or -1 for a half that is not live.
+  std::vector<double> admittance_pu;  ///< By half tie: as in Interconnection::XNode.
+  /// This area's J, over its live halves in their order, rounded exactly as in its peer::Equivalent.
+  BoundaryPart part;
+};
+
+/// What an owner knows of the whole interconnection at the base solution.
+struct Interconnection {
+  struct XNode {
+    TieId id{};
+    double vm = 1;
+    double va = 0;
+    double admittance_pu = 0;  ///< The largest |y_tt| of its halves.
+  };
+
+  std::vector<XNode> x_nodes;     ///< The live ones, in order of ID.
+  PerCenter<BoundaryPart> parts;  ///< Of every area, the owner's too. An area with no live half has an empty one.
+  CenterId reference_center{};
+  double base_mismatch_pu = 0;
+};
+
+}  // namespace tieline::solver

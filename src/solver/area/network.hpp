@@ -1,0 +1,95 @@
+#pragma once
+
+// One area at one snapshot, in per unit and radians. Its nodes are the model's buses, then one X-node for each half
+// tie.
+
+#include <algorithm>
+#include <complex>
+#include <cstdint>
+#include <vector>
+
+#include "solver/algebra/bordered_lu.hpp"
+
+namespace tieline::solver {
+
+using Complex = std::complex<double>;
+
+/// A result is solved only within these, in the maximum norm. The first also bounds how far a bus may be past a
+/// reactive limit; the last, how far a bus at a limit may be on the wrong side of its setpoint.
+inline constexpr double interior_tolerance_pu = 1e-5;
+inline constexpr double tie_tolerance_pu = 1e-4;
+inline constexpr double set_point_tolerance_pu = 1e-6;
+
+/// A branch, or a half tie, which runs from its bus to its X-node. Currents flow into the line.
+struct Line {
+  Node from = 0;
+  Node to = 0;
+  Complex y_ff, y_ft, y_tf, y_tt;
+  bool live = false;  ///< Closed and energised.
+};
+
+struct Unit {
+  Node bus = 0;
+  bool running = false;  ///< In service and energised.
+  Complex scheduled;
+  double set_point = 1;
+  double q_min = 0;  ///< Infinite when reactive limits are off.
+  double q_max = 0;
+  double weight = 0;  ///< 0 for a unit that takes no slack.
+  double room_down = 0;
+  double room_up = 0;
+
+  /// How far the unit moves from its schedule at a value of the slack scalar.
+  [[nodiscard]] double move(double slack) const { return std::clamp(weight * slack, -room_down, room_up); }
+};
+
+/// The running units of one bus, together.
+struct Plant {
+  Complex scheduled;
+  bool regulates = false;
+  double set_point = 1;
+  double q_min = 0;
+  double q_max = 0;
+};
+
+struct Bus {
+  Complex load;  ///< Less what DC lines inject.
+  Complex shunt;
+  bool may_regulate = false;  ///< Its type is PV or reference.
+  Plant plant;
+};
+
+struct Network {
+  double base_mva = 100;
+  std::vector<Bus> buses;
+  std::vector<Unit> units;
+  std::vector<Line> lines;  ///< The branches, then the half ties.
+  int branch_count = 0;
+  std::vector<std::uint8_t> energised;  ///< By node. The X-node of a half that is not live is not.
+
+  [[nodiscard]] int bus_count() const { return static_cast<int>(buses.size()); }
+  [[nodiscard]] int tie_count() const { return static_cast<int>(lines.size()) - branch_count; }
+  [[nodiscard]] int node_count() const { return bus_count() + tie_count(); }
+};
+
+/// What an outage takes from one area.
+struct Change {
+  std::vector<int> lines;  ///< Opened at both ends, or for a half tie at this one.
+  std::vector<int> units;
+  std::vector<Node> dark;  ///< Buses that were energised.
+};
+
+/// The plant of `bus` once the units in `lost` have tripped.
+Plant plant_without(const Network& network, Node bus, std::span<const int> lost);
+
+/// Which of a bus's reactive power and voltage is given. A bus whose plant does not regulate is `scheduled`.
+enum class Mode : std::uint8_t { scheduled, holding, at_q_min, at_q_max };
+
+struct State {
+  std::vector<double> vm;  ///< By node, as is `va`. Angles are in the gauge of the boundary system.
+  std::vector<double> va;
+  std::vector<Mode> modes;  ///< By bus.
+  double slack = 0;
+};
+
+}  // namespace tieline::solver

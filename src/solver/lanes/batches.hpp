@@ -1,0 +1,40 @@
+#pragma once
+
+// The fast path for outages: many side by side in SIMD lanes, on the base case's factors.
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "solver/area/base_solution.hpp"
+
+namespace tieline::solver {
+
+class LaneArea;
+
+/// Each batch's positions in the outage list.
+std::vector<std::vector<int>> plan_batches(const grid::Model& model, const Pattern& pattern);
+
+std::shared_ptr<const LaneArea> prepare_lanes(std::shared_ptr<const BaseSolution> base);
+Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, AnswerId id);
+
+/// What the fast path needs from the general one. Both take a position in the outage list, on any thread.
+struct GeneralPath {
+  /// The outage's effect on the owner, if it darkens no bus of another area and leaves the reference bus, the unit
+  /// that takes a reference slack, the main island and some live tie of the owner in place.
+  std::function<std::optional<Change>(int outage)> local_change;
+  /// A conductor for one outage that the lanes cannot take or could not solve.
+  std::function<std::shared_ptr<Conductor>(int outage)> conduct_alone;
+};
+
+std::shared_ptr<const OutageOwner> own_outages(std::shared_ptr<const LaneArea> area,
+                                               std::shared_ptr<const Interconnection> interconnection,
+                                               std::vector<std::vector<int>> batches, GeneralPath general);
+
+/// What a saved BatchState says: the change, and a state whose X-node voltages, modes and slack are those after the
+/// outage. Its bus voltages are still the base case's.
+std::pair<Change, State> unpack(const center::BatchState& saved, const BaseSolution& base);
+
+}  // namespace tieline::solver
