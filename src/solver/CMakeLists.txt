@@ -1,0 +1,3 @@
+find_package(hwy REQUIRED)
+find_library(CAMD_LIBRARY camd REQUIRED)
+tieline_library(solver tieline_base tieline_proto hwy::hwy ${CAMD_LIBRARY})

@@ -1,0 +1,240 @@
+#include "solver/algebra/bordered_lu.hpp"
+
+#include <suitesparse/camd.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "base/check.hpp"
+
+namespace tieline::solver {
+namespace {
+
+using Lists = std::vector<std::vector<int>>;
+
+Lists neighbours_of(int node_count, std::span<const std::pair<Node, Node>> edges) {
+  Lists neighbours(node_count);
+  for (const auto& [from, to] : edges) {
+    if (from != to) {
+      neighbours[from].push_back(to);
+      neighbours[to].push_back(from);
+    }
+  }
+  return neighbours;
+}
+
+/// Minimum degree over the interior, counting the fill that each pivot would cause toward the border.
+std::vector<Node> pivot_order(const Lists& neighbours, int interior_count) {
+  const int count = static_cast<int>(neighbours.size());
+  std::vector<int> starts{0};
+  std::vector<int> rows;
+  for (const auto& list : neighbours) {
+    rows.insert(rows.end(), list.begin(), list.end());
+    starts.push_back(static_cast<int>(rows.size()));
+  }
+  std::vector<Node> order(count);
+  std::iota(order.begin(), order.end(), 0);
+  if (!rows.empty()) {
+    std::vector<int> stage(count, 0);
+    std::fill(stage.begin() + interior_count, stage.end(), 1);
+    const int status = camd_order(count, starts.data(), rows.data(), order.data(), nullptr, nullptr, stage.data());
+    check(status >= CAMD_OK, "the pivots can be ordered");
+    std::iota(order.begin() + interior_count, order.end(), interior_count);
+  }
+  return order;
+}
+
+/// For each interior position, the later positions that its pivot touches.
+Lists upper_structure(const Lists& neighbours, std::span<const Node> node_at, std::span<const int> position_of,
+                      int interior_count) {
+  Lists upper(interior_count);
+  for (int position = 0; position < interior_count; ++position) {
+    auto& later = upper[position];
+    for (const Node other : neighbours[node_at[position]]) {
+      if (position_of[other] > position) {
+        later.push_back(position_of[other]);
+      }
+    }
+    std::ranges::sort(later);
+    later.erase(std::unique(later.begin(), later.end()), later.end());
+    if (!later.empty() && later.front() < interior_count) {
+      auto& parent = upper[later.front()];
+      parent.insert(parent.end(), later.begin() + 1, later.end());
+    }
+  }
+  return upper;
+}
+
+/// The same fill, with each subtree's pivots together, so that a solve stays in the cache.
+std::vector<Node> postorder(const Lists& upper, std::span<const Node> node_at) {
+  const int interior_count = static_cast<int>(upper.size());
+  const auto parent_of = [&](int position) {
+    return upper[position].empty() ? interior_count : std::min(upper[position].front(), interior_count);
+  };
+  std::vector<int> sizes(interior_count + 1, 1);
+  for (int position = 0; position < interior_count; ++position) {
+    sizes[parent_of(position)] += sizes[position];
+  }
+  std::vector<int> free_ends(interior_count + 1, interior_count);
+  std::vector<Node> order(node_at.begin(), node_at.end());
+  for (int position = interior_count - 1; position >= 0; --position) {
+    int& end = free_ends[parent_of(position)];
+    order[end - 1] = node_at[position];
+    free_ends[position] = end - 1;
+    end -= sizes[position];
+  }
+  return order;
+}
+
+std::vector<int> inverse_of(std::span<const Node> order) {
+  std::vector<int> positions(order.size());
+  for (int position = 0; position < std::ssize(order); ++position) {
+    positions[order[position]] = position;
+  }
+  return positions;
+}
+
+Block operator*(const Block& a, const Block& b) {
+  return {a.p_by_angle * b.p_by_angle + a.p_by_magnitude * b.q_by_angle,
+          a.p_by_angle * b.p_by_magnitude + a.p_by_magnitude * b.q_by_magnitude,
+          a.q_by_angle * b.p_by_angle + a.q_by_magnitude * b.q_by_angle,
+          a.q_by_angle * b.p_by_magnitude + a.q_by_magnitude * b.q_by_magnitude};
+}
+
+Pair operator*(const Block& a, const Pair& x) {
+  return {a.p_by_angle * x.p + a.p_by_magnitude * x.q, a.q_by_angle * x.p + a.q_by_magnitude * x.q};
+}
+
+void operator-=(Block& a, const Block& b) {
+  a.p_by_angle -= b.p_by_angle;
+  a.p_by_magnitude -= b.p_by_magnitude;
+  a.q_by_angle -= b.q_by_angle;
+  a.q_by_magnitude -= b.q_by_magnitude;
+}
+
+void operator-=(Pair& a, const Pair& b) {
+  a.p -= b.p;
+  a.q -= b.q;
+}
+
+Block inverse_of(Block a) {
+  constexpr double nudge = 1e-7;
+  const auto determinant = [&a] { return a.p_by_angle * a.q_by_magnitude - a.p_by_magnitude * a.q_by_angle; };
+  if (std::abs(determinant()) < nudge * nudge / 2) [[unlikely]] {
+    a.p_by_angle += std::copysign(nudge, a.p_by_angle + a.q_by_magnitude);
+    a.q_by_magnitude += std::copysign(nudge, a.p_by_angle + a.q_by_magnitude);
+  }
+  const double scale = 1 / determinant();
+  return {scale * a.q_by_magnitude, -scale * a.p_by_magnitude, -scale * a.q_by_angle, scale * a.p_by_angle};
+}
+
+}  // namespace
+
+Pattern::Pattern(int node_count, int interior_count, std::span<const std::pair<Node, Node>> edges)
+    : interior_count_(interior_count) {
+  const Lists neighbours = neighbours_of(node_count, edges);
+  const std::vector<Node> by_degree = pivot_order(neighbours, interior_count);
+  node_at_ = postorder(upper_structure(neighbours, by_degree, inverse_of(by_degree), interior_count), by_degree);
+  position_of_ = inverse_of(node_at_);
+
+  Lists upper = upper_structure(neighbours, node_at_, position_of_, interior_count);
+  Lists lower(node_count);
+  for (int position = 0; position < interior_count; ++position) {
+    for (const int later : upper[position]) {
+      lower[later].push_back(position);
+    }
+  }
+  for (int position = 0; position < node_count; ++position) {
+    row_starts_.push_back(slot_count());
+    columns_.insert(columns_.end(), lower[position].begin(), lower[position].end());
+    lower_ends_.push_back(slot_count());
+    diagonals_.push_back(slot_count() + std::max(position - interior_count, 0));
+    if (position < interior_count) {
+      columns_.push_back(position);
+      columns_.insert(columns_.end(), upper[position].begin(), upper[position].end());
+    } else {
+      for (int border = interior_count; border < node_count; ++border) {
+        columns_.push_back(border);
+      }
+    }
+  }
+  row_starts_.push_back(slot_count());
+}
+
+int Pattern::slot(Node row, Node column) const {
+  const auto begin = columns_.begin() + row_starts_[position_of_[row]];
+  const auto end = columns_.begin() + row_starts_[position_of_[row] + 1];
+  const auto found = std::lower_bound(begin, end, position_of_[column]);
+  check(found != end && *found == position_of_[column], "the block is in the pattern");
+  return static_cast<int>(found - columns_.begin());
+}
+
+BorderedLu::BorderedLu(std::shared_ptr<const Pattern> pattern)
+    : pattern_(std::move(pattern)), blocks_(pattern_->slot_count()) {}
+
+void BorderedLu::clear() {
+  std::ranges::fill(blocks_, Block{});
+}
+
+void BorderedLu::factor() {
+  const auto starts = pattern_->row_starts();
+  const auto lower_ends = pattern_->lower_ends();
+  const auto columns = pattern_->columns();
+  std::vector<int> slot_of(pattern_->node_count());
+  for (int row = 0; row < pattern_->node_count(); ++row) {
+    for (int slot = starts[row]; slot < starts[row + 1]; ++slot) {
+      slot_of[columns[slot]] = slot;
+    }
+    for (int slot = starts[row]; slot < lower_ends[row]; ++slot) {
+      const Block multiplier = blocks_[slot];
+      const int pivot = columns[slot];
+      for (int above = lower_ends[pivot] + 1; above < starts[pivot + 1]; ++above) {
+        blocks_[slot_of[columns[above]]] -= multiplier * blocks_[above];
+      }
+    }
+    if (row < pattern_->interior_count()) {
+      const Block inverse = blocks_[lower_ends[row]] = inverse_of(blocks_[lower_ends[row]]);
+      for (int slot = lower_ends[row] + 1; slot < starts[row + 1]; ++slot) {
+        blocks_[slot] = inverse * blocks_[slot];
+      }
+    }
+  }
+}
+
+void BorderedLu::schur_complement(View<double> out) const {
+  const int border_count = pattern_->node_count() - pattern_->interior_count();
+  for (int row = 0; row < border_count; ++row) {
+    const Block* blocks = &blocks_[pattern_->lower_ends()[pattern_->interior_count() + row]];
+    for (int column = 0; column < border_count; ++column) {
+      out[2 * row][2 * column] = blocks[column].p_by_angle;
+      out[2 * row][2 * column + 1] = blocks[column].p_by_magnitude;
+      out[2 * row + 1][2 * column] = blocks[column].q_by_angle;
+      out[2 * row + 1][2 * column + 1] = blocks[column].q_by_magnitude;
+    }
+  }
+}
+
+void BorderedLu::forward(std::span<Pair> side) const {
+  const Pattern& pattern = *pattern_;
+  for (int row = 0; row < pattern.node_count(); ++row) {
+    Pair rest = side[pattern.node_at(row)];
+    for (int slot = pattern.row_starts()[row]; slot < pattern.lower_ends()[row]; ++slot) {
+      rest -= blocks_[slot] * side[pattern.node_at(pattern.columns()[slot])];
+    }
+    side[pattern.node_at(row)] = row < pattern.interior_count() ? blocks_[pattern.lower_ends()[row]] * rest : rest;
+  }
+}
+
+void BorderedLu::backward(std::span<Pair> side) const {
+  const Pattern& pattern = *pattern_;
+  for (int row = pattern.interior_count() - 1; row >= 0; --row) {
+    Pair rest = side[pattern.node_at(row)];
+    for (int slot = pattern.lower_ends()[row] + 1; slot < pattern.row_starts()[row + 1]; ++slot) {
+      rest -= blocks_[slot] * side[pattern.node_at(pattern.columns()[slot])];
+    }
+    side[pattern.node_at(row)] = rest;
+  }
+}
+
+}  // namespace tieline::solver

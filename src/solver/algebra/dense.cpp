@@ -1,0 +1,100 @@
+// Each routine halves its problem, so that nearly all the arithmetic is in `multiply_add`.
+
+#include "solver/algebra/dense.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/check.hpp"
+
+namespace tieline::solver {
+namespace {
+
+/// About half, on a boundary that keeps the products' strips whole.
+int half_of(int size) {
+  constexpr int strip = 16;
+  return size > 2 * strip ? size / 2 / strip * strip : size / 2;
+}
+
+/// sides = L^-1 sides, where L has a unit diagonal.
+void solve_lower(View<const double> factors, View<double> sides) {
+  if (sides.rows < 2) {
+    return;
+  }
+  const int head = half_of(sides.rows);
+  const int tail = sides.rows - head;
+  const auto top = sides.part(0, 0, head, sides.columns);
+  const auto bottom = sides.part(head, 0, tail, sides.columns);
+  solve_lower(factors, top);
+  multiply_add(bottom, -1, factors.part(head, 0, tail, head), top);
+  solve_lower(factors.part(head, head, tail, tail), bottom);
+}
+
+/// sides = U^-1 sides.
+void solve_upper(View<const double> factors, View<double> sides) {
+  if (sides.rows == 1) {
+    const double scale = 1 / factors[0][0];
+    std::for_each(sides[0], sides[0] + sides.columns, [scale](double& value) { value *= scale; });
+  }
+  if (sides.rows < 2) {
+    return;
+  }
+  const int head = half_of(sides.rows);
+  const int tail = sides.rows - head;
+  const auto top = sides.part(0, 0, head, sides.columns);
+  const auto bottom = sides.part(head, 0, tail, sides.columns);
+  solve_upper(factors.part(head, head, tail, tail), bottom);
+  multiply_add(top, -1, factors.part(0, head, head, tail), bottom);
+  solve_upper(factors, top);
+}
+
+void swap_rows(View<double> matrix, int first, int second) {
+  if (first != second) {
+    std::swap_ranges(matrix[first], matrix[first] + matrix.columns, matrix[second]);
+  }
+}
+
+/// Factors `count` columns from `first` on, which have had the updates of all earlier columns.
+void factor_columns(View<double> matrix, int first, int count, std::vector<int>& pivots) {
+  if (count == 1) {
+    int best = first;
+    for (int row = first + 1; row < matrix.rows; ++row) {
+      best = std::abs(matrix[row][first]) > std::abs(matrix[best][first]) ? row : best;
+    }
+    pivots[first] = best;
+    swap_rows(matrix, first, best);
+    const double scale = 1 / matrix[first][first];
+    for (int row = first + 1; row < matrix.rows; ++row) {
+      matrix[row][first] *= scale;
+    }
+    return;
+  }
+  const int head = half_of(count);
+  const int middle = first + head;
+  const int below = matrix.rows - middle;
+  const auto corner = matrix.part(first, middle, head, count - head);
+  factor_columns(matrix, first, head, pivots);
+  solve_lower(matrix.part(first, first, head, head), corner);
+  multiply_add(matrix.part(middle, middle, below, count - head), -1, matrix.part(middle, first, below, head), corner);
+  factor_columns(matrix, middle, count - head, pivots);
+}
+
+}  // namespace
+
+DenseLu::DenseLu(Matrix matrix) : factors_(std::move(matrix)), pivots_(factors_.rows()) {
+  check(factors_.rows() == factors_.columns(), "the matrix is square");
+  if (factors_.rows() > 0) {
+    factor_columns(factors_.view(), 0, factors_.rows(), pivots_);
+  }
+}
+
+void DenseLu::solve(View<double> sides) const {
+  check(sides.rows == factors_.rows(), "the sides fit the matrix");
+  for (int row = 0; row < sides.rows; ++row) {
+    swap_rows(sides, row, pivots_[row]);
+  }
+  solve_lower(factors_.view(), sides);
+  solve_upper(factors_.view(), sides);
+}
+
+}  // namespace tieline::solver

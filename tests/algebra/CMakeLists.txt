@@ -1,0 +1,1 @@
+tieline_tests(algebra tieline_solver)

@@ -1,0 +1,123 @@
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <random>
+
+#include "solver/algebra/bordered_lu.hpp"
+#include "solver/algebra/boundary_system.hpp"
+#include "solver/algebra/dense.hpp"
+
+namespace tieline::solver {
+namespace {
+
+double draw(std::mt19937& random) {
+  return std::uniform_real_distribution(-1.0, 1.0)(random);
+}
+
+Matrix random_matrix(int rows, int columns, std::mt19937& random) {
+  Matrix matrix(rows, columns);
+  std::generate_n(matrix[0], rows * columns, [&] { return draw(random); });
+  return matrix;
+}
+
+void expect_product(const Matrix& a, const Matrix& x, const Matrix& product) {
+  for (int row = 0; row < a.rows(); ++row) {
+    for (int column = 0; column < x.columns(); ++column) {
+      double sum = 0;
+      for (int k = 0; k < a.columns(); ++k) {
+        sum += a[row][k] * x[k][column];
+      }
+      ASSERT_NEAR(sum, product[row][column], 1e-8) << row << ", " << column;
+    }
+  }
+}
+
+TEST(DenseLu, SolvesAtEverySizeOnEveryInstructionSet) {
+  for (const auto target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    std::mt19937 random(1);
+    for (const int size : {1, 2, 3, 7, 16, 33, 100, 411}) {
+      const Matrix matrix = random_matrix(size, size, random);
+      const Matrix sides = random_matrix(size, size % 37 + 1, random);
+      Matrix solution = sides;
+      DenseLu(matrix).solve(solution.view());
+      expect_product(matrix, solution, sides);
+    }
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST(BorderedLu, SolvesTheWholeSystemThroughItsSchurComplement) {
+  std::mt19937 random(2);
+  constexpr int interior = 60;
+  constexpr int border = 7;
+  constexpr int count = interior + border;
+  std::vector<std::pair<Node, Node>> edges;
+  for (Node node = 1; node < count; ++node) {
+    edges.emplace_back(node, random() % std::min(node, interior));
+    edges.emplace_back(node, random() % std::min(node, interior));
+  }
+  const auto pattern = std::make_shared<Pattern>(count, interior, edges);
+  BorderedLu factors(pattern);
+  Matrix dense(2 * count, 2 * count);
+  const auto add = [&](Node row, Node column, double diagonal) {
+    Block& block = factors.at(pattern->slot(row, column));
+    double* values[] = {&block.p_by_angle, &block.p_by_magnitude, &block.q_by_angle, &block.q_by_magnitude};
+    for (int i = 0; i < 4; ++i) {
+      const double value = draw(random) + (i % 3 == 0 ? diagonal : 0);
+      *values[i] += value;
+      dense[2 * row + i / 2][2 * column + i % 2] += value;
+    }
+  };
+  for (Node node = 0; node < count; ++node) {
+    add(node, node, 20);
+  }
+  for (const auto& [from, to] : edges) {
+    add(from, to, 0);
+    add(to, from, 0);
+  }
+  factors.factor();
+
+  const Matrix side = random_matrix(2 * count, 1, random);
+  Matrix solution = side;
+  const std::span pairs(reinterpret_cast<Pair*>(solution[0]), count);
+  Matrix schur(2 * border, 2 * border);
+  factors.schur_complement(schur.view());
+  factors.forward(pairs);
+  DenseLu(schur).solve(solution.view().part(2 * interior, 0, 2 * border, 1));
+  factors.backward(pairs);
+  expect_product(dense, solution, side);
+}
+
+TEST(BoundaryLu, MatchesTheAssembledSystem) {
+  std::mt19937 random(3);
+  constexpr int x_count = 50;
+  std::vector<BoundaryPart> parts(8);
+  for (int x_node = 0; x_node < x_count; ++x_node) {
+    const auto first = random() % (parts.size() - 1);
+    parts[first].x_nodes.push_back(x_node);
+    if (x_node % 9 != 0) {  // The others are open at one end.
+      parts[(first + 1 + random() % 2) % (parts.size() - 1)].x_nodes.push_back(x_node);
+    }
+  }
+  Matrix whole(2 * x_count, 2 * x_count + 1);
+  std::vector<const BoundaryPart*> pointers;
+  for (BoundaryPart& part : parts) {
+    const int size = 2 * static_cast<int>(part.x_nodes.size());
+    const auto global = [&](int i) { return i == size ? 2 * x_count : 2 * part.x_nodes[i / 2] + i % 2; };
+    part.jacobian = random_matrix(size, size + 1, random);
+    for (int i = 0; i < size * (size + 1); ++i) {
+      whole[global(i / (size + 1))][global(i % (size + 1))] += part.jacobian[i / (size + 1)][i % (size + 1)];
+    }
+    pointers.push_back(&part);
+  }
+
+  const Matrix sides = random_matrix(2 * x_count + 1, 5, random);
+  Matrix steps = sides;
+  BoundaryLu(pointers, x_count).solve(steps);
+  expect_product(whole, steps, sides);
+  EXPECT_EQ(steps[2 * parts[0].x_nodes[0]][0], 0);
+}
+
+}  // namespace
+}  // namespace tieline::solver
