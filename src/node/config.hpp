@@ -17,7 +17,14 @@ namespace tieline::node {
 struct Address {
   std::string host;
   std::uint16_t port = 0;
+
+  /// `host:port`, with brackets round an IPv6 address.
+  [[nodiscard]] std::string text() const;
+  [[nodiscard]] bool is_loopback() const;
 };
+
+/// True for a host name or a numeric address, with no port.
+bool is_host(const std::string& text);
 
 /// A center's public card.
 struct Card {
@@ -31,6 +38,9 @@ struct FederationConfig {
   Settings settings;
   std::map<CenterId, Card> cards;
 };
+
+/// Of both files.
+inline constexpr int config_format = 1;
 
 enum class Role { read, submit, admin };  ///< Each may do what the ones before it may.
 
@@ -47,6 +57,11 @@ struct NodeConfig {
   unsigned threads = 1;
   std::chrono::milliseconds grace = std::chrono::seconds(60);
   store::Retention retention;
+
+  [[nodiscard]] const Center& center() const { return federation.membership.at(self.center); }
+  [[nodiscard]] const Card& card() const { return federation.cards.at(self.center); }
+  /// Where clients reach this replica.
+  [[nodiscard]] std::string url() const { return (http.is_loopback() ? "http://" : "https://") + http.text(); }
 };
 
 FederationConfig read_federation(const std::filesystem::path& file);

@@ -1,0 +1,35 @@
+#pragma once
+
+// Each command lives in the file of its name. Its `add_` function declares the subcommand and its options, and sets a
+// callback that does the work. A callback fails by throwing: InputError for the user's input, Exit once it has said
+// all there is to say, and any other exception otherwise.
+
+#include <CLI/CLI.hpp>
+
+namespace tieline::cli {
+
+enum class ExitCode {
+  success = 0,
+  failure = 1,     ///< The work could not be done, as when a replica is out of reach.
+  bad_input = 2,   ///< The command line or a file is wrong.
+  incomplete = 3,  ///< A snapshot was not published.
+};
+
+struct Exit {
+  ExitCode code;
+};
+
+void add_demo(CLI::App& app);
+void add_synth(CLI::App& app);
+void add_split(CLI::App& app);
+void add_check(CLI::App& app);
+void add_node(CLI::App& app);
+void add_up(CLI::App& app);
+void add_down(CLI::App& app);
+void add_replay(CLI::App& app);
+void add_submit(CLI::App& app);
+void add_status(CLI::App& app);
+void add_show(CLI::App& app);
+void add_watch(CLI::App& app);
+
+}  // namespace tieline::cli

@@ -1,0 +1,60 @@
+#include <fmt/format.h>
+
+#include <cstdio>
+#include <exception>
+
+#include "base/check.hpp"
+#include "cli/commands.hpp"
+
+namespace tieline::cli {
+namespace {
+
+void add_commands([[maybe_unused]] CLI::App& app) {
+  // Making a study.
+
+  // Preparing centers.
+
+  // Running replicas.
+
+  // Talking to a running federation.
+}
+
+ExitCode run(int count, char** arguments) {
+  CLI::App app("Joint AC power flow and N-1 assessment among control centers that keep their models.", "tieline");
+  app.set_version_flag("--version", TIELINE_VERSION);
+  app.footer("Exit codes: 0 success, 1 failure, 2 bad input, 3 a snapshot was not published.");
+  app.require_subcommand(0, 1);
+  add_commands(app);
+  try {
+    app.parse(count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? ExitCode::success : ExitCode::bad_input;
+  }
+  if (app.get_subcommands().empty()) {
+    fmt::print(stderr, "{}", app.help());
+    return ExitCode::bad_input;
+  }
+  return ExitCode::success;
+}
+
+int fail(const std::exception& error, ExitCode code) {
+  std::fprintf(stderr, "tieline: %s\n", error.what());
+  return static_cast<int>(code);
+}
+
+}  // namespace
+}  // namespace tieline::cli
+
+int main(int count, char** arguments) {
+  using tieline::cli::ExitCode;
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);  // Progress must show through a pipe too.
+  try {
+    return static_cast<int>(tieline::cli::run(count, arguments));
+  } catch (const tieline::cli::Exit& exit) {
+    return static_cast<int>(exit.code);
+  } catch (const tieline::InputError& error) {
+    return tieline::cli::fail(error, ExitCode::bad_input);
+  } catch (const std::exception& error) {
+    return tieline::cli::fail(error, ExitCode::failure);
+  }
+}

@@ -1,0 +1,34 @@
+#include "cli/nodes_file.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/check.hpp"
+#include "node/files.hpp"
+
+namespace tieline::cli {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeEntry, center, replica, pid, url, token, data_dir, command, authority, log)
+
+std::filesystem::path nodes_file(const std::filesystem::path& federation) {
+  return federation / "nodes.json";
+}
+
+std::vector<NodeEntry> read_nodes(const std::filesystem::path& federation) {
+  const std::filesystem::path file = nodes_file(federation);
+  if (!std::filesystem::exists(file)) {
+    throw InputError(fmt::format("{} does not exist; run: tieline up {}", file.string(), federation.string()));
+  }
+  try {
+    return nlohmann::json::parse(node::read_text(file)).get<std::vector<NodeEntry>>();
+  } catch (const nlohmann::json::exception& error) {
+    throw InputError(fmt::format("{}: {}", file.string(), error.what()));
+  }
+}
+
+void write_nodes(const std::filesystem::path& federation, const std::vector<NodeEntry>& nodes) {
+  node::write_text(nodes_file(federation), nlohmann::json(nodes).dump(2) + "\n", node::Secrecy::secret);
+}
+
+}  // namespace tieline::cli

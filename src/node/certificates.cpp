@@ -1,0 +1,176 @@
+#include "node/certificates.hpp"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+
+#include <array>
+#include <boost/asio/ip/address.hpp>
+#include <ctime>
+#include <memory>
+#include <stdexcept>
+
+#include "base/digest.hpp"
+
+namespace tieline::node {
+namespace {
+
+constexpr int authority_days = 20 * 365;
+constexpr int replica_days = 2 * 365;
+// A peer whose clock is behind must still accept a new certificate.
+constexpr int backdating_days = 30;
+
+template <auto Free>
+struct Freeing {
+  void operator()(auto* object) const { Free(object); }
+};
+using Certificate = std::unique_ptr<X509, Freeing<X509_free>>;
+using Key = std::unique_ptr<EVP_PKEY, Freeing<EVP_PKEY_free>>;
+using Buffer = std::unique_ptr<BIO, Freeing<BIO_free>>;
+using Extension = std::unique_ptr<X509_EXTENSION, Freeing<X509_EXTENSION_free>>;
+
+void require(bool succeeded) {
+  if (!succeeded) {
+    throw std::runtime_error(fmt::format("OpenSSL: {}", ERR_error_string(ERR_get_error(), nullptr)));
+  }
+}
+
+/// OpenSSL queues its errors per thread, where a later TLS call would take them for its own.
+template <typename Result>
+Result quietly(Result result) {
+  ERR_clear_error();
+  return result;
+}
+
+Buffer reading(std::string_view pem) {
+  return Buffer(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
+}
+
+Certificate parse_certificate(std::string_view pem) {
+  return quietly(Certificate(PEM_read_bio_X509(reading(pem).get(), nullptr, nullptr, nullptr)));
+}
+
+Key parse_key(std::string_view pem) {
+  return quietly(Key(PEM_read_bio_PrivateKey(reading(pem).get(), nullptr, nullptr, nullptr)));
+}
+
+std::string written(auto write) {
+  const Buffer buffer(BIO_new(BIO_s_mem()));
+  require(write(buffer.get()) == 1);
+  char* text = nullptr;
+  const auto size = static_cast<std::size_t>(BIO_get_mem_data(buffer.get(), &text));
+  return {text, size};
+}
+
+/// A new key and its certificate, not yet signed.
+class Draft {
+ public:
+  Draft(const std::string& name, int days) {
+    std::uint64_t serial = 0;
+    require(key_ && RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof serial) == 1 &&
+            X509_set_version(certificate(), X509_VERSION_3) == 1 &&
+            ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate()), serial) == 1 &&
+            X509_time_adj_ex(X509_getm_notBefore(certificate()), -backdating_days, 0, nullptr) != nullptr &&
+            X509_time_adj_ex(X509_getm_notAfter(certificate()), days, 0, nullptr) != nullptr &&
+            X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate()), NID_commonName, MBSTRING_UTF8,
+                                       reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0) == 1 &&
+            X509_set_pubkey(certificate(), key()) == 1);
+  }
+
+  [[nodiscard]] X509* certificate() const { return certificate_.get(); }
+  [[nodiscard]] EVP_PKEY* key() const { return key_.get(); }
+
+  Credential sign(X509* issuer, EVP_PKEY* issuer_key, std::vector<std::pair<int, std::string>> extensions) const {
+    require(X509_set_issuer_name(certificate(), X509_get_subject_name(issuer)) == 1);
+    X509V3_CTX context{};
+    X509V3_set_ctx(&context, issuer, certificate(), nullptr, nullptr, 0);
+    extensions.emplace_back(NID_subject_key_identifier, "hash");
+    extensions.emplace_back(NID_authority_key_identifier, "keyid:always");
+    for (const auto& [kind, value] : extensions) {
+      const Extension extension(X509V3_EXT_conf_nid(nullptr, &context, kind, value.c_str()));
+      require(extension && X509_add_ext(certificate(), extension.get(), -1) == 1);
+    }
+    require(X509_sign(certificate(), issuer_key, EVP_sha256()) > 0);
+    return {written([&](BIO* out) { return PEM_write_bio_X509(out, certificate()); }), written([&](BIO* out) {
+              return PEM_write_bio_PrivateKey(out, key(), nullptr, nullptr, 0, nullptr, nullptr);
+            })};
+  }
+
+ private:
+  Key key_{EVP_EC_gen("P-256")};
+  Certificate certificate_{X509_new()};
+};
+
+std::string common_name(const X509& certificate) {
+  std::array<char, 128> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName, name.data(), name.size());
+  return name.data();
+}
+
+}  // namespace
+
+std::string certificate_name(ReplicaId replica) {
+  return fmt::format("replica-{}.center-{}.tieline", replica.index, raw(replica.center));
+}
+
+Credential make_authority(CenterId center) {
+  const Draft draft(fmt::format("Tieline authority of center {}", raw(center)), authority_days);
+  return draft.sign(draft.certificate(), draft.key(),
+                    {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}});
+}
+
+Credential issue_certificate(const Credential& authority, ReplicaId replica, const std::string& host) {
+  const Certificate issuer = parse_certificate(authority.certificate_pem);
+  const Key issuer_key = parse_key(authority.private_key_pem);
+  require(issuer && issuer_key);
+  boost::system::error_code not_numeric;
+  boost::asio::ip::make_address(host, not_numeric);
+  const std::string name = certificate_name(replica);
+  return Draft(name, replica_days)
+      .sign(issuer.get(), issuer_key.get(),
+            {{NID_basic_constraints, "critical,CA:FALSE"},
+             {NID_key_usage, "critical,digitalSignature"},
+             {NID_ext_key_usage, "serverAuth,clientAuth"},
+             {NID_subject_alt_name, fmt::format("DNS:{},{}:{}", name, not_numeric ? "DNS" : "IP", host)}});
+}
+
+std::optional<ReplicaId> identify(const FederationConfig& federation, std::string_view certificate_pem) {
+  const Certificate certificate = parse_certificate(certificate_pem);
+  if (!certificate) {
+    return std::nullopt;
+  }
+  const std::string name = common_name(*certificate);
+  for (const ReplicaId replica : federation.membership.replicas()) {
+    if (name == certificate_name(replica)) {
+      const Certificate authority = parse_certificate(federation.cards.at(replica.center).authority_pem);
+      const bool vouched = authority && quietly(X509_verify(certificate.get(), X509_get0_pubkey(authority.get()))) == 1;
+      return vouched ? std::optional(replica) : std::nullopt;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<WallTime> expiry(std::string_view certificate_pem) {
+  const Certificate certificate = parse_certificate(certificate_pem);
+  std::tm end{};
+  if (!certificate || ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &end) != 1) {
+    return std::nullopt;
+  }
+  return std::chrono::system_clock::from_time_t(timegm(&end));
+}
+
+bool key_matches(const Credential& credential) {
+  const Certificate certificate = parse_certificate(credential.certificate_pem);
+  const Key key = parse_key(credential.private_key_pem);
+  return certificate && key && quietly(X509_check_private_key(certificate.get(), key.get())) == 1;
+}
+
+std::string make_secret() {
+  Digest bits;
+  require(RAND_priv_bytes(bits.value.data(), bits.value.size()) == 1);
+  return bits.hex();
+}
+
+}  // namespace tieline::node

@@ -1,0 +1,38 @@
+#pragma once
+
+// Each center is its own certificate authority, and vouches only for its own replicas. All texts are PEM.
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.hpp"
+#include "base/ports.hpp"
+#include "node/config.hpp"
+
+namespace tieline::node {
+
+struct Credential {
+  std::string certificate_pem;
+  std::string private_key_pem;
+};
+
+/// The name in a replica's certificate. It is never looked up in DNS.
+std::string certificate_name(ReplicaId replica);
+
+Credential make_authority(CenterId center);
+/// Good for both ends of a peer connection, and for HTTPS at `host`.
+Credential issue_certificate(const Credential& authority, ReplicaId replica, const std::string& host);
+
+/// The replica that a certificate names, provided that the authority of that replica's own center signed it.
+/// TLS alone accepts the signature of any member's authority.
+std::optional<ReplicaId> identify(const FederationConfig& federation, std::string_view certificate_pem);
+
+/// Nothing if the text is not a certificate.
+std::optional<WallTime> expiry(std::string_view certificate_pem);
+bool key_matches(const Credential& credential);
+
+/// 256 random bits, in hexadecimal.
+std::string make_secret();
+
+}  // namespace tieline::node

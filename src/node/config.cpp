@@ -1,0 +1,230 @@
+#include "node/config.hpp"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/trim.hpp>
+#include <boost/asio/ip/address.hpp>
+#include <charconv>
+#include <set>
+
+#include "base/check.hpp"
+#include "node/certificates.hpp"
+#include "node/files.hpp"
+#include "node/toml_table.hpp"
+
+namespace tieline::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t shortest_secret = 16;
+
+std::optional<boost::asio::ip::address> numeric(const std::string& host) {
+  boost::system::error_code failed;
+  const auto address = boost::asio::ip::make_address(host, failed);
+  return failed ? std::nullopt : std::optional(address);
+}
+
+bool is_plain_name(std::string_view text) {
+  return !text.empty() && text.front() != '.' && std::ranges::all_of(text, [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '-' || letter == '.' || letter == '_';
+  });
+}
+
+TomlTable read_versioned(const fs::path& file) {
+  TomlTable table = TomlTable::read(file);
+  if (const auto format = table.integer("format", 0, INT32_MAX); format != config_format) {
+    table.refuse("format", fmt::format("is {}, and this program reads format {}", format, config_format));
+  }
+  return table;
+}
+
+Address parse_address(const TomlTable& table, std::string_view key, const std::string& text) {
+  const std::size_t colon = text.rfind(':');
+  Address address{.host =
+                      boost::trim_copy_if(text.substr(0, colon), [](char end) { return end == '[' || end == ']'; })};
+  std::from_chars(text.data() + colon + 1, text.data() + text.size(), address.port);
+  if (address.port == 0 || !is_host(address.host) || address.text() != text) {
+    table.refuse(key, fmt::format("has '{}', which is not HOST:PORT", text));
+  }
+  return address;
+}
+
+std::chrono::milliseconds seconds(const TomlTable& table, std::string_view key) {
+  return std::chrono::round<std::chrono::milliseconds>(std::chrono::duration<double>(table.number(key, 0.001, 86400)));
+}
+
+Settings read_settings(const TomlTable& table) {
+  table.allow_only({"slack", "q_limits", "deadline_s", "cycle_s"});
+  const std::string slack = table.text("slack");
+  if (slack != "shared" && slack != "reference") {
+    table.refuse("slack", "must be 'shared' or 'reference'");
+  }
+  return {.physics = {slack == "shared" ? SlackRule::shared : SlackRule::reference, table.flag("q_limits")},
+          .deadline = seconds(table, "deadline_s"),
+          .cycle = seconds(table, "cycle_s")};
+}
+
+/// `taken` holds what the centers before this one have claimed.
+void add_center(FederationConfig& federation, const TomlTable& table, std::set<std::string>& taken) {
+  table.allow_only({"id", "name", "replicas", "authority"});
+  const auto claim = [&](std::string_view key, const std::string& value) {
+    if (!taken.insert(fmt::format("{} {}", key, value)).second) {
+      table.refuse(key, "repeats an earlier entry");
+    }
+  };
+  Center center{.id = static_cast<CenterId>(table.integer("id", 1, UINT32_MAX)), .name = table.text("name")};
+  if (!is_plain_name(center.name)) {
+    table.refuse("name", "must be made of letters, digits, dots, dashes and underscores");
+  }
+  Card card{.authority_pem = table.text("authority")};
+  if (!expiry(card.authority_pem)) {
+    table.refuse("authority", "is not a PEM certificate");
+  }
+  claim("id", std::to_string(raw(center.id)));
+  claim("name", center.name);
+  claim("authority", card.authority_pem);
+  for (const std::string& address : table.texts("replicas")) {
+    card.replicas.push_back(parse_address(table, "replicas", address));
+    claim("replicas", address);
+  }
+  center.replicas = card.replicas.size();
+  federation.cards[center.id] = std::move(card);
+  federation.membership.centers.push_back(std::move(center));
+}
+
+ReplicaId read_self(const TomlTable& table, const Membership& membership) {
+  const auto center = std::ranges::find(membership.centers, table.text("center"), &Center::name);
+  if (center == membership.centers.end()) {
+    table.refuse("center", fmt::format("names no center in {}", table.path("federation").string()));
+  }
+  return {center->id, static_cast<std::uint32_t>(table.integer("replica", 0, center->replicas - 1))};
+}
+
+std::string read_secret(const TomlTable& table, std::string_view key) {
+  const fs::path file = table.path(key);
+  std::string secret = boost::trim_copy(read_text(file));
+  if ((fs::status(file).permissions() & fs::perms::others_all) != fs::perms::none) {
+    table.refuse(key, fmt::format("is open to every user of this machine; run: chmod 600 {}", file.string()));
+  }
+  if (secret.size() < shortest_secret) {
+    table.refuse(key, fmt::format("names a file with fewer than {} characters", shortest_secret));
+  }
+  return secret;
+}
+
+void check_certificate(const TomlTable& table, const NodeConfig& config) {
+  if (identify(config.federation, config.certificate_pem) != config.self) {
+    table.refuse("certificate",
+                 fmt::format("was not issued to replica {} by the authority of {} in {}", config.self.index,
+                             config.center().name, table.path("federation").string()));
+  }
+  if (!key_matches({config.certificate_pem, config.private_key_pem})) {
+    table.refuse("private_key", "is not the key of the certificate");
+  }
+  if (const WallTime end = *expiry(config.certificate_pem); end < std::chrono::system_clock::now()) {
+    table.refuse("certificate", fmt::format("expired on {:%F}", end));
+  }
+}
+
+std::map<Role, std::string> read_tokens(const TomlTable& table) {
+  table.allow_only({"read", "submit", "admin"});
+  return {{Role::read, read_secret(table, "read")},
+          {Role::submit, read_secret(table, "submit")},
+          {Role::admin, read_secret(table, "admin")}};
+}
+
+store::Retention read_retention(const TomlTable& table) {
+  table.allow_only({"detail_hours", "detail_gb", "solution_hours", "solution_gb"});
+  const auto age = [&](std::string_view key) {
+    return std::chrono::round<Duration>(std::chrono::duration<double, std::ratio<3600>>(table.number(key, 1e-4, 1e6)));
+  };
+  const auto bytes = [&](std::string_view key) {
+    return static_cast<std::uint64_t>(table.number(key, 1e-6, 1e9) * 1e9);
+  };
+  store::Retention retention;
+  if (table.has("detail_hours")) {
+    retention.detail_age = age("detail_hours");
+  }
+  if (table.has("detail_gb")) {
+    retention.detail_bytes = bytes("detail_gb");
+  }
+  if (table.has("solution_hours")) {
+    retention.solution_age = age("solution_hours");
+  }
+  if (table.has("solution_gb")) {
+    retention.solution_bytes = bytes("solution_gb");
+  }
+  return retention;
+}
+
+// Replicas on one machine share its cores, but areas differ tenfold in size and the largest sets the latency. So no
+// replica gets less than a sixth of the cores: the three of the busiest center can use half of the machine.
+unsigned default_threads(const NodeConfig& config) {
+  constexpr unsigned most_shares = 6;
+  constexpr unsigned fewest_threads = 2;
+  const std::string& host = config.card().replicas[config.self.index].host;
+  unsigned neighbours = 0;
+  for (const auto& [center, card] : config.federation.cards) {
+    neighbours += std::ranges::count(card.replicas, host, &Address::host);
+  }
+  cpu_set_t allowed{};
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  const unsigned shares = std::min(neighbours, most_shares);
+  return std::max(fewest_threads, (CPU_COUNT(&allowed) + shares - 1) / shares);
+}
+
+}  // namespace
+
+std::string Address::text() const {
+  return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port) : fmt::format("[{}]:{}", host, port);
+}
+
+bool Address::is_loopback() const {
+  const auto address = numeric(host);
+  return address ? address->is_loopback() : host == "localhost";
+}
+
+bool is_host(const std::string& text) {
+  return is_plain_name(text) || numeric(text);
+}
+
+FederationConfig read_federation(const fs::path& file) {
+  const TomlTable table = read_versioned(file);
+  table.allow_only({"format", "settings", "centers"});
+  FederationConfig federation{.settings = read_settings(table.table("settings"))};
+  std::set<std::string> taken;
+  for (const TomlTable& center : table.tables("centers")) {
+    add_center(federation, center, taken);
+  }
+  std::ranges::sort(federation.membership.centers, {}, &Center::id);
+  return federation;
+}
+
+NodeConfig read_node_config(const fs::path& file) {
+  const TomlTable table = read_versioned(file);
+  table.allow_only({"format", "federation", "center", "replica", "data_dir", "http", "certificate", "private_key",
+                    "center_key", "tokens", "threads", "grace_s", "retention"});
+  NodeConfig config{.federation = read_federation(table.path("federation"))};
+  config.self = read_self(table, config.federation.membership);
+  config.data_dir = table.path("data_dir");
+  config.http = parse_address(table, "http", table.text("http"));
+  config.certificate_pem = read_text(table.path("certificate"));
+  config.private_key_pem = read_secret(table, "private_key") + "\n";
+  check_certificate(table, config);
+  config.center_key = read_secret(table, "center_key");
+  config.tokens = read_tokens(table.table("tokens"));
+  config.threads = table.has("threads") ? table.integer("threads", 1, 1024) : default_threads(config);
+  if (table.has("grace_s")) {
+    config.grace = seconds(table, "grace_s");
+  }
+  if (table.has("retention")) {
+    config.retention = read_retention(table.table("retention"));
+  }
+  return config;
+}
+
+}  // namespace tieline::node

@@ -1,0 +1,70 @@
+#include "node/metrics.hpp"
+
+#include <prometheus/text_serializer.h>
+
+#include <chrono>
+
+namespace tieline::node {
+namespace {
+
+prometheus::Family<prometheus::Counter>& counters(prometheus::Registry& registry, const std::string& name,
+                                                  const std::string& help) {
+  return prometheus::BuildCounter().Name("tieline_" + name + "_total").Help(help).Register(registry);
+}
+
+prometheus::Counter& counter(prometheus::Registry& registry, const std::string& name, const std::string& help) {
+  return counters(registry, name, help).Add({});
+}
+
+prometheus::Gauge& gauge(prometheus::Registry& registry, const std::string& name, const std::string& help) {
+  return prometheus::BuildGauge().Name("tieline_" + name).Help(help).Register(registry).Add({});
+}
+
+}  // namespace
+
+Metrics::Metrics()
+    : federation_sent_bytes(counter(registry_, "federation_sent_bytes",
+                                    "Bytes sent to other centers, with gRPC, HTTP/2 and TLS framing.")),
+      federation_sent_messages(counter(registry_, "federation_sent_messages", "Messages sent to other centers.")),
+      center_sent_bytes(counter(registry_, "center_sent_bytes", "Bytes sent to this center's other replicas.")),
+      dropped_messages(counter(registry_, "dropped_messages", "Messages dropped for a peer that is down or behind.")),
+      refused_peers(counter(registry_, "refused_peers", "Streams refused for their certificate or protocol version.")),
+      connected_peers(gauge(registry_, "connected_peers", "Other replicas, of any center, that are connected.")),
+      ready(gauge(registry_, "ready", "1 once this replica has caught up.")),
+      certificate_expiry_s(gauge(registry_, "certificate_expiry_timestamp_seconds", "When the certificate expires.")),
+      ledger_position_(gauge(registry_, "ledger_position", "The highest ledger slot known here.")),
+      latest_published_(gauge(registry_, "latest_published_snapshot", "The ID that this run last saw published.")),
+      published_(counter(registry_, "snapshots_published", "Snapshots that this run saw published.")),
+      incomplete_(counter(registry_, "snapshots_incomplete", "Snapshots that this run saw refused.")),
+      events_(counters(registry_, "events", "Hedges, dropped messages and other events in solving snapshots.")),
+      phases_(prometheus::BuildHistogram()
+                  .Name("tieline_snapshot_phase_seconds")
+                  .Help("When each phase ended, counted from when this replica first heard of the snapshot.")
+                  .Register(registry_)) {}
+
+std::string Metrics::render() const {
+  return prometheus::TextSerializer().Serialize(registry_.Collect());
+}
+
+void Metrics::record(const ledger::Entry& entry) {
+  ledger_position_.Set(static_cast<double>(entry.slot));
+  if (entry.record.has_published()) {
+    published_.Increment();
+    latest_published_.Set(static_cast<double>(entry.record.published().snapshot()));
+  } else if (entry.record.has_incomplete()) {
+    incomplete_.Increment();
+  }
+}
+
+void Metrics::record(const round::Timeline& timeline) {
+  static const prometheus::Histogram::BucketBoundaries bounds_s = {0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30};
+  for (const auto& [name, at] : timeline.phases) {
+    phases_.Add({{"phase", std::string(name)}}, bounds_s).Observe(std::chrono::duration<double>(at).count());
+  }
+}
+
+void Metrics::count(std::string_view event) {
+  events_.Add({{"event", std::string(event)}}).Increment();
+}
+
+}  // namespace tieline::node

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+
+#include <string>
+#include <string_view>
+
+#include "ledger/ledger.hpp"
+#include "round/round.hpp"
+
+namespace tieline::node {
+
+/// What one replica tells Prometheus. Any thread may use it.
+class Metrics {
+  prometheus::Registry registry_;  // First, as the members below live in it.
+
+ public:
+  Metrics();
+
+  /// The text for `GET /metrics`.
+  [[nodiscard]] std::string render() const;
+  /// For a part of the node that has metrics of its own.
+  [[nodiscard]] prometheus::Registry& registry() { return registry_; }
+
+  void record(const ledger::Entry& entry);
+  void record(const round::Timeline& timeline);
+  void count(std::string_view event);
+
+  prometheus::Counter& federation_sent_bytes;
+  prometheus::Counter& federation_sent_messages;
+  prometheus::Counter& center_sent_bytes;
+  prometheus::Counter& dropped_messages;
+  prometheus::Counter& refused_peers;
+  prometheus::Gauge& connected_peers;
+  prometheus::Gauge& ready;
+  prometheus::Gauge& certificate_expiry_s;
+
+ private:
+  prometheus::Gauge& ledger_position_;
+  prometheus::Gauge& latest_published_;
+  prometheus::Counter& published_;
+  prometheus::Counter& incomplete_;
+  prometheus::Family<prometheus::Counter>& events_;
+  prometheus::Family<prometheus::Histogram>& phases_;
+};
+
+}  // namespace tieline::node

@@ -1,0 +1,191 @@
+#include "node/provision.hpp"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/trim.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <random>
+#include <sstream>
+
+#include "base/check.hpp"
+#include "node/certificates.hpp"
+
+namespace tieline::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Linux takes the ports of outgoing connections from 32768 up, and one of those could block a restart.
+constexpr unsigned first_default_port = 20000;
+constexpr unsigned first_ephemeral_port = 32768;
+
+bool ports_are_free(unsigned first, unsigned count) {
+  using boost::asio::ip::tcp;
+  boost::asio::io_context context;
+  boost::system::error_code taken;
+  for (unsigned port = first; port < first + count && !taken; ++port) {
+    tcp::acceptor(context, tcp::v4()).bind({tcp::v4(), static_cast<std::uint16_t>(port)}, taken);
+  }
+  return !taken;
+}
+
+// At random, so that federations split before either runs are unlikely to meet.
+unsigned find_free_ports(unsigned count) {
+  constexpr int attempts = 200;
+  const unsigned runs = (first_ephemeral_port - first_default_port) / count;
+  std::random_device random;
+  for (int attempt = 0; runs > 0 && attempt < attempts; ++attempt) {
+    const unsigned first = first_default_port + random() % runs * count;
+    if (ports_are_free(first, count)) {
+      return first;
+    }
+  }
+  throw InputError(fmt::format("found no {} free ports in a row; choose some with --base-port", count));
+}
+
+std::string in_quotes(const std::string& text) {
+  std::ostringstream out;
+  out << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
+  return out.str();
+}
+
+void write_credential(const fs::path& stem, const Credential& credential) {
+  write_text(stem.string() + ".pem", credential.certificate_pem, Secrecy::open);
+  write_text(stem.string() + ".key", credential.private_key_pem, Secrecy::secret);
+}
+
+std::string replica_settings(const Center& center, std::uint32_t index, const Place& place,
+                             const fs::path& federation) {
+  return fmt::format(R"(# One replica's private settings. Paths are relative to this file.
+format = {format}
+federation = {federation}
+center = {center}
+replica = {index}
+data_dir = "data/{name}"
+http = {http}
+certificate = "keys/{name}.pem"
+private_key = "keys/{name}.key"
+center_key = "keys/center.key"
+
+[tokens]
+read = "keys/read.token"
+submit = "keys/submit.token"
+admin = "keys/admin.token"
+)",
+                     fmt::arg("format", config_format), fmt::arg("federation", in_quotes(federation.string())),
+                     fmt::arg("center", in_quotes(center.name)), fmt::arg("index", index),
+                     fmt::arg("name", replica_name(index)),
+                     fmt::arg("http", in_quotes(Address{place.host, place.http_port}.text())));
+}
+
+}  // namespace
+
+std::vector<std::string> read_hosts(const fs::path& file) {
+  std::string text = read_text(file);
+  constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
+  std::istringstream lines(text.starts_with(byte_order_mark) ? text.substr(byte_order_mark.size()) : text);
+  std::vector<std::string> hosts;
+  int number = 0;
+  for (std::string line; std::getline(lines, line);) {
+    ++number;
+    const std::string host = boost::trim_copy(line.substr(0, line.find('#')));
+    if (host.empty()) {
+      continue;
+    }
+    if (!is_host(host)) {
+      throw InputError(fmt::format("{}:{}: '{}' is not one host name or address", file.string(), number, host));
+    }
+    hosts.push_back(host);
+  }
+  if (hosts.empty()) {
+    throw InputError(fmt::format("{}: names no host", file.string()));
+  }
+  return hosts;
+}
+
+std::vector<Place> place_replicas(std::size_t count, const Placement& placement) {
+  const auto ports = static_cast<unsigned>(2 * count);
+  unsigned port = placement.base_port ? *placement.base_port : find_free_ports(std::max(ports, 1U));
+  if (port == 0 || port + ports - 1 > UINT16_MAX) {
+    throw InputError(fmt::format("{} ports from {} up do not lie between 1 and 65535", ports, port));
+  }
+  std::vector<Place> places(count);
+  for (std::size_t index = 0; index < count; ++index) {
+    places[index].host = placement.hosts.empty() ? "127.0.0.1" : placement.hosts[index % placement.hosts.size()];
+    places[index].peer_port = port++;
+    places[index].http_port = port++;
+  }
+  return places;
+}
+
+Card provision_center(const fs::path& folder, const Center& center, std::span<const Place> places,
+                      const fs::path& federation) {
+  check(places.size() == center.replicas, "each replica has a place");
+  const fs::path keys = folder / "keys";
+  if (fs::exists(keys)) {
+    throw InputError(fmt::format("{}: this center has keys already, and they are not replaced", keys.string()));
+  }
+  fs::create_directories(keys);
+  fs::permissions(folder, fs::perms::owner_all);
+  for (const char* name : {"center.key", "read.token", "submit.token", "admin.token"}) {
+    write_text(keys / name, make_secret() + "\n", Secrecy::secret);
+  }
+  const Credential authority = make_authority(center.id);
+  write_credential(keys / "authority", authority);
+
+  Card card{.authority_pem = authority.certificate_pem};
+  for (std::uint32_t index = 0; index < center.replicas; ++index) {
+    const Place& place = places[index];
+    write_credential(keys / replica_name(index), issue_certificate(authority, {center.id, index}, place.host));
+    write_text(replica_file(folder, index), replica_settings(center, index, place, federation), Secrecy::open);
+    card.replicas.push_back({place.host, place.peer_port});
+  }
+  return card;
+}
+
+void write_federation(const fs::path& file, const FederationConfig& federation) {
+  using Seconds = std::chrono::duration<double>;
+  const Settings& settings = federation.settings;
+  std::string text =
+      fmt::format(R"(# Public, and the same at every center.
+format = {}
+
+[settings]
+slack = "{}"
+q_limits = {}
+deadline_s = {}
+cycle_s = {}
+)",
+                  config_format, settings.physics.slack == SlackRule::shared ? "shared" : "reference",
+                  settings.physics.q_limits, Seconds(settings.deadline).count(), Seconds(settings.cycle).count());
+  for (const Center& center : federation.membership.centers) {
+    const Card& card = federation.cards.at(center.id);
+    std::vector<std::string> addresses;
+    addresses.reserve(card.replicas.size());
+    for (const Address& address : card.replicas) {
+      addresses.push_back(in_quotes(address.text()));
+    }
+    text += fmt::format("\n[[centers]]\nid = {}\nname = {}\nreplicas = [{}]\nauthority = '''\n{}'''\n", raw(center.id),
+                        in_quotes(center.name), fmt::join(addresses, ", "), card.authority_pem);
+  }
+  write_text(file, text, Secrecy::open);
+}
+
+FederationConfig provision_federation(const fs::path& folder, const Membership& membership, const Settings& settings,
+                                      const Placement& placement) {
+  const std::vector<Place> places = place_replicas(membership.replicas().size(), placement);
+  std::span<const Place> remaining = places;
+  FederationConfig federation{.membership = membership, .settings = settings};
+  for (const Center& center : membership.centers) {
+    federation.cards[center.id] = provision_center(center_folder(folder, center.name), center,
+                                                   remaining.first(center.replicas), federation_file("../.."));
+    remaining = remaining.subspan(center.replicas);
+  }
+  write_federation(federation_file(folder), federation);
+  return federation;
+}
+
+}  // namespace tieline::node

@@ -1,0 +1,55 @@
+#pragma once
+
+// Makes the keys and settings that replicas start from. Paths in the files are relative, so a folder can move.
+//
+//   federation.toml
+//   centers/NAME/            readable by its owner alone
+//     replica-I.toml
+//     keys/                  authority.{pem,key}, replica-I.{pem,key}, center.key, {read,submit,admin}.token
+//     data/replica-I/        made by the replica
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/federation.hpp"
+#include "node/config.hpp"
+#include "node/files.hpp"
+
+namespace tieline::node {
+
+/// Where one replica listens.
+struct Place {
+  std::string host;
+  std::uint16_t peer_port = 0;
+  std::uint16_t http_port = 0;
+};
+
+struct Placement {
+  /// Each replica takes two ports, from here up. Without it, a run of ports that is free on this machine is chosen.
+  std::optional<std::uint16_t> base_port;
+  /// Replicas take these in turn, center by center, starting over at the end. Without any, all are on loopback.
+  std::vector<std::string> hosts;
+};
+
+/// One host name or address per line; `#` starts a comment. Throws InputError.
+std::vector<std::string> read_hosts(const std::filesystem::path& file);
+
+/// Throws InputError if the ports do not fit.
+std::vector<Place> place_replicas(std::size_t count, const Placement& placement);
+
+/// A center's own step: writes its keys, tokens and one settings file per replica, and gives its public card.
+/// `federation` is where `federation.toml` will be, seen from `folder`. Throws InputError rather than replace keys.
+Card provision_center(const std::filesystem::path& folder, const Center& center, std::span<const Place> places,
+                      const std::filesystem::path& federation);
+
+void write_federation(const std::filesystem::path& file, const FederationConfig& federation);
+
+/// All of the above for a study, where one hand holds every center. See `center_folder` for where each one goes.
+FederationConfig provision_federation(const std::filesystem::path& folder, const Membership& membership,
+                                      const Settings& settings, const Placement& placement);
+
+}  // namespace tieline::node

@@ -1,0 +1,92 @@
+#include "node/replica.hpp"
+
+#include "base/check.hpp"
+
+namespace tieline::node {
+
+Replica::Replica(Setup setup, Ports ports)
+    : setup_(std::move(setup)),
+      ports_(ports),
+      ledger_link_(ports.peers),
+      round_link_(ports.peers),
+      vault_link_(ports.siblings),
+      crew_link_(ports.siblings),
+      ledger_(ledger::Ledger::create(setup_.self, setup_.membership, setup_.grace, ports.runtime, ports.disk,
+                                     ledger_link_, ledger_events())),
+      vault_(store::Vault::create(setup_.self, setup_.membership.at(setup_.self.center), setup_.grace, setup_.retention,
+                                  ports.runtime, ports.disk, vault_link_, vault_events())),
+      library_(round::Library::create(setup_.self.center, setup_.center_key, setup_.settings.physics, ports.runtime,
+                                      *vault_)),
+      rounds_(round::Rounds::create({.self = setup_.self,
+                                     .membership = setup_.membership,
+                                     .settings = setup_.settings,
+                                     .center_key = setup_.center_key,
+                                     .runtime = ports.runtime,
+                                     .peers = round_link_,
+                                     .crew = crew_link_,
+                                     .ledger = *ledger_,
+                                     .vault = *vault_,
+                                     .library = *library_},
+                                    round_events())) {}
+
+void Replica::receive(ReplicaId from, wire::PeerEnvelope envelope) {
+  if (envelope.has_ledger()) {
+    ledger_->receive(from, envelope.ledger());
+  } else if (envelope.has_round()) {
+    rounds_->receive(from, std::move(*envelope.mutable_round()));
+  }
+}
+
+void Replica::receive(ReplicaId from, wire::CenterEnvelope envelope) {
+  check(from.center == setup_.self.center, "a center's own traffic comes from a sibling");
+  if (envelope.has_vault()) {
+    vault_->receive(from, envelope.vault());
+  } else if (envelope.has_crew()) {
+    rounds_->receive(from, std::move(*envelope.mutable_crew()));
+  }
+}
+
+ledger::Ledger::Events Replica::ledger_events() {
+  return {.enrolled = [this] { start_when_caught_up(); },
+          .decided =
+              [this](const ledger::Entry& entry) {
+                rounds_->decided(entry);
+                tell(&Observer::decided, entry);
+              }};
+}
+
+store::Vault::Events Replica::vault_events() {
+  return {
+      .healthy = [this] { start_when_caught_up(); },
+      .confirmed = [this](SnapshotId snapshot, const Digest& submission) { rounds_->confirmed(snapshot, submission); },
+      .model =
+          [this](const Digest& model) {
+            newest_model_ = model;
+            warm_newest_model();
+          }};
+}
+
+round::Rounds::Events Replica::round_events() {
+  return {.refused = [this](SnapshotId snapshot) { tell(&Observer::refused, snapshot); },
+          .finished = [this](const round::Timeline& timeline) { tell(&Observer::finished, timeline); },
+          .counted = [this](std::string_view what) { tell(&Observer::counted, what); }};
+}
+
+void Replica::start_when_caught_up() {
+  if (ready_ || !ledger_->enrolled() || !vault_->healthy()) {
+    return;
+  }
+  ready_ = true;
+  rounds_->start();
+  warm_newest_model();
+  tell(&Observer::ready);
+}
+
+// Ordering a model takes longer than solving a snapshot of it, so it is done before the first snapshot needs it.
+void Replica::warm_newest_model() {
+  if (ready_ && newest_model_) {
+    library_->load(*newest_model_, [](const auto&) {});
+  }
+}
+
+}  // namespace tieline::node

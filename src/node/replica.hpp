@@ -1,0 +1,124 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/federation.hpp"
+#include "base/ports.hpp"
+#include "ledger/ledger.hpp"
+#include "proto/envelope.pb.h"
+#include "round/library.hpp"
+#include "round/round.hpp"
+#include "store/vault.hpp"
+
+namespace tieline::node {
+
+/// One replica's protocol state machines, wired together. It does no I/O, so the node and the simulator run the same
+/// code. Use it on the protocol thread only, and let no port call back once it is destroyed.
+class Replica {
+ public:
+  struct Setup {
+    ReplicaId self;
+    Membership membership;
+    Settings settings;
+    std::string center_key;
+    /// How long a start waits for silent replicas.
+    Duration grace = std::chrono::seconds(60);
+    store::Retention retention;
+  };
+
+  struct Ports {
+    Runtime& runtime;
+    Disk& disk;
+    Link<wire::PeerEnvelope>& peers;
+    Link<wire::CenterEnvelope>& siblings;
+  };
+
+  /// Any of these may be left empty.
+  struct Observer {
+    /// The ledger is enrolled, the vault is healthy and the rounds have started. Called once.
+    Task ready;
+    /// As Ledger::Events::decided, after the rounds have been told.
+    std::function<void(const ledger::Entry&)> decided;
+    /// These three are those of Rounds::Events.
+    std::function<void(SnapshotId)> refused;
+    std::function<void(const round::Timeline&)> finished;
+    std::function<void(std::string_view what)> counted;
+  };
+
+  /// Starts at once. An observer that subscribes before the protocol thread's next task misses nothing.
+  Replica(Setup setup, Ports ports);
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
+
+  void subscribe(Observer observer) { observers_.push_back(std::move(observer)); }
+
+  void receive(ReplicaId from, wire::PeerEnvelope envelope);
+  void receive(ReplicaId from, wire::CenterEnvelope envelope);
+
+  [[nodiscard]] bool ready() const { return ready_; }
+  [[nodiscard]] bool connected(ReplicaId replica) const { return ports_.peers.connected(replica); }
+  [[nodiscard]] const Setup& setup() const { return setup_; }
+  [[nodiscard]] Runtime& runtime() const { return ports_.runtime; }
+  [[nodiscard]] ledger::Ledger& ledger() const { return *ledger_; }
+  [[nodiscard]] store::Vault& vault() const { return *vault_; }
+  [[nodiscard]] round::Library& library() const { return *library_; }
+  [[nodiscard]] round::Rounds& rounds() const { return *rounds_; }
+
+ private:
+  /// Carries one part's messages in their field of an envelope.
+  template <typename Message, typename Envelope, Message* (Envelope::*Field)()>
+  class Enclosing final : public Link<Message> {
+   public:
+    explicit Enclosing(Link<Envelope>& carrier) : carrier_(carrier) {}
+
+    void send(std::span<const ReplicaId> to, Message message) override {
+      Envelope envelope;
+      *(envelope.*Field)() = std::move(message);
+      carrier_.send(to, std::move(envelope));
+    }
+    [[nodiscard]] bool connected(ReplicaId replica) const override { return carrier_.connected(replica); }
+
+   private:
+    Link<Envelope>& carrier_;
+  };
+
+  [[nodiscard]] ledger::Ledger::Events ledger_events();
+  [[nodiscard]] store::Vault::Events vault_events();
+  [[nodiscard]] round::Rounds::Events round_events();
+  void start_when_caught_up();
+  void warm_newest_model();
+
+  template <typename Event, typename... Arguments>
+  void tell(Event Observer::* event, const Arguments&... arguments) const {
+    for (const Observer& observer : observers_) {
+      if (observer.*event) {
+        (observer.*event)(arguments...);
+      }
+    }
+  }
+
+  Setup setup_;
+  Ports ports_;
+  std::vector<Observer> observers_;
+  bool ready_ = false;
+  std::optional<Digest> newest_model_;
+
+  Enclosing<peer::LedgerMessage, wire::PeerEnvelope, &wire::PeerEnvelope::mutable_ledger> ledger_link_;
+  Enclosing<peer::RoundMessage, wire::PeerEnvelope, &wire::PeerEnvelope::mutable_round> round_link_;
+  Enclosing<center::VaultMessage, wire::CenterEnvelope, &wire::CenterEnvelope::mutable_vault> vault_link_;
+  Enclosing<center::CrewMessage, wire::CenterEnvelope, &wire::CenterEnvelope::mutable_crew> crew_link_;
+
+  std::unique_ptr<ledger::Ledger> ledger_;
+  std::unique_ptr<store::Vault> vault_;
+  std::unique_ptr<round::Library> library_;
+  std::unique_ptr<round::Rounds> rounds_;
+};
+
+}  // namespace tieline::node

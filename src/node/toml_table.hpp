@@ -1,0 +1,47 @@
+#pragma once
+
+#include <toml++/toml.h>
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <initializer_list>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace tieline::node {
+
+/// A table in a settings file. Whatever is missing, misspelt or out of range throws InputError with the file and line.
+class TomlTable {
+ public:
+  static TomlTable read(const std::filesystem::path& file);
+
+  /// A misspelt key would otherwise leave a default in force unnoticed.
+  void allow_only(std::initializer_list<std::string_view> keys) const;
+  [[noreturn]] void refuse(std::string_view key, std::string_view cause) const;
+
+  [[nodiscard]] bool has(std::string_view key) const { return table_->contains(key); }
+  [[nodiscard]] std::string text(std::string_view key) const;
+  [[nodiscard]] std::vector<std::string> texts(std::string_view key) const;
+  [[nodiscard]] bool flag(std::string_view key) const;
+  [[nodiscard]] std::int64_t integer(std::string_view key, std::int64_t least, std::int64_t most) const;
+  [[nodiscard]] double number(std::string_view key, double least, double most) const;
+  /// Absolute. A relative one counts from the settings file.
+  [[nodiscard]] std::filesystem::path path(std::string_view key) const;
+  [[nodiscard]] TomlTable table(std::string_view key) const;
+  [[nodiscard]] std::vector<TomlTable> tables(std::string_view key) const;
+
+ private:
+  TomlTable(std::filesystem::path file, std::shared_ptr<const toml::table> table)
+      : file_(std::move(file)), table_(std::move(table)) {}
+
+  [[nodiscard]] const toml::node& at(std::string_view key, toml::node_type type, std::string_view expected) const;
+  [[nodiscard]] const toml::array& list(std::string_view key, toml::node_type type, std::string_view expected) const;
+
+  std::filesystem::path file_;
+  std::shared_ptr<const toml::table> table_;  ///< Shares ownership of the whole document.
+};
+
+}  // namespace tieline::node
