@@ -1,0 +1,102 @@
+#include "store/blob_files.hpp"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <zstd.h>
+
+#include <cerrno>
+#include <system_error>
+#include <utility>
+
+#include "base/check.hpp"
+#include "store/file.hpp"
+
+namespace tieline::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// zstd stores a block as it is where compression does not pay.
+std::string compress(std::string_view content) {
+  std::string packed(ZSTD_compressBound(content.size()), '\0');
+  const std::size_t size = ZSTD_compress(packed.data(), packed.size(), content.data(), content.size(), 1);
+  check(ZSTD_isError(size) == 0, "zstd compresses within its own bound");
+  packed.resize(size);
+  return packed;
+}
+
+std::optional<std::string> decompress(std::string_view packed) {
+  // A damaged header may claim any size. No blob passes protobuf's limit, and zstd's two error values lie above it.
+  constexpr std::uint64_t largest_bytes = std::uint64_t{2} << 30;
+  const std::uint64_t size = ZSTD_getFrameContentSize(packed.data(), packed.size());
+  if (size > largest_bytes) {
+    return std::nullopt;
+  }
+  std::string content(size, '\0');
+  if (ZSTD_decompress(content.data(), content.size(), packed.data(), packed.size()) != size) {
+    return std::nullopt;
+  }
+  return content;
+}
+
+}  // namespace
+
+BlobFiles::BlobFiles(fs::path folder, fs::path damaged) : folder_(std::move(folder)), damaged_(std::move(damaged)) {
+  fs::create_directory(folder_, folder_.parent_path());
+  for (const char digit : std::string_view("0123456789abcdef")) {
+    fs::create_directory(folder_ / std::string(1, digit), folder_);
+  }
+  if (!sync_path(folder_)) {
+    throw std::system_error(errno, std::generic_category(), folder_);
+  }
+}
+
+bool BlobFiles::put(const Blob& blob) const {
+  const fs::path path = path_of(blob.digest);
+  // A good file is never rewritten, since it may be a confirmed copy. It may still be unsynced, left by a killed
+  // process. A new file needs no temporary name: a torn one fails its digest.
+  if (get(blob.digest)) {
+    return sync_path(path) && sync_path(path.parent_path());
+  }
+  const File file(path, O_WRONLY | O_CREAT | O_EXCL);
+  if (file.write(compress(*blob.content)) && file.sync() && sync_path(path.parent_path())) {
+    return true;
+  }
+  spdlog::error("cannot write {}: {}", path.string(), std::generic_category().message(errno));
+  if (file.is_open()) {
+    erase(blob.digest);
+  }
+  return false;
+}
+
+std::optional<Blob> BlobFiles::get(const Digest& digest) const {
+  const fs::path path = path_of(digest);
+  const File file(path, O_RDONLY);
+  if (!file.is_open()) {
+    return std::nullopt;
+  }
+  if (auto content = decompress(file.read().value_or(""))) {
+    if (Blob blob = Blob::of(std::move(*content)); blob.digest == digest) {
+      return blob;
+    }
+  }
+  spdlog::warn("{} is damaged, and is set aside in {}", path.string(), damaged_.string());
+  std::error_code failure;
+  fs::rename(path, damaged_ / path.filename(), failure);
+  if (failure) {
+    erase(digest);
+  }
+  return std::nullopt;
+}
+
+void BlobFiles::erase(const Digest& digest) const {
+  std::error_code ignored;
+  fs::remove(path_of(digest), ignored);
+}
+
+fs::path BlobFiles::path_of(const Digest& digest) const {
+  const std::string name = digest.hex();
+  return folder_ / name.substr(0, 1) / name;
+}
+
+}  // namespace tieline::store

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/digest.hpp"
+
+namespace tieline::store {
+
+/// Blobs as one zstd file each. Calls block, and may run side by side for different digests.
+class BlobFiles {
+ public:
+  /// Files that do not match their names are moved to `damaged`.
+  BlobFiles(std::filesystem::path folder, std::filesystem::path damaged);
+
+  /// True once the content and its folder entry are synced.
+  [[nodiscard]] bool put(const Blob& blob) const;
+  [[nodiscard]] std::optional<Blob> get(const Digest& digest) const;
+  void erase(const Digest& digest) const;
+
+ private:
+  [[nodiscard]] std::filesystem::path path_of(const Digest& digest) const;
+
+  std::filesystem::path folder_;
+  std::filesystem::path damaged_;
+};
+
+}  // namespace tieline::store

@@ -1,0 +1,157 @@
+#include "store/database.hpp"
+
+#include <spdlog/spdlog.h>
+#include <sqlite3.h>
+
+#include <algorithm>
+#include <boost/crc.hpp>
+
+namespace tieline::store {
+namespace {
+
+constexpr int checkpoint_pages = 1000;
+constexpr int busy_timeout_ms = 10'000;
+
+std::int64_t checksum(std::string_view key, std::string_view value) {
+  boost::crc_32_type crc;
+  crc.process_bytes(key.data(), key.size());
+  crc.process_byte(key.size());
+  crc.process_bytes(value.data(), value.size());
+  return crc.checksum();
+}
+
+void bind_bytes(sqlite3_stmt* statement, int place, std::string_view bytes) {
+  // A null pointer would bind NULL, not an empty value.
+  sqlite3_bind_blob64(statement, place, bytes.empty() ? "" : bytes.data(), bytes.size(), SQLITE_STATIC);
+}
+
+std::string_view column(sqlite3_stmt* statement, int place) {
+  const auto* bytes = static_cast<const char*>(sqlite3_column_blob(statement, place));
+  return {bytes, static_cast<std::size_t>(sqlite3_column_bytes(statement, place))};
+}
+
+void verify_row(sqlite3_stmt* statement) {
+  if (sqlite3_column_type(statement, 0) != SQLITE_BLOB ||
+      checksum(column(statement, 0), column(statement, 1)) != sqlite3_column_int64(statement, 2)) {
+    throw Damaged("a row does not match its checksum");
+  }
+}
+
+int note_log_pages(void* log_pages, sqlite3* /*connection*/, const char* /*name*/, int pages) {
+  *static_cast<int*>(log_pages) = pages;
+  return SQLITE_OK;
+}
+
+}  // namespace
+
+void Database::Close::operator()(sqlite3* connection) const {
+  sqlite3_close(connection);
+}
+
+void Database::Close::operator()(sqlite3_stmt* statement) const {
+  sqlite3_finalize(statement);
+}
+
+Database::Database(const std::filesystem::path& file) {
+  sqlite3* opened = nullptr;
+  const int code = sqlite3_open_v2(file.c_str(), &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, nullptr);
+  connection_.reset(opened);
+  require(code);
+  sqlite3_busy_timeout(opened, busy_timeout_ms);
+  sqlite3_wal_hook(opened, note_log_pages, &log_pages_);
+  require(sqlite3_exec(opened,
+                       "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
+                       "CREATE TABLE IF NOT EXISTS rows (key BLOB PRIMARY KEY, value BLOB, checksum) WITHOUT ROWID",
+                       nullptr, nullptr, nullptr));
+  put_ = prepare("REPLACE INTO rows (key, value, checksum) VALUES (?, ?, ?)");
+  erase_ = prepare("DELETE FROM rows WHERE key = ?");
+  scan_ = prepare("SELECT key, value, checksum FROM rows WHERE key >= ? AND key < ? ORDER BY key");
+}
+
+void Database::verify() {
+  if (sqlite3_db_readonly(connection_.get(), "main") != 0) {
+    throw Damaged("its header forbids writing");
+  }
+  const Statement structure = prepare("PRAGMA quick_check(1)");
+  require(sqlite3_step(structure.get()));
+  if (const auto verdict = column(structure.get(), 0); verdict != "ok") {
+    throw Damaged(std::string(verdict));
+  }
+  const Statement rows = prepare("SELECT key, value, checksum FROM rows");
+  int code = SQLITE_OK;
+  while ((code = sqlite3_step(rows.get())) == SQLITE_ROW) {
+    verify_row(rows.get());
+  }
+  require(code);
+}
+
+bool Database::commit(std::span<const Disk::Write> writes) {
+  if (execute("BEGIN IMMEDIATE") && std::ranges::all_of(writes, [this](const auto& write) { return apply(write); }) &&
+      execute("COMMIT")) {
+    return true;
+  }
+  spdlog::error("cannot write {}: {}", sqlite3_db_filename(connection_.get(), "main"),
+                sqlite3_errmsg(connection_.get()));
+  if (sqlite3_get_autocommit(connection_.get()) == 0) {
+    execute("ROLLBACK");
+  }
+  // An emptied log is room for the next commits.
+  log_pages_ = checkpoint_pages;
+  return false;
+}
+
+void Database::checkpoint() {
+  if (log_pages_ >= checkpoint_pages && execute("PRAGMA wal_checkpoint(RESTART)")) {
+    log_pages_ = 0;
+  }
+}
+
+std::vector<Disk::Row> Database::scan(std::string_view first, std::string_view end, std::size_t limit) {
+  sqlite3_stmt* statement = scan_.get();
+  bind_bytes(statement, 1, first);
+  bind_bytes(statement, 2, end);
+  std::vector<Disk::Row> rows;
+  while (rows.size() < limit && sqlite3_step(statement) == SQLITE_ROW) {
+    verify_row(statement);
+    rows.emplace_back(column(statement, 0), column(statement, 1));
+  }
+  require(sqlite3_reset(statement));
+  return rows;
+}
+
+Database::Statement Database::prepare(const char* sql) {
+  sqlite3_stmt* statement = nullptr;
+  require(sqlite3_prepare_v2(connection_.get(), sql, -1, &statement, nullptr));
+  return Statement(statement);
+}
+
+bool Database::execute(const char* sql) {
+  return succeeded(sqlite3_exec(connection_.get(), sql, nullptr, nullptr, nullptr));
+}
+
+bool Database::apply(const Disk::Write& write) {
+  sqlite3_stmt* statement = write.value ? put_.get() : erase_.get();
+  bind_bytes(statement, 1, write.key);
+  if (write.value) {
+    bind_bytes(statement, 2, *write.value);
+    sqlite3_bind_int64(statement, 3, checksum(write.key, *write.value));
+  }
+  sqlite3_step(statement);
+  return succeeded(sqlite3_reset(statement));
+}
+
+bool Database::succeeded(int code) {
+  // The statements are fixed, so a plain error means that the stored schema has changed under them.
+  if (code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR) {
+    throw Damaged(sqlite3_errmsg(connection_.get()));
+  }
+  return code == SQLITE_OK || code == SQLITE_ROW || code == SQLITE_DONE;
+}
+
+void Database::require(int code) {
+  if (!succeeded(code)) {
+    throw std::runtime_error(sqlite3_errmsg(connection_.get()));
+  }
+}
+
+}  // namespace tieline::store

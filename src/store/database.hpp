@@ -1,0 +1,58 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <stdexcept>
+#include <string_view>
+#include <vector>
+
+#include "base/ports.hpp"
+
+struct sqlite3;
+struct sqlite3_stmt;
+
+namespace tieline::store {
+
+/// The database's files are not what was written.
+class Damaged : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// One connection to the SQLite file of rows, for one thread at a time. SQLite checks only its own structure, so
+/// every row carries a checksum. Any call may throw Damaged.
+class Database {
+ public:
+  explicit Database(const std::filesystem::path& file);
+
+  /// Reads every page and every row.
+  void verify();
+  /// False if the disk refused. Nothing has changed then.
+  [[nodiscard]] bool commit(std::span<const Disk::Write> writes);
+  /// Empties the write-ahead log if it is long. SQLite would do so inside a commit that someone waits for.
+  void checkpoint();
+  [[nodiscard]] std::vector<Disk::Row> scan(std::string_view first, std::string_view end, std::size_t limit);
+
+ private:
+  struct Close {
+    void operator()(sqlite3* connection) const;
+    void operator()(sqlite3_stmt* statement) const;
+  };
+  using Statement = std::unique_ptr<sqlite3_stmt, Close>;
+
+  Statement prepare(const char* sql);
+  bool execute(const char* sql);
+  bool apply(const Disk::Write& write);
+  /// These two throw Damaged if `code` says so. `require` throws on other failures too.
+  bool succeeded(int code);
+  void require(int code);
+
+  std::unique_ptr<sqlite3, Close> connection_;
+  Statement put_;
+  Statement erase_;
+  Statement scan_;
+  int log_pages_ = 0;
+};
+
+}  // namespace tieline::store

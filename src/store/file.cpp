@@ -1,0 +1,58 @@
+#include "store/file.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+namespace tieline::store {
+
+File::File(const std::filesystem::path& path, int flags)
+    : descriptor_(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {}
+
+File::~File() {
+  if (is_open()) {
+    ::close(descriptor_);
+  }
+}
+
+std::optional<std::string> File::read() const {
+  struct stat status{};
+  if (!is_open() || ::fstat(descriptor_, &status) != 0) {
+    return std::nullopt;
+  }
+  std::string bytes(status.st_size, '\0');
+  for (std::size_t filled = 0; filled < bytes.size();) {
+    const auto count = ::read(descriptor_, bytes.data() + filled, bytes.size() - filled);
+    if (count <= 0) {
+      return std::nullopt;
+    }
+    filled += count;
+  }
+  return bytes;
+}
+
+bool File::write(std::string_view bytes) const {
+  while (is_open() && !bytes.empty()) {
+    const auto count = ::write(descriptor_, bytes.data(), bytes.size());
+    if (count <= 0) {
+      return false;
+    }
+    bytes.remove_prefix(count);
+  }
+  return is_open();
+}
+
+bool File::sync() const {
+  return is_open() && ::fsync(descriptor_) == 0;
+}
+
+bool File::lock() const {
+  return ::flock(descriptor_, LOCK_EX | LOCK_NB) == 0;
+}
+
+bool sync_path(const std::filesystem::path& path) {
+  return File(path, O_RDONLY).sync();
+}
+
+}  // namespace tieline::store

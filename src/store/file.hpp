@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace tieline::store {
+
+/// An open file or folder. A new file is readable by its owner only. After a failure, `errno` has the cause.
+class File {
+ public:
+  File(const std::filesystem::path& path, int flags);
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+  ~File();
+
+  [[nodiscard]] bool is_open() const { return descriptor_ >= 0; }
+  [[nodiscard]] std::optional<std::string> read() const;
+  [[nodiscard]] bool write(std::string_view bytes) const;
+  [[nodiscard]] bool sync() const;
+  /// Fails if another open file has the lock.
+  [[nodiscard]] bool lock() const;
+
+ private:
+  int descriptor_;
+};
+
+/// Syncs a file's content, or a folder's entries.
+[[nodiscard]] bool sync_path(const std::filesystem::path& path);
+
+}  // namespace tieline::store

@@ -1,0 +1,207 @@
+#include "store/file_disk.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <utility>  // Boost 1.74 uses std::exchange without including it.
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/strand.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <cerrno>
+#include <mutex>
+#include <regex>
+#include <system_error>
+
+#include "base/check.hpp"
+#include "store/blob_files.hpp"
+#include "store/database.hpp"
+#include "store/file.hpp"
+
+namespace tieline::store {
+namespace {
+
+namespace asio = boost::asio;
+namespace fs = std::filesystem;
+
+constexpr std::string_view format_version = "1";
+/// They mostly wait for the disk. There are enough for all blobs of a seal to share one journal commit.
+constexpr std::size_t blob_threads = 8;
+
+void require(bool succeeded, const fs::path& path) {
+  if (!succeeded) {
+    throw std::system_error(errno, std::generic_category(), path);
+  }
+}
+
+/// A file that names no version is new or damaged. The rows and blobs have checks of their own.
+void settle_format(const fs::path& path) {
+  const std::string text = File(path, O_RDONLY).read().value_or("").substr(0, 100);
+  std::smatch match;
+  if (!std::regex_search(text, match, std::regex("^tieline-store ([0-9]+)"))) {
+    const File file(path, O_WRONLY | O_CREAT | O_TRUNC);
+    require(file.write(fmt::format("tieline-store {}\n", format_version)) && file.sync(), path);
+  } else if (match.str(1) != format_version) {
+    throw std::runtime_error(
+        fmt::format("it has storage format {}, and this program reads format {}", match.str(1), format_version));
+  }
+}
+
+std::unique_ptr<File> claim(const fs::path& folder) {
+  if (fs::create_directories(folder)) {
+    require(sync_path(folder / ".."), folder);
+  }
+  auto lock = std::make_unique<File>(folder / "lock", O_RDWR | O_CREAT);
+  require(lock->is_open(), folder / "lock");
+  if (!lock->lock()) {
+    throw std::runtime_error("another process is using it");
+  }
+  settle_format(folder / "format");
+  fs::permissions(folder, fs::perms::owner_all);
+  fs::create_directory(folder / "damaged", folder);
+  return lock;
+}
+
+std::unique_ptr<Database> open_rows(const fs::path& file) {
+  // SQLite gives its other files the permissions of this one.
+  require(File(file, O_RDWR | O_CREAT).is_open(), file);
+  auto database = std::make_unique<Database>(file);
+  database->verify();
+  return database;
+}
+
+std::unique_ptr<Database> open_or_replace_rows(const fs::path& folder) {
+  try {
+    return open_rows(folder / "rows.db");
+  } catch (const Damaged& damage) {
+    spdlog::error("{} is damaged ({}), and is set aside in {}; this replica starts empty and copies from its siblings",
+                  (folder / "rows.db").string(), damage.what(), (folder / "damaged").string());
+  }
+  // The log goes first: it must never meet a new database.
+  for (const char* name : {"rows.db-shm", "rows.db-wal", "rows.db"}) {
+    if (fs::exists(folder / name)) {
+      fs::rename(folder / name, folder / "damaged" / name);
+    }
+  }
+  return open_rows(folder / "rows.db");
+}
+
+/// A replica cannot go on without rows that it has promised to keep. Its next start sets a damaged database aside.
+template <typename Work>
+auto or_stop(const Work& work) {
+  try {
+    return work();
+  } catch (const std::runtime_error& error) {
+    broken_invariant(fmt::format("the database can be read ({}); start this replica again", error.what()),
+                     std::source_location::current());
+  }
+}
+
+class FileDisk final : public Disk {
+ public:
+  FileDisk(const fs::path& folder, std::function<void(Task)> post)
+      : post_(std::move(post)),
+        lock_(claim(folder)),
+        writer_(open_or_replace_rows(folder)),
+        reader_(folder / "rows.db"),
+        files_(folder / "blobs", folder / "damaged") {
+    require(sync_path(folder), folder);
+    for (int first_byte = 0; first_byte < 256; ++first_byte) {
+      strands_.emplace_back(blob_pool_.get_executor());
+    }
+  }
+
+  ~FileDisk() override {
+    row_pool_.join();
+    blob_pool_.join();
+  }
+
+  void commit(std::vector<Write> writes, Synced done) override {
+    const std::lock_guard guard(group_mutex_);
+    std::ranges::move(writes, std::back_inserter(group_.writes));
+    group_.waiting.push_back(std::move(done));
+    if (group_.waiting.size() == 1) {
+      asio::post(row_pool_, [this] { commit_group(); });
+    }
+  }
+
+  std::optional<std::string> get(std::string_view key) const override {
+    auto rows = scan(key, std::string(key) + '\0', 1);
+    return rows.empty() ? std::nullopt : std::optional(std::move(rows.front().second));
+  }
+
+  std::vector<Row> scan(std::string_view first, std::string_view end, std::size_t limit) const override {
+    const std::lock_guard guard(reader_mutex_);
+    return or_stop([&] { return reader_.scan(first, end, limit); });
+  }
+
+  void put_blob(Blob blob, Synced done) override {
+    const auto& strand = strand_of(blob.digest);
+    asio::post(strand, [this, blob = std::move(blob), done = std::move(done)]() mutable {
+      post_([done = std::move(done), synced = files_.put(blob)] { done(synced); });
+    });
+  }
+
+  void get_blob(const Digest& digest, std::function<void(std::optional<Blob>)> done) override {
+    asio::post(strand_of(digest), [this, digest, done = std::move(done)]() mutable {
+      post_([done = std::move(done), blob = files_.get(digest)] { done(blob); });
+    });
+  }
+
+  void erase_blob(const Digest& digest) override {
+    asio::post(strand_of(digest), [this, digest] { files_.erase(digest); });
+  }
+
+ private:
+  using Strand = asio::strand<asio::thread_pool::executor_type>;
+
+  /// The commits that came while the last sync ran. They share the next.
+  struct Group {
+    std::vector<Write> writes;
+    std::vector<Synced> waiting;
+  };
+
+  /// Keeps the calls for one digest in order.
+  const Strand& strand_of(const Digest& digest) const { return strands_[digest.value.front()]; }
+
+  Group take_group() {
+    const std::lock_guard guard(group_mutex_);
+    return std::exchange(group_, {});
+  }
+
+  void commit_group() {
+    Group group = take_group();
+    const bool synced = or_stop([&] { return writer_->commit(group.writes); });
+    post_([waiting = std::move(group.waiting), synced] {
+      for (const Synced& done : waiting) {
+        done(synced);
+      }
+    });
+    or_stop([&] { writer_->checkpoint(); });
+  }
+
+  std::function<void(Task)> post_;
+  std::unique_ptr<File> lock_;
+  std::unique_ptr<Database> writer_;
+  mutable std::mutex reader_mutex_;
+  mutable Database reader_;
+  BlobFiles files_;
+  std::mutex group_mutex_;
+  Group group_;
+  asio::thread_pool row_pool_{1};
+  asio::thread_pool blob_pool_{blob_threads};
+  std::vector<Strand> strands_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> open_disk(const fs::path& folder, std::function<void(Task)> post) {
+  try {
+    return std::make_unique<FileDisk>(folder, std::move(post));
+  } catch (const std::runtime_error& error) {
+    throw InputError(fmt::format("cannot use the data folder {}: {}", folder.string(), error.what()));
+  }
+}
+
+}  // namespace tieline::store
