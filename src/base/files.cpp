@@ -1,0 +1,54 @@
+#include "base/files.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdio>
+#include <memory>
+#include <system_error>
+
+#include "base/check.hpp"
+
+namespace tieline {
+namespace {
+
+using File = std::unique_ptr<std::FILE, decltype([](std::FILE* file) { std::fclose(file); })>;
+
+[[noreturn]] void fail(std::string_view action, const std::filesystem::path& path) {
+  throw InputError(fmt::format("cannot {} {}: {}", action, path.string(), std::generic_category().message(errno)));
+}
+
+}  // namespace
+
+std::string read_file(const std::filesystem::path& path) {
+  const File file(std::fopen(path.c_str(), "rbe"));
+  if (!file) {
+    fail("read", path);
+  }
+  std::string content;
+  std::array<char, 65536> block{};
+  while (std::feof(file.get()) == 0) {
+    content.append(block.data(), std::fread(block.data(), 1, block.size(), file.get()));
+    if (std::ferror(file.get()) != 0) {
+      fail("read", path);
+    }
+  }
+  return content;
+}
+
+void write_file(const std::filesystem::path& path, std::string_view content, FileMode mode) {
+  const auto bits = static_cast<mode_t>(mode);
+  const int descriptor = ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, bits);
+  const File file(descriptor < 0 ? nullptr : ::fdopen(descriptor, "wb"));
+  // A file that was there already has kept its old mode.
+  if (!file || (mode == FileMode::owner_only && ::fchmod(descriptor, bits) != 0) ||
+      std::fwrite(content.data(), 1, content.size(), file.get()) != content.size() || std::fflush(file.get()) != 0) {
+    fail("write", path);
+  }
+}
+
+}  // namespace tieline

@@ -1,0 +1,18 @@
+#pragma once
+
+// Whole files. Failures throw InputError, naming the path and the cause.
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace tieline {
+
+enum class FileMode { everyone = 0644, owner_only = 0600 };
+
+std::string read_file(const std::filesystem::path& path);
+
+/// Creates or replaces the file, without syncing it. The mode holds before any content is written.
+void write_file(const std::filesystem::path& path, std::string_view content, FileMode mode = FileMode::everyone);
+
+}  // namespace tieline

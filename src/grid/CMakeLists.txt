@@ -1,0 +1,2 @@
+find_library(METIS_LIBRARY metis REQUIRED)
+tieline_library(grid tieline_base tieline_proto ${METIS_LIBRARY})

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <initializer_list>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace tieline::grid {
+
+/// Reads a table as spreadsheets and energy-management systems export it: any of four separators, either decimal
+/// mark, quotes, title and blank rows, and columns in any order and letter case. Every failure throws InputError.
+class CsvReader {
+ public:
+  /// Finds the header, which must name all of `columns`. One of them is "element". Cells are then asked for by their
+  /// position in `columns`.
+  CsvReader(std::string_view text, std::string_view file_name, std::initializer_list<std::string_view> columns);
+
+  /// Moves to the next row with content. False at the end of the file.
+  bool next();
+  /// Whether only blank rows follow.
+  [[nodiscard]] bool at_last_row() const;
+  [[nodiscard]] std::size_t line() const { return row_line_; }
+
+  /// Without quotes and surrounding spaces; valid until `next`.
+  [[nodiscard]] std::string_view text(std::size_t column) const {
+    return places_[column] < cells_.size() ? cells_[places_[column]] : std::string_view();
+  }
+  [[nodiscard]] std::int64_t integer(std::size_t column) const;
+  double number(std::size_t column);
+
+  [[noreturn]] void fail(std::string_view cause) const;
+
+ private:
+  /// What the file's numbers have shown about their decimal mark.
+  struct DecimalMark {
+    char symbol = 0;
+    bool certain = false;  ///< It cannot be a thousands separator.
+    std::size_t first_line = 0;
+    std::string first_number;
+  };
+
+  void rewind();
+  void read_row();
+  std::string_view read_quoted_cell();
+  [[nodiscard]] bool row_is_header() const;
+  bool find_header(std::vector<std::string_view>& closest_missing);
+  void check_title_rows();
+  void check_other_columns();
+  void note_decimal_mark(std::string_view number, std::size_t place);
+
+  std::string_view text_;
+  std::string_view file_name_;
+  std::vector<std::string_view> columns_;
+  std::vector<std::size_t> places_;  ///< Of each column within a row.
+  std::vector<bool> may_hold_text_;  ///< By place.
+  char separator_ = ',';
+  std::size_t offset_ = 0;
+  std::size_t next_line_ = 1;
+  std::size_t row_line_ = 0;
+  bool open_quote_ = false;
+  std::vector<std::string_view> cells_;
+  std::deque<std::string> unescaped_;  ///< Backs the cells that held doubled quotes.
+  DecimalMark mark_;
+};
+
+/// `text` as one cell, which CsvReader reads back unchanged.
+std::string csv_cell(std::string_view text);
+
+}  // namespace tieline::grid

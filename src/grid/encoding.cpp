@@ -1,0 +1,200 @@
+#include "grid/encoding.hpp"
+
+#include <fmt/core.h>
+
+#include <concepts>
+#include <stdexcept>
+#include <tuple>
+#include <type_traits>
+
+#include "grid/fields.hpp"
+#include "proto/grid.pb.h"
+
+namespace tieline::grid {
+namespace {
+
+constexpr std::uint32_t stored_format = 1;
+
+using Numbers = google::protobuf::RepeatedField<double>;
+
+auto columns(Bus& bus) {
+  return std::tie(bus.number, bus.type, bus.pd_mw, bus.qd_mvar, bus.gs_mw, bus.bs_mvar, bus.area, bus.vm_pu, bus.va_deg,
+                  bus.base_kv, bus.zone, bus.vmax_pu, bus.vmin_pu);
+}
+
+auto columns(Generator& unit) {
+  return std::tie(unit.element, unit.bus, unit.pg_mw, unit.qg_mvar, unit.qmax_mvar, unit.qmin_mvar, unit.vg_pu,
+                  unit.in_service, unit.pmax_mw, unit.pmin_mw);
+}
+
+auto columns(Circuit& circuit) {
+  return std::tie(circuit.r_pu, circuit.x_pu, circuit.b_pu, circuit.ratings.a_mva, circuit.ratings.b_mva,
+                  circuit.ratings.c_mva, circuit.tap, circuit.shift_deg, circuit.in_service);
+}
+
+auto columns(Branch& branch) {
+  return std::tuple_cat(std::tie(branch.element, branch.from, branch.to), columns(branch.circuit));
+}
+
+auto columns(HalfTie& tie) {
+  return std::tuple_cat(std::tie(tie.id, tie.element, tie.peer, tie.bus, tie.from_end, tie.base_kv),
+                        columns(tie.circuit));
+}
+
+auto columns(DcTerminal& terminal) {
+  return std::tie(terminal.element, terminal.bus, terminal.p_mw, terminal.q_mvar, terminal.in_service);
+}
+
+void require(bool holds, std::string_view what) {
+  if (!holds) {
+    throw std::runtime_error(fmt::format("the stored {} is damaged, or is something else", what));
+  }
+}
+
+/// Adding 0 turns -0 into 0, so that equal values give equal bytes.
+template <typename Value>
+double stored(Value value) {
+  if constexpr (std::is_enum_v<Value>) {
+    return raw(value);
+  } else {
+    return static_cast<double>(value) + 0.0;
+  }
+}
+
+template <typename Value>
+void restore(Value& value, double number) {
+  if constexpr (std::is_enum_v<Value>) {
+    value = static_cast<Value>(static_cast<std::underlying_type_t<Value>>(number));
+  } else {
+    value = static_cast<Value>(number);
+  }
+}
+
+template <typename Row>
+void encode_table(const std::vector<Row>& rows, Numbers& numbers) {
+  for (Row row : rows) {
+    std::apply([&](const auto&... values) { (numbers.Add(stored(values)), ...); }, columns(row));
+  }
+}
+
+template <typename Row>
+std::vector<Row> decode_table(const Numbers& numbers) {
+  constexpr std::size_t width = std::tuple_size_v<decltype(columns(std::declval<Row&>()))>;
+  require(numbers.size() % width == 0, "model");
+  std::vector<Row> rows(numbers.size() / width);
+  const double* next = numbers.data();
+  for (Row& row : rows) {
+    std::apply([&](auto&... values) { (restore(values, *next++), ...); }, columns(row));
+  }
+  return rows;
+}
+
+template <typename Message>
+Message parse(std::string_view bytes, std::string_view what) {
+  Message message;
+  require(message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())), what);
+  if (message.format() != stored_format) {
+    throw std::runtime_error(fmt::format("the stored {} has format {}, and this version of Tieline reads format {}",
+                                         what, message.format(), stored_format));
+  }
+  require(message.GetReflection()->GetUnknownFields(message).empty(), what);
+  return message;
+}
+
+void require_position(std::int32_t position, const auto& table) {
+  require(position >= 0 && position < table.size(), "model");
+}
+
+std::vector<std::int32_t> decode_positions(const google::protobuf::RepeatedField<std::int32_t>& positions,
+                                           const auto& table) {
+  for (const std::int32_t position : positions) {
+    require_position(position, table);
+  }
+  return {positions.begin(), positions.end()};
+}
+
+template <typename Row>
+void require_buses(const Grid& grid, const std::vector<Row>& rows, BusIndex Row::* end) {
+  for (const Row& row : rows) {
+    require_position(row.*end, grid.buses);
+  }
+}
+
+}  // namespace
+
+std::string encode(const Model& model) {
+  center::GridModel message;
+  message.set_format(stored_format);
+  message.set_base_mva(model.grid.base_mva);
+  encode_table(model.grid.buses, *message.mutable_buses());
+  encode_table(model.grid.generators, *message.mutable_generators());
+  encode_table(model.grid.branches, *message.mutable_branches());
+  encode_table(model.grid.ties, *message.mutable_ties());
+  encode_table(model.grid.dc_terminals, *message.mutable_dc_terminals());
+  for (const Outage& outage : model.outages) {
+    auto& entry = *message.add_outages();
+    entry.set_id(outage.id);
+    entry.mutable_branches()->Assign(outage.branches.begin(), outage.branches.end());
+    entry.mutable_ties()->Assign(outage.ties.begin(), outage.ties.end());
+    entry.mutable_generators()->Assign(outage.generators.begin(), outage.generators.end());
+  }
+  return message.SerializeAsString();
+}
+
+Model decode_model(std::string_view bytes) {
+  const auto message = parse<center::GridModel>(bytes, "model");
+  require(message.base_mva() > 0, "model");
+  Model model{.grid = {.base_mva = message.base_mva(),
+                       .buses = decode_table<Bus>(message.buses()),
+                       .generators = decode_table<Generator>(message.generators()),
+                       .branches = decode_table<Branch>(message.branches()),
+                       .ties = decode_table<HalfTie>(message.ties()),
+                       .dc_terminals = decode_table<DcTerminal>(message.dc_terminals())}};
+  const Grid& grid = model.grid;
+  require_buses(grid, grid.generators, &Generator::bus);
+  require_buses(grid, grid.branches, &Branch::from);
+  require_buses(grid, grid.branches, &Branch::to);
+  require_buses(grid, grid.ties, &HalfTie::bus);
+  require_buses(grid, grid.dc_terminals, &DcTerminal::bus);
+  for (const auto& entry : message.outages()) {
+    model.outages.push_back({entry.id(), decode_positions(entry.branches(), grid.branches),
+                             decode_positions(entry.ties(), grid.ties),
+                             decode_positions(entry.generators(), grid.generators)});
+  }
+  return model;
+}
+
+std::string encode(const Snapshot& snapshot) {
+  center::GridSnapshot message;
+  message.set_format(stored_format);
+  center::GridSnapshot::Column* column = nullptr;
+  std::int32_t previous = 0;
+  for (const auto& [field, index, value] : snapshot.readings) {
+    if (column == nullptr || column->field() != raw(field)) {
+      column = message.add_columns();
+      column->set_field(raw(field));
+      previous = 0;
+    }
+    column->add_index_steps(index - std::exchange(previous, index));
+    column->add_values(stored(value));
+  }
+  return message.SerializeAsString();
+}
+
+Snapshot decode_snapshot(std::string_view bytes) {
+  const auto message = parse<center::GridSnapshot>(bytes, "snapshot");
+  Snapshot snapshot;
+  snapshot.readings.reserve(bytes.size() / (sizeof(double) + 1));
+  for (const auto& column : message.columns()) {
+    require(column.field() < field_infos.size() && column.index_steps_size() == column.values_size(), "snapshot");
+    std::uint32_t index = 0;
+    for (int i = 0; i < column.values_size(); ++i) {
+      index += column.index_steps(i);
+      snapshot.readings.push_back(
+          {static_cast<Field>(column.field()), static_cast<std::int32_t>(index), column.values(i)});
+    }
+  }
+  return snapshot;
+}
+
+}  // namespace tieline::grid

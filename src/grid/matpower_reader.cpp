@@ -1,0 +1,292 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <limits>
+#include <set>
+
+#include "base/check.hpp"
+#include "grid/matlab.hpp"
+#include "grid/matpower.hpp"
+#include "grid/numbering.hpp"
+#include "grid/range.hpp"
+#include "grid/text.hpp"
+
+namespace tieline::grid {
+namespace {
+
+FieldUse field_use(std::string_view field) {
+  static const std::set<std::string_view> read = {"version", "baseMVA", "bus",       "gen", "branch",
+                                                  "dcline",  "gen_id",  "branch_id", "tie", "dc_terminal"};
+  // Costs, constraints and results of an optimal power flow, and labels.
+  static const std::set<std::string_view> ignored = {
+      "gencost", "dclinecost", "areas", "reserves", "if",   "softlims", "A",       "l",       "u",
+      "N",       "Cw",         "H",     "fparm",    "z0",   "zl",       "zu",      "f",       "et",
+      "success", "iterations", "name",  "comment",  "note", "bus_name", "gentype", "genfuel", "bus_coords"};
+  if (read.contains(field)) {
+    return FieldUse::read;
+  }
+  return ignored.contains(field) ? FieldUse::ignored : FieldUse::refused;
+}
+
+/// Takes the values of one row from left to right.
+class Row {
+ public:
+  Row(const Matrix& matrix, std::size_t index, std::string_view file_name, std::string_view table)
+      : matrix_(matrix), index_(index), file_name_(file_name), table_(table) {}
+
+  [[nodiscard]] std::int32_t ordinal() const { return static_cast<std::int32_t>(index_ + 1); }
+  void skip(std::size_t columns) { column_ += columns; }
+
+  double number(std::string_view name, Range range = Range::finite) {
+    if (column_ >= matrix_.width) {
+      fail(fmt::format("it ends before column {}, {}", column_ + 1, name));
+    }
+    const double value = matrix_.values[index_ * matrix_.width + column_++];
+    if (const auto expected = expected_instead(value, range)) {
+      fail(fmt::format("{} is {}; it must be {}", name, value, *expected));
+    }
+    return value;
+  }
+
+  template <typename Integer = std::int32_t>
+  Integer integer(std::string_view name, Integer least, Integer most = std::numeric_limits<Integer>::max()) {
+    const double value = number(name);
+    if (value != std::floor(value) || value < static_cast<double>(least) || value > static_cast<double>(most)) {
+      fail(fmt::format("{} is {}; it must be a whole number from {} to {}", name, value, least, most));
+    }
+    return static_cast<Integer>(value);
+  }
+
+  std::int64_t bus_number(std::string_view name) { return integer<std::int64_t>(name, 1, 999'999'999'999'999); }
+
+  BusIndex bus(std::string_view name, Numbering& buses) {
+    const std::int64_t number = bus_number(name);
+    const auto index = buses.find(number);
+    if (!index) {
+      fail(fmt::format("{} is {}, and there is no such bus", name, number));
+    }
+    return *index;
+  }
+
+  [[noreturn]] void fail(std::string_view cause) const {
+    reject(file_name_, matrix_.row_lines[index_], fmt::format("row {} of mpc.{}: {}", ordinal(), table_, cause));
+  }
+
+ private:
+  const Matrix& matrix_;
+  std::size_t index_;
+  std::string_view file_name_;
+  std::string_view table_;
+  std::size_t column_ = 0;
+};
+
+Bus read_bus(Row row) {
+  Bus bus{.number = row.bus_number("BUS_I"),
+          .type = static_cast<BusType>(row.integer("BUS_TYPE", 1, 4)),
+          .pd_mw = row.number("PD"),
+          .qd_mvar = row.number("QD"),
+          .gs_mw = row.number("GS"),
+          .bs_mvar = row.number("BS"),
+          .area = row.integer("BUS_AREA", 0),
+          .vm_pu = row.number("VM", Range::not_negative),
+          .va_deg = row.number("VA"),
+          .base_kv = row.number("BASE_KV", Range::not_negative),
+          .zone = row.integer("ZONE", 0),
+          .vmax_pu = row.number("VMAX", Range::upper_limit),
+          .vmin_pu = row.number("VMIN", Range::lower_limit)};
+  if (bus.vmin_pu > bus.vmax_pu) {
+    row.fail("VMIN is above VMAX");
+  }
+  // Exports give dead buses 0 pu, from which no iteration can start.
+  bus.vm_pu = bus.vm_pu == 0 ? 1 : bus.vm_pu;
+  return bus;
+}
+
+Generator read_generator(Row row, Numbering& buses) {
+  Generator unit{.element = row.ordinal(),
+                 .bus = row.bus("GEN_BUS", buses),
+                 .pg_mw = row.number("PG"),
+                 .qg_mvar = row.number("QG"),
+                 .qmax_mvar = row.number("QMAX", Range::upper_limit),
+                 .qmin_mvar = row.number("QMIN", Range::lower_limit),
+                 .vg_pu = row.number("VG")};
+  row.skip(1);  // MBASE
+  unit.in_service = row.number("GEN_STATUS") > 0;
+  unit.pmax_mw = row.number("PMAX", Range::upper_limit);
+  unit.pmin_mw = row.number("PMIN", Range::lower_limit);
+  if (const auto problem = contradiction(unit)) {
+    row.fail(*problem);
+  }
+  return unit;
+}
+
+Circuit read_circuit(Row& row) {
+  return {.r_pu = row.number("BR_R"),
+          .x_pu = row.number("BR_X"),
+          .b_pu = row.number("BR_B"),
+          .ratings = {row.number("RATE_A", Range::rating), row.number("RATE_B", Range::rating),
+                      row.number("RATE_C", Range::rating)},
+          .tap = tap_ratio(row.number("TAP", Range::tap)),
+          .shift_deg = row.number("SHIFT"),
+          .in_service = row.number("BR_STATUS", Range::status) > 0};
+}
+
+Branch read_branch(Row row, Numbering& buses) {
+  const Branch branch{row.ordinal(), row.bus("F_BUS", buses), row.bus("T_BUS", buses), read_circuit(row)};
+  if (branch.from == branch.to) {
+    row.fail("it joins a bus to itself");
+  }
+  return branch;
+}
+
+HalfTie read_tie(Row row, Numbering& buses) {
+  const HalfTie tie{.id = static_cast<TieId>(row.integer("TIE_ID", 1)),
+                    .element = row.integer("BRANCH_ID", 1),
+                    .peer = static_cast<CenterId>(row.integer("PEER", 1)),
+                    .bus = row.bus("BUS", buses),
+                    .from_end = row.number("FROM_END", Range::status) > 0,
+                    .base_kv = row.number("BASE_KV", Range::not_negative),
+                    .circuit = read_circuit(row)};
+  if (!tie.from_end && (tie.circuit.tap != 1 || tie.circuit.shift_deg != 0)) {
+    row.fail("TAP and SHIFT belong to the center at the tie's from end, and must be 0 here");
+  }
+  return tie;
+}
+
+/// As in MATPOWER, what arrives follows from PF and the losses, whatever the column PT says.
+std::array<DcTerminal, 2> read_dc_line(Row row, Numbering& buses) {
+  DcTerminal from{.element = row.ordinal(), .bus = row.bus("F_BUS", buses)};
+  DcTerminal to{.element = row.ordinal(), .bus = row.bus("T_BUS", buses)};
+  from.in_service = to.in_service = row.number("BR_STATUS", Range::status) > 0;
+  const double sent_mw = row.number("PF");
+  row.skip(1);  // PT
+  from.q_mvar = row.number("QF");
+  to.q_mvar = row.number("QT");
+  row.skip(8);  // Voltage setpoints and limits
+  const double fixed_loss_mw = row.number("LOSS0");
+  from.p_mw = 0 - sent_mw;
+  to.p_mw = sent_mw - (fixed_loss_mw + row.number("LOSS1") * sent_mw);
+  return {from, to};
+}
+
+DcTerminal read_dc_terminal(Row row, Numbering& buses) {
+  return {row.integer("LINE", 1), row.bus("BUS", buses), row.number("P"), row.number("Q"),
+          row.number("STATUS", Range::status) > 0};
+}
+
+class CaseReader {
+ public:
+  CaseReader(std::string_view text, std::string_view file_name)
+      : file_name_(file_name), fields_(read_structure(text, file_name, field_use)) {}
+
+  Grid read() {
+    Grid grid{.base_mva = read_header()};
+    for (const Row& row : rows("bus")) {
+      grid.buses.push_back(read_bus(row));
+    }
+    Numbering buses(grid, Table::bus);
+    if (const auto twin = buses.repeated()) {
+      rows("bus")[*twin].fail(fmt::format("an earlier bus has the number {} too", grid.buses[*twin].number));
+    }
+    for (const Row& row : rows("gen")) {
+      grid.generators.push_back(read_generator(row, buses));
+    }
+    renumber(grid.generators, "gen_id");
+    for (const Row& row : rows("branch")) {
+      grid.branches.push_back(read_branch(row, buses));
+    }
+    renumber(grid.branches, "branch_id");
+    read_ties(grid, buses);
+    for (const Row& row : rows("dcline")) {
+      std::ranges::copy(read_dc_line(row, buses), std::back_inserter(grid.dc_terminals));
+    }
+    for (const Row& row : rows("dc_terminal")) {
+      grid.dc_terminals.push_back(read_dc_terminal(row, buses));
+    }
+    return grid;
+  }
+
+ private:
+  /// Returns the base.
+  [[nodiscard]] double read_header() const {
+    for (const std::string_view field : {"baseMVA", "bus", "gen", "branch"}) {
+      if (!fields_.contains(field)) {
+        throw InputError(
+            fmt::format("{}: mpc.{} is missing; the file is cut off or not a MATPOWER case", file_name_, field));
+      }
+    }
+    if (const auto version = fields_.find("version");
+        version != fields_.end() && version->second.values != std::vector<double>{2}) {
+      reject(file_name_, version->second.line, "mpc.version must be '2'");
+    }
+    if (const Matrix& buses = fields_.find("bus")->second; buses.values.empty()) {
+      reject(file_name_, buses.line, "mpc.bus is empty");
+    }
+    const Matrix& base = fields_.find("baseMVA")->second;
+    if (base.values.size() != 1 || !std::isfinite(base.values[0]) || base.values[0] <= 0) {
+      reject(file_name_, base.line, "mpc.baseMVA must be one positive number");
+    }
+    return base.values[0];
+  }
+
+  [[nodiscard]] std::vector<Row> rows(std::string_view table) const {
+    std::vector<Row> found;
+    const auto field = fields_.find(table);
+    for (std::size_t i = 0; field != fields_.end() && i < field->second.row_lines.size(); ++i) {
+      found.emplace_back(field->second, i, file_name_, table);
+    }
+    return found;
+  }
+
+  /// Replaces row numbers with the ones in the column `field`, if the file has it.
+  template <typename Element>
+  void renumber(std::vector<Element>& elements, std::string_view field) const {
+    const auto column = fields_.find(field);
+    if (column == fields_.end()) {
+      return;
+    }
+    if (column->second.width > 1 || column->second.values.size() != elements.size()) {
+      reject(file_name_, column->second.line,
+             fmt::format("mpc.{} must be one column with {} rows, one for each of its table", field, elements.size()));
+    }
+    std::set<std::int32_t> taken;
+    for (Row& row : rows(field)) {
+      const std::int32_t element = row.integer("the number", 1);
+      if (!taken.insert(element).second) {
+        row.fail(fmt::format("an earlier row has the number {} too", element));
+      }
+      elements[row.ordinal() - 1].element = element;
+    }
+    // The order of rows picks the unit that sets a bus's voltage, so units cannot be reordered unnoticed.
+    if (const auto fall = std::ranges::is_sorted_until(elements, {}, &Element::element); fall != elements.end()) {
+      rows(field)[fall - elements.begin()].fail("the numbers must rise from row to row");
+    }
+  }
+
+  void read_ties(Grid& grid, Numbering& buses) const {
+    std::set<TieId> taken;
+    for (const Row& row : rows("tie")) {
+      if (const TieId id = grid.ties.emplace_back(read_tie(row, buses)).id; !taken.insert(id).second) {
+        row.fail(fmt::format("an earlier tie has the TIE_ID {} too", raw(id)));
+      }
+    }
+    if (const auto twin = Numbering(grid, Table::branch).repeated()) {
+      rows("tie")[*twin - grid.branches.size()].fail(
+          fmt::format("BRANCH_ID {} names another branch or tie already", number_at(grid, Table::branch, *twin)));
+    }
+    std::ranges::sort(grid.ties, {}, &HalfTie::id);
+  }
+
+  std::string_view file_name_;
+  std::map<std::string, Matrix, std::less<>> fields_;
+};
+
+}  // namespace
+
+Grid read_matpower(std::string_view text, std::string_view file_name) {
+  return CaseReader(text, file_name).read();
+}
+
+}  // namespace tieline::grid

@@ -1,0 +1,106 @@
+#include <fmt/compile.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "grid/matpower.hpp"
+
+namespace tieline::grid {
+namespace {
+
+class CaseWriter {
+ public:
+  explicit CaseWriter(const Grid& grid) : grid_(grid) {}
+
+  std::string write(std::string_view comment) {
+    fmt::format_to(out(), "function mpc = tieline_case\n");
+    for (const auto line : std::views::split(comment, '\n')) {
+      fmt::format_to(out(), "% {}\n", std::string_view(line.begin(), line.end()));
+    }
+    fmt::format_to(out(), "mpc.version = '2';\nmpc.baseMVA = {};\n", grid_.base_mva);
+    // The optional tables come first, so that a file cut off between tables lacks a required one.
+    if (!grid_.ties.empty()) {
+      table("tie", "TIE_ID BRANCH_ID PEER BUS FROM_END BASE_KV BR_R BR_X BR_B RATE_A RATE_B RATE_C TAP SHIFT BR_STATUS",
+            grid_.ties);
+    }
+    if (!grid_.dc_terminals.empty()) {
+      table("dc_terminal", "LINE BUS P Q STATUS", grid_.dc_terminals);
+    }
+    numbers("gen_id", grid_.generators);
+    numbers("branch_id", grid_.branches);
+    table("bus", "BUS_I BUS_TYPE PD QD GS BS BUS_AREA VM VA BASE_KV ZONE VMAX VMIN", grid_.buses);
+    table("gen", "GEN_BUS PG QG QMAX QMIN VG MBASE GEN_STATUS PMAX PMIN", grid_.generators);
+    table("branch", "F_BUS T_BUS BR_R BR_X BR_B RATE_A RATE_B RATE_C TAP SHIFT BR_STATUS ANGMIN ANGMAX",
+          grid_.branches);
+    return fmt::to_string(text_);
+  }
+
+ private:
+  fmt::appender out() { return fmt::appender(text_); }
+
+  /// The shortest digits that read back exactly.
+  void cells(auto... values) { (fmt::format_to(out(), FMT_COMPILE("\t{}"), +values), ...); }
+
+  [[nodiscard]] std::int64_t number(BusIndex bus) const { return grid_.buses[bus].number; }
+
+  void row(std::int32_t element) { cells(element); }
+
+  void row(const Bus& bus) {
+    cells(bus.number, raw(bus.type), bus.pd_mw, bus.qd_mvar, bus.gs_mw, bus.bs_mvar, bus.area, bus.vm_pu, bus.va_deg,
+          bus.base_kv, bus.zone, bus.vmax_pu, bus.vmin_pu);
+  }
+
+  void row(const Generator& unit) {
+    cells(number(unit.bus), unit.pg_mw, unit.qg_mvar, unit.qmax_mvar, unit.qmin_mvar, unit.vg_pu, grid_.base_mva,
+          unit.in_service, unit.pmax_mw, unit.pmin_mw);
+  }
+
+  void row(const Circuit& circuit) {
+    cells(circuit.r_pu, circuit.x_pu, circuit.b_pu, circuit.ratings.a_mva, circuit.ratings.b_mva, circuit.ratings.c_mva,
+          circuit.tap == 1 ? 0 : circuit.tap, circuit.shift_deg, circuit.in_service);
+  }
+
+  void row(const Branch& branch) {
+    cells(number(branch.from), number(branch.to));
+    row(branch.circuit);
+    cells(-360, 360);
+  }
+
+  void row(const HalfTie& tie) {
+    cells(raw(tie.id), tie.element, raw(tie.peer), number(tie.bus), tie.from_end, tie.base_kv);
+    row(tie.circuit);
+  }
+
+  void row(const DcTerminal& terminal) {
+    cells(terminal.element, number(terminal.bus), terminal.p_mw, terminal.q_mvar, terminal.in_service);
+  }
+
+  void table(std::string_view name, std::string_view columns, const auto& rows) {
+    fmt::format_to(out(), "\n% {}\nmpc.{} = [\n", columns, name);
+    for (const auto& each : rows) {
+      row(each);
+      text_.append(std::string_view(";\n"));
+    }
+    text_.append(std::string_view("];\n"));
+  }
+
+  template <typename Element>
+  void numbers(std::string_view name, const std::vector<Element>& elements) {
+    const auto written = elements | std::views::transform(&Element::element);
+    if (!std::ranges::equal(written, std::views::iota(1, static_cast<int>(elements.size()) + 1))) {
+      table(name, "The number that names each row in other files and in results", written);
+    }
+  }
+
+  const Grid& grid_;
+  fmt::memory_buffer text_;
+};
+
+}  // namespace
+
+std::string write_matpower(const Grid& grid, std::string_view comment) {
+  return CaseWriter(grid).write(comment);
+}
+
+}  // namespace tieline::grid

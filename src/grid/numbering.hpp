@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "grid/model.hpp"
+
+namespace tieline::grid {
+
+/// The tables that files refer to. Positions in `branch` run over a grid's branches followed by its ties.
+enum class Table { bus, gen, branch };
+
+std::int32_t table_size(const Grid& grid, Table table);
+/// The number by which files and results name a position.
+std::int64_t number_at(const Grid& grid, Table table, std::int32_t position);
+
+/// Finds positions by those numbers. Numbers asked for in rising order cost no search.
+class Numbering {
+ public:
+  Numbering(const Grid& grid, Table table);
+
+  std::optional<std::int32_t> find(std::int64_t number);
+  /// A position whose number an earlier position has too.
+  [[nodiscard]] std::optional<std::int32_t> repeated() const;
+
+ private:
+  std::vector<std::pair<std::int64_t, std::int32_t>> sorted_;
+  std::size_t last_found_ = 0;
+};
+
+}  // namespace tieline::grid

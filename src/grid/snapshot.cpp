@@ -1,0 +1,157 @@
+#include "grid/snapshot.hpp"
+
+#include <fmt/compile.h>
+#include <fmt/format.h>
+
+#include <array>
+#include <iterator>
+#include <optional>
+
+#include "base/check.hpp"
+#include "grid/csv.hpp"
+#include "grid/fields.hpp"
+#include "grid/text.hpp"
+
+namespace tieline::grid {
+namespace {
+
+enum Column : std::size_t { table_column, element_column, field_column, value_column };
+
+class SnapshotReader {
+ public:
+  SnapshotReader(std::string_view text, std::string_view file_name, const Grid& grid, Coverage coverage)
+      : csv_(text, file_name, {"table", "element", "field", "value"}),
+        file_name_(file_name),
+        grid_(grid),
+        coverage_(coverage),
+        readings_(grid) {}
+
+  Snapshot read() {
+    if (!read_rows() && coverage_ != Coverage::study) {
+      const std::string missing = describe_missing();
+      csv_.fail(fmt::format("the file stops without its last row 'end,,,', so it may be cut off{}{}",
+                            missing.empty() ? "" : "; it also lacks ", missing));
+    }
+    if (const std::string missing = describe_missing(); !missing.empty()) {
+      throw InputError(fmt::format("{}: the file lacks {}; state every load and running unit, or submit it as partial",
+                                   file_name_, missing));
+    }
+    for (const Generator& unit : readings_.generators()) {
+      if (const auto problem = contradiction(unit)) {
+        throw InputError(fmt::format("{}: with this snapshot, gen {}'s {}", file_name_, unit.element, *problem));
+      }
+    }
+    return readings_.snapshot();
+  }
+
+ private:
+  /// Whether the rows closed with the end marker.
+  bool read_rows() {
+    bool ended = false;
+    while (csv_.next()) {
+      if (ended) {
+        csv_.fail("a row follows the last row 'end,,,'");
+      }
+      ended = is_word(csv_.text(table_column), "end") && csv_.text(element_column).empty() &&
+              csv_.text(field_column).empty() && csv_.text(value_column).empty();
+      if (!ended && coverage_ != Coverage::study && csv_.at_last_row()) {
+        return false;  // The row may be half of one, and is not worth a complaint of its own.
+      }
+      if (!ended) {
+        read_row();
+      }
+    }
+    return ended;
+  }
+
+  void read_row() {
+    const Field field = read_field(read_table());
+    const auto& [table, field_name, range] = info(field);
+    const std::int64_t element = csv_.integer(element_column);
+    auto& numbering = numberings_[raw(table)];
+    const auto index = (numbering ? *numbering : numbering.emplace(grid_, table)).find(element);
+    if (!index) {
+      csv_.fail(fmt::format("the model has no {} {}", name(table), element));
+    }
+    const double written = csv_.number(value_column);
+    if (const auto expected = expected_instead(written, range)) {
+      csv_.fail(fmt::format("{} of {} {} is {}; it must be {}", field_name, name(table), element, written, *expected));
+    }
+    const double value = field == Field::branch_tap ? tap_ratio(written) : written;
+    if (belongs_to_peer(grid_, field, *index) && value != (field == Field::branch_tap ? 1 : 0)) {
+      csv_.fail(fmt::format("branch {} is a tie whose {} is set by the center at its from end", element, field_name));
+    }
+    if (const double kept = readings_.add({field, *index, value}); kept != value) {
+      csv_.fail(fmt::format("{} of {} {} is {} here, but {} in an earlier row", field_name, name(table), element, value,
+                            kept));
+    }
+  }
+
+  [[nodiscard]] Table read_table() const {
+    const std::string_view cell = csv_.text(table_column);
+    for (std::size_t table = 0; table < table_names.size(); ++table) {
+      if (is_word(cell, table_names[table])) {
+        return static_cast<Table>(table);
+      }
+    }
+    if (!is_word(cell, "generator")) {
+      csv_.fail(fmt::format("table is {}; it must be bus, gen or branch", excerpt(cell)));
+    }
+    return Table::gen;
+  }
+
+  [[nodiscard]] Field read_field(Table table) const {
+    const std::string_view cell = csv_.text(field_column);
+    for (std::size_t field = 0; field < field_infos.size(); ++field) {
+      if (field_infos[field].table == table && is_word(cell, field_infos[field].name)) {
+        return static_cast<Field>(field);
+      }
+    }
+    std::vector<std::string_view> known;
+    for (const FieldInfo& field : field_infos) {
+      if (field.table == table) {
+        known.push_back(field.name);
+      }
+    }
+    csv_.fail(fmt::format("field is {}; a {} has {}", excerpt(cell), name(table), fmt::join(known, ", ")));
+  }
+
+  /// Empty if the file states all that it must.
+  [[nodiscard]] std::string describe_missing() const {
+    constexpr std::size_t most_named = 3;
+    const std::vector<Reading> missing = coverage_ == Coverage::whole ? readings_.unstated() : std::vector<Reading>();
+    std::vector<std::string> named;
+    for (std::size_t i = 0; i < std::min(missing.size(), most_named); ++i) {
+      const FieldInfo& field = info(missing[i].field);
+      named.push_back(
+          fmt::format("{} of {} {}", field.name, name(field.table), number_at(grid_, field.table, missing[i].index)));
+    }
+    const std::size_t others = missing.size() - named.size();
+    return fmt::format("{}{}", fmt::join(named, ", "), others == 0 ? "" : fmt::format(" and {} more", others));
+  }
+
+  CsvReader csv_;
+  std::string_view file_name_;
+  const Grid& grid_;
+  Coverage coverage_;
+  Readings readings_;
+  std::array<std::optional<Numbering>, table_names.size()> numberings_;  ///< Each is built when a row needs it.
+};
+
+}  // namespace
+
+Snapshot read_snapshot(std::string_view text, std::string_view file_name, const Grid& grid, Coverage coverage) {
+  return SnapshotReader(text, file_name, grid, coverage).read();
+}
+
+std::string write_snapshot(const Snapshot& snapshot, const Grid& grid, Coverage coverage) {
+  fmt::memory_buffer rows;
+  for (const auto& [field, index, value] : snapshot.readings) {
+    const Table table = info(field).table;
+    fmt::format_to(fmt::appender(rows), FMT_COMPILE("{},{},{},{}\n"), name(table), number_at(grid, table, index),
+                   info(field).name, value);
+  }
+  return "table,element,field,value\n" + fmt::to_string(rows) + (coverage == Coverage::study ? "" : "end,,,\n");
+}
+
+}  // namespace tieline::grid

@@ -1,0 +1,138 @@
+#include "grid/split.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/check.hpp"
+#include "grid/fields.hpp"
+#include "grid/text.hpp"
+
+namespace tieline::grid {
+namespace {
+
+CenterId owner(const Grid& whole, BusIndex bus) {
+  return static_cast<CenterId>(whole.buses[bus].area);
+}
+
+void add_ties(const Grid& whole, const Branch& branch, std::span<const BusIndex> local,
+              std::map<CenterId, Model>& models) {
+  // The transformer stands at the from end, so the midpoint is at the to bus's voltage level.
+  HalfTie half{.id = static_cast<TieId>(branch.element),
+               .element = branch.element,
+               .peer = owner(whole, branch.to),
+               .bus = local[branch.from],
+               .base_kv = whole.buses[branch.to].base_kv,
+               .circuit = branch.circuit};
+  models[owner(whole, branch.from)].grid.ties.push_back(half);
+  half.peer = owner(whole, branch.from);
+  half.bus = local[branch.to];
+  half.from_end = false;
+  half.circuit.tap = 1;
+  half.circuit.shift_deg = 0;
+  models[owner(whole, branch.to)].grid.ties.push_back(half);
+}
+
+std::map<CenterId, Model> split_grid(const Grid& whole) {
+  std::map<CenterId, Model> models;
+  std::vector<BusIndex> local;
+  for (const Bus& bus : whole.buses) {
+    if (bus.area < 1) {
+      throw InputError(fmt::format("bus {} has BUS_AREA {}; number the areas from 1, or choose them with --areas",
+                                   bus.number, bus.area));
+    }
+    Grid& part = models[static_cast<CenterId>(bus.area)].grid;
+    part.base_mva = whole.base_mva;
+    local.push_back(static_cast<BusIndex>(part.buses.size()));
+    part.buses.push_back(bus);
+  }
+  for (const Generator& unit : whole.generators) {
+    models[owner(whole, unit.bus)].grid.generators.emplace_back(unit).bus = local[unit.bus];
+  }
+  for (const DcTerminal& terminal : whole.dc_terminals) {
+    models[owner(whole, terminal.bus)].grid.dc_terminals.emplace_back(terminal).bus = local[terminal.bus];
+  }
+  for (const Branch& branch : whole.branches) {
+    if (owner(whole, branch.from) == owner(whole, branch.to)) {
+      models[owner(whole, branch.from)].grid.branches.push_back(
+          {branch.element, local[branch.from], local[branch.to], branch.circuit});
+    } else {
+      add_ties(whole, branch, local, models);
+    }
+  }
+  return models;
+}
+
+CenterId outage_owner(const Grid& whole, const Outage& outage) {
+  std::vector<std::array<CenterId, 2>> holders;
+  holders.reserve(outage.branches.size() + outage.generators.size());
+  for (const std::int32_t branch : outage.branches) {
+    holders.push_back({owner(whole, whole.branches[branch].from), owner(whole, whole.branches[branch].to)});
+  }
+  for (const std::int32_t unit : outage.generators) {
+    holders.push_back({owner(whole, whole.generators[unit].bus), owner(whole, whole.generators[unit].bus)});
+  }
+  check(!holders.empty(), "an outage has an element");
+  // Two centers can hold it all only if every element is a tie between them, and then the from end comes first.
+  for (const CenterId candidate : holders.front()) {
+    if (std::ranges::all_of(holders, [&](const auto& ends) { return std::ranges::count(ends, candidate) > 0; })) {
+      return candidate;
+    }
+  }
+  throw InputError(fmt::format("no one center holds all the elements of the outage {}", excerpt(outage.id)));
+}
+
+/// Where `element` is in `rows`, or would be.
+template <typename Row>
+std::int32_t position_of(const std::vector<Row>& rows, std::int32_t element) {
+  return static_cast<std::int32_t>(std::ranges::lower_bound(rows, element, {}, &Row::element) - rows.begin());
+}
+
+Outage localise(const Grid& whole, const Outage& outage, const Grid& part) {
+  Outage local{.id = outage.id};
+  for (const std::int32_t position : outage.branches) {
+    const Branch& branch = whole.branches[position];
+    if (owner(whole, branch.from) == owner(whole, branch.to)) {
+      local.branches.push_back(position_of(part.branches, branch.element));
+    } else {
+      local.ties.push_back(position_of(part.ties, branch.element));
+    }
+  }
+  for (const std::int32_t position : outage.generators) {
+    local.generators.push_back(position_of(part.generators, whole.generators[position].element));
+  }
+  return local;
+}
+
+}  // namespace
+
+std::map<CenterId, Model> split(const Grid& whole, std::span<const Outage> outages) {
+  if (!whole.ties.empty()) {
+    throw InputError("the case has a table mpc.tie, so it is one center's model and not a whole study");
+  }
+  std::map<CenterId, Model> models = split_grid(whole);
+  for (const Outage& outage : outages) {
+    Model& model = models.at(outage_owner(whole, outage));
+    model.outages.push_back(localise(whole, outage, model.grid));
+  }
+  return models;
+}
+
+Snapshot split_snapshot(const Grid& whole, const Snapshot& snapshot, const Grid& part) {
+  std::array numberings = {Numbering(part, Table::bus), Numbering(part, Table::gen), Numbering(part, Table::branch)};
+  Readings readings(part);
+  for (const auto& [field, index, value] : snapshot.readings) {
+    const Table table = info(field).table;
+    const auto local = numberings[raw(table)].find(number_at(whole, table, index));
+    if (local && !belongs_to_peer(part, field, *local)) {
+      readings.add({field, *local, value});
+    }
+  }
+  for (const Reading& reading : readings.unstated()) {
+    readings.add(reading);
+  }
+  return readings.snapshot();
+}
+
+}  // namespace tieline::grid

@@ -1,0 +1,68 @@
+#include "grid/study.hpp"
+
+#include <fmt/core.h>
+
+#include <charconv>
+
+#include "base/check.hpp"
+#include "base/files.hpp"
+#include "grid/matpower.hpp"
+#include "grid/outages.hpp"
+#include "grid/text.hpp"
+
+namespace tieline::grid {
+
+namespace fs = std::filesystem;
+
+Grid read_case_file(const fs::path& file) {
+  return read_matpower(read_file(file), file.string());
+}
+
+std::vector<Outage> read_folder_outages(const fs::path& folder, const Grid& grid) {
+  for (const fs::path& file : fs::directory_iterator(folder)) {
+    if (is_word(file.filename().string(), "contingencies.csv")) {
+      return read_outages(read_file(file), file.string(), grid);
+    }
+  }
+  return all_single_outages(grid);
+}
+
+std::map<SnapshotId, fs::path> snapshot_files(const fs::path& folder) {
+  std::map<SnapshotId, fs::path> files;
+  if (!fs::exists(folder / "snapshots")) {
+    return files;
+  }
+  for (const fs::path& file : fs::directory_iterator(folder / "snapshots")) {
+    const std::string stem = file.stem().string();
+    if (!is_word(file.extension().string(), ".csv") || stem.starts_with('.')) {
+      continue;
+    }
+    std::int64_t number = 0;
+    const auto [end, error] = std::from_chars(stem.data(), stem.data() + stem.size(), number);
+    if (error != std::errc() || end != stem.data() + stem.size() || number < 1) {
+      throw InputError(
+          fmt::format("{}: a snapshot's name must be a positive whole number, as in 1.csv", file.string()));
+    }
+    if (const auto [other, is_new] = files.emplace(static_cast<SnapshotId>(number), file); !is_new) {
+      throw InputError(fmt::format("{} and {} are both snapshot {}", other->second.string(), file.string(), number));
+    }
+  }
+  return files;
+}
+
+Snapshot Study::snapshot(SnapshotId id) const {
+  const auto file = snapshots.find(id);
+  if (file == snapshots.end()) {
+    throw InputError(fmt::format("the study has no snapshots/{}.csv", raw(id)));
+  }
+  return read_snapshot(read_file(file->second), file->second.string(), grid, Coverage::study);
+}
+
+Study read_study(const fs::path& folder) {
+  Study study{.grid = read_case_file(folder / "case.m")};
+  study.outages = read_folder_outages(folder, study.grid);
+  study.snapshots = snapshot_files(folder);
+  return study;
+}
+
+}  // namespace tieline::grid

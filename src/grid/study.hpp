@@ -1,0 +1,34 @@
+#pragma once
+
+// A study folder: case.m, an optional contingencies.csv, and snapshots/N.csv. Failures throw InputError.
+
+#include <filesystem>
+#include <map>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "grid/model.hpp"
+#include "grid/snapshot.hpp"
+
+namespace tieline::grid {
+
+Grid read_case_file(const std::filesystem::path& file);
+
+/// The outages in a folder's contingencies.csv or, without that file, all single outages.
+std::vector<Outage> read_folder_outages(const std::filesystem::path& folder, const Grid& grid);
+
+/// The files in a study's or a center's snapshots/, by number. The folder may be absent.
+std::map<SnapshotId, std::filesystem::path> snapshot_files(const std::filesystem::path& folder);
+
+struct Study {
+  Grid grid;
+  std::vector<Outage> outages;
+  std::map<SnapshotId, std::filesystem::path> snapshots;
+
+  /// Reads one of `snapshots`.
+  [[nodiscard]] Snapshot snapshot(SnapshotId id) const;
+};
+
+Study read_study(const std::filesystem::path& folder);
+
+}  // namespace tieline::grid

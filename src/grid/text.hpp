@@ -1,0 +1,38 @@
+#pragma once
+
+// What the readers of users' files share.
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace tieline::grid {
+
+/// Throws InputError as "FILE, line N: CAUSE".
+[[noreturn]] void reject(std::string_view file_name, std::size_t line, std::string_view cause);
+
+/// Drops a byte-order mark. Throws InputError for UTF-16 and for files that are not text.
+std::string_view plain_text(std::string_view text, std::string_view file_name);
+
+/// A short, printable form of a user's text, in quotes, for a message.
+std::string excerpt(std::string_view text);
+
+/// `word` is in lower case.
+constexpr bool is_word(std::string_view text, std::string_view word) {
+  if (text.size() != word.size()) {
+    return false;
+  }
+  for (std::size_t i = 0; i < text.size(); ++i) {
+    const char letter = text[i] >= 'A' && text[i] <= 'Z' ? static_cast<char>(text[i] - 'A' + 'a') : text[i];
+    if (letter != word[i]) {
+      return false;
+    }
+  }
+  return true;
+}
+
+/// Empty unless all of `text` is a number or an infinity. NaN is not a number, and -0 becomes 0.
+std::optional<double> parse_number(std::string_view text);
+
+}  // namespace tieline::grid
