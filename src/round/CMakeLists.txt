@@ -1,0 +1,1 @@
+tieline_library(round tieline_solver tieline_grid tieline_proto tieline_base)
