@@ -1,0 +1,64 @@
+# Each target first installs what it needs from scripts/packages.txt.
+#
+#   make build     the program, at build/bin/tieline
+#   make demo      14 centers on this machine; pass options with DEMO='...'
+#   make test      every test
+#   make lint      formatting, static analysis and types; `make format` mends the formatting
+#   make package   a bundle in dist/ that runs on a bare Debian 12
+
+JOBS ?= $(shell scripts/job-count)
+CMAKE_FLAGS ?=
+DEMO ?=
+
+# Debian's interpreter, which sees Debian's numpy, scipy and pytest.
+PYTHON := /usr/bin/python3
+CPP_FILES = $(shell find $(wildcard src tests bench experiments) -name '*.cpp' -o -name '*.hpp')
+
+configure = cmake -S . -B build -G Ninja --log-level=WARNING -DBUILD_TESTING=$(1) $(CMAKE_FLAGS)
+
+.PHONY: build demo test lint format package clean everything
+.NOTPARALLEL:
+
+build:
+	@scripts/install-packages build
+	@test -f build/build.ninja || $(call configure,OFF)
+	cmake --build build --parallel $(JOBS) --target tieline
+
+demo: build
+	build/bin/tieline demo $(DEMO)
+
+everything:
+	@scripts/install-packages build test
+	@$(call configure,ON)
+	cmake --build build --parallel $(JOBS)
+
+test: everything
+	ctest --test-dir build --parallel $(JOBS) --output-on-failure --no-tests=error --progress
+	$(PYTHON) -m pytest
+
+# clang-tidy needs the generated headers, and so the build.
+lint: everything .venv/installed
+	@scripts/install-packages lint
+	@clang-format-19 --dry-run --Werror $(CPP_FILES)
+	.venv/bin/ruff check
+	.venv/bin/ruff format --check
+	.venv/bin/mypy
+	run-clang-tidy-19 -p build -j $(JOBS) -quiet '^$(CURDIR)/(src|tests|bench|experiments)/'
+
+format: .venv/installed
+	@scripts/install-packages lint
+	@clang-format-19 -i $(CPP_FILES)
+	.venv/bin/ruff format
+
+.venv/installed: scripts/lint-requirements.txt
+	@scripts/install-packages lint
+	$(PYTHON) -m venv --clear --system-site-packages .venv
+	.venv/bin/pip install --quiet --requirement $<
+	@touch $@
+
+package: build
+	@scripts/install-packages package
+	scripts/package build/bin/tieline dist
+
+clean:
+	rm -rf build dist .venv
