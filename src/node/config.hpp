@@ -37,6 +37,11 @@ struct FederationConfig {
   Membership membership;
   Settings settings;
   std::map<CenterId, Card> cards;
+
+  /// For people: `area-3/0`.
+  [[nodiscard]] std::string name_of(ReplicaId replica) const {
+    return membership.at(replica.center).name + "/" + std::to_string(replica.index);
+  }
 };
 
 /// Of both files.

@@ -1,0 +1,111 @@
+#include "node/threaded_runtime.hpp"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <memory>
+
+namespace tieline::node {
+namespace {
+
+bool can_wait(Urgency urgency) {
+  return urgency >= Urgency::read;
+}
+
+std::mt19937_64 seeded() {
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device(), device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+// Other centers wait on every message, and a message needs only microseconds of the protocol and network threads.
+// So where cores are short, workers give way to those. On Linux both settings belong to the calling thread.
+void give_way_to_messages() {
+  constexpr int niceness = 10;
+  const sched_param unused{};
+  pthread_setschedparam(pthread_self(), SCHED_BATCH, &unused);
+  std::ignore = nice(niceness);
+}
+
+}  // namespace
+
+ThreadedRuntime::ThreadedRuntime(unsigned workers) : random_(seeded()), spare_workers_((workers + 1) / 2) {
+  for (unsigned index = 0; index < workers; ++index) {
+    workers_.emplace_back([this] { work(); });
+  }
+}
+
+void ThreadedRuntime::after(Duration delay, Task task) {
+  if (delay <= Duration::zero()) {
+    post(std::move(task));
+    return;
+  }
+  auto timer = std::make_unique<boost::asio::steady_timer>(context_, delay);
+  auto& started = *timer;
+  started.async_wait([timer = std::move(timer), task = std::move(task)](boost::system::error_code) { task(); });
+}
+
+void ThreadedRuntime::compute(Urgency urgency, Task work, Task done) {
+  {
+    const std::scoped_lock lock(mutex_);
+    waiting_.at(raw(urgency)).push_back({urgency, std::move(work), std::move(done)});
+  }
+  wake_.notify_one();
+}
+
+void ThreadedRuntime::post(Task task) {
+  boost::asio::post(context_, std::move(task));
+}
+
+void ThreadedRuntime::run() {
+  const auto busy = boost::asio::make_work_guard(context_);
+  context_.run();
+  join_workers();
+}
+
+std::optional<ThreadedRuntime::Job> ThreadedRuntime::next_job() {
+  std::unique_lock lock(mutex_);
+  while (!stopping_) {
+    const auto queue = std::ranges::find_if(waiting_, [](const auto& jobs) { return !jobs.empty(); });
+    if (queue != waiting_.end() && (!can_wait(queue->front().urgency) || spare_workers_ > 0)) {
+      Job job = std::move(queue->front());
+      queue->pop_front();
+      spare_workers_ -= can_wait(job.urgency) ? 1 : 0;
+      return job;
+    }
+    wake_.wait(lock);
+  }
+  return std::nullopt;
+}
+
+void ThreadedRuntime::work() {
+  pthread_setname_np(pthread_self(), "worker");
+  give_way_to_messages();
+  while (std::optional<Job> job = next_job()) {
+    job->work();
+    job->work = nullptr;  // Frees its inputs here, off the protocol thread.
+    if (job->done) {
+      post(std::move(job->done));
+    }
+    if (can_wait(job->urgency)) {
+      const std::scoped_lock lock(mutex_);
+      ++spare_workers_;
+      wake_.notify_one();
+    }
+  }
+}
+
+void ThreadedRuntime::join_workers() {
+  {
+    const std::scoped_lock lock(mutex_);
+    stopping_ = true;
+  }
+  wake_.notify_all();
+  workers_.clear();
+}
+
+}  // namespace tieline::node

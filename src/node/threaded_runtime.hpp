@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <boost/asio/io_context.hpp>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <random>
+#include <thread>
+#include <vector>
+
+#include "base/ports.hpp"
+
+namespace tieline::node {
+
+/// The real Runtime: the thread that calls `run` is the protocol thread, and a fixed pool does the computing.
+class ThreadedRuntime final : public Runtime {
+ public:
+  explicit ThreadedRuntime(unsigned workers);
+  ~ThreadedRuntime() override { join_workers(); }
+
+  [[nodiscard]] Instant now() const override { return std::chrono::steady_clock::now(); }
+  [[nodiscard]] WallTime wall_time() const override { return std::chrono::system_clock::now(); }
+  std::uint64_t random() override { return random_(); }
+  void after(Duration delay, Task task) override;
+  void compute(Urgency urgency, Task work, Task done) override;
+
+  /// Runs `task` on the protocol thread. Any thread may call it.
+  void post(Task task);
+  /// Runs tasks until `stop`. When it returns no work is running, and no task ever runs again.
+  void run();
+  /// Any thread may call it.
+  void stop() { context_.stop(); }
+  [[nodiscard]] boost::asio::io_context& context() { return context_; }
+
+ private:
+  struct Job {
+    Urgency urgency{};
+    Task work;
+    Task done;
+  };
+
+  void work();
+  std::optional<Job> next_job();
+  void join_workers();
+
+  boost::asio::io_context context_{1};
+  std::mt19937_64 random_;
+
+  std::mutex mutex_;
+  std::condition_variable wake_;
+  std::array<std::deque<Job>, 4> waiting_;  ///< By urgency.
+  /// Workers that reads and background work may still take. The rest stay free for the next snapshot.
+  unsigned spare_workers_;
+  bool stopping_ = false;
+  std::vector<std::jthread> workers_;
+};
+
+}  // namespace tieline::node
