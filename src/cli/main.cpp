@@ -13,6 +13,8 @@ void add_commands([[maybe_unused]] CLI::App& app) {
   // Making a study.
 
   // Preparing centers.
+  add_split(app);
+  add_check(app);
 
   // Running replicas.
 

@@ -1,0 +1,109 @@
+#include "base/check.hpp"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/files.hpp"
+#include "cli/commands.hpp"
+#include "grid/outages.hpp"
+#include "grid/review.hpp"
+#include "grid/study.hpp"
+
+namespace tieline::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct CheckOptions {
+  fs::path model;
+  std::optional<fs::path> outages;
+  std::vector<fs::path> snapshots;
+  bool partial = false;
+};
+
+void describe(const fs::path& file, const grid::Grid& grid) {
+  double load_mw = 0;
+  double generation_mw = 0;
+  std::map<CenterId, std::vector<std::uint32_t>> ties_by_peer;
+  for (const grid::Bus& bus : grid.buses) {
+    load_mw += bus.pd_mw;
+  }
+  for (const grid::Generator& unit : grid.generators) {
+    generation_mw += unit.in_service ? unit.pg_mw : 0;
+  }
+  for (const grid::HalfTie& tie : grid.ties) {
+    ties_by_peer[tie.peer].push_back(raw(tie.id));
+  }
+  fmt::print("{}: {} buses, {} generators, {} branches, {} ties; {:.1f} MW of load, {:.1f} MW of generation\n",
+             file.string(), grid.buses.size(), grid.generators.size(), grid.branches.size(), grid.ties.size(), load_mw,
+             generation_mw);
+  for (const auto& [peer, ties] : ties_by_peer) {
+    fmt::print("  Ties to center {}: {}\n", raw(peer), fmt::join(ties, ", "));
+  }
+  for (const std::string& remark : grid::review(grid)) {
+    fmt::print("  {}\n", remark);
+  }
+}
+
+/// Goes on past a bad file, so that one run names them all.
+void run_check(CheckOptions options) {
+  const fs::path folder = fs::is_directory(options.model) ? options.model : fs::path();
+  const bool is_study = !folder.empty() && !fs::exists(folder / "model.m") && fs::exists(folder / "case.m");
+  const fs::path file = folder.empty() ? options.model : folder / (is_study ? "case.m" : "model.m");
+  const grid::Grid grid = grid::read_case_file(file);
+  describe(file, grid);
+
+  bool all_good = true;
+  const auto attempt = [&](const fs::path& source, const auto& read) {
+    try {
+      fmt::print("{}: {}\n", source.string(), read());
+    } catch (const InputError& error) {
+      fmt::print(stderr, "tieline: {}\n", error.what());
+      all_good = false;
+    }
+  };
+  if (options.outages || !folder.empty()) {
+    attempt(options.outages.value_or(folder), [&] {
+      const auto outages = options.outages
+                               ? grid::read_outages(read_file(*options.outages), options.outages->string(), grid)
+                               : grid::read_folder_outages(folder, grid);
+      return fmt::format("{} outages", outages.size());
+    });
+  }
+  if (options.snapshots.empty() && !folder.empty()) {
+    for (const auto& [id, snapshot] : grid::snapshot_files(folder)) {
+      options.snapshots.push_back(snapshot);
+    }
+  }
+  const auto center_coverage = options.partial ? grid::Coverage::partial : grid::Coverage::whole;
+  for (const fs::path& snapshot : options.snapshots) {
+    attempt(snapshot, [&] {
+      const auto coverage = is_study ? grid::Coverage::study : center_coverage;
+      return fmt::format("{} values",
+                         grid::read_snapshot(read_file(snapshot), snapshot.string(), grid, coverage).readings.size());
+    });
+  }
+  if (!all_good) {
+    throw Exit{ExitCode::bad_input};
+  }
+}
+
+}  // namespace
+
+void add_check(CLI::App& app) {
+  const auto options = std::make_shared<CheckOptions>();
+  CLI::App& command = *app.add_subcommand("check", "Validate a center's model, outages and snapshots, offline");
+  command.add_option("MODEL", options->model, "A model file, or a center's or a study's folder with all its files")
+      ->required();
+  command.add_option("--contingencies", options->outages, "An outage list to check against the model");
+  command.add_option("--snapshot", options->snapshots, "Snapshots to check against the model");
+  command.add_flag("--partial", options->partial, "Snapshots need not state every load and running unit");
+  command.callback([options] { run_check(*options); });
+}
+
+}  // namespace tieline::cli

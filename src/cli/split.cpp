@@ -1,0 +1,202 @@
+#include "grid/split.hpp"
+
+#include <fmt/format.h>
+
+#include <cstdlib>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <optional>
+#include <system_error>
+
+#include "base/check.hpp"
+#include "base/files.hpp"
+#include "cli/commands.hpp"
+#include "grid/matpower.hpp"
+#include "grid/outages.hpp"
+#include "grid/study.hpp"
+#include "node/provision.hpp"
+
+namespace tieline::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+using Models = std::map<CenterId, grid::Model>;
+
+struct SplitOptions {
+  fs::path study;
+  fs::path federation;
+  std::uint32_t replicas = 3;
+  std::optional<int> areas;
+  std::string contingencies;
+  std::string slack = "shared";
+  bool no_q_limits = false;
+  double deadline_s = 30;
+  std::optional<std::uint16_t> base_port;
+  std::optional<fs::path> hosts;
+};
+
+/// A hidden folder inside the federation's. What is written there takes its place only once all of it is whole.
+class Draft {
+ public:
+  explicit Draft(fs::path federation) : federation_(std::move(federation)) {
+    std::error_code error;
+    made_federation_ = fs::create_directories(federation_, error);
+    std::string name = federation_ / ".draft-XXXXXX";
+    if (error || ::mkdtemp(name.data()) == nullptr) {
+      throw InputError(fmt::format("cannot write in {}: {}", federation_.string(),
+                                   error ? error.message() : std::generic_category().message(errno)));
+    }
+    folder_ = name;
+  }
+
+  Draft(const Draft&) = delete;
+  Draft& operator=(const Draft&) = delete;
+
+  ~Draft() {
+    std::error_code ignored;
+    fs::remove_all(folder_, ignored);
+    if (made_federation_) {
+      fs::remove(federation_, ignored);  // Only if it is empty.
+    }
+  }
+
+  [[nodiscard]] const fs::path& folder() const { return folder_; }
+
+  /// Of two splits that race, the second fails at the first step, since a folder with content is never replaced.
+  void finish() const {
+    fs::rename(folder_ / "centers", federation_ / "centers");
+    fs::rename(node::federation_file(folder_), node::federation_file(federation_));
+  }
+
+ private:
+  fs::path federation_;
+  fs::path folder_;
+  bool made_federation_ = false;
+};
+
+std::string center_name(CenterId center) {
+  return fmt::format("area-{}", raw(center));
+}
+
+grid::Study load_study(const SplitOptions& options) {
+  const bool bare_case = fs::is_regular_file(options.study);
+  grid::Study study{.grid = grid::read_case_file(bare_case ? options.study : options.study / "case.m")};
+  if (options.contingencies == "all" || (options.contingencies.empty() && bare_case)) {
+    study.outages = grid::all_single_outages(study.grid);
+  } else if (options.contingencies.empty()) {
+    study.outages = grid::read_folder_outages(options.study, study.grid);
+  } else if (options.contingencies != "none") {
+    study.outages = grid::read_outages(read_file(options.contingencies), options.contingencies, study.grid);
+  }
+  if (!bare_case) {
+    study.snapshots = grid::snapshot_files(options.study);
+  }
+  return study;
+}
+
+void provision(const fs::path& folder, const Models& models, const SplitOptions& options) {
+  Membership membership;
+  for (const auto& [center, model] : models) {
+    membership.centers.push_back({center, center_name(center), options.replicas});
+  }
+  const Settings settings{
+      .physics = {options.slack == "shared" ? SlackRule::shared : SlackRule::reference, !options.no_q_limits},
+      .deadline = std::chrono::round<std::chrono::milliseconds>(std::chrono::duration<double>(options.deadline_s))};
+  node::provision_federation(
+      folder, membership, settings,
+      {options.base_port, options.hosts ? node::read_hosts(*options.hosts) : std::vector<std::string>()});
+}
+
+void write_models(const fs::path& folder, const Models& models) {
+  for (const auto& [center, model] : models) {
+    const fs::path home = node::center_folder(folder, center_name(center));
+    write_file(home / "model.m", grid::write_matpower(model.grid, "The private model of " + center_name(center) + "."));
+    write_file(home / "contingencies.csv", grid::write_outages(model.outages, model.grid));
+    fs::create_directory(home / "snapshots");
+  }
+}
+
+void write_snapshots(const fs::path& folder, const grid::Study& study, const Models& models) {
+  const auto write = [&](SnapshotId id, const grid::Snapshot& snapshot) {
+    for (const auto& [center, model] : models) {
+      write_file(node::center_folder(folder, center_name(center)) / "snapshots" / fmt::format("{}.csv", raw(id)),
+                 grid::write_snapshot(grid::split_snapshot(study.grid, snapshot, model.grid), model.grid,
+                                      grid::Coverage::whole));
+    }
+  };
+  if (study.snapshots.empty()) {
+    fmt::print("The study has no snapshots, so snapshot 1 states the case's own values.\n");
+    write(SnapshotId{1}, {});
+  }
+  constexpr std::size_t between_reports = 50;
+  std::size_t written = 0;
+  for (const auto& [id, file] : study.snapshots) {
+    write(id, study.snapshot(id));
+    if (++written % between_reports == 0) {
+      fmt::print(stderr, "Split {} of {} snapshots\n", written, study.snapshots.size());
+    }
+  }
+}
+
+void print_summary(const Models& models, const SplitOptions& options) {
+  constexpr std::string_view row = "{:<10} {:>8} {:>11} {:>9} {:>6} {:>8}\n";
+  fmt::print(row, "center", "buses", "generators", "branches", "ties", "outages");
+  for (const auto& [center, model] : models) {
+    fmt::print(row, center_name(center), model.grid.buses.size(), model.grid.generators.size(),
+               model.grid.branches.size(), model.grid.ties.size(), model.outages.size());
+  }
+  if (models.size() == 1 && !options.areas) {
+    fmt::print("BUS_AREA puts every bus in one center; --areas N would make N of them.\n");
+  }
+  fmt::print("Wrote {0}. Start it with: tieline up {0}\n", options.federation.string());
+}
+
+void run_split(const SplitOptions& options) {
+  if (fs::exists(node::federation_file(options.federation)) || fs::exists(options.federation / "centers")) {
+    throw InputError(fmt::format("{} holds a federation already, with its keys and data; choose another folder",
+                                 options.federation.string()));
+  }
+  grid::Study study = load_study(options);
+  if (options.areas) {
+    grid::partition(study.grid, *options.areas);
+  }
+  const Models models = grid::split(study.grid, study.outages);
+  const Draft draft(options.federation);
+  provision(draft.folder(), models, options);
+  write_models(draft.folder(), models);
+  write_snapshots(draft.folder(), study, models);
+  draft.finish();
+  print_summary(models, options);
+}
+
+}  // namespace
+
+void add_split(CLI::App& app) {
+  const auto options = std::make_shared<SplitOptions>();
+  CLI::App& command =
+      *app.add_subcommand("split", "Cut a study into centers, each with its own model, keys and settings");
+  command.add_option("STUDY", options->study, "A study folder, or a MATPOWER case alone")->required();
+  command.add_option("FED", options->federation, "The folder to write the federation in")->required();
+  command.add_option("--replicas", options->replicas, "Replicas in each center")
+      ->check(CLI::Range(1, 9))
+      ->capture_default_str();
+  command.add_option("--areas", options->areas, "Ignore BUS_AREA, and cut the network into this many areas")
+      ->check(CLI::Range(1, 1000));
+  command.add_option("--contingencies", options->contingencies,
+                     "In place of the study's list: 'all' single outages, 'none', or another CSV file");
+  command.add_option("--slack", options->slack, "Who takes up the imbalance: all units, or the reference bus")
+      ->transform(CLI::IsMember({"shared", "reference"}, CLI::ignore_case))
+      ->capture_default_str();
+  command.add_flag("--no-q-limits", options->no_q_limits, "Let units hold their voltage past their reactive limits");
+  command.add_option("--deadline", options->deadline_s, "Seconds after which an unfinished snapshot is refused")
+      ->check(CLI::Range(0.1, 86400.0))
+      ->capture_default_str();
+  command.add_option("--base-port", options->base_port, "The first port, of two for each replica; default: free ones")
+      ->check(CLI::Range(1, 65535));
+  command.add_option("--hosts", options->hosts, "A file with one host to a line, which the replicas take in turn");
+  command.callback([options] { run_split(*options); });
+}
+
+}  // namespace tieline::cli

@@ -1,0 +1,98 @@
+#include "grid/review.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/pending/disjoint_sets.hpp>
+#include <map>
+#include <span>
+
+namespace tieline::grid {
+namespace {
+
+using Numbers = std::vector<std::int64_t>;
+
+bool present(const Grid& grid, BusIndex bus) {
+  return grid.buses[bus].type != BusType::isolated;
+}
+
+/// A center's buses live through its ties. A network without ties has only its island with the most load.
+Numbers dark_buses(const Grid& grid) {
+  const std::size_t outside = grid.buses.size();
+  boost::disjoint_sets_with_storage<> islands(outside + 1);
+  for (const Branch& branch : grid.branches) {
+    if (branch.circuit.in_service && present(grid, branch.from) && present(grid, branch.to)) {
+      islands.union_set(branch.from, branch.to);
+    }
+  }
+  for (const HalfTie& tie : grid.ties) {
+    if (tie.circuit.in_service && present(grid, tie.bus)) {
+      islands.union_set<std::size_t>(tie.bus, outside);
+    }
+  }
+  std::vector<double> load_mw(outside + 1);
+  for (BusIndex bus = 0; bus < outside; ++bus) {
+    load_mw[islands.find_set(bus)] += present(grid, bus) ? grid.buses[bus].pd_mw : 0;
+  }
+  const std::size_t live =
+      islands.find_set<std::size_t>(grid.ties.empty() ? std::ranges::max_element(load_mw) - load_mw.begin() : outside);
+  Numbers dark;
+  for (BusIndex bus = 0; bus < outside; ++bus) {
+    if (present(grid, bus) && islands.find_set<std::size_t>(bus) != live) {
+      dark.push_back(grid.buses[bus].number);
+    }
+  }
+  return dark;
+}
+
+Numbers overruled_setpoints(const Grid& grid) {
+  std::map<BusIndex, double> setpoints_pu;
+  Numbers overruled;
+  for (const Generator& unit : grid.generators) {
+    const BusType type = grid.buses[unit.bus].type;
+    if (unit.in_service && (type == BusType::pv || type == BusType::reference) &&
+        setpoints_pu.try_emplace(unit.bus, unit.vg_pu).first->second != unit.vg_pu) {
+      overruled.push_back(unit.element);
+    }
+  }
+  return overruled;
+}
+
+template <typename Element>
+Numbers elements_where(const std::vector<Element>& elements, const auto& condition) {
+  Numbers found;
+  for (const Element& each : elements) {
+    if (condition(each)) {
+      found.push_back(each.element);
+    }
+  }
+  return found;
+}
+
+}  // namespace
+
+std::vector<std::string> review(const Grid& grid) {
+  std::vector<std::string> remarks;
+  const auto remark = [&](std::string_view what, const Numbers& numbers) {
+    const auto first = std::span(numbers).first(std::min<std::size_t>(numbers.size(), 5));
+    const std::size_t others = numbers.size() - first.size();
+    if (!numbers.empty()) {
+      remarks.push_back(fmt::format("{}: {}{}", what, fmt::join(first, ", "),
+                                    others == 0 ? "" : fmt::format(" and {} more", others)));
+    }
+  };
+  const auto unrated = [](const auto& branch) {
+    const Ratings& ratings = branch.circuit.ratings;
+    return branch.circuit.in_service && ratings.a_mva == 0 && ratings.b_mva == 0 && ratings.c_mva == 0;
+  };
+  remark("Buses that are cut off, and will be de-energised", dark_buses(grid));
+  remark("Generators whose VG gives way to an earlier unit on their bus", overruled_setpoints(grid));
+  remark("Generators whose PG is outside PMIN and PMAX", elements_where(grid.generators, [](const Generator& unit) {
+           return unit.in_service && (unit.pg_mw < unit.pmin_mw || unit.pg_mw > unit.pmax_mw);
+         }));
+  remark("Branches with no rating, whose overloads cannot be found", elements_where(grid.branches, unrated));
+  remark("Ties with no rating here", elements_where(grid.ties, unrated));
+  return remarks;
+}
+
+}  // namespace tieline::grid
