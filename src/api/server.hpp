@@ -25,7 +25,7 @@ class Server {
   };
 
   /// Listens before it returns. Throws InputError if the address cannot be used.
-  static std::unique_ptr<Server> start(Context context);
+  static std::unique_ptr<Server> start(const Context& context);
 
   /// Closes every connection. Tasks that were already posted may still run afterwards, or be dropped.
   virtual ~Server() = default;

@@ -1,9 +1,10 @@
+find_package(absl REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(CURL REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
 tieline_library(cli tieline_node $<TARGET_NAME_IF_EXISTS:tieline_api> $<TARGET_NAME_IF_EXISTS:tieline_synth>
-  CLI11::CLI11 CURL::libcurl nlohmann_json::nlohmann_json)
+  absl::strings absl::time CLI11::CLI11 CURL::libcurl nlohmann_json::nlohmann_json)
 
 add_executable(tieline main.cpp)
 target_compile_definitions(tieline PRIVATE TIELINE_VERSION="${PROJECT_VERSION}")

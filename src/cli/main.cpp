@@ -19,6 +19,11 @@ void add_commands([[maybe_unused]] CLI::App& app) {
   // Running replicas.
 
   // Talking to a running federation.
+  add_replay(app);
+  add_submit(app);
+  add_status(app);
+  add_show(app);
+  add_watch(app);
 }
 
 ExitCode run(int count, char** arguments) {

@@ -21,6 +21,8 @@
 
 namespace tieline::node {
 
+class Replica;
+
 enum class Obstacle {
   bad_input,
   not_found,
@@ -28,6 +30,7 @@ enum class Obstacle {
   expired,      ///< Gone for good.
   unavailable,  ///< Not now, or not at this replica. A write may still take effect, and may be tried again.
   disk_full,
+  broken,  ///< Stored data that this program cannot read, or a fault of its own.
 };
 
 struct Refusal {
@@ -71,16 +74,11 @@ struct SnapshotState {
   std::optional<double> age_s;        ///< Of a published snapshot.
 };
 
-/// The public part of a published solution, and the names of this center's private part.
+/// The public part of a published solution, which is the same at every center.
 struct Solution {
   peer::Published record;
   peer::Assessment assessment;
-  Digest digest;         ///< Of the record, which names every input and result.
-  WallTime measured_at;  ///< The oldest of all areas.
-  Digest model;
-  Digest submission;
-  Digest results;
-  Digest outage_states;
+  Digest digest;  ///< The ledger's chain at the record, which names every input and result.
 };
 
 struct SolutionRead {
@@ -128,6 +126,8 @@ class Desk {
   };
 
   static std::unique_ptr<Desk> create(Context context);
+  /// A desk that hears the replica's events by itself. Both must last for as long as the ports call back.
+  static std::unique_ptr<Desk> create(Replica& replica);
 
   virtual ~Desk() = default;
 
@@ -159,8 +159,14 @@ class Desk {
   /// This center's base case, or its state after any center's outage.
   virtual void area(std::shared_ptr<const Solution> solution, std::optional<solver::OutageKey> outage,
                     Answered<AreaRead> done) = 0;
-  /// Never negative, whatever the clocks say.
-  [[nodiscard]] virtual double age_s(const Solution& solution) const = 0;
+  /// Counted from the oldest area's measurement. Never negative, whatever the clocks say.
+  [[nodiscard]] virtual double age_s(const peer::Published& record) const = 0;
 };
+
+/// The answer of a replica that is not healthy.
+Refusal not_caught_up();
+
+WallTime oldest_measurement(const peer::Published& record);
+ReplicaId combiner_of(const peer::Published& record);
 
 }  // namespace tieline::node

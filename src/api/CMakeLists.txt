@@ -1,0 +1,31 @@
+find_package(absl REQUIRED)
+find_package(Boost 1.74 REQUIRED)
+find_package(CURL REQUIRED)
+find_package(nlohmann_json REQUIRED)
+
+# Compiles `file` into the program, to be served at `path`.
+function(tieline_asset path file)
+  set(type_html "text/html; charset=utf-8")
+  set(type_css "text/css; charset=utf-8")
+  set(type_js "text/javascript; charset=utf-8")
+  set(type_svg "image/svg+xml")
+  set(type_json "application/json")
+  string(REGEX MATCH "[a-z]+$" extension ${file})
+  file(READ ${file} content)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${file})
+  set(assets "${assets}Asset{\"${path}\", \"${type_${extension}}\", R\"asset(${content})asset\"},\n" PARENT_SCOPE)
+endfunction()
+
+tieline_asset(/v1/openapi.json openapi.json)
+file(GLOB console RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS console/*)
+foreach(file IN LISTS console)
+  string(REPLACE "console/index.html" "" path ${file})
+  tieline_asset(/${path} ${file})
+endforeach()
+file(CONFIGURE OUTPUT assets.inc CONTENT "@assets@" @ONLY)
+
+tieline_library(api tieline_node)
+target_include_directories(tieline_api PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+target_compile_definitions(tieline_api PRIVATE TIELINE_VERSION="${PROJECT_VERSION}")
+target_link_libraries(tieline_api PRIVATE absl::strings absl::time Boost::headers CURL::libcurl
+                                          nlohmann_json::nlohmann_json OpenSSL::SSL)

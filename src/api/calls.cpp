@@ -1,0 +1,201 @@
+#include "api/calls.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "api/json_writer.hpp"
+#include "api/render_area.hpp"
+#include "api/render_solution.hpp"
+
+namespace tieline::api {
+namespace {
+
+using SharedSolution = std::shared_ptr<const node::Solution>;
+
+constexpr std::chrono::seconds longest_wait(600);
+constexpr Duration heartbeat_period = std::chrono::seconds(5);
+
+/// Answers a refusal, and hands a value to `next`.
+template <typename Value, typename Next>
+node::Answered<Value> or_refuse(const Respond& respond, Next next) {
+  return node::then<Value>([respond](const node::Refusal& refusal) { respond(failure(refusal)); }, std::move(next));
+}
+
+Text share(std::string text) {
+  return std::make_shared<const std::string>(std::move(text));
+}
+
+node::ModelFiles read_model_files(const std::string& body) {
+  using Json = nlohmann::json;
+  constexpr const char* form = R"(the body must be JSON of the form {"case": TEXT, "contingencies": TEXT})";
+  const auto flat = [&](int depth, Json::parse_event_t event, Json& /*parsed*/) {
+    if (event == Json::parse_event_t::array_start || (event == Json::parse_event_t::object_start && depth > 0)) {
+      throw InputError(form);
+    }
+    return true;
+  };
+  Json json = Json::parse(body, flat, false);
+  if (!json.is_object() || !json.contains("case")) {
+    throw InputError(form);
+  }
+  node::ModelFiles files;
+  for (const auto& [name, value] : json.items()) {
+    std::string* text = name == "case"                 ? &files.case_text
+                        : name == "case_name"          ? &files.case_name
+                        : name == "contingencies"      ? &files.outages_text.emplace()
+                        : name == "contingencies_name" ? &files.outages_name
+                                                       : nullptr;
+    if (text == nullptr || !value.is_string()) {
+      throw InputError(fmt::format("{}, but \"{}\" is {}", form, name, text == nullptr ? "unknown" : "not text"));
+    }
+    *text = std::move(value.get_ref<std::string&>());
+  }
+  return files;
+}
+
+}  // namespace
+
+Calls::Calls(const Server::Context& context)
+    : desk_(context.desk),
+      runtime_(context.runtime),
+      post_(context.post),
+      metrics_(context.metrics),
+      identity_(identity_of(context.config)),
+      solutions_(runtime_, 3),
+      areas_(runtime_, 1) {}
+
+void Calls::health(Request& /*request*/, const Respond& respond) {
+  respond(desk_.healthy() ? Response{.start = R"({"healthy":true})"} : failure(node::not_caught_up()));
+}
+
+void Calls::metrics(Request& /*request*/, const Respond& respond) {
+  respond({.content_type = "text/plain; version=0.0.4; charset=utf-8", .start = metrics_()});
+}
+
+void Calls::status(Request& /*request*/, const Respond& respond) {
+  desk_.overview([self = shared_from_this(), respond](const node::Overview& overview) {
+    respond({.status = overview.healthy ? 200U : 503U,
+             .start = render_status(overview, self->identity_, self->runtime_.wall_time())});
+  });
+}
+
+void Calls::register_model(Request& request, const Respond& respond) {
+  auto answer = [respond](const std::string& version) {
+    JsonWriter json;
+    respond({.start = json.object([&] { json.field("model_version", version); }).take()});
+  };
+  auto save = [self = shared_from_this(), respond, answer](node::ModelFiles files) {
+    self->desk_.register_model(std::move(files), or_refuse<std::string>(respond, answer));
+  };
+  node::compute_answer(
+      runtime_, Urgency::read, [body = std::move(request.body)] { return read_model_files(body); },
+      or_refuse<node::ModelFiles>(respond, std::move(save)));
+}
+
+void Calls::submit(Request& request, const Respond& respond) {
+  const SnapshotId snapshot = parse_snapshot_id(request.id);
+  const std::optional<WallTime> measured_at = request.query.time("measured_at");
+  if (!measured_at) {
+    throw InputError("measured_at is required: when the readings were taken, such as 2030-01-31T12:00:00Z");
+  }
+  desk_.submit({.snapshot = snapshot,
+                .measured_at = *measured_at,
+                .model_version = request.query.text("model_version"),
+                .partial = request.query.flag("partial").value_or(false),
+                .text = std::move(request.body)},
+               or_refuse<std::string>(respond, [respond, snapshot](const std::string& version) {
+                 JsonWriter json;
+                 json.object([&] { json.field("snapshot", raw(snapshot)).field("model_version", version); });
+                 respond({.start = json.take()});
+               }));
+}
+
+void Calls::snapshot(Request& request, const Respond& respond) {
+  desk_.snapshot(parse_snapshot_id(request.id), request.query.seconds("wait", longest_wait).value_or(Duration::zero()),
+                 or_refuse<node::SnapshotState>(respond, [self = shared_from_this(), respond](const auto& state) {
+                   respond({.start = render_state(state, self->identity_.membership)});
+                 }));
+}
+
+void Calls::read(const Request& request, const Respond& respond, Render render) {
+  const bool allow_stale = request.query.flag("allow_stale").value_or(false);
+  auto answer = [self = shared_from_this(), respond, render = std::move(render)](const node::SolutionRead& read) {
+    render(read.solution, or_refuse<Text>(respond, [self, respond, read](Text members) {
+             JsonWriter json;
+             json.field("age_s", self->desk_.age_s(read.solution->record)).field("possibly_stale", read.possibly_stale);
+             respond({.start = fmt::format("{{{},", json.take()), .rest = std::move(members)});
+           }));
+  };
+  if (request.id == "latest") {
+    desk_.latest(allow_stale, or_refuse<node::SolutionRead>(respond, std::move(answer)));
+  } else {
+    desk_.solution(parse_snapshot_id(request.id), or_refuse<node::SolutionRead>(respond, std::move(answer)));
+  }
+}
+
+void Calls::solution(Request& request, const Respond& respond) {
+  // Publish latency ends with this answer. It takes under a millisecond, so it does not queue for a compute thread.
+  read(request, respond, [self = shared_from_this()](const SharedSolution& solution, node::Answered<Text> done) {
+    const auto render = [&](const node::Answered<Text>& rendered) {
+      rendered(share(render_solution(*solution, self->identity_.membership)));
+    };
+    self->solutions_.get(solution->digest, render, std::move(done));
+  });
+}
+
+void Calls::contingencies(Request& request, const Respond& respond) {
+  const OutageFilter filter = read_outage_filter(request.query, identity_.membership);
+  read(request, respond,
+       [self = shared_from_this(), filter](const SharedSolution& solution, node::Answered<Text> done) {
+         auto render = [self, solution, filter] {
+           return share(render_contingencies(*solution, filter, self->identity_.membership));
+         };
+         node::compute_answer(self->runtime_, Urgency::read, std::move(render), std::move(done));
+       });
+}
+
+void Calls::area(Request& request, const Respond& respond) {
+  const AreaChoice choice = read_area_choice(request.query);
+  read(request, respond,
+       [self = shared_from_this(), choice](const SharedSolution& solution, node::Answered<Text> done) {
+         const auto load = [&](const node::Answered<Text>& loaded) {
+           auto render = [self, solution, choice, loaded](const node::AreaRead& area) {
+             auto work = [=] { return share(render_area(*solution, area, choice, self->identity_.membership)); };
+             node::compute_answer(self->runtime_, Urgency::read, std::move(work), loaded);
+           };
+           self->desk_.area(solution, choice.outage, node::then<node::AreaRead>(loaded, std::move(render)));
+         };
+         if (choice.outage || choice.lists) {  // Everyone reads the whole base case; other choices seldom repeat.
+           load(done);
+         } else {
+           self->areas_.get(solution->digest, load, std::move(done));
+         }
+       });
+}
+
+void Calls::events(Request& request, const Respond& respond) {
+  const ledger::Slot last =
+      request.last_event_id ? parse_count(*request.last_event_id, "Last-Event-ID") : desk_.position();
+  respond(desk_.healthy() ? event_piece("", last) : failure(node::not_caught_up()));
+}
+
+Response Calls::event_piece(std::string text, ledger::Slot last) {
+  auto more = [self = shared_from_this(), last](const Respond& respond) {
+    auto answer = [self, last, respond](const std::vector<node::SnapshotState>& states) {
+      std::string events;
+      for (const node::SnapshotState& state : states) {
+        events += fmt::format("id: {}\ndata: {}\n\n", *state.slot, render_state(state, self->identity_.membership));
+      }
+      respond(self->event_piece(std::move(events), states.empty() ? last : *states.back().slot));
+    };
+    self->post_([=] {
+      self->desk_.outcomes(last, heartbeat_period, or_refuse<std::vector<node::SnapshotState>>(respond, answer));
+    });
+  };
+  return {.content_type = "text/event-stream",
+          .start = text.empty() ? ": no new outcome yet\n\n" : std::move(text),
+          .more = std::move(more)};
+}
+
+}  // namespace tieline::api

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "api/http.hpp"
+#include "api/render_status.hpp"
+#include "api/server.hpp"
+#include "node/desk_answers.hpp"
+
+namespace tieline::api {
+
+/// Turns each HTTP call into a call of the desk, and its answer into JSON. A call throws InputError for a bad
+/// parameter, before it has done anything.
+class Calls : public std::enable_shared_from_this<Calls> {
+ public:
+  explicit Calls(const Server::Context& context);
+
+  void health(Request& request, const Respond& respond);
+  void status(Request& request, const Respond& respond);
+  void register_model(Request& request, const Respond& respond);
+  void submit(Request& request, const Respond& respond);
+  void snapshot(Request& request, const Respond& respond);
+  void solution(Request& request, const Respond& respond);
+  void contingencies(Request& request, const Respond& respond);
+  void area(Request& request, const Respond& respond);
+  void events(Request& request, const Respond& respond);
+  void metrics(Request& request, const Respond& respond);
+
+ private:
+  /// Gives the members that follow the age in the answer, up to its closing brace.
+  using Render = std::function<void(const std::shared_ptr<const node::Solution>&, node::Answered<Text>)>;
+
+  void read(const Request& request, const Respond& respond, Render render);
+  Response event_piece(std::string text, ledger::Slot last);
+
+  node::Desk& desk_;
+  Runtime& runtime_;
+  std::function<void(Task)> post_;
+  std::function<std::string()> metrics_;
+  Identity identity_;
+  node::AnswerCache<Digest, std::string> solutions_;
+  node::AnswerCache<Digest, std::string> areas_;
+};
+
+}  // namespace tieline::api

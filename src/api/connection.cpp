@@ -1,0 +1,275 @@
+#include "api/connection.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <array>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/ssl.hpp>
+#include <limits>
+
+namespace tieline::api {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using beast::error_code;
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t most_header_bytes = 16 << 10;
+constexpr std::size_t read_buffer_bytes = 64 << 10;
+constexpr Duration first_request_limit = 10s;
+constexpr Duration idle_limit = 120s;
+constexpr Duration transfer_limit = 60s;
+constexpr Duration linger_limit = 5s;
+constexpr Duration presence_period = 2s;
+
+/// The console is the only page, and it loads nothing from outside and runs no inline script.
+constexpr std::string_view guard_headers =
+    "Cache-Control: no-store\r\n"
+    "X-Content-Type-Options: nosniff\r\n"
+    "Referrer-Policy: no-referrer\r\n"
+    "Content-Security-Policy: default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
+    "img-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for "
+    "'script'\r\n";
+
+std::string_view view(beast::string_view text) {
+  return {text.data(), text.size()};
+}
+
+template <typename Stream>
+class Connection : public std::enable_shared_from_this<Connection<Stream>> {
+ public:
+  Connection(Stream stream, std::shared_ptr<Hub> hub)
+      : stream_(std::move(stream)), hub_(std::move(hub)), presence_(stream_.get_executor()) {
+    hub_->closers.emplace(this, [this] { tcp().close(); });
+    surplus_ = hub_->closers.size() > most_connections;
+  }
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  ~Connection() { hub_->closers.erase(this); }
+
+  void start() {
+    if constexpr (std::is_same_v<Stream, beast::tcp_stream>) {
+      read_head(first_request_limit);
+    } else {
+      tcp().expires_after(first_request_limit);
+      stream_.async_handshake(asio::ssl::stream_base::server, [self = this->shared_from_this()](error_code error) {
+        if (!error) {
+          self->read_head(first_request_limit);
+        }
+      });
+    }
+  }
+
+ private:
+  beast::tcp_stream& tcp() { return beast::get_lowest_layer(stream_); }
+
+  /// A completion handler that keeps the connection alive and goes on with `step`.
+  auto resume(void (Connection::*step)(error_code)) {
+    return [self = this->shared_from_this(), step](error_code error, std::size_t /*bytes*/) { ((*self).*step)(error); };
+  }
+
+  void read_head(Duration limit) {
+    parser_.emplace();
+    parser_->header_limit(most_header_bytes);
+    parser_->body_limit(std::numeric_limits<std::uint64_t>::max());  // Set once the call is known.
+    keep_alive_ = false;
+    head_only_ = false;
+    tcp().expires_after(limit);
+    http::async_read_header(stream_, buffer_, *parser_, resume(&Connection::admit));
+  }
+
+  void admit(error_code error) {
+    if (error) {
+      unreadable(error);
+      return;
+    }
+    if (surplus_) {
+      write(
+          failure(503, "unavailable", fmt::format("this replica is at its limit of {} connections", most_connections)));
+      return;
+    }
+    const auto& head = parser_->get();
+    head_only_ = head.method() == http::verb::head;
+    keep_alive_ = head.keep_alive() && parser_->is_done();  // After a refusal, an unread body is in the way.
+    const auto resumed = head.find("Last-Event-ID");
+    auto verdict = hub_->service->admit(
+        {head_only_ ? "GET" : view(head.method_string()), view(head.target()), view(head[http::field::authorization]),
+         resumed == head.end() ? std::nullopt : std::optional(std::string(resumed->value()))});
+    if (auto* response = std::get_if<Response>(&verdict)) {
+      write(std::move(*response));
+      return;
+    }
+    admitted_ = std::get<Service::Admitted>(std::move(verdict));
+    if (parser_->content_length().value_or(0) > admitted_.most_body_bytes) {
+      unreadable(http::error::body_limit);
+      return;
+    }
+    parser_->body_limit(admitted_.most_body_bytes);
+    tcp().expires_after(transfer_limit);
+    if (parser_->is_done()) {
+      serve({});
+    } else if (beast::iequals(head[http::field::expect], "100-continue")) {
+      static constexpr std::string_view go_on = "HTTP/1.1 100 Continue\r\n\r\n";
+      asio::async_write(stream_, asio::buffer(go_on.data(), go_on.size()), resume(&Connection::read_body));
+    } else {
+      read_body({});
+    }
+  }
+
+  void read_body(error_code error) {
+    if (!error) {
+      buffer_.reserve(read_buffer_bytes);  // Beast reads no more at a time than the buffer has room for.
+      http::async_read(stream_, buffer_, *parser_, resume(&Connection::serve));
+    }
+  }
+
+  void unreadable(error_code error) {
+    keep_alive_ = false;
+    if (error == http::error::header_limit) {
+      write(failure(431, "too_large",
+                    fmt::format("the request's head is over the limit of {} bytes", most_header_bytes)));
+    } else if (error == http::error::body_limit) {
+      write(failure(413, "too_large",
+                    fmt::format("the body is over this call's limit of {} bytes", admitted_.most_body_bytes)));
+    } else if (error != http::error::end_of_stream &&
+               error.category() == error_code(http::error::bad_method).category()) {
+      write(failure(400, "bad_input", "this is not a whole HTTP/1.1 request: " + error.message()));
+    }
+  }
+
+  void serve(error_code error) {
+    if (error) {
+      unreadable(error);
+      return;
+    }
+    keep_alive_ = parser_->get().keep_alive();
+    std::exchange(admitted_, {}).serve(std::move(parser_->get().body()), await_answer());
+  }
+
+  /// The answer's maker holds the connection only weakly, so a client that hangs up frees its place at once.
+  Respond await_answer() {
+    awaiting_ = true;
+    check_presence();
+    return [loop = hub_->loop.lock(), weak = this->weak_from_this()](Response response) {
+      asio::post(*loop, [weak, response = std::move(response)]() mutable {
+        if (const auto self = weak.lock()) {
+          self->awaiting_ = false;
+          self->write(std::move(response));
+          self->presence_.cancel();
+        }
+      });
+    };
+  }
+
+  void check_presence() {
+    presence_.expires_after(presence_period);
+    presence_.async_wait([self = this->shared_from_this()](error_code error) {
+      pollfd hung_up{.fd = self->tcp().socket().native_handle(), .events = POLLRDHUP};
+      if (!error && self->awaiting_ && ::poll(&hung_up, 1, 0) == 0) {
+        self->check_presence();
+      }
+    });
+  }
+
+  [[nodiscard]] std::string head_of(const Response& response, std::size_t body_bytes) const {
+    std::string head = fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nConnection: {}\r\n{}", response.status,
+                                   view(http::obsolete_reason(http::int_to_status(response.status))),
+                                   response.content_type, keep_alive_ ? "keep-alive" : "close", guard_headers);
+    for (const auto& [name, value] : response.headers) {
+      head += fmt::format("{}: {}\r\n", name, value);
+    }
+    if (!response.more) {
+      head += fmt::format("Content-Length: {}\r\n", body_bytes);
+    } else if (chunked_) {
+      head += "Transfer-Encoding: chunked\r\n";
+    }
+    return head + "\r\n";
+  }
+
+  void write(Response response) {
+    const bool first = !response_.more;
+    if (!first && !response.more) {
+      return;  // A stream that cannot go on breaks off, and its reader resumes at another replica.
+    }
+    response_ = std::move(response);
+    if (response_.more) {
+      keep_alive_ = false;
+      chunked_ = parser_->get().version() >= 11;
+    }
+    const std::string_view rest = response_.rest && !head_only_ ? std::string_view(*response_.rest) : "";
+    outgoing_ = first ? head_of(response_, response_.start.size() + (response_.rest ? response_.rest->size() : 0)) : "";
+    if (head_only_) {
+      response_.more = nullptr;
+    } else if (response_.more && chunked_) {
+      outgoing_ += fmt::format("{:x}\r\n{}\r\n", response_.start.size(), response_.start);
+    } else {
+      outgoing_ += response_.start;
+    }
+    tcp().expires_after(transfer_limit);
+    const std::array<asio::const_buffer, 2> pieces{asio::buffer(outgoing_), asio::buffer(rest.data(), rest.size())};
+    asio::async_write(stream_, pieces, resume(&Connection::written));
+  }
+
+  void written(error_code error) {
+    if (error) {
+      return;
+    }
+    if (response_.more) {
+      response_.more(await_answer());
+      return;
+    }
+    response_ = {};
+    if (keep_alive_) {
+      read_head(idle_limit);
+      return;
+    }
+    // Closing on unread bytes resets the connection, and the client would lose the refusal that it is about to read.
+    tcp().socket().shutdown(asio::socket_base::shutdown_send, error);
+    tcp().expires_after(linger_limit);
+    buffer_.clear();
+    discard(error);
+  }
+
+  void discard(error_code error) {
+    if (!error) {
+      tcp().async_read_some(buffer_.prepare(read_buffer_bytes), resume(&Connection::discard));
+    }
+  }
+
+  Stream stream_;
+  std::shared_ptr<Hub> hub_;
+  asio::steady_timer presence_;  ///< Its wait keeps the connection alive while an answer is in the making.
+  beast::flat_buffer buffer_{4 * read_buffer_bytes};
+  std::optional<http::request_parser<http::string_body>> parser_;
+  Service::Admitted admitted_;
+  Response response_;
+  std::string outgoing_;
+  bool surplus_ = false;
+  bool keep_alive_ = false;
+  bool head_only_ = false;
+  bool chunked_ = false;
+  bool awaiting_ = false;
+};
+
+}  // namespace
+
+void serve_connection(asio::ip::tcp::socket socket, const std::shared_ptr<Hub>& hub) {
+  error_code ignored;
+  socket.set_option(asio::ip::tcp::no_delay(true), ignored);
+  beast::tcp_stream stream(std::move(socket));
+  if (hub->tls) {
+    using Secure = beast::ssl_stream<beast::tcp_stream>;
+    std::make_shared<Connection<Secure>>(Secure(std::move(stream), *hub->tls), hub)->start();
+  } else {
+    std::make_shared<Connection<beast::tcp_stream>>(std::move(stream), hub)->start();
+  }
+}
+
+}  // namespace tieline::api

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/context.hpp>
+#include <cstddef>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "api/http.hpp"
+
+namespace tieline::api {
+
+inline constexpr std::size_t most_connections = 512;
+
+/// What the connections of one server share. It belongs to the server's thread.
+struct Hub {
+  /// Weak, since the loop owns the connections. Answers still in the making keep it alive after the server has gone.
+  std::weak_ptr<boost::asio::io_context> loop;
+  std::shared_ptr<Service> service;
+  std::optional<boost::asio::ssl::context> tls;
+  std::map<const void*, Task> closers;  ///< One for each open connection.
+};
+
+/// Speaks HTTP/1.1 on `socket` until either side closes it.
+void serve_connection(boost::asio::ip::tcp::socket socket, const std::shared_ptr<Hub>& hub);
+
+}  // namespace tieline::api

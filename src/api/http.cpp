@@ -1,0 +1,166 @@
+#include "api/http.hpp"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/time/time.h>
+#include <curl/curl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <limits>
+
+#include "api/json_writer.hpp"
+#include "base/check.hpp"
+
+namespace tieline::api {
+namespace {
+
+/// A plus sign stays one, since people type a time zone's offset unescaped.
+std::string unescape(const std::string& text) {
+  int size = 0;
+  const std::unique_ptr<char, decltype(&curl_free)> plain(curl_easy_unescape(nullptr, text.c_str(), 0, &size),
+                                                          curl_free);
+  check(plain != nullptr, "there is memory for a parameter");
+  return {plain.get(), static_cast<std::size_t>(size)};
+}
+
+template <typename Number, typename... Format>
+std::optional<Number> parse_number(std::string_view text, Format... format) {
+  Number value{};
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value, format...);
+  return error == std::errc{} && end == text.data() + text.size() ? std::optional(value) : std::nullopt;
+}
+
+[[noreturn]] void reject(std::string_view name, std::string_view value, std::string_view expected) {
+  throw InputError(fmt::format("{} must be {}, not \"{}\"", name, expected, value));
+}
+
+}  // namespace
+
+Response failure(unsigned status, std::string_view error, std::string_view message) {
+  JsonWriter json;
+  json.object([&] { json.field("error", error).field("message", message); });
+  Response response{.status = status, .start = json.take()};
+  if (status == 503) {
+    response.headers.emplace_back("Retry-After", "1");
+  }
+  return response;
+}
+
+Response failure(const node::Refusal& refusal) {
+  switch (refusal.obstacle) {
+    case node::Obstacle::bad_input:
+      return failure(400, "bad_input", refusal.message);
+    case node::Obstacle::not_found:
+      return failure(404, "not_found", refusal.message);
+    case node::Obstacle::conflict:
+      return failure(409, "conflict", refusal.message);
+    case node::Obstacle::expired:
+      return failure(410, "expired", refusal.message);
+    case node::Obstacle::unavailable:
+      return failure(503, "unavailable", refusal.message);
+    case node::Obstacle::disk_full:
+      return failure(507, "disk_full", refusal.message);
+    case node::Obstacle::broken:
+      break;
+  }
+  return failure(500, "broken", refusal.message);
+}
+
+Query::Query(std::string_view text, const std::vector<std::string_view>& known) {
+  for (const absl::string_view item :
+       absl::StrSplit(absl::string_view(text.data(), text.size()), '&', absl::SkipEmpty())) {
+    const std::pair<std::string, std::string> pair = absl::StrSplit(item, absl::MaxSplits('=', 1));
+    const std::string name = unescape(pair.first);
+    if (std::ranges::find(known, name) == known.end()) {
+      throw InputError(known.empty()
+                           ? fmt::format("unknown parameter \"{}\"; this call takes none", name)
+                           : fmt::format("unknown parameter \"{}\"; this call takes {}", name, fmt::join(known, ", ")));
+    }
+    if (!values_.emplace(name, unescape(pair.second)).second) {
+      throw InputError(fmt::format("{} is given twice", name));
+    }
+  }
+}
+
+std::optional<std::string> Query::text(const std::string& name) const {
+  const auto found = values_.find(name);
+  return found == values_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::optional<bool> Query::flag(const std::string& name) const {
+  const std::optional<std::string> value = text(name);
+  bool flag = false;
+  if (value && !absl::SimpleAtob(*value, &flag)) {
+    reject(name, *value, "true or false");
+  }
+  return value ? std::optional(flag) : std::nullopt;
+}
+
+std::optional<std::uint64_t> Query::count(const std::string& name) const {
+  const std::optional<std::string> value = text(name);
+  return value ? std::optional(parse_count(*value, name)) : std::nullopt;
+}
+
+std::optional<Duration> Query::seconds(const std::string& name, std::chrono::seconds most) const {
+  const std::optional<std::string> value = text(name);
+  if (!value) {
+    return std::nullopt;
+  }
+  const double seconds = parse_number<double>(*value).value_or(-1);
+  if (!(seconds >= 0 && seconds <= static_cast<double>(most.count()))) {
+    reject(name, *value, fmt::format("from 0 to {} seconds", most.count()));
+  }
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
+std::optional<WallTime> Query::time(const std::string& name) const {
+  const std::optional<std::string> value = text(name);
+  if (!value) {
+    return std::nullopt;
+  }
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_full, *value, &time, nullptr)) {
+    reject(name, *value, "an RFC 3339 time with its zone, such as 2030-01-31T12:00:00Z");
+  }
+  if (time < absl::UnixEpoch()) {
+    reject(name, *value, "in 1970 or later");
+  }
+  // Times are stored in microseconds. One past the clock's range becomes its last, which is in the future too.
+  return std::chrono::floor<std::chrono::microseconds>(absl::ToChronoTime(time));
+}
+
+std::optional<solver::OutageKey> Query::key(const std::string& name) const {
+  const std::optional<std::string> value = text(name);
+  if (!value) {
+    return std::nullopt;
+  }
+  const std::optional<std::uint64_t> key = parse_number<std::uint64_t>(*value, 16);
+  if (!key || value->size() != 16) {
+    reject(name, *value, "an outage's key of 16 hexadecimal digits");
+  }
+  return solver::OutageKey{*key};
+}
+
+std::uint64_t parse_count(std::string_view text, std::string_view what) {
+  const std::optional<std::uint64_t> count = parse_number<std::uint64_t>(text);
+  if (!count || *count > std::numeric_limits<std::int64_t>::max()) {
+    reject(what, text, "a whole number below 2^63");
+  }
+  return *count;
+}
+
+SnapshotId parse_snapshot_id(std::string_view text) {
+  const std::int64_t id = parse_number<std::int64_t>(text).value_or(0);
+  if (id <= 0) {
+    reject("a snapshot's ID", text, "a positive whole number below 2^63");
+  }
+  return SnapshotId{static_cast<std::uint64_t>(id)};
+}
+
+std::string format_time(WallTime time) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E*SZ", absl::FromChrono(time), absl::UTCTimeZone());
+}
+
+}  // namespace tieline::api

@@ -1,0 +1,96 @@
+#pragma once
+
+// Requests and responses as the calls see them, free of sockets.
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "base/ports.hpp"
+#include "node/desk.hpp"
+
+namespace tieline::api {
+
+using Text = std::shared_ptr<const std::string>;
+
+struct Response;
+/// May be called from any thread, once.
+using Respond = std::function<void(Response)>;
+
+struct Response {
+  unsigned status = 200;
+  std::string_view content_type = "application/json";
+  /// The body is `start` followed by `rest`, which a cache may share among many responses.
+  std::string start;
+  Text rest;
+  std::vector<std::pair<std::string_view, std::string>> headers;
+  /// Set in a stream: asks for its next piece. It is called only once this piece is written, so a slow reader holds
+  /// one piece and no queue.
+  std::function<void(Respond)> more;
+};
+
+/// `error` is a fixed word for programs, `message` the cause for people.
+Response failure(unsigned status, std::string_view error, std::string_view message);
+Response failure(const node::Refusal& refusal);
+
+/// The parameters of a URL. Every accessor throws InputError, naming the parameter.
+class Query {
+ public:
+  Query() = default;
+  /// Refuses a name outside `known`: a misspelt filter must not give another question's answer.
+  Query(std::string_view text, const std::vector<std::string_view>& known);
+
+  [[nodiscard]] std::optional<std::string> text(const std::string& name) const;
+  [[nodiscard]] std::optional<bool> flag(const std::string& name) const;
+  [[nodiscard]] std::optional<std::uint64_t> count(const std::string& name) const;
+  [[nodiscard]] std::optional<Duration> seconds(const std::string& name, std::chrono::seconds most) const;
+  [[nodiscard]] std::optional<WallTime> time(const std::string& name) const;
+  [[nodiscard]] std::optional<solver::OutageKey> key(const std::string& name) const;
+
+ private:
+  std::map<std::string, std::string> values_;
+};
+
+struct Request {
+  std::string id;  ///< What stands for {id} in the path.
+  Query query;
+  std::optional<std::string> last_event_id;
+  std::string body;
+};
+
+/// Decimal digits only. Throws InputError, naming `what`.
+std::uint64_t parse_count(std::string_view text, std::string_view what);
+SnapshotId parse_snapshot_id(std::string_view text);
+
+/// RFC 3339 in UTC, with as many decimals as it needs.
+std::string format_time(WallTime time);
+
+/// What a connection asks of the service behind it.
+class Service {
+ public:
+  struct Head {
+    std::string_view method;
+    std::string_view target;
+    std::string_view authorization;
+    std::optional<std::string> last_event_id;
+  };
+
+  /// A request that is known and allowed, and waits only for its body.
+  struct Admitted {
+    std::size_t most_body_bytes = 0;
+    std::function<void(std::string body, Respond)> serve;
+  };
+
+  virtual ~Service() = default;
+  /// Decides before the body is read, so a stranger can make the replica hold nothing.
+  virtual std::variant<Admitted, Response> admit(const Head& head) = 0;
+};
+
+}  // namespace tieline::api

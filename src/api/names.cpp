@@ -1,0 +1,50 @@
+#include "api/names.hpp"
+
+#include <fmt/compile.h>
+#include <fmt/format.h>
+
+namespace tieline::api {
+
+std::string center_name(const Membership& membership, CenterId center) {
+  const Center* member = membership.find(center);
+  return member != nullptr ? member->name : fmt::format("center-{}", raw(center));
+}
+
+std::string key_name(std::uint64_t key) {
+  return fmt::format(FMT_COMPILE("{:016x}"), key);
+}
+
+std::optional<std::string_view> reason_name(peer::Reason reason) {
+  switch (reason) {
+    case peer::REASON_NONE:
+      return std::nullopt;
+    case peer::REASON_UNREACHABLE:
+      return "unreachable";
+    case peer::REASON_LATE:
+      return "late";
+    case peer::REASON_DIVERGED:
+      return "diverged";
+    case peer::REASON_SHORTFALL:
+      return "shortfall";
+    case peer::REASON_TIE_DISAGREEMENT:
+      return "tie_disagreement";
+    case peer::REASON_MEASUREMENTS_APART:
+      return "measurements_apart";
+    case peer::REASON_SUPERSEDED:
+      return "superseded";
+    default:
+      return "unknown";  // From a newer peer.
+  }
+}
+
+void write_combiner(JsonWriter& json, const Membership& membership, std::optional<ReplicaId> combiner) {
+  if (!combiner) {
+    json.field("combiner", std::nullopt);
+    return;
+  }
+  json.key("combiner").object([&] {
+    json.field("center", center_name(membership, combiner->center)).field("replica", combiner->index);
+  });
+}
+
+}  // namespace tieline::api

@@ -1,0 +1,23 @@
+#pragma once
+
+// How IDs and codes are spelt in answers.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "api/json_writer.hpp"
+#include "base/federation.hpp"
+#include "proto/outcome.pb.h"
+
+namespace tieline::api {
+
+/// A center that has left keeps a name, since old solutions mention it.
+std::string center_name(const Membership& membership, CenterId center);
+std::string key_name(std::uint64_t key);
+std::optional<std::string_view> reason_name(peer::Reason reason);
+
+void write_combiner(JsonWriter& json, const Membership& membership, std::optional<ReplicaId> combiner);
+
+}  // namespace tieline::api

@@ -1,0 +1,149 @@
+#include "api/render_area.hpp"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <ranges>
+#include <unordered_map>
+
+#include "api/names.hpp"
+#include "base/check.hpp"
+
+namespace tieline::api {
+namespace {
+
+constexpr std::array<std::string_view, 8> list_names = {"buses",         "generators", "branches",    "ties",
+                                                        "contingencies", "violations", "no_solution", "losses"};
+
+class AreaWriter {
+ public:
+  AreaWriter(const node::Solution& solution, const node::AreaRead& area, const AreaChoice& choice,
+             const Membership& membership)
+      : solution_(solution), solver_(*area.solver), report_(*area.report), choice_(choice), membership_(membership) {}
+
+  std::string write() {
+    json_.field("snapshot", solution_.record.snapshot())
+        .field("center", center_name(membership_, solver_.center()))
+        .field("contingency", choice_.outage ? std::optional(key_name(raw(*choice_.outage))) : std::nullopt)
+        .field("lost_load_mw", report_.lost_load_mw)
+        .field("slack_mw", report_.slack_mw)
+        .field("unrated_branches", report_.unrated_branches);
+    write_state();
+    write_findings();
+    return json_.take() + '}';
+  }
+
+ private:
+  template <typename Items, typename Fields>
+  void list(std::string_view name, Items&& items, const Fields& fields) {
+    if (!choice_.lists || std::ranges::find(*choice_.lists, name) != choice_.lists->end()) {
+      json_.objects(name, items, fields);
+    }
+  }
+
+  void power(std::string_view p_name, std::string_view q_name, std::complex<double> mva) {
+    json_.field(p_name, mva.real()).field(q_name, mva.imag());
+  }
+
+  void write_state() {
+    list("buses", report_.buses, [&](const solver::BusReport& bus) {
+      const auto if_energised = [&](double value) { return bus.energised ? std::optional(value) : std::nullopt; };
+      json_.field("bus", bus.bus).field("vm_pu", if_energised(bus.vm_pu)).field("va_deg", if_energised(bus.va_deg));
+    });
+    list("generators", report_.generators, [&](const solver::GeneratorReport& generator) {
+      json_.field("element", generator.element);
+      power("p_mw", "q_mvar", generator.power_mva);
+    });
+    list("branches", report_.branches, [&](const solver::BranchReport& branch) {
+      json_.field("element", branch.element);
+      power("p_from_mw", "q_from_mvar", branch.from_mva);
+      power("p_to_mw", "q_to_mvar", branch.to_mva);
+    });
+    list("ties", report_.ties, [&](const solver::TieReport& tie) {
+      json_.field("id", raw(tie.id));
+      power("p_mw", "q_mvar", tie.power_mva);
+    });
+  }
+
+  void write_findings() {
+    list("contingencies", std::views::iota(std::size_t{0}, solver_.keys().size()), [&](std::size_t index) {
+      json_.field("id", solver_.model().outages[index].id).field("key", key_name(raw(solver_.keys()[index])));
+    });
+    find_owners();
+    list("violations", report_.violations, [&](const solver::ViolationReport& violation) {
+      write_outage(violation.outage);
+      json_.field("kind", violation.kind == center::VIOLATION_KIND_FLOW ? "flow" : "voltage")
+          .field("element", violation.element)
+          .field("value", violation.value)
+          .field("base_value", violation.base_value)
+          .field("limit", violation.limit);
+    });
+    list("losses", report_.losses, [&](const solver::LossReport& loss) {
+      write_outage(loss.outage);
+      json_.field("lost_load_mw", loss.lost_load_mw).field("dark_buses", loss.dark_buses);
+    });
+    const auto unsolved = [](const peer::OutageResult& outage) { return outage.no_solution() != peer::REASON_NONE; };
+    list("no_solution", solution_.assessment.outages() | std::views::filter(unsolved),
+         [&](const peer::OutageResult& outage) {
+           json_.field("contingency", key_name(outage.key()))
+               .field("center", center_name(membership_, CenterId{outage.center()}))
+               .field("reason", reason_name(outage.no_solution()));
+         });
+  }
+
+  void find_owners() {
+    for (const solver::ViolationReport& violation : report_.violations) {
+      if (violation.outage) {
+        owners_.try_emplace(*violation.outage);
+      }
+    }
+    for (const solver::LossReport& loss : report_.losses) {
+      owners_.try_emplace(loss.outage);
+    }
+    for (const peer::OutageResult& outage : solution_.assessment.outages()) {
+      if (const auto owner = owners_.find(solver::OutageKey{outage.key()}); owner != owners_.end()) {
+        owner->second = center_name(membership_, CenterId{outage.center()});
+      }
+    }
+  }
+
+  void write_outage(std::optional<solver::OutageKey> outage) {
+    if (outage) {
+      json_.field("contingency", key_name(raw(*outage))).field("center", owners_.at(*outage));
+    } else {
+      json_.field("contingency", std::nullopt).field("center", std::nullopt);
+    }
+  }
+
+  const node::Solution& solution_;
+  const solver::AreaSolver& solver_;
+  const solver::AreaReport& report_;
+  const AreaChoice& choice_;
+  const Membership& membership_;
+  std::unordered_map<solver::OutageKey, std::string> owners_;  ///< Of the outages that the report mentions.
+  JsonWriter json_;
+};
+
+}  // namespace
+
+AreaChoice read_area_choice(const Query& query) {
+  AreaChoice choice{.outage = query.key("contingency")};
+  if (const std::optional<std::string> lists = query.text("lists")) {
+    choice.lists = std::vector<std::string>(absl::StrSplit(*lists, ',', absl::SkipEmpty()));
+    for (const std::string& name : *choice.lists) {
+      if (std::ranges::find(list_names, name) == list_names.end()) {
+        throw InputError(fmt::format("there is no list \"{}\"; choose from {}", name, fmt::join(list_names, ", ")));
+      }
+    }
+  }
+  return choice;
+}
+
+std::string render_area(const node::Solution& solution, const node::AreaRead& area, const AreaChoice& choice,
+                        const Membership& membership) {
+  return AreaWriter(solution, area, choice, membership).write();
+}
+
+}  // namespace tieline::api

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "api/http.hpp"
+#include "node/desk.hpp"
+
+namespace tieline::api {
+
+struct AreaChoice {
+  std::optional<solver::OutageKey> outage;
+  std::optional<std::vector<std::string>> lists;  ///< Absent for all of them.
+};
+
+/// Throws InputError.
+AreaChoice read_area_choice(const Query& query);
+
+/// This center's part as JSON: the members that follow the solution's age, up to the closing brace.
+std::string render_area(const node::Solution& solution, const node::AreaRead& area, const AreaChoice& choice,
+                        const Membership& membership);
+
+}  // namespace tieline::api

@@ -1,0 +1,133 @@
+#include "api/render_solution.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "api/names.hpp"
+#include "base/check.hpp"
+
+namespace tieline::api {
+namespace {
+
+bool solved(const peer::OutageResult& outage) {
+  return outage.no_solution() == peer::REASON_NONE;
+}
+
+/// An outage without a solution is neither said to island or overload, nor said not to.
+bool passes(const OutageFilter& filter, const peer::OutageResult& outage) {
+  const auto fits = [](const auto& wanted, const auto& actual) { return !wanted || *wanted == actual; };
+  const auto& ties = outage.overloaded_ties();
+  return fits(filter.solved, solved(outage)) && fits(filter.center, CenterId{outage.center()}) &&
+         fits(filter.key, solver::OutageKey{outage.key()}) && fits(filter.islanding, outage.islanding()) &&
+         fits(filter.overloading, !ties.empty()) && (solved(outage) || !(filter.islanding || filter.overloading)) &&
+         (!filter.tie || std::ranges::find(ties, *filter.tie) != ties.end());
+}
+
+void write_area(JsonWriter& json, const peer::SealedArea& area, const Membership& membership) {
+  const std::optional<Digest> model = Digest::from_bytes(area.model());
+  json.field("center", center_name(membership, CenterId{area.center()}))
+      .field("model_version", model ? std::optional(round::model_version(*model)) : std::nullopt)
+      .field("measured_at", format_time(WallTime(std::chrono::microseconds(area.measured_at_us()))))
+      .field("partial", area.partial());
+}
+
+void write_tie(JsonWriter& json, const peer::TieFlow& tie, const Membership& membership) {
+  const auto limit = [](double mva) { return mva > 0 ? std::optional(mva) : std::nullopt; };
+  json.field("id", tie.id())
+      .field("from_center", center_name(membership, CenterId{tie.from_center()}))
+      .field("to_center", center_name(membership, CenterId{tie.to_center()}))
+      .field("p_from_mw", tie.p_from_mw())
+      .field("q_from_mvar", tie.q_from_mvar())
+      .field("p_to_mw", tie.p_to_mw())
+      .field("q_to_mvar", tie.q_to_mvar())
+      .field("mismatch_pu", tie.mismatch_pu())
+      .field("from_closed", tie.from_closed())
+      .field("to_closed", tie.to_closed())
+      .field("energised", tie.energised())
+      .field("base_limit_mva", limit(tie.base_limit_mva()))
+      .field("outage_limit_mva", limit(tie.outage_limit_mva()));
+}
+
+void write_counts(JsonWriter& json, const peer::Assessment& assessment) {
+  const auto count = [&](const OutageFilter& filter) {
+    return std::ranges::count_if(assessment.outages(), [&](const auto& outage) { return passes(filter, outage); });
+  };
+  json.field("total", assessment.outages_size())
+      .field("solved", count({.solved = true}))
+      .field("no_solution", count({.solved = false}))
+      .field("islanding", count({.islanding = true}))
+      .field("overloading", count({.overloading = true}));
+}
+
+void write_outage(JsonWriter& json, const peer::OutageResult& outage, const Membership& membership) {
+  const auto if_solved = [&](auto value) { return solved(outage) ? std::optional(value) : std::nullopt; };
+  json.field("key", key_name(outage.key()))
+      .field("center", center_name(membership, CenterId{outage.center()}))
+      .field("status", solved(outage) ? "solved" : "no_solution")
+      .field("reason", reason_name(outage.no_solution()))
+      .field("islanding", if_solved(outage.islanding()))
+      .field("max_tie_mismatch_pu", if_solved(outage.max_tie_mismatch_pu()))
+      .key("overloaded_ties")
+      .array(outage.overloaded_ties(), [&](std::uint32_t tie) { json.value(tie); });
+}
+
+}  // namespace
+
+OutageFilter read_outage_filter(const Query& query, const Membership& membership) {
+  OutageFilter filter{.islanding = query.flag("islanding"),
+                      .overloading = query.flag("overloading"),
+                      .tie = query.count("tie"),
+                      .key = query.key("key"),
+                      .offset = query.count("offset").value_or(0),
+                      .limit = query.count("limit")};
+  if (const std::optional<std::string> status = query.text("status")) {
+    if (*status != "solved" && *status != "no_solution") {
+      throw InputError(fmt::format("status must be solved or no_solution, not \"{}\"", *status));
+    }
+    filter.solved = *status == "solved";
+  }
+  if (const std::optional<std::string> name = query.text("center")) {
+    const auto center = std::ranges::find(membership.centers, *name, &Center::name);
+    if (center == membership.centers.end()) {
+      throw InputError(fmt::format("the federation has no center \"{}\"", *name));
+    }
+    filter.center = center->id;
+  }
+  return filter;
+}
+
+std::string render_solution(const node::Solution& solution, const Membership& membership) {
+  const peer::Published& record = solution.record;
+  JsonWriter json;
+  json.key("solution").object([&] {
+    json.field("snapshot", record.snapshot())
+        .field("digest", solution.digest.hex())
+        .field("measured_at", format_time(node::oldest_measurement(record)))
+        .field("max_tie_mismatch_pu", solution.assessment.max_tie_mismatch_pu());
+    write_combiner(json, membership, node::combiner_of(record));
+    json.key("contingencies").object([&] { write_counts(json, solution.assessment); });
+    json.objects("areas", record.areas(), [&](const auto& area) { write_area(json, area, membership); });
+    json.objects("ties", solution.assessment.ties(), [&](const auto& tie) { write_tie(json, tie, membership); });
+  });
+  return json.take() + '}';
+}
+
+std::string render_contingencies(const node::Solution& solution, const OutageFilter& filter,
+                                 const Membership& membership) {
+  JsonWriter json;
+  std::uint64_t matching = 0;
+  json.field("snapshot", solution.record.snapshot());
+  json.key("contingencies").array(solution.assessment.outages(), [&](const peer::OutageResult& outage) {
+    if (!passes(filter, outage)) {
+      return;
+    }
+    if (matching >= filter.offset && (!filter.limit || matching - filter.offset < *filter.limit)) {
+      json.object([&] { write_outage(json, outage, membership); });
+    }
+    ++matching;
+  });
+  return json.field("matching", matching).take() + '}';
+}
+
+}  // namespace tieline::api

@@ -1,0 +1,33 @@
+#pragma once
+
+// The public part of a solution as JSON, the same bytes at every center. Each function gives the members that follow
+// the solution's age, up to the closing brace.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "api/http.hpp"
+#include "node/desk.hpp"
+
+namespace tieline::api {
+
+struct OutageFilter {
+  std::optional<bool> solved;
+  std::optional<CenterId> center;
+  std::optional<bool> islanding;
+  std::optional<bool> overloading;  ///< Whether it overloads any tie.
+  std::optional<std::uint64_t> tie;
+  std::optional<solver::OutageKey> key;
+  std::uint64_t offset = 0;
+  std::optional<std::uint64_t> limit;
+};
+
+/// Throws InputError.
+OutageFilter read_outage_filter(const Query& query, const Membership& membership);
+
+std::string render_solution(const node::Solution& solution, const Membership& membership);
+std::string render_contingencies(const node::Solution& solution, const OutageFilter& filter,
+                                 const Membership& membership);
+
+}  // namespace tieline::api

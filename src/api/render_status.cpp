@@ -1,0 +1,118 @@
+#include "api/render_status.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "api/http.hpp"
+#include "api/names.hpp"
+#include "node/certificates.hpp"
+
+namespace tieline::api {
+namespace {
+
+constexpr auto certificate_notice = std::chrono::days(30);
+constexpr double disk_notice_share = 0.05;
+
+double seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+void write_state(JsonWriter& json, const node::SnapshotState& state, const Membership& membership) {
+  constexpr std::array<std::string_view, 3> stages = {"pending", "published", "incomplete"};
+  json.field("snapshot", raw(state.snapshot))
+      .field("state", stages.at(raw(state.stage)))
+      .field("reason", reason_name(state.reason))
+      .key("missing_areas")
+      .array(state.missing, [&](CenterId center) { json.value(center_name(membership, center)); })
+      .key("disputed_ties")
+      .array(state.disputed_ties, [&](TieId tie) { json.value(raw(tie)); })
+      .field("overdue", state.overdue)
+      .field("age_s", state.age_s);
+  write_combiner(json, membership, state.combiner);
+}
+
+void write_timeline(JsonWriter& json, const std::optional<round::Timeline>& timeline) {
+  json.objects("timeline", timeline.value_or(round::Timeline{}).phases, [&](const round::Timeline::Phase& phase) {
+    json.field("phase", phase.name).field("at_s", seconds(phase.at));
+  });
+}
+
+bool has_majority(const node::Overview::Peer& peer, const Membership& membership) {
+  return std::ranges::count(peer.connected, true) >= membership.at(peer.center).majority();
+}
+
+std::vector<std::string> warnings(const node::Overview& overview, const Identity& identity, WallTime now) {
+  std::vector<std::string> found;
+  for (const node::Overview::Peer& peer : overview.centers) {
+    const auto connected = std::ranges::count(peer.connected, true);
+    if (connected < std::ssize(peer.connected)) {
+      found.push_back(fmt::format("{}: {} of {} replicas in reach{}", center_name(identity.membership, peer.center),
+                                  connected, peer.connected.size(),
+                                  has_majority(peer, identity.membership) ? "" : ", too few to publish"));
+    }
+  }
+  if (overview.healthy && !overview.model_versions) {
+    found.emplace_back("no majority of this center's replicas answers this one, so it may be behind");
+  } else if (overview.healthy && overview.model_versions->empty()) {
+    found.emplace_back("this center has no model yet");
+  }
+  std::error_code error;
+  const std::filesystem::space_info disk = std::filesystem::space(identity.data_dir, error);
+  if (!error && static_cast<double>(disk.available) < disk_notice_share * static_cast<double>(disk.capacity)) {
+    found.push_back(fmt::format("this replica's disk is nearly full: {:.1f} GB are left",
+                                static_cast<double>(disk.available) / 1e9));
+  }
+  if (identity.certificate_ends && *identity.certificate_ends < now + certificate_notice) {
+    found.push_back("this replica's certificate is valid only until " + format_time(*identity.certificate_ends));
+  }
+  return found;
+}
+
+}  // namespace
+
+Identity identity_of(const node::NodeConfig& config) {
+  return {config.self, config.federation.membership, config.federation.settings, config.data_dir,
+          node::expiry(config.certificate_pem)};
+}
+
+std::string render_state(const node::SnapshotState& state, const Membership& membership) {
+  JsonWriter json;
+  return json.object([&] { write_state(json, state, membership); }).take();
+}
+
+std::string render_status(const node::Overview& overview, const Identity& identity, WallTime now) {
+  const Membership& membership = identity.membership;
+  JsonWriter json;
+  const auto write_text = [&](const std::string& text) { json.value(text); };
+  json.object([&] {
+    if (!overview.healthy) {
+      json.field("error", "unavailable").field("message", node::not_caught_up().message);
+    }
+    json.field("center", center_name(membership, identity.self.center))
+        .field("replica", identity.self.index)
+        .field("version", TIELINE_VERSION)
+        .field("healthy", overview.healthy)
+        .field("position", overview.position)
+        .field("cycle_s", seconds(identity.settings.cycle))
+        .field("deadline_s", seconds(identity.settings.deadline));
+    json.key("warnings").array(warnings(overview, identity, now), write_text);
+    json.key("model_versions");
+    overview.model_versions ? json.array(*overview.model_versions, write_text) : json.value(std::nullopt);
+    json.objects("centers", overview.centers, [&](const node::Overview::Peer& peer) {
+      json.field("center", center_name(membership, peer.center)).field("reachable", has_majority(peer, membership));
+      json.key("replicas_connected").array(peer.connected, [&](bool connected) { json.value(connected); });
+    });
+    json.key("latest");
+    overview.latest ? json.object([&] { write_state(json, *overview.latest, membership); }) : json.value(std::nullopt);
+    json.objects("pending", overview.pending, [&](const auto& state) { write_state(json, state, membership); });
+    json.objects("recent", overview.recent, [&](const node::Overview::Outcome& outcome) {
+      write_state(json, outcome.state, membership);
+      write_timeline(json, outcome.timeline);
+    });
+  });
+  return json.take();
+}
+
+}  // namespace tieline::api

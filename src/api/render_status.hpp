@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "node/config.hpp"
+#include "node/desk.hpp"
+
+namespace tieline::api {
+
+/// The part of a replica's settings that its answers show. It has no secret.
+struct Identity {
+  ReplicaId self;
+  Membership membership;
+  Settings settings;
+  std::filesystem::path data_dir;
+  std::optional<WallTime> certificate_ends;
+};
+
+Identity identity_of(const node::NodeConfig& config);
+
+std::string render_state(const node::SnapshotState& state, const Membership& membership);
+std::string render_status(const node::Overview& overview, const Identity& identity, WallTime now);
+
+}  // namespace tieline::api

@@ -1,0 +1,168 @@
+#include "api/router.hpp"
+
+#include <fmt/format.h>
+#include <openssl/crypto.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+
+#include "api/assets.hpp"
+#include "base/check.hpp"
+
+namespace tieline::api {
+namespace {
+
+using node::Role;
+
+constexpr std::size_t most_snapshot_bytes = 32 << 20;
+constexpr std::size_t most_model_bytes = 128 << 20;
+
+/// What stands for {id} in `path`, if it fits `pattern`.
+std::optional<std::string_view> match(std::string_view pattern, std::string_view path) {
+  constexpr std::string_view mark = "{id}";
+  const std::size_t at = pattern.find(mark);
+  if (at == std::string_view::npos) {
+    return pattern == path ? std::optional<std::string_view>("") : std::nullopt;
+  }
+  if (!path.starts_with(pattern.substr(0, at))) {
+    return std::nullopt;
+  }
+  const std::size_t end = std::min(path.find('/', at), path.size());
+  return path.substr(end) == pattern.substr(at + mark.size()) ? std::optional(path.substr(at, end - at)) : std::nullopt;
+}
+
+Response with_header(Response response, std::string_view name, std::string value) {
+  response.headers.emplace_back(name, std::move(value));
+  return response;
+}
+
+class Router final : public Service {
+ public:
+  explicit Router(const Server::Context& context) : post_(context.post), calls_(std::make_shared<Calls>(context)) {
+    for (const auto& [role, token] : context.config.tokens) {
+      if (!token.empty()) {
+        tokens_.emplace(role, Digest::of(token));
+      }
+    }
+  }
+
+  std::variant<Admitted, Response> admit(const Head& head) override {
+    const std::size_t mark = std::min(head.target.find('?'), head.target.size());
+    const std::string_view path = head.target.substr(0, mark);
+    const std::string_view query = head.target.substr(std::min(mark + 1, head.target.size()));
+    if (const Asset* asset = find_asset(path); asset != nullptr && head.method == "GET") {
+      return Response{.content_type = asset->content_type, .start = std::string(asset->content)};
+    }
+    std::vector<std::string_view> methods;
+    for (const Route& route : routes()) {
+      if (const std::optional<std::string_view> id = match(route.path, path)) {
+        if (route.method == head.method) {
+          return admit(route, head, *id, query);
+        }
+        methods.push_back(route.method);
+      }
+    }
+    if (methods.empty()) {
+      return failure(404, "not_found", fmt::format("there is no call {}; /v1/openapi.json lists them all", path));
+    }
+    const std::string allowed = fmt::format("{}", fmt::join(methods, ", "));
+    return with_header(failure(405, "bad_input", fmt::format("{} takes {}, not {}", path, allowed, head.method)),
+                       "Allow", allowed);
+  }
+
+ private:
+  std::variant<Admitted, Response> admit(const Route& route, const Head& head, std::string_view id,
+                                         std::string_view query) {
+    if (route.role) {
+      const std::optional<Role> role = role_of(head.authorization);
+      if (!role) {
+        const char* cause = head.authorization.empty() ? "this call needs the header \"Authorization: Bearer TOKEN\""
+                                                       : "the bearer token is not one of this center's";
+        return with_header(failure(401, "unauthorized", cause), "WWW-Authenticate", "Bearer");
+      }
+      if (*role < *route.role) {
+        return failure(403, "forbidden",
+                       fmt::format("this call needs the {} token", *route.role == Role::admin ? "admin" : "submit"));
+      }
+    }
+    auto request = std::make_shared<Request>(Request{.id = std::string(id), .last_event_id = head.last_event_id});
+    try {
+      request->query = Query(query, route.parameters);
+    } catch (const InputError& error) {
+      return failure({node::Obstacle::bad_input, error.what()});
+    }
+    return Admitted{route.most_body_bytes, [this, &route, request](std::string body, Respond respond) {
+                      request->body = std::move(body);
+                      dispatch(route, request, std::move(respond));
+                    }};
+  }
+
+  void dispatch(const Route& route, std::shared_ptr<Request> request, Respond respond) {
+    Task task = [calls = calls_, call = route.call, request = std::move(request), respond = std::move(respond)] {
+      try {
+        ((*calls).*call)(*request, respond);
+      } catch (const InputError& error) {
+        respond(failure({node::Obstacle::bad_input, error.what()}));
+      }
+    };
+    if (route.needs_desk) {
+      post_(std::move(task));
+    } else {
+      task();
+    }
+  }
+
+  /// Digests are compared, all of them and in full, so the time tells nothing of a token's length or letters.
+  [[nodiscard]] std::optional<Role> role_of(std::string_view authorization) const {
+    constexpr std::string_view scheme = "Bearer ";
+    if (!boost::istarts_with(authorization, scheme)) {
+      return std::nullopt;
+    }
+    const Digest offered = Digest::of(authorization.substr(scheme.size()));
+    std::optional<Role> highest;
+    for (const auto& [role, token] : tokens_) {
+      if (CRYPTO_memcmp(offered.value.data(), token.value.data(), token.value.size()) == 0) {
+        highest = role;
+      }
+    }
+    return highest;
+  }
+
+  std::function<void(Task)> post_;
+  std::shared_ptr<Calls> calls_;
+  std::map<Role, Digest> tokens_;
+};
+
+}  // namespace
+
+const std::vector<Route>& routes() {
+  static const std::vector<Route> all = {
+      {"GET", "/v1/health", std::nullopt, {}, 0, &Calls::health},
+      {"GET", "/v1/status", Role::read, {}, 0, &Calls::status},
+      {"POST", "/v1/models", Role::admin, {}, most_model_bytes, &Calls::register_model},
+      {"PUT",
+       "/v1/snapshots/{id}",
+       Role::submit,
+       {"measured_at", "model_version", "partial"},
+       most_snapshot_bytes,
+       &Calls::submit},
+      {"GET", "/v1/snapshots/{id}", Role::read, {"wait"}, 0, &Calls::snapshot},
+      {"GET", "/v1/solutions/{id}", Role::read, {"allow_stale"}, 0, &Calls::solution},
+      {"GET",
+       "/v1/solutions/{id}/contingencies",
+       Role::read,
+       {"allow_stale", "status", "center", "islanding", "overloading", "tie", "key", "offset", "limit"},
+       0,
+       &Calls::contingencies},
+      {"GET", "/v1/solutions/{id}/area", Role::read, {"allow_stale", "contingency", "lists"}, 0, &Calls::area},
+      {"GET", "/v1/events", Role::read, {}, 0, &Calls::events},
+      {"GET", "/metrics", Role::read, {}, 0, &Calls::metrics, false},
+  };
+  return all;
+}
+
+std::shared_ptr<Service> make_router(const Server::Context& context) {
+  return std::make_shared<Router>(context);
+}
+
+}  // namespace tieline::api

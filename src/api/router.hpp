@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "api/calls.hpp"
+#include "api/http.hpp"
+#include "api/server.hpp"
+
+namespace tieline::api {
+
+struct Route {
+  std::string_view method;
+  std::string_view path;           ///< {id} stands for one segment.
+  std::optional<node::Role> role;  ///< Absent if it needs no token.
+  std::vector<std::string_view> parameters;
+  std::size_t most_body_bytes = 0;
+  void (Calls::*call)(Request&, const Respond&) = nullptr;
+  bool needs_desk = true;  ///< If so, it runs on the protocol thread.
+};
+
+const std::vector<Route>& routes();
+
+/// Finds each request's call or file, and checks its token.
+std::shared_ptr<Service> make_router(const Server::Context& context);
+
+}  // namespace tieline::api

@@ -1,0 +1,91 @@
+#include "api/server.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/asio/steady_timer.hpp>
+#include <thread>
+
+#include "api/connection.hpp"
+#include "api/router.hpp"
+#include "base/check.hpp"
+
+namespace tieline::api {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+/// Connections past the limit are told so. Past this many more, they are closed unanswered.
+constexpr std::size_t most_refused_connections = 64;
+
+asio::ssl::context tls_context(const node::NodeConfig& config) {
+  asio::ssl::context tls(asio::ssl::context::tls_server);
+  SSL_CTX_set_min_proto_version(tls.native_handle(), TLS1_2_VERSION);
+  tls.use_certificate_chain(asio::buffer(config.certificate_pem));
+  tls.use_private_key(asio::buffer(config.private_key_pem), asio::ssl::context::pem);
+  return tls;
+}
+
+class BeastServer final : public Server {
+ public:
+  explicit BeastServer(const Context& context) {
+    const node::Address& address = context.config.http;
+    const tcp::endpoint endpoint = *tcp::resolver(*loop_).resolve(address.host, std::to_string(address.port)).begin();
+    acceptor_ = tcp::acceptor(*loop_, endpoint);
+    port_ = acceptor_.local_endpoint().port();
+    hub_->loop = loop_;
+    hub_->service = make_router(context);
+    if (!address.is_loopback()) {
+      hub_->tls = tls_context(context.config);
+    }
+    accept();
+    thread_ = std::thread([this] { loop_->run(); });
+  }
+
+  ~BeastServer() override {
+    loop_->stop();
+    thread_.join();
+    for (const auto& [connection, close] : hub_->closers) {
+      close();
+    }
+    hub_->service.reset();
+  }
+
+  [[nodiscard]] std::uint16_t port() const override { return port_; }
+
+ private:
+  void accept() {
+    acceptor_.async_accept([this](error_code error, tcp::socket socket) {
+      if (error) {  // Out of descriptors, most likely. Trying again at once would spin.
+        pause_.expires_after(std::chrono::milliseconds(100));
+        pause_.async_wait([this](error_code /*cancelled*/) { accept(); });
+        return;
+      }
+      if (hub_->closers.size() < most_connections + most_refused_connections) {
+        serve_connection(std::move(socket), hub_);
+      }
+      accept();
+    });
+  }
+
+  std::shared_ptr<asio::io_context> loop_ = std::make_shared<asio::io_context>(1);
+  std::shared_ptr<Hub> hub_ = std::make_shared<Hub>();
+  tcp::acceptor acceptor_{*loop_};
+  asio::steady_timer pause_{*loop_};
+  std::uint16_t port_ = 0;
+  std::thread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<Server> Server::start(const Context& context) {
+  try {
+    return std::make_unique<BeastServer>(context);
+  } catch (const boost::system::system_error& error) {
+    throw InputError(fmt::format("cannot serve HTTP on {}:{}: {}", context.config.http.host, context.config.http.port,
+                                 error.what()));
+  }
+}
+
+}  // namespace tieline::api

@@ -1,0 +1,159 @@
+#include "cli/client.hpp"
+
+#include <curl/curl.h>
+#include <fmt/format.h>
+
+#include <array>
+#include <nlohmann/json.hpp>
+#include <tuple>
+#include <vector>
+
+#include "base/check.hpp"
+#include "node/files.hpp"
+
+namespace tieline::cli {
+namespace {
+
+constexpr long connect_timeout_ms = 3000;
+/// A replica sends a heartbeat every few seconds, so a stream this quiet comes from a paused or unreachable one.
+constexpr long longest_silence_s = 15;
+
+using Sink = std::function<bool(std::string_view)>;
+
+std::size_t pass_to_sink(char* data, std::size_t size, std::size_t count, void* sink) {
+  return (*static_cast<Sink*>(sink))(std::string_view(data, size * count)) ? size * count : 0;
+}
+
+CURL* open_handle() {
+  static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
+  CURL* handle = curl_easy_init();
+  check(started == CURLE_OK && handle != nullptr, "libcurl starts");
+  return handle;
+}
+
+int status_of(CURL* handle) {
+  long status = 0;
+  curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
+  return static_cast<int>(status);
+}
+
+/// Makes the call whose own options are set. Gives the cause if it broke off.
+std::optional<std::string> perform(CURL* handle, const Endpoint& endpoint, std::string_view path,
+                                   std::vector<std::string> headers, Sink sink) {
+  if (!endpoint.token.empty()) {
+    headers.push_back("Authorization: Bearer " + endpoint.token);
+  }
+  headers.emplace_back("Expect:");  // Waiting for "100 Continue" would cost a round trip.
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> list(nullptr, curl_slist_free_all);
+  for (const std::string& header : headers) {
+    list.reset(curl_slist_append(list.release(), header.c_str()));
+  }
+  const std::string url = endpoint.url.substr(0, endpoint.url.find_last_not_of('/') + 1).append(path);
+  std::array<char, CURL_ERROR_SIZE> error{};
+  curl_easy_setopt(handle, CURLOPT_URL, url.c_str());
+  curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
+  curl_easy_setopt(handle, CURLOPT_PROXY, "");  // A proxy from the environment would see the token and the model.
+  curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, connect_timeout_ms);
+  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, list.get());
+  curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error.data());
+  curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, pass_to_sink);
+  curl_easy_setopt(handle, CURLOPT_WRITEDATA, &sink);
+  if (std::string pem = endpoint.authority_pem; !pem.empty()) {
+    curl_blob authority{pem.data(), pem.size(), CURL_BLOB_COPY};
+    curl_easy_setopt(handle, CURLOPT_CAINFO_BLOB, &authority);
+    curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+  }
+  const CURLcode result = curl_easy_perform(handle);
+  if (result == CURLE_OK) {
+    return std::nullopt;
+  }
+  return fmt::format("{}: {}", endpoint.url, error.front() != 0 ? error.data() : curl_easy_strerror(result));
+}
+
+Response exchange(CURL* handle, const Endpoint& endpoint, std::string_view path, std::vector<std::string> headers,
+                  Client::Timeout timeout) {
+  std::string body;
+  curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, static_cast<long>(timeout.count()));
+  std::optional<std::string> failure = perform(handle, endpoint, path, std::move(headers), [&](std::string_view part) {
+    body += part;
+    return true;
+  });
+  Response response = failure ? Response{0, std::move(*failure)} : Response{status_of(handle), std::move(body)};
+  curl_easy_reset(handle);
+  return response;
+}
+
+}  // namespace
+
+std::string Response::message() const {
+  if (status == 0) {
+    return body;
+  }
+  const nlohmann::json error = nlohmann::json::parse(body, nullptr, false);
+  return error.is_object() && error.contains("message") && error["message"].is_string()
+             ? error["message"].get<std::string>()
+             : fmt::format("HTTP status {}", status);
+}
+
+Client::Client(Endpoint endpoint) : endpoint_(std::move(endpoint)), handle_(open_handle(), curl_easy_cleanup) {}
+
+Response Client::get(std::string_view path, Timeout timeout) {
+  return exchange(handle_.get(), endpoint_, path, {}, timeout);
+}
+
+Response Client::send(const char* method, std::string_view path, std::string_view content_type, std::string_view body,
+                      Timeout timeout) {
+  curl_easy_setopt(handle_.get(), CURLOPT_CUSTOMREQUEST, method);
+  curl_easy_setopt(handle_.get(), CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body.size()));
+  curl_easy_setopt(handle_.get(), CURLOPT_POSTFIELDS, body.empty() ? "" : body.data());
+  return exchange(handle_.get(), endpoint_, path, {fmt::format("Content-Type: {}", content_type)}, timeout);
+}
+
+Response Client::follow(std::string_view path, std::optional<std::string> last_event_id,
+                        const std::function<bool(std::string_view)>& line) {
+  CURL* handle = handle_.get();
+  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
+  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, longest_silence_s);
+  std::vector<std::string> headers;
+  if (last_event_id) {
+    headers.push_back("Last-Event-ID: " + *last_event_id);
+  }
+  std::string unread;
+  bool wanted = true;
+  const auto split_lines = [&](std::string_view part) {
+    unread += part;
+    const bool stream = status_of(handle) == 200;
+    for (std::size_t end = 0; stream && wanted && (end = unread.find('\n')) != std::string::npos;) {
+      wanted = line(std::string_view(unread).substr(0, end));
+      unread.erase(0, end + 1);
+    }
+    return wanted;
+  };
+  std::optional<std::string> failure = perform(handle, endpoint_, path, std::move(headers), split_lines);
+  Response response{status_of(handle), std::move(unread)};
+  if (wanted && (failure || response.ok())) {
+    response = {0, failure.value_or(endpoint_.url + " ended the stream")};
+  }
+  curl_easy_reset(handle);
+  return response;
+}
+
+Response register_model(Client& client, const std::filesystem::path& case_file,
+                        const std::optional<std::filesystem::path>& outages_file) {
+  nlohmann::json files{{"case", node::read_text(case_file)}, {"case_name", case_file.filename().string()}};
+  if (outages_file) {
+    files["contingencies"] = node::read_text(*outages_file);
+    files["contingencies_name"] = outages_file->filename().string();
+    try {
+      std::ignore = files["contingencies"].dump();
+    } catch (const nlohmann::json::type_error& error) {  // Replacing letters could merge two outages' names.
+      throw InputError(fmt::format("{}: save it as UTF-8 ({})", outages_file->string(), error.what()));
+    }
+  }
+  // Old case files have Latin-1 letters in their comments.
+  const std::string body = files.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  return client.send("POST", "/v1/models", "application/json", body, std::chrono::minutes(2));
+}
+
+}  // namespace tieline::cli

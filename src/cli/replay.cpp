@@ -1,0 +1,238 @@
+#include "cli/replay.hpp"
+
+#include <absl/strings/numbers.h>
+#include <absl/time/clock.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cstdio>
+#include <future>
+#include <set>
+#include <thread>
+
+#include "base/check.hpp"
+#include "cli/commands.hpp"
+#include "cli/contact.hpp"
+#include "cli/wording.hpp"
+#include "node/files.hpp"
+
+namespace tieline::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
+
+/// How long past the deadline an outcome may take to be decided and read.
+constexpr double grace_s = 15;
+constexpr std::uint64_t most_skipped_ids = 100'000;
+
+struct Member {
+  std::string name;
+  fs::path snapshots;
+  Contact contact;
+  std::optional<std::string> model_version;
+};
+
+/// What one center saw of one snapshot.
+struct Witness {
+  Clock::time_point began;
+  Clock::time_point ended;
+  Json state;
+  std::string solution;
+  std::string trouble;
+};
+
+std::set<std::uint64_t> file_numbers(const std::vector<Member>& members) {
+  std::set<std::uint64_t> numbers;
+  for (const Member& member : members) {
+    std::error_code absent;
+    for (const fs::directory_entry& file : fs::directory_iterator(member.snapshots, absent)) {
+      if (std::uint64_t number = 0;
+          file.path().extension() == ".csv" && absl::SimpleAtoi(file.path().stem().string(), &number)) {
+        numbers.insert(number);
+      }
+    }
+  }
+  if (numbers.empty()) {
+    throw InputError(fmt::format("{} has no files 1.csv, 2.csv and so on", members.front().snapshots.string()));
+  }
+  return numbers;
+}
+
+/// The first ID after `last` and after the latest solution that no center has used.
+std::uint64_t next_id(Contact& anyone, std::uint64_t last) {
+  const Json latest = expect(anyone.get("/v1/status")).at("latest");
+  const std::uint64_t first = std::max(last, latest.is_null() ? 0 : latest.at("snapshot").get<std::uint64_t>()) + 1;
+  for (std::uint64_t id = first; id < first + most_skipped_ids; ++id) {
+    const Response response = anyone.get(fmt::format("/v1/snapshots/{}", id));
+    if (response.status == 404) {
+      return id;
+    }
+    expect(response);
+  }
+  throw std::runtime_error(fmt::format("the {} IDs from {} on are all taken", most_skipped_ids, first));
+}
+
+Witness take_part(Member& member, Submission submission, const std::function<bool()>& keep_trying) {
+  Witness witness{.began = Clock::now()};
+  const auto get = [&](const std::string& path) {
+    return member.contact.insist([&](Client& client) { return client.get(path, std::chrono::seconds(5)); },
+                                 keep_trying);
+  };
+  try {
+    if (!member.model_version) {
+      const Json versions = expect(get("/v1/status")).at("model_versions");
+      member.model_version = versions.empty() ? std::nullopt : std::optional(text_of(versions.back()));
+    }
+    submission.model_version = member.model_version;
+    expect(submit(member.contact, submission, keep_trying));
+    witness.state = expect(member.contact.await_outcome(submission.snapshot, keep_trying));
+    if (witness.state.at("state") == "published") {
+      Response read = get(fmt::format("/v1/solutions/{}", submission.snapshot));
+      if (!read.ok()) {
+        expect(read);
+      }
+      witness.solution = std::move(read.body);  // Parsed once the clock has stopped.
+    }
+  } catch (const std::exception& error) {
+    witness.trouble = error.what();
+  }
+  witness.ended = Clock::now();
+  return witness;
+}
+
+std::vector<Witness> play(std::vector<Member>& members, std::uint64_t id, std::uint64_t file, double patience_s) {
+  std::vector<std::string> texts;
+  std::ranges::transform(members, std::back_inserter(texts), [&](const Member& member) {
+    return node::read_text(member.snapshots / fmt::format("{}.csv", file));
+  });
+  const std::string measured_at = absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone());
+  std::atomic<bool> refused = false;
+  const std::function<bool()> keep_trying = [&, patient = for_seconds(patience_s)] { return !refused && patient(); };
+  std::vector<std::future<Witness>> parts;
+  parts.reserve(members.size());
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    parts.push_back(std::async(std::launch::async, [&, index] {
+      Witness witness = take_part(
+          members[index], {.snapshot = id, .measured_at = measured_at, .text = std::move(texts[index])}, keep_trying);
+      if (!witness.state.is_null() && witness.state.at("state") == "incomplete") {
+        refused = true;
+      }
+      if (!witness.trouble.empty()) {
+        fmt::print(stderr, "tieline: snapshot {} at {}: {}\n", id, members[index].name, witness.trouble);
+      }
+      return witness;
+    }));
+  }
+  std::vector<Witness> witnesses;
+  std::ranges::transform(parts, std::back_inserter(witnesses), [](auto& part) { return part.get(); });
+  return witnesses;
+}
+
+/// The snapshot's state, and for a published one its figures. The latency is null unless every center has read it.
+Json summarise(std::uint64_t id, const std::vector<Witness>& witnesses) {
+  Json summary;
+  Json solution;
+  for (const Witness& witness : witnesses) {
+    if (!witness.state.is_null() && (summary.is_null() || summary.at("state") == "pending")) {
+      summary = witness.state;
+    }
+    if (!witness.solution.empty()) {
+      Json read = std::move(Json::parse(witness.solution).at("solution"));
+      if (!solution.is_null() && read != solution) {
+        throw std::runtime_error(fmt::format("the centers read solution {} differently", id));
+      }
+      solution = std::move(read);
+    }
+  }
+  if (summary.is_null()) {
+    throw std::runtime_error(fmt::format("no center took snapshot {} and told its outcome", id));
+  }
+  const bool everywhere =
+      std::ranges::none_of(witnesses, [](const Witness& witness) { return witness.solution.empty(); });
+  const std::chrono::duration<double> latency = std::ranges::max_element(witnesses, {}, &Witness::ended)->ended -
+                                                std::ranges::max_element(witnesses, {}, &Witness::began)->began;
+  summary["latency_s"] = everywhere ? Json(latency.count()) : Json();
+  for (const char* figure : {"digest", "max_tie_mismatch_pu", "contingencies"}) {
+    summary[figure] = solution.is_null() ? Json() : solution.at(figure);
+  }
+  return summary;
+}
+
+void print_row(std::string_view id, std::string_view outcome, std::string_view combiner, std::string_view latency,
+               std::string_view mismatch, std::string_view outages) {
+  fmt::print("{:>8}  {:<10}  {:<10}  {:>9}  {:>12}  {}\n", id, outcome, combiner, latency, mismatch, outages);
+}
+
+void print_summary(const Json& summary) {
+  const std::string id = text_of(summary.at("snapshot"));
+  const std::string outcome = text_of(summary.at("state"));
+  const Json& counts = summary.at("contingencies");
+  if (counts.is_null()) {
+    fmt::print("{:>8}  {:<10}  {}\n", id, outcome, explain(summary));
+    return;
+  }
+  const Json& latency = summary.at("latency_s");
+  print_row(id, outcome, combiner_text(summary.at("combiner")),
+            latency.is_null() ? "-" : fmt::format("{:.3f} s", latency.get<double>()),
+            fmt::format("{:.1e} pu", summary.at("max_tie_mismatch_pu").get<double>()),
+            fmt::format("{} of {}", text_of(counts.at("solved")), text_of(counts.at("total"))));
+}
+
+}  // namespace
+
+bool replay(const ReplayOptions& options) {
+  const node::FederationConfig federation = node::read_federation(node::federation_file(options.federation));
+  std::vector<Member> members;
+  std::vector<Endpoint> everyone;
+  for (const Center& center : federation.membership.centers) {
+    const fs::path folder = node::center_folder(options.federation, center.name);
+    const std::vector<Endpoint> replicas = center_endpoints(folder, node::Role::submit);
+    members.push_back({center.name, folder / "snapshots", Contact(replicas)});
+    everyone.insert(everyone.end(), replicas.begin(), replicas.end());
+  }
+  const std::set<std::uint64_t> numbers = file_numbers(members);
+  const std::vector<std::uint64_t> files(numbers.begin(), numbers.end());
+  const double patience_s = std::chrono::duration<double>(federation.settings.deadline).count() + grace_s;
+  const auto period = std::chrono::duration_cast<Clock::duration>(std::chrono::duration<double>(options.period_s));
+
+  Contact anyone(everyone);
+  bool all_published = true;
+  std::uint64_t id = 0;
+  Clock::time_point due = Clock::now();
+  for (std::size_t turn = 0; turn < (options.count == 0 ? files.size() : options.count); ++turn) {
+    std::this_thread::sleep_until(due);
+    id = next_id(anyone, id);
+    if (turn == 0 && !options.json) {
+      print_row("snapshot", "outcome", "combiner", "latency", "tie mismatch", "outages solved");
+    }
+    const Json summary = summarise(id, play(members, id, files[turn % files.size()], patience_s));
+    options.json ? fmt::print("{}\n", summary.dump()) : print_summary(summary);
+    all_published = all_published && !summary.at("latency_s").is_null();
+    due = std::max(due + period, Clock::now());
+  }
+  return all_published;
+}
+
+void add_replay(CLI::App& app) {
+  auto options = std::make_shared<ReplayOptions>();
+  CLI::App& command =
+      *app.add_subcommand("replay", "Submit each center's snapshots to that center, and print the outcomes");
+  command.add_option("federation", options->federation, "The folder that split wrote")->required();
+  command.add_option("--period", options->period_s, "Seconds from one snapshot to the next; 0 for back to back")
+      ->check(CLI::Range(0.0, 86400.0))
+      ->capture_default_str();
+  command
+      .add_option("--count", options->count,
+                  "How many to submit, starting over when the files run out. Default: each once")
+      ->check(CLI::PositiveNumber);
+  command.add_flag("--json", options->json, "Print one JSON object per snapshot");
+  command.callback([options] {
+    if (!replay(*options)) {
+      throw Exit{ExitCode::incomplete};
+    }
+  });
+}
+
+}  // namespace tieline::cli

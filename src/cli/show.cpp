@@ -1,0 +1,258 @@
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "base/check.hpp"
+#include "cli/commands.hpp"
+#include "cli/contact.hpp"
+#include "cli/wording.hpp"
+
+namespace tieline::cli {
+namespace {
+
+struct ShowOptions {
+  Whereabouts where;
+  std::string id = "latest";
+  bool area = false;
+  bool ties = false;
+  bool contingencies = false;
+  std::string contingency;
+  bool allow_stale = false;
+  std::size_t rows = 10;
+  bool json = false;
+};
+
+/// This center's outages' names, by key.
+using Names = std::map<std::string, std::string>;
+
+std::string fixed(const Json& number, int decimals) {
+  return number.is_null() ? "-" : fmt::format("{:.{}f}", number.get<double>(), decimals);
+}
+
+/// The items of `list`, highest `weight` first.
+template <typename Weight>
+std::vector<const Json*> worst_first(const Json& list, const Weight& weight) {
+  std::vector<std::pair<double, const Json*>> weighed;
+  for (const Json& item : list) {
+    weighed.emplace_back(-weight(item), &item);
+  }
+  std::ranges::sort(weighed);
+  std::vector<const Json*> items;
+  std::ranges::transform(weighed, std::back_inserter(items), [](const auto& pair) { return pair.second; });
+  return items;
+}
+
+Names names_in(const Json& area) {
+  Names names;
+  for (const Json& outage : area.at("contingencies")) {
+    names.emplace(outage.at("key"), outage.at("id"));
+  }
+  return names;
+}
+
+std::string outage_text(const Json& key, const Json& center, const Names& names) {
+  if (key.is_null()) {
+    return "base case";
+  }
+  const auto own = names.find(key);
+  return own != names.end() ? printable(own->second) : fmt::format("{} of {}", text_of(key), text_of(center));
+}
+
+void print_heading(const Json& read) {
+  const Json& solution = read.at("solution");
+  const Json& counts = solution.at("contingencies");
+  fmt::print("Solution {}, measured {} ago{}, combined by {}\n", text_of(solution.at("snapshot")),
+             age_text(read.at("age_s")), read.at("possibly_stale") == true ? " (A NEWER ONE MAY EXIST)" : "",
+             combiner_text(solution.at("combiner")));
+  fmt::print("{} areas and {} ties, worst tie mismatch {:.1e} pu\n", solution.at("areas").size(),
+             solution.at("ties").size(), solution.at("max_tie_mismatch_pu").get<double>());
+  fmt::print("{} outages: {} solved, {} without a solution; {} darken buses, {} overload a tie\n",
+             text_of(counts.at("total")), text_of(counts.at("solved")), text_of(counts.at("no_solution")),
+             text_of(counts.at("islanding")), text_of(counts.at("overloading")));
+  for (const Json& area : solution.at("areas")) {
+    if (area.at("partial") == true) {
+      fmt::print("{} submitted a PARTIAL snapshot: some of its values are its model's\n", text_of(area.at("center")));
+    }
+  }
+}
+
+void print_violations(const Json& area, const Names& names, std::size_t rows) {
+  // How far past its limit, in the steps by which a violation counts as worse: 2% of a rating, or 0.005 pu.
+  const auto severity = [](const Json& found) {
+    const double excess = std::abs(found.at("value").get<double>() - found.at("limit").get<double>());
+    return found.at("kind") == "flow" ? excess / found.at("limit").get<double>() / 0.02 : excess / 0.005;
+  };
+  Table table({"element", ">value", ">limit", "unit", ">base case", "outage"});
+  for (const Json* found : worst_first(area.at("violations"), severity)) {
+    const bool flow = found->at("kind") == "flow";
+    const int decimals = flow ? 1 : 4;
+    table.add({(flow ? "branch " : "bus ") + text_of(found->at("element")), fixed(found->at("value"), decimals),
+               fixed(found->at("limit"), decimals), flow ? "MVA" : "pu", fixed(found->at("base_value"), decimals),
+               outage_text(found->at("contingency"), found->at("center"), names)});
+  }
+  table.print("Violations, worst first", rows);
+}
+
+void print_findings(const Json& area, std::size_t rows) {
+  const Names names = names_in(area);
+  const Json& outage = area.at("contingency");
+  fmt::print("\n{}, {}: slack {} MW, lost load {} MW, {} unrated branches\n", text_of(area.at("center")),
+             outage.is_null() ? "base case" : "after outage " + outage_text(outage, "another center", names),
+             fixed(area.at("slack_mw"), 1), fixed(area.at("lost_load_mw"), 1), text_of(area.at("unrated_branches")));
+  if (outage.is_null()) {
+    Table unsolved({"outage", "reason"});
+    for (const Json& entry : area.at("no_solution")) {
+      unsolved.add({outage_text(entry.at("contingency"), entry.at("center"), names), text_of(entry.at("reason"))});
+    }
+    unsolved.print("Outages without a solution", rows);
+    Table losses({"outage", ">lost MW", ">dark buses"});
+    for (const Json* loss :
+         worst_first(area.at("losses"), [](const Json& each) { return each.at("lost_load_mw").get<double>(); })) {
+      losses.add({outage_text(loss->at("contingency"), loss->at("center"), names), fixed(loss->at("lost_load_mw"), 1),
+                  text_of(loss->at("dark_buses"))});
+    }
+    losses.print("Outages that darken buses here", rows);
+  }
+  print_violations(area, names, rows);
+}
+
+/// One row per item, with the named fields.
+void print_list(const Json& list, std::string_view title, const Table::Row& fields, std::size_t rows) {
+  Table::Row headings;
+  std::ranges::transform(fields, std::back_inserter(headings), [](const std::string& field) { return ">" + field; });
+  Table table(headings);
+  for (const Json& item : list) {
+    Table::Row row{text_of(item.at(fields.front()))};
+    std::transform(fields.begin() + 1, fields.end(), std::back_inserter(row),
+                   [&](const std::string& field) { return fixed(item.at(field), field == "vm_pu" ? 4 : 2); });
+    table.add(std::move(row));
+  }
+  table.print(title, rows);
+}
+
+void print_state(const Json& area, std::size_t rows) {
+  print_list(area.at("ties"), "Ties", {"id", "p_mw", "q_mvar"}, rows);
+  print_list(area.at("buses"), "Buses", {"bus", "vm_pu", "va_deg"}, rows);
+  print_list(area.at("generators"), "Generators", {"element", "p_mw", "q_mvar"}, rows);
+  print_list(area.at("branches"), "Branches", {"element", "p_from_mw", "q_from_mvar", "p_to_mw", "q_to_mvar"}, rows);
+}
+
+void print_ties(const Json& solution, std::size_t rows) {
+  const auto loading = [](const Json& tie) {
+    const auto mva = [&](const char* p, const char* q) {
+      return std::hypot(tie.at(p).get<double>(), tie.at(q).get<double>());
+    };
+    const Json& limit = tie.at("base_limit_mva");
+    return limit.is_null()
+               ? -1
+               : 100 * std::max(mva("p_from_mw", "q_from_mvar"), mva("p_to_mw", "q_to_mvar")) / limit.get<double>();
+  };
+  Table table({">tie", "from", "to", ">MW", ">MVAr", ">loading", "breakers"});
+  for (const Json* tie : worst_first(solution.at("ties"), loading)) {
+    const int closed = (tie->at("from_closed") == true ? 1 : 0) + (tie->at("to_closed") == true ? 1 : 0);
+    table.add({text_of(tie->at("id")), text_of(tie->at("from_center")), text_of(tie->at("to_center")),
+               fixed(tie->at("p_from_mw"), 1), fixed(tie->at("q_from_mvar"), 1),
+               loading(*tie) < 0 ? "unrated" : fmt::format("{:.0f}%", loading(*tie)),
+               std::array{"open", "OPEN AT ONE END", "closed"}.at(closed)});
+  }
+  table.print("Ties, most loaded first", rows);
+}
+
+void print_outages(const Json& outages, const Names& names, std::size_t rows) {
+  const auto gravity = [](const Json& outage) {
+    return outage.at("status") != "solved"
+               ? HUGE_VAL
+               : static_cast<double>(outage.at("overloaded_ties").size()) + (outage.at("islanding") == true ? 0.5 : 0);
+  };
+  Table table({"outage", "result", "overloaded ties"});
+  for (const Json* outage : worst_first(outages, gravity)) {
+    table.add({outage_text(outage->at("key"), outage->at("center"), names),
+               outage->at("status") != "solved"  ? "NO SOLUTION: " + text_of(outage->at("reason"))
+               : outage->at("islanding") == true ? "solved, darkens buses"
+                                                 : "solved",
+               text_of(outage->at("overloaded_ties"))});
+  }
+  table.print("Outages, gravest first", rows);
+}
+
+Json read_solution(Contact& contact, const ShowOptions& options) {
+  const Response response =
+      contact.get(fmt::format("/v1/solutions/{}?allow_stale={}", options.id, options.allow_stale));
+  if (response.status == 404 && options.id != "latest") {
+    fmt::print(stderr, "tieline: {}\n", state_line(expect(contact.get("/v1/snapshots/" + options.id))));
+    throw Exit{ExitCode::incomplete};
+  }
+  return expect(response);
+}
+
+std::string key_of(const std::string& outage, const Names& names) {
+  if (const auto own = std::ranges::find(names, outage, &Names::value_type::second); own != names.end()) {
+    return own->first;
+  }
+  if (outage.size() != 16 || !std::ranges::all_of(outage, absl::ascii_isxdigit)) {
+    throw InputError(
+        fmt::format("\"{}\" is neither one of this center's outages nor a key of 16 hexadecimal digits", outage));
+  }
+  return outage;
+}
+
+void show(const ShowOptions& options) {
+  Contact contact = options.where.contact(node::Role::read, Whereabouts::Default::first_center);
+  const Json read = read_solution(contact, options);
+  const auto get = [&](const std::string& part) {
+    Json answer =
+        expect(contact.get(fmt::format("/v1/solutions/{}/{}", text_of(read.at("solution").at("snapshot")), part)));
+    answer["possibly_stale"] = read.at("possibly_stale");
+    return answer;
+  };
+  const auto own_names = [&] { return names_in(get("area?lists=contingencies")); };
+  std::string area = "area?";
+  if (!options.contingency.empty()) {
+    area += "contingency=" + key_of(options.contingency, own_names());
+  }
+  if (options.json) {
+    const bool private_part = options.area || !options.contingency.empty();
+    fmt::print("{}\n", (private_part ? get(area) : options.contingencies ? get("contingencies") : read).dump());
+    return;
+  }
+  print_heading(read);
+  if (options.ties) {
+    print_ties(read.at("solution"), options.rows);
+  } else if (options.contingencies) {
+    print_outages(get("contingencies").at("contingencies"), own_names(), options.rows);
+  } else {
+    const Json state = get(options.area ? area : area + "&lists=contingencies,violations,losses,no_solution");
+    print_findings(state, options.rows);
+    if (options.area) {
+      print_state(state, options.rows);
+    }
+  }
+}
+
+}  // namespace
+
+void add_show(CLI::App& app) {
+  auto options = std::make_shared<ShowOptions>();
+  CLI::App& command = *app.add_subcommand("show", "Show a solution, and what it means for one center");
+  options->where.declare(command);
+  command.add_option("id", options->id, "The snapshot's ID")
+      ->check(positive_id() | CLI::IsMember({"latest"}))
+      ->capture_default_str();
+  CLI::Option* area = command.add_flag("--area", options->area, "Also the center's voltages, outputs and flows");
+  CLI::Option* outage =
+      command.add_option("--contingency", options->contingency,
+                         "The state after one outage: this center's name for it, or any center's key");
+  CLI::Option* ties = command.add_flag("--ties", options->ties, "Every tie's flow instead")->excludes(area, outage);
+  command.add_flag("--contingencies", options->contingencies, "Every center's outages instead")
+      ->excludes(area, outage, ties);
+  command.add_flag("--allow-stale", options->allow_stale,
+                   "Take a replica's newest solution when it cannot be sure of the latest");
+  command.add_option("--rows", options->rows, "Rows per table; 0 for all")->capture_default_str();
+  command.add_flag("--json", options->json, "Print the solution, or the chosen part, as JSON");
+  command.callback([options] { show(*options); });
+}
+
+}  // namespace tieline::cli

@@ -1,0 +1,118 @@
+#include <fmt/format.h>
+
+#include "cli/commands.hpp"
+#include "cli/contact.hpp"
+#include "cli/wording.hpp"
+
+namespace tieline::cli {
+namespace {
+
+struct StatusOptions {
+  Whereabouts where;
+  std::uint64_t snapshot = 0;
+  double wait_s = 0;
+  std::size_t rows = 10;
+  bool json = false;
+};
+
+void print_centers(const Json& centers) {
+  std::vector<std::string> cut_off;
+  std::size_t replicas = 0;
+  std::size_t connected = 0;
+  for (const Json& center : centers) {
+    const Json& links = center.at("replicas_connected");
+    replicas += links.size();
+    connected += std::count(links.begin(), links.end(), Json(true));
+    if (center.at("reachable") == false) {
+      cut_off.push_back(text_of(center.at("center")));
+    }
+  }
+  fmt::print("In reach  {} of {} centers, {} of {} replicas{}\n", centers.size() - cut_off.size(), centers.size(),
+             connected, replicas, cut_off.empty() ? "" : fmt::format("; call {}", fmt::join(cut_off, ", ")));
+}
+
+std::string timeline_text(const Json& timeline) {
+  std::vector<std::string> phases;
+  for (const Json& phase : timeline) {
+    phases.push_back(fmt::format("{} {:.3f}", text_of(phase.at("phase")), phase.at("at_s").get<double>()));
+  }
+  return fmt::format("{}", fmt::join(phases, ", "));
+}
+
+void print_snapshots(const Json& status, std::size_t rows) {
+  Table table({">snapshot", "state", "detail"});
+  const Json& pending = status.at("pending");
+  for (auto state = pending.rbegin(); state != pending.rend(); ++state) {
+    table.add({text_of(state->at("snapshot")), text_of(state->at("state")), explain(*state)});
+  }
+  for (const Json& state : status.at("recent")) {
+    table.add({text_of(state.at("snapshot")), text_of(state.at("state")), explain(state)});
+  }
+  table.print("Recent snapshots", rows);
+  if (const Json& recent = status.at("recent"); !recent.empty() && !recent.front().at("timeline").empty()) {
+    fmt::print("\nSeconds into snapshot {}: {}\n", text_of(recent.front().at("snapshot")),
+               timeline_text(recent.front().at("timeline")));
+  }
+}
+
+void print_status(const Json& status, const std::string& url, std::size_t rows) {
+  const bool healthy = status.at("healthy");
+  fmt::print("Replica   {}/{}, {}\n", text_of(status.at("center")), text_of(status.at("replica")),
+             healthy ? "healthy" : "NOT SERVING: it has not caught up since it started");
+  print_centers(status.at("centers"));
+  if (healthy) {
+    const Json& latest = status.at("latest");
+    fmt::print("Console   {}/\n", url);
+    fmt::print("Models    {}\n", text_of(status.at("model_versions")));
+    fmt::print("Latest    {}\n", latest.is_null() ? "nothing is published yet" : state_line(latest));
+  }
+  for (const Json& warning : status.at("warnings")) {
+    fmt::print("WARNING   {}\n", text_of(warning));
+  }
+  if (healthy) {
+    print_snapshots(status, rows);
+  }
+}
+
+void status_of_replica(Contact& contact, const StatusOptions& options) {
+  const Response response = contact.get("/v1/status");
+  const Json starting = response.status == 503 ? Json::parse(response.body, nullptr, false) : Json();
+  const Json status = starting.contains("centers") ? starting : expect(response);
+  if (options.json) {
+    fmt::print("{}\n", status.dump());
+  } else {
+    print_status(status, contact.url(), options.rows);
+  }
+  if (!response.ok()) {
+    throw Exit{ExitCode::failure};
+  }
+}
+
+void status_of_snapshot(Contact& contact, const StatusOptions& options) {
+  const Json state = expect(options.wait_s > 0 ? contact.await_outcome(options.snapshot, for_seconds(options.wait_s))
+                                               : contact.get(fmt::format("/v1/snapshots/{}", options.snapshot)));
+  fmt::print("{}\n", options.json ? state.dump() : state_line(state));
+  if (state.at("state") != "published") {
+    throw Exit{ExitCode::incomplete};
+  }
+}
+
+}  // namespace
+
+void add_status(CLI::App& app) {
+  auto options = std::make_shared<StatusOptions>();
+  CLI::App& command = *app.add_subcommand("status", "Say who is in reach, and why a snapshot did not publish");
+  options->where.declare(command);
+  CLI::Option* id = command.add_option("id", options->snapshot, "Only this snapshot")->check(positive_id());
+  command.add_option("--wait", options->wait_s, "Wait up to this many seconds for its outcome")
+      ->check(CLI::NonNegativeNumber)
+      ->needs(id);
+  command.add_option("--rows", options->rows, "Snapshots to list; 0 for all recent ones")->capture_default_str();
+  command.add_flag("--json", options->json, "Print the answer as JSON");
+  command.callback([options] {
+    Contact contact = options->where.contact(node::Role::read, Whereabouts::Default::any_center);
+    (options->snapshot == 0 ? status_of_replica : status_of_snapshot)(contact, *options);
+  });
+}
+
+}  // namespace tieline::cli

@@ -1,0 +1,91 @@
+#include <fmt/format.h>
+
+#include "base/check.hpp"
+#include "cli/commands.hpp"
+#include "cli/contact.hpp"
+#include "cli/wording.hpp"
+#include "node/files.hpp"
+
+namespace tieline::cli {
+namespace {
+
+constexpr double patience_s = 10;
+
+struct SubmitOptions {
+  Whereabouts where;
+  Submission submission;
+  std::string file;
+  std::string model;
+  std::optional<std::string> contingencies;
+  double wait_s = 0;
+  bool json = false;
+};
+
+void submit_model(const SubmitOptions& options) {
+  Contact contact = options.where.contact(node::Role::admin, Whereabouts::Default::only_center);
+  const auto post = [&](Client& client) { return register_model(client, options.model, options.contingencies); };
+  const Json answer = expect(contact.insist(post, for_seconds(patience_s)));
+  fmt::print("{}\n", options.json ? answer.dump() : "saved as model version " + text_of(answer.at("model_version")));
+}
+
+void submit_snapshot(SubmitOptions& options) {
+  Contact contact = options.where.contact(node::Role::submit, Whereabouts::Default::only_center);
+  options.submission.text = node::read_text(options.file);
+  const Response response = submit(contact, options.submission, for_seconds(patience_s));
+  if (response.status == 400) {
+    throw InputError(fmt::format("{}: {}", options.file, printable(response.message())));
+  }
+  Json answer = expect(response);
+  if (!options.json) {
+    fmt::print("snapshot {} is saved, against model version {}\n", options.submission.snapshot,
+               text_of(answer.at("model_version")));
+  }
+  if (options.wait_s > 0) {
+    answer.update(expect(contact.await_outcome(options.submission.snapshot, for_seconds(options.wait_s))));
+  }
+  if (options.json || options.wait_s > 0) {
+    fmt::print("{}\n", options.json ? answer.dump() : state_line(answer));
+  }
+  if (options.wait_s > 0 && answer.at("state") != "published") {
+    throw Exit{ExitCode::incomplete};
+  }
+}
+
+}  // namespace
+
+void add_submit(CLI::App& app) {
+  auto options = std::make_shared<SubmitOptions>();
+  Submission& submission = options->submission;
+  CLI::App& command = *app.add_subcommand("submit", "Submit a center's snapshot, or register its model");
+  options->where.declare(command);
+  CLI::Option* id =
+      command.add_option("id", submission.snapshot, "The snapshot's ID, which all centers share")->check(positive_id());
+  CLI::Option* file = command.add_option("file", options->file, "The snapshot's CSV file");
+  // No default: the clock would pass old readings off as fresh, and make a second try another submission.
+  CLI::Option* measured = command.add_option("--measured-at", submission.measured_at,
+                                             "When the readings were taken, such as 2030-01-31T12:00:00Z");
+  id->needs(file, measured);
+  command.add_option("--model-version", submission.model_version, "Needed once the center has two models")->needs(id);
+  command.add_flag("--partial", submission.partial, "Take loads and outputs that the file lacks from the model")
+      ->needs(id);
+  command.add_option("--wait", options->wait_s, "Then wait up to this many seconds for the outcome")
+      ->check(CLI::NonNegativeNumber)
+      ->needs(id);
+  CLI::Option* model =
+      command.add_option("--model", options->model, "Register this MATPOWER file instead")->excludes(id);
+  command
+      .add_option("--contingencies", options->contingencies, "The model's outage list. Default: every single outage")
+      ->needs(model);
+  command.add_flag("--json", options->json, "Print the answer as JSON");
+  command.callback([options] {
+    if (!options->model.empty()) {
+      submit_model(*options);
+    } else if (!options->file.empty()) {
+      submit_snapshot(*options);
+    } else {
+      throw InputError("give a snapshot's ID and file, or --model FILE");
+    }
+  });
+}
+
+}  // namespace tieline::cli

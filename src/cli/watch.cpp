@@ -1,0 +1,80 @@
+#include <fmt/format.h>
+
+#include <cstdio>
+#include <thread>
+
+#include "cli/commands.hpp"
+#include "cli/contact.hpp"
+#include "cli/wording.hpp"
+
+namespace tieline::cli {
+namespace {
+
+struct WatchOptions {
+  Whereabouts where;
+  bool from_start = false;
+  std::size_t count = 0;
+  bool json = false;
+};
+
+/// Prints a stream's events, and remembers where to resume at another replica.
+class Watcher {
+ public:
+  Watcher(const WatchOptions& options, std::string last_id) : options_(options), last_id_(std::move(last_id)) {}
+
+  void run(Contact& contact) {
+    const auto follow = [&](Client& client) {
+      return client.follow("/v1/events", last_id_, [&](std::string_view line) { return take(line); });
+    };
+    for (Response response = contact.ask(follow); !response.ok(); response = contact.ask(follow)) {
+      if (!response.transient()) {
+        expect(response);
+      }
+      if (!std::exchange(cut_off_, true)) {
+        fmt::print(stderr, "tieline: no replica is serving; trying until one is ({})\n", printable(response.message()));
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(500));
+    }
+  }
+
+ private:
+  bool take(std::string_view line) {
+    cut_off_ = false;
+    if (line.starts_with("id: ")) {
+      coming_id_ = line.substr(4);
+    } else if (line.starts_with("data: ")) {
+      const Json state = Json::parse(line.substr(6), nullptr, false);
+      fmt::print("{}\n", options_.json || !state.is_object() ? printable(line.substr(6)) : state_line(state));
+      last_id_ = coming_id_;
+      return ++printed_ != options_.count;
+    }
+    return true;
+  }
+
+  const WatchOptions& options_;
+  std::string last_id_;
+  std::string coming_id_;
+  std::size_t printed_ = 0;
+  bool cut_off_ = false;
+};
+
+}  // namespace
+
+void add_watch(CLI::App& app) {
+  auto options = std::make_shared<WatchOptions>();
+  CLI::App& command = *app.add_subcommand("watch", "Print each snapshot's outcome as it is decided");
+  options->where.declare(command);
+  command.add_flag("--from-start", options->from_start, "Begin with the federation's first outcome");
+  command.add_option("--count", options->count, "Stop after this many outcomes")->check(CLI::PositiveNumber);
+  command.add_flag("--json", options->json, "Print one JSON object per line");
+  command.callback([options] {
+    Contact contact = options->where.contact(node::Role::read, Whereabouts::Default::any_center);
+    const Json status = expect(contact.get("/v1/status"));
+    if (!options->json) {
+      fmt::print(stderr, "Watching at {}. Ctrl-C stops.\n", text_of(status.at("center")));
+    }
+    Watcher(*options, options->from_start ? "0" : text_of(status.at("position"))).run(contact);
+  });
+}
+
+}  // namespace tieline::cli

@@ -1,0 +1,321 @@
+#include "node/desk.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+#include <ranges>
+
+#include "node/desk_answers.hpp"
+#include "node/desk_archive.hpp"
+#include "node/desk_horizon.hpp"
+#include "node/desk_intake.hpp"
+#include "node/replica.hpp"
+
+namespace tieline::node {
+namespace {
+
+using Stage = SnapshotState::Stage;
+
+constexpr std::size_t recent_outcomes = 20;
+constexpr std::size_t entries_per_read = 256;
+
+class ReplicaDesk final : public Desk {
+ public:
+  explicit ReplicaDesk(Context context)
+      : context_(std::move(context)),
+        intake_(context_),
+        archive_(context_),
+        horizon_(context_.runtime, context_.ledger, context_.vault) {}
+
+  void decided(const ledger::Entry& /*entry*/) override { horizon_.wake(); }
+  void refused(SnapshotId /*snapshot*/) override { horizon_.wake(); }
+
+  void finished(const round::Timeline& timeline) override {
+    timelines_.push_front(timeline);
+    timelines_.resize(std::min(timelines_.size(), recent_outcomes));
+  }
+
+  [[nodiscard]] bool healthy() const override { return context_.ledger.enrolled() && context_.vault.healthy(); }
+  [[nodiscard]] ledger::Slot position() const override { return context_.ledger.position(); }
+
+  [[nodiscard]] double age_s(const peer::Published& record) const override {
+    return std::max(0.0,
+                    std::chrono::duration<double>(context_.runtime.wall_time() - oldest_measurement(record)).count());
+  }
+
+  void overview(std::function<void(Overview)> done) override {
+    if (!healthy()) {
+      done(Overview{.position = position(), .centers = reachability()});
+      return;
+    }
+    context_.vault.list_models([this, done = std::move(done)](const std::optional<std::vector<Digest>>& models) {
+      Overview overview = healthy_overview();
+      if (!models) {
+        done(std::move(overview));
+        return;
+      }
+      std::ranges::transform(*models, std::back_inserter(overview.model_versions.emplace()), round::model_version);
+      const ledger::Slot newest = overview.latest ? *overview.latest->slot : 0;
+      horizon_.before_showing(newest, [done, overview = std::move(overview)] { done(overview); });
+    });
+  }
+
+  void register_model(ModelFiles files, Answered<std::string> done) override {
+    if (serving(done)) {
+      intake_.register_model(std::move(files), std::move(done));
+    }
+  }
+
+  void submit(SnapshotFile file, Answered<std::string> done) override {
+    if (serving(done)) {
+      intake_.submit(std::move(file), std::move(done));
+    }
+  }
+
+  void snapshot(SnapshotId snapshot, Duration wait, Answered<SnapshotState> done) override {
+    if (!serving(done)) {
+      return;
+    }
+    const auto settled = [this, snapshot] {
+      const std::optional<SnapshotState> state = state_of(snapshot);
+      return state && state->stage != Stage::pending;
+    };
+    horizon_.hold(wait, settled, [this, snapshot, done = std::move(done)] {
+      if (std::optional<SnapshotState> state = state_of(snapshot)) {
+        show(std::move(*state), done);
+        return;
+      }
+      horizon_.reach(then<ledger::Slot>(done, [this, snapshot, done](ledger::Slot /*reached*/) {
+        if (std::optional<SnapshotState> state = state_of(snapshot)) {
+          show(std::move(*state), done);
+        } else {
+          done(Refusal{Obstacle::not_found, fmt::format("no center has announced snapshot {}", raw(snapshot))});
+        }
+      }));
+    });
+  }
+
+  void outcomes(ledger::Slot after, Duration wait, Answered<std::vector<SnapshotState>> done) override {
+    if (!serving(done)) {
+      return;
+    }
+    const auto any = [this, after] { return !outcomes_after(after).empty(); };
+    horizon_.hold(wait, any, [this, after, done = std::move(done)] {
+      std::vector<SnapshotState> states = outcomes_after(after);
+      ledger::Slot newest = 0;
+      for (const SnapshotState& state : states) {
+        newest = state.stage == Stage::published ? *state.slot : newest;
+      }
+      horizon_.before_showing(newest, [done, states = std::move(states)] { done(states); });
+    });
+  }
+
+  void latest(bool allow_stale, Answered<SolutionRead> done) override {
+    if (!serving(done)) {
+      return;
+    }
+    horizon_.reach([this, allow_stale, done = std::move(done)](const Answer<ledger::Slot>& reached) {
+      if (const auto* refusal = std::get_if<Refusal>(&reached)) {
+        const std::optional<ledger::Entry> newest = context_.ledger.latest_published();
+        if (allow_stale && newest) {
+          read(*newest, true, done);
+        } else {
+          done(*refusal);
+        }
+      } else if (const ledger::Slot slot = std::get<ledger::Slot>(reached); slot == 0) {
+        done(Refusal{Obstacle::not_found, "no solution has been published yet"});
+      } else {
+        // Not this replica's newest, which may have arrived since the majority answered.
+        const std::vector<ledger::Entry> entries = context_.ledger.entries(slot - 1, 1);
+        check(entries.size() == 1 && entries.front().record.has_published(), "the read position names a solution");
+        read(entries.front(), false, done);
+      }
+    });
+  }
+
+  void solution(SnapshotId snapshot, Answered<SolutionRead> done) override {
+    if (!serving(done)) {
+      return;
+    }
+    if (context_.ledger.outcome(snapshot)) {
+      read_known(snapshot, done);
+    } else {
+      horizon_.reach(then<ledger::Slot>(done, [this, snapshot, done](ledger::Slot) { read_known(snapshot, done); }));
+    }
+  }
+
+  void area(std::shared_ptr<const Solution> solution, std::optional<solver::OutageKey> outage,
+            Answered<AreaRead> done) override {
+    if (serving(done)) {
+      archive_.area(solution, outage, done);
+    }
+  }
+
+ private:
+  template <typename Value>
+  bool serving(const Answered<Value>& done) const {
+    if (!healthy()) {
+      done(not_caught_up());
+      return false;
+    }
+    return true;
+  }
+
+  void read(const ledger::Entry& entry, bool possibly_stale, const Answered<SolutionRead>& done) {
+    using Shared = std::shared_ptr<const Solution>;
+    archive_.solution(entry, then<Shared>(done, [this, possibly_stale, done](const Shared& solution) {
+                        done(SolutionRead{solution, age_s(solution->record), possibly_stale});
+                      }));
+  }
+
+  void read_known(SnapshotId snapshot, const Answered<SolutionRead>& done) {
+    std::optional<ledger::Entry> entry = context_.ledger.outcome(snapshot);
+    if (!entry || !entry->record.has_published()) {
+      done(Refusal{Obstacle::not_found, fmt::format("snapshot {} has no solution: {}", raw(snapshot),
+                                                    entry ? "it is incomplete" : "it has not been published")});
+      return;
+    }
+    const ledger::Slot slot = entry->slot;
+    horizon_.before_showing(slot, [this, entry = std::move(*entry), done] { read(entry, false, done); });
+  }
+
+  void show(SnapshotState state, const Answered<SnapshotState>& done) {
+    if (state.stage != Stage::published) {
+      done(std::move(state));
+      return;
+    }
+    // Whoever waited for the newest solution reads it next, so it is loaded while the siblings sync.
+    if (const auto newest = context_.ledger.latest_published(); newest && newest->slot == state.slot) {
+      archive_.solution(*newest, [](const auto& /*loaded*/) {});
+    }
+    const ledger::Slot slot = *state.slot;
+    horizon_.before_showing(slot, [state = std::move(state), done] { done(state); });
+  }
+
+  [[nodiscard]] std::optional<SnapshotState> state_in(const ledger::Entry& entry) const {
+    if (entry.record.has_published()) {
+      const peer::Published& record = entry.record.published();
+      return SnapshotState{.snapshot = SnapshotId{record.snapshot()},
+                           .stage = Stage::published,
+                           .slot = entry.slot,
+                           .combiner = combiner_of(record),
+                           .age_s = age_s(record)};
+    }
+    if (!entry.record.has_incomplete()) {
+      return std::nullopt;
+    }
+    const peer::Incomplete& record = entry.record.incomplete();
+    SnapshotState state{.snapshot = SnapshotId{record.snapshot()},
+                        .stage = Stage::incomplete,
+                        .slot = entry.slot,
+                        .reason = record.reason()};
+    for (const std::uint32_t center : record.missing_centers()) {
+      state.missing.push_back(CenterId{center});
+    }
+    for (const std::uint32_t tie : record.disputed_ties()) {
+      state.disputed_ties.push_back(TieId{tie});
+    }
+    return state;
+  }
+
+  static SnapshotState state_in(const round::Pending& pending) {
+    SnapshotState state{.snapshot = pending.snapshot, .overdue = pending.overdue, .missing = pending.missing};
+    if (pending.refused) {
+      state.stage = Stage::incomplete;
+      state.reason = pending.missing.empty() ? peer::REASON_LATE : peer::REASON_UNREACHABLE;
+    }
+    return state;
+  }
+
+  [[nodiscard]] std::optional<SnapshotState> state_of(SnapshotId snapshot) const {
+    if (const std::optional<ledger::Entry> entry = context_.ledger.outcome(snapshot)) {
+      return state_in(*entry);
+    }
+    if (const std::optional<round::Pending> pending = context_.rounds.pending(snapshot)) {
+      return state_in(*pending);
+    }
+    return std::nullopt;
+  }
+
+  /// The outcomes in the first stretch of the ledger after `after` that has any.
+  [[nodiscard]] std::vector<SnapshotState> outcomes_after(ledger::Slot after) const {
+    std::vector<SnapshotState> states;
+    for (; states.empty() && after < position(); after += entries_per_read) {
+      for (const ledger::Entry& entry : context_.ledger.entries(after, entries_per_read)) {
+        if (std::optional<SnapshotState> state = state_in(entry)) {
+          states.push_back(std::move(*state));
+        }
+      }
+    }
+    return states;
+  }
+
+  [[nodiscard]] std::vector<Overview::Peer> reachability() const {
+    std::vector<Overview::Peer> peers;
+    for (const Center& center : context_.membership.centers) {
+      Overview::Peer& peer = peers.emplace_back(Overview::Peer{.center = center.id});
+      for (const ReplicaId replica : context_.membership.replicas_of(center.id)) {
+        peer.connected.push_back(replica == context_.self || context_.connected(replica));
+      }
+    }
+    return peers;
+  }
+
+  [[nodiscard]] Overview healthy_overview() const {
+    Overview overview{.healthy = true, .position = position(), .centers = reachability()};
+    for (const round::Pending& pending : context_.rounds.all_pending()) {
+      overview.pending.push_back(state_in(pending));
+    }
+    if (const std::optional<ledger::Entry> newest = context_.ledger.latest_published()) {
+      overview.latest = state_in(*newest);
+    }
+    std::vector<SnapshotState> states =
+        outcomes_after(position() - std::min<ledger::Slot>(position(), entries_per_read));
+    for (SnapshotState& state : states | std::views::reverse | std::views::take(recent_outcomes)) {
+      const auto timeline = std::ranges::find(timelines_, state.snapshot, &round::Timeline::snapshot);
+      overview.recent.push_back(
+          {std::move(state), timeline == timelines_.end() ? std::nullopt : std::optional(*timeline)});
+    }
+    return overview;
+  }
+
+  Context context_;
+  Intake intake_;
+  Archive archive_;
+  Horizon horizon_;
+  std::deque<round::Timeline> timelines_;  ///< Newest first.
+};
+
+}  // namespace
+
+std::unique_ptr<Desk> Desk::create(Context context) {
+  return std::make_unique<ReplicaDesk>(std::move(context));
+}
+
+std::unique_ptr<Desk> Desk::create(Replica& replica) {
+  const Replica::Setup& setup = replica.setup();
+  auto desk =
+      create({setup.self, setup.membership, setup.center_key, replica.runtime(), replica.ledger(), replica.vault(),
+              replica.library(), replica.rounds(), std::bind_front(&Replica::connected, &replica)});
+  replica.subscribe({.decided = std::bind_front(&Desk::decided, desk.get()),
+                     .refused = std::bind_front(&Desk::refused, desk.get()),
+                     .finished = std::bind_front(&Desk::finished, desk.get())});
+  return desk;
+}
+
+Refusal not_caught_up() {
+  return {Obstacle::unavailable, "this replica has not caught up since it started; ask a sibling, or wait"};
+}
+
+ReplicaId combiner_of(const peer::Published& record) {
+  return {CenterId{record.combiner_center()}, record.combiner_replica()};
+}
+
+WallTime oldest_measurement(const peer::Published& record) {
+  check(!record.areas().empty(), "a solution has an area");
+  const auto oldest = std::ranges::min_element(record.areas(), {}, &peer::SealedArea::measured_at_us);
+  return WallTime(std::chrono::microseconds(oldest->measured_at_us()));
+}
+
+}  // namespace tieline::node

@@ -1,0 +1,165 @@
+#include "node/desk_archive.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "grid/encoding.hpp"
+
+namespace tieline::node {
+namespace {
+
+/// An assessment this small parses in under a millisecond, which is less than a wait for a busy compute thread.
+constexpr std::size_t parsed_in_place_bytes = 256 << 10;
+
+template <typename Message>
+Message parse(const Blob& blob) {
+  Message message;
+  if (!message.ParseFromString(*blob.content)) {
+    throw std::runtime_error(fmt::format("stored blob {} is not a {}", blob.digest.hex(), message.GetTypeName()));
+  }
+  return message;
+}
+
+}  // namespace
+
+Archive::Archive(const Desk::Context& context)
+    : context_(context), solutions_(context.runtime, 3), parts_(context.runtime, 2), states_(context.runtime, 1) {}
+
+void Archive::fetch(const std::string& digest, std::string what, Answered<Blob> done) {
+  const std::optional<Digest> name = Digest::from_bytes(digest);
+  if (!name) {
+    done(Refusal{Obstacle::broken, fmt::format("the record of {} has a malformed digest", what)});
+    return;
+  }
+  context_.vault.fetch(*name, [what = std::move(what), done = std::move(done)](store::Vault::Fetched fetched) {
+    if (fetched.blob) {
+      done(std::move(*fetched.blob));
+    } else if (fetched.expired) {
+      done(Refusal{Obstacle::expired, fmt::format("{} has expired under this center's retention limits", what)});
+    } else {
+      done(Refusal{Obstacle::unavailable, fmt::format("no replica in reach has {} now", what)});
+    }
+  });
+}
+
+void Archive::solution(const ledger::Entry& entry, Answered<std::shared_ptr<const Solution>> done) {
+  using Shared = std::shared_ptr<const Solution>;
+  const peer::Published& record = entry.record.published();
+  const auto load = [&](const Answered<Shared>& loaded) {
+    auto read = [this, record, chain = entry.chain, loaded](const Blob& blob) {
+      auto work = [record, chain, blob] {
+        return std::make_shared<const Solution>(Solution{record, parse<peer::Assessment>(blob), chain});
+      };
+      if (blob.content->size() <= parsed_in_place_bytes) {
+        loaded(attempt<Shared>(work));
+      } else {
+        compute_answer(context_.runtime, Urgency::critical, std::move(work), loaded);
+      }
+    };
+    fetch(record.assessment(), fmt::format("solution {}", record.snapshot()), then<Blob>(loaded, std::move(read)));
+  };
+  solutions_.get(SnapshotId{record.snapshot()}, load, std::move(done));
+}
+
+void Archive::load_part(const peer::Published& record, const Answered<SharedPart>& done) {
+  const auto own = std::ranges::find(record.areas(), raw(context_.self.center), &peer::SealedArea::center);
+  if (own == record.areas().end()) {
+    done(Refusal{Obstacle::not_found, fmt::format("this center had no part in solution {}", record.snapshot())});
+    return;
+  }
+  const std::string what = fmt::format("this center's part of solution {}", record.snapshot());
+  fetch(own->seal(), what, then<Blob>(done, [this, area = *own, what, done](const Blob& seal) {
+          auto part = std::make_shared<Part>();
+          const std::optional<Digest> model = Digest::from_bytes(area.model());
+          if (!model || !part->seal.ParseFromString(*seal.content)) {
+            done(Refusal{Obstacle::broken, fmt::format("the seal of {} is malformed", what)});
+            return;
+          }
+          context_.library.load(*model, [=, this](std::shared_ptr<const solver::AreaSolver> solver) {
+            part->solver = std::move(solver);
+            load_results(area, what, part, done);
+          });
+        }));
+}
+
+void Archive::load_results(const peer::SealedArea& area, const std::string& what, std::shared_ptr<Part> part,
+                           const Answered<SharedPart>& done) {
+  if (!part->solver) {
+    done(Refusal{Obstacle::unavailable, fmt::format("no replica in reach has the model for {} now", what)});
+    return;
+  }
+  fetch(area.submission(), what, then<Blob>(done, [this, what, part = std::move(part), done](const Blob& submission) {
+          fetch(part->seal.results(), what, then<Blob>(done, [=, this](const Blob& results) {
+                  auto decode = [part, submission, results] {
+                    part->readings = grid::decode_snapshot(parse<center::Submission>(submission).readings());
+                    part->results = parse<center::AreaResults>(results);
+                    return SharedPart(part);
+                  };
+                  compute_answer(context_.runtime, Urgency::read, std::move(decode), done);
+                }));
+        }));
+}
+
+void Archive::report_outage(const SharedPart& part, SnapshotId snapshot, const peer::OutageResult& outage,
+                            const Answered<AreaRead>& done) {
+  const auto load = [&](const Answered<SharedStates>& loaded) {
+    fetch(part->seal.outage_states(), fmt::format("the detail of solution {}'s outages", raw(snapshot)),
+          then<Blob>(loaded, [this, loaded](const Blob& blob) {
+            auto decode = [blob] {
+              return std::make_shared<const center::OutageStates>(parse<center::OutageStates>(blob));
+            };
+            compute_answer(context_.runtime, Urgency::read, std::move(decode), loaded);
+          }));
+  };
+  auto report = [this, part, outage, done](SharedStates states) {
+    auto rebuild = [part, outage, states = std::move(states)] {
+      const auto state = std::ranges::find(states->states(), outage.key(), &center::OutageState::key);
+      if (state == states->states().end()) {
+        throw std::runtime_error(fmt::format("this center saved no state for outage {:016x}", outage.key()));
+      }
+      return AreaRead{part->solver, std::make_shared<const solver::AreaReport>(solver::report_outage(
+                                        *part->solver, part->readings, part->results, outage, *state))};
+    };
+    compute_answer(context_.runtime, Urgency::read, std::move(rebuild), done);
+  };
+  states_.get(snapshot, load, then<SharedStates>(done, std::move(report)));
+}
+
+void Archive::area(const std::shared_ptr<const Solution>& solution, std::optional<solver::OutageKey> outage,
+                   const Answered<AreaRead>& done) {
+  const SnapshotId snapshot{solution->record.snapshot()};
+  std::optional<peer::OutageResult> result;
+  if (outage) {
+    const auto& outages = solution->assessment.outages();
+    const auto found = std::ranges::find(outages, raw(*outage), &peer::OutageResult::key);
+    if (found == outages.end()) {
+      done(Refusal{Obstacle::not_found,
+                   fmt::format("solution {} has no contingency with key {:016x}", raw(snapshot), raw(*outage))});
+      return;
+    }
+    if (found->no_solution() != peer::REASON_NONE) {
+      done(Refusal{Obstacle::conflict,
+                   fmt::format("contingency {:016x} has no solution, so there is no state after it", raw(*outage))});
+      return;
+    }
+    result = *found;
+  }
+  auto report = [this, snapshot, result, done](const SharedPart& part) {
+    if (result) {
+      report_outage(part, snapshot, *result, done);
+      return;
+    }
+    auto rebuild = [part] {
+      return AreaRead{part->solver, std::make_shared<const solver::AreaReport>(
+                                        solver::report_base(*part->solver, part->readings, part->results))};
+    };
+    compute_answer(context_.runtime, Urgency::read, std::move(rebuild), done);
+  };
+  parts_.get(
+      snapshot, [&](const Answered<SharedPart>& loaded) { load_part(solution->record, loaded); },
+      then<SharedPart>(done, std::move(report)));
+}
+
+}  // namespace tieline::node

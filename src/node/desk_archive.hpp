@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "node/desk.hpp"
+#include "node/desk_answers.hpp"
+#include "proto/stored.pb.h"
+
+namespace tieline::node {
+
+/// Reads published solutions back from the vault, by the digests that the ledger names.
+class Archive {
+ public:
+  explicit Archive(const Desk::Context& context);
+
+  /// `entry` is a published one.
+  void solution(const ledger::Entry& entry, Answered<std::shared_ptr<const Solution>> done);
+  void area(const std::shared_ptr<const Solution>& solution, std::optional<solver::OutageKey> outage,
+            const Answered<AreaRead>& done);
+
+ private:
+  /// This center's inputs and results for one solution.
+  struct Part {
+    std::shared_ptr<const solver::AreaSolver> solver;
+    grid::Snapshot readings;
+    center::AreaResults results;
+    center::Seal seal;
+  };
+  using SharedPart = std::shared_ptr<const Part>;
+  using SharedStates = std::shared_ptr<const center::OutageStates>;
+
+  void fetch(const std::string& digest, std::string what, Answered<Blob> done);
+  void load_part(const peer::Published& record, const Answered<SharedPart>& done);
+  void load_results(const peer::SealedArea& area, const std::string& what, std::shared_ptr<Part> part,
+                    const Answered<SharedPart>& done);
+  void report_outage(const SharedPart& part, SnapshotId snapshot, const peer::OutageResult& outage,
+                     const Answered<AreaRead>& done);
+
+  const Desk::Context& context_;
+  AnswerCache<SnapshotId, Solution> solutions_;
+  AnswerCache<SnapshotId, Part> parts_;
+  AnswerCache<SnapshotId, center::OutageStates> states_;
+};
+
+}  // namespace tieline::node

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+
+#include "node/desk.hpp"
+
+namespace tieline::node {
+
+/// How far into the ledger this center's clients have seen, whichever replica they asked.
+///
+/// The center's read position is the slot of the newest solution that it has shown. A replica raises it on a majority
+/// before it shows a newer one, and reads it from a majority before it says "the latest" or "there is none".
+class Horizon {
+ public:
+  Horizon(Runtime& runtime, ledger::Ledger& ledger, store::Vault& vault)
+      : runtime_(runtime), ledger_(ledger), vault_(vault) {}
+
+  /// Calls `done` once `ready` holds or `limit` has passed. `ready` is tried now and at every `wake`.
+  void hold(Duration limit, std::function<bool()> ready, Task done);
+  void wake();
+
+  /// Calls `done` when the solution in `slot` may be shown by its ID. Without a majority it may be shown all the same.
+  void before_showing(ledger::Slot slot, Task done);
+  /// Raises the read position to this replica's newest solution, and gives it once this replica has reached it.
+  void reach(Answered<ledger::Slot> done);
+
+ private:
+  struct Held {
+    std::function<bool()> ready;
+    Task done;
+  };
+
+  void release(std::uint64_t ticket);
+
+  Runtime& runtime_;
+  ledger::Ledger& ledger_;
+  store::Vault& vault_;
+  std::map<std::uint64_t, Held> held_;
+  std::uint64_t next_ticket_ = 0;
+  ledger::Slot offered_ = 0;  ///< The highest slot that a finished call has offered to the siblings.
+};
+
+}  // namespace tieline::node

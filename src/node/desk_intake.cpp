@@ -1,0 +1,144 @@
+#include "node/desk_intake.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "grid/matpower.hpp"
+#include "grid/outages.hpp"
+#include "node/desk_answers.hpp"
+
+namespace tieline::node {
+namespace {
+
+/// Synchronised clocks still differ a little, and a measurement stamped just now must not fail for that.
+constexpr Duration clock_tolerance = std::chrono::seconds(1);
+
+grid::Model read_model(const ModelFiles& files, CenterId self) {
+  grid::Model model{.grid = grid::read_matpower(files.case_text, files.case_name)};
+  for (const grid::HalfTie& tie : model.grid.ties) {
+    if (tie.peer == self) {
+      throw InputError(fmt::format("{}: tie {} leads to this center itself, so this is a neighbour's model",
+                                   files.case_name, raw(tie.id)));
+    }
+  }
+  model.outages = files.outages_text ? grid::read_outages(*files.outages_text, files.outages_name, model.grid)
+                                     : grid::all_single_outages(model.grid);
+  return model;
+}
+
+Answer<std::string> receipt(store::Saved saved, std::string_view what, const Digest& model) {
+  switch (saved) {
+    case store::Saved::yes:
+      return round::model_version(model);
+    case store::Saved::conflict:
+      return Refusal{Obstacle::conflict,
+                     fmt::format("{} was already submitted with other readings, or another measured_at, model_version "
+                                 "or partial; a submission never changes, so use a new ID",
+                                 what)};
+    case store::Saved::disk_full:
+      return Refusal{Obstacle::disk_full, fmt::format("{} is not saved: a replica's disk is full", what)};
+    case store::Saved::unavailable:
+      break;
+  }
+  return Refusal{
+      Obstacle::unavailable,
+      fmt::format("{} is not confirmed: no majority of this center's replicas answered; send it again", what)};
+}
+
+std::string versions_of(const std::vector<Digest>& models) {
+  std::vector<std::string> versions;
+  std::ranges::transform(models, std::back_inserter(versions), round::model_version);
+  return fmt::format("{}", fmt::join(versions, ", "));
+}
+
+Answer<Digest> pick_model(const std::vector<Digest>& models, const std::optional<std::string>& version) {
+  if (models.empty()) {
+    return Refusal{Obstacle::bad_input, "this center has no model yet; register one with POST /v1/models"};
+  }
+  if (!version) {
+    if (models.size() == 1) {
+      return models.front();
+    }
+    return Refusal{Obstacle::bad_input,
+                   "model_version is required, since this center has several models (oldest "
+                   "first): " +
+                       versions_of(models)};
+  }
+  const auto named = std::ranges::find(models, *version, round::model_version);
+  if (named == models.end()) {
+    return Refusal{Obstacle::bad_input,
+                   fmt::format("model_version {} is unknown; this center has {}", *version, versions_of(models))};
+  }
+  return *named;
+}
+
+}  // namespace
+
+void Intake::register_model(ModelFiles files, Answered<std::string> done) {
+  auto encode = [files = std::move(files), key = context_.center_key, self = context_.self.center] {
+    return round::model_blob(key, read_model(files, self));
+  };
+  auto save = [this, done](const Blob& model) {
+    context_.vault.add_model(
+        model, [done, digest = model.digest](store::Saved saved) { done(receipt(saved, "the model", digest)); });
+  };
+  compute_answer(context_.runtime, Urgency::read, std::move(encode), then<Blob>(std::move(done), std::move(save)));
+}
+
+void Intake::submit(SnapshotFile file, Answered<std::string> done) {
+  if (raw(file.snapshot) == 0) {
+    done(Refusal{Obstacle::bad_input, "a snapshot's ID must be positive"});
+    return;
+  }
+  if (const WallTime now = context_.runtime.wall_time(); file.measured_at > now + clock_tolerance) {
+    done(Refusal{Obstacle::bad_input, fmt::format("measured_at is {:.0f} s in the future by this replica's clock",
+                                                  std::chrono::duration<double>(file.measured_at - now).count())});
+    return;
+  }
+  auto shared = std::make_shared<const SnapshotFile>(std::move(file));
+  auto store = [this, shared, done](const Digest& model) { store_snapshot(shared, model, done); };
+  choose_model(shared->model_version, then<Digest>(std::move(done), std::move(store)));
+}
+
+void Intake::choose_model(const std::optional<std::string>& version, Answered<Digest> done) {
+  // A confirmed model stays confirmed. But only a majority can say that there is no second one.
+  if (version) {
+    if (auto known = pick_model(confirmed_models_, version); std::holds_alternative<Digest>(known)) {
+      done(std::move(known));
+      return;
+    }
+  }
+  context_.vault.list_models([this, version, done = std::move(done)](std::optional<std::vector<Digest>> models) {
+    if (!models) {
+      done(Refusal{Obstacle::unavailable, "no majority of this center's replicas answered; nothing was saved"});
+      return;
+    }
+    confirmed_models_ = std::move(*models);
+    done(pick_model(confirmed_models_, version));
+  });
+}
+
+void Intake::store_snapshot(std::shared_ptr<const SnapshotFile> file, const Digest& model, Answered<std::string> done) {
+  context_.library.load(model, [this, file = std::move(file), model,
+                                done = std::move(done)](std::shared_ptr<const solver::AreaSolver> solver) {
+    if (!solver) {
+      done(Refusal{Obstacle::unavailable,
+                   fmt::format("no replica in reach has model {}; nothing was saved", round::model_version(model))});
+      return;
+    }
+    const std::string name = fmt::format("snapshot {}", raw(file->snapshot));
+    auto encode = [file, model, name, solver = std::move(solver), key = context_.center_key] {
+      const auto coverage = file->partial ? grid::Coverage::partial : grid::Coverage::whole;
+      return round::submission_blob(key, file->snapshot, model, file->measured_at, file->partial,
+                                    grid::read_snapshot(file->text, name, solver->model().grid, coverage));
+    };
+    auto save = [this, snapshot = file->snapshot, model, name, done](Blob submission) {
+      context_.vault.submit(snapshot, std::move(submission),
+                            [model, name, done](store::Saved saved) { done(receipt(saved, name, model)); });
+    };
+    compute_answer(context_.runtime, Urgency::critical, std::move(encode), then<Blob>(done, std::move(save)));
+  });
+}
+
+}  // namespace tieline::node
