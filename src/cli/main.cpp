@@ -11,6 +11,7 @@ namespace {
 
 void add_commands([[maybe_unused]] CLI::App& app) {
   // Making a study.
+  add_synth(app);
 
   // Preparing centers.
   add_split(app);

@@ -1,0 +1,90 @@
+#include "synth/synth.hpp"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <memory>
+
+#include "base/check.hpp"
+#include "cli/commands.hpp"
+#include "grid/matpower.hpp"
+#include "grid/outages.hpp"
+#include "node/files.hpp"
+
+namespace tieline::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view provenance = "Made by tieline synth. It describes no real grid.";
+
+struct Arguments {
+  fs::path folder;
+  synth::Options options;
+};
+
+/// An earlier synthetic study can be made again, so it may be replaced. Anything else may be somebody's only copy.
+void require_replaceable(const fs::path& folder) {
+  const fs::path case_file = folder / "case.m";
+  const bool vacant = !fs::exists(folder) || (fs::is_directory(folder) && fs::is_empty(folder));
+  if (!vacant && !(fs::exists(case_file) && node::read_text(case_file).find(provenance) != std::string::npos)) {
+    throw InputError(fmt::format("{} exists and is not a synthetic study; name a new folder", folder.string()));
+  }
+}
+
+void write_study(const fs::path& folder, const synth::Options& options) {
+  require_replaceable(folder);
+  fmt::print("Drawing {} buses in {} areas with {} ties\n", options.buses, options.areas, options.ties);
+  const synth::Study study = synth::make_study(options);
+  const auto write = [&](const fs::path& name, std::string_view text) {
+    node::write_text(folder / name, text, node::Secrecy::open);
+  };
+  fs::remove_all(folder / "snapshots");
+  fs::create_directories(folder / "snapshots");
+  write("case.m", grid::write_matpower(study.grid, provenance));
+  write("contingencies.csv", grid::write_outages(study.outages, study.grid));
+  for (int number = 1; number <= options.snapshots; ++number) {
+    const grid::Snapshot snapshot = synth::make_snapshot(study, options, number);
+    write(fmt::format("snapshots/{}.csv", number), grid::write_snapshot(snapshot, study.grid, grid::Coverage::study));
+    if (number % 100 == 0) {
+      fmt::print("Wrote {} of {} snapshots\n", number, options.snapshots);
+    }
+  }
+  fmt::print("Wrote {}: {} branches, {} generators, {} outages{}, {} snapshots\n", folder.string(),
+             study.grid.branches.size(), study.grid.generators.size(), study.outages.size(),
+             std::ssize(study.outages) < options.contingencies ? " (one for every element)" : "", options.snapshots);
+}
+
+}  // namespace
+
+void add_synth(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  synth::Options& options = arguments->options;
+  CLI::App& command = *app.add_subcommand("synth", "Write a synthetic study; the same seed gives the same files");
+  command.option_defaults()->always_capture_default();
+  command.add_option("STUDY", arguments->folder, "Folder to write")->required();
+  command.add_option("--areas", options.areas, "Control centers");
+  command.add_option("--buses", options.buses, "Buses in all");
+  const CLI::Option* ties = command.add_option("--ties", options.ties, "Branches between areas; one area has none");
+  command.add_option("--contingencies", options.contingencies, "Outages in the list");
+  command.add_option("--snapshots", options.snapshots, "Snapshots, each with its own drift and switching");
+  command.add_option("--seed", options.seed, "Chooses the network");
+  command.option_defaults()->group("Harder studies");
+  command.add_option("--limited-share", options.limited_share, "Share of the plants at a reactive limit");
+  command.add_option("--skew", options.skew, "Share of the outages drawn from the largest fifth of the areas alone");
+  command.add_option("--load-scale", options.load_scale, "Multiplies every load; 1.5 is heavy");
+  command.add_option("--collapse-share", options.collapse_share,
+                     "Share of the outages past voltage collapse; as many again come close to it");
+  command.add_option("--multi-element-share", options.multi_element_share,
+                     "Share of the outages that are busbar faults or double circuits");
+  command.add_option("--trip-snapshot", options.trip_snapshot,
+                     "The snapshot in which an area loses its largest plants; 0 for none");
+  command.callback([arguments, ties] {
+    if (arguments->options.areas == 1 && ties->empty()) {
+      arguments->options.ties = 0;
+    }
+    write_study(arguments->folder, arguments->options);
+  });
+}
+
+}  // namespace tieline::cli

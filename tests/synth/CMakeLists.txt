@@ -1,0 +1,1 @@
+tieline_tests(synth tieline_synth)
