@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <cstdlib>
 #include <filesystem>
 #include <map>
@@ -157,6 +158,9 @@ void run_split(const SplitOptions& options) {
   if (fs::exists(node::federation_file(options.federation)) || fs::exists(options.federation / "centers")) {
     throw InputError(fmt::format("{} holds a federation already, with its keys and data; choose another folder",
                                  options.federation.string()));
+  }
+  if (std::isnan(options.deadline_s)) {  // It passes CLI11's check of the range.
+    throw InputError("--deadline is not a number");
   }
   grid::Study study = load_study(options);
   if (options.areas) {

@@ -126,7 +126,9 @@ Matrix read_matrix(std::string_view literal, std::size_t line, std::string_view 
     }
     cells = 0;
   };
-  const auto is_gap = [](char letter) { return letter <= ' ' || letter == ',' || letter == ';'; };
+  const auto is_gap = [](char letter) {
+    return static_cast<unsigned char>(letter) <= ' ' || letter == ',' || letter == ';';
+  };
   while (!literal.empty()) {
     const std::string_view word = literal.substr(0, std::ranges::find_if(literal, is_gap) - literal.begin());
     if (!word.empty()) {
@@ -141,8 +143,6 @@ Matrix read_matrix(std::string_view literal, std::size_t line, std::string_view 
       matrix.values.push_back(*value);
     } else if (literal.front() == ';' || literal.front() == '\n') {
       end_row();
-    } else if (literal.front() < 0) {
-      reject(file_name, line, fmt::format("{} in {} is not a plain number", excerpt(literal.substr(0, 3)), field));
     }
     line += literal.front() == '\n' || literal.front() == '\r' ? 1 : 0;
     literal.remove_prefix(std::max<std::size_t>(word.size(), 1));

@@ -247,21 +247,19 @@ class CaseReader {
     if (column == fields_.end()) {
       return;
     }
-    if (column->second.width > 1 || column->second.values.size() != elements.size()) {
-      reject(file_name_, column->second.line,
-             fmt::format("mpc.{} must be one column with {} rows, one for each of its table", field, elements.size()));
+    const Matrix& numbers = column->second;
+    if (numbers.values.size() != elements.size() || (numbers.width > 1 && numbers.row_lines.size() > 1)) {
+      reject(file_name_, numbers.line,
+             fmt::format("mpc.{} must list {} numbers, one for each row of its table", field, elements.size()));
     }
-    std::set<std::int32_t> taken;
-    for (Row& row : rows(field)) {
-      const std::int32_t element = row.integer("the number", 1);
-      if (!taken.insert(element).second) {
-        row.fail(fmt::format("an earlier row has the number {} too", element));
+    std::vector<Row> list = rows(field);
+    for (std::size_t i = 0; i < elements.size(); ++i) {
+      Row& row = list[i / numbers.width];
+      elements[i].element = row.integer("the number", 1);
+      // The order of rows picks the unit that sets a bus's voltage, so it is not ours to sort them.
+      if (i > 0 && elements[i].element <= elements[i - 1].element) {
+        row.fail(fmt::format("{} follows {}, but the numbers must rise", elements[i].element, elements[i - 1].element));
       }
-      elements[row.ordinal() - 1].element = element;
-    }
-    // The order of rows picks the unit that sets a bus's voltage, so units cannot be reordered unnoticed.
-    if (const auto fall = std::ranges::is_sorted_until(elements, {}, &Element::element); fall != elements.end()) {
-      rows(field)[fall - elements.begin()].fail("the numbers must rise from row to row");
     }
   }
 

@@ -15,7 +15,9 @@ class CaseWriter {
 
   std::string write(std::string_view comment) {
     fmt::format_to(out(), "function mpc = tieline_case\n");
-    for (const auto line : std::views::split(comment, '\n')) {
+    std::string lines(comment);
+    std::ranges::replace(lines, '\r', '\n');
+    for (const auto line : std::views::split(lines, '\n')) {
       fmt::format_to(out(), "% {}\n", std::string_view(line.begin(), line.end()));
     }
     fmt::format_to(out(), "mpc.version = '2';\nmpc.baseMVA = {};\n", grid_.base_mva);

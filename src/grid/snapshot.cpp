@@ -54,11 +54,15 @@ class SnapshotReader {
       }
       ended = is_word(csv_.text(table_column), "end") && csv_.text(element_column).empty() &&
               csv_.text(field_column).empty() && csv_.text(value_column).empty();
-      if (!ended && coverage_ != Coverage::study && csv_.at_last_row()) {
-        return false;  // The row may be half of one, and is not worth a complaint of its own.
-      }
-      if (!ended) {
-        read_row();
+      try {
+        if (!ended) {
+          read_row();
+        }
+      } catch (const InputError&) {
+        // Where a file is cut off, its last row may be half of one. The cut is the cause to name.
+        if (coverage_ == Coverage::study || !csv_.at_last_row()) {
+          throw;
+        }
       }
     }
     return ended;

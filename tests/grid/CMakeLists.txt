@@ -1,0 +1,1 @@
+tieline_tests(grid tieline_grid)

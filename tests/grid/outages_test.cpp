@@ -1,0 +1,71 @@
+#include "grid/outages.hpp"
+
+#include "grid/samples.hpp"
+#include "grid/split.hpp"
+
+namespace tieline::grid {
+namespace {
+
+using namespace samples;
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::IsEmpty;
+
+std::vector<Outage> read_rows(const std::string& rows) {
+  return read_outages("id,kind,element\n" + rows, "contingencies.csv", four_bus_grid());
+}
+
+std::vector<std::string> ids(const std::vector<Outage>& outages) {
+  std::vector<std::string> found(outages.size());
+  std::ranges::transform(outages, found.begin(), &Outage::id);
+  return found;
+}
+
+TEST(Outages, RowsThatShareAnIdAreLostTogether) {
+  EXPECT_THAT(read_rows("tower,branch,4\n007,Generator,2\ntower,BRANCH,1\ntower,branch,4\n"),
+              ElementsAre(FieldsAre("tower", ElementsAre(3, 0), IsEmpty(), IsEmpty()),
+                          FieldsAre("007", IsEmpty(), IsEmpty(), ElementsAre(1))));
+  EXPECT_THAT(read_rows(""), IsEmpty());
+}
+
+TEST(Outages, NamesStayText) {
+  const std::vector<Outage> outages = {{.id = "Öl, \"east\"; 2", .branches = {0}}, {.id = "=1+1", .generators = {0}}};
+  const Grid grid = four_bus_grid();
+  EXPECT_EQ(ids(read_outages(write_outages(outages, grid), "", grid)), ids(outages));
+}
+
+TEST(Outages, NamesTheLineAndCauseOfABadRow) {
+  for (const auto& [rows, words] : std::vector<std::pair<std::string, std::string>>{
+           {"a,branch,1\nb,branch,5", "contingencies.csv, line 3: the model has no branch 5"},
+           {"a,generator,0", "no generator 0"},
+           {"a,bus,1", "kind is 'bus'"},
+           {",branch,1", "needs an id"},
+           {"a,branch", "element is ''"},
+           {"M\xFChle,branch,1", "'M\\xfchle' is not one line of UTF-8"},
+       }) {
+    EXPECT_THAT([&] { read_rows(rows); }, refuses_with(words));
+  }
+}
+
+TEST(Outages, CentersListEachSingleOutageOnceBetweenThem) {
+  const Grid whole = four_bus_grid();
+  EXPECT_THAT(ids(all_single_outages(whole)),
+              ElementsAre("branch-1", "branch-2", "branch-3", "branch-4", "generator-1", "generator-2"));
+  for (const auto& [center, model] : split(whole, all_single_outages(whole))) {
+    EXPECT_THAT(ids(all_single_outages(model.grid)), testing::UnorderedElementsAreArray(ids(model.outages)));
+  }
+}
+
+TEST(Outages, BelongToTheCenterThatHoldsThemAll) {
+  const auto models = split(four_bus_grid(), read_rows("first,branch,2\nfirst,branch,4\n"
+                                                       "second,branch,4\nsecond,branch,2\n"
+                                                       "unit,branch,2\nunit,generator,2\n"));
+  EXPECT_THAT(models.at(CenterId{1}).outages, ElementsAre(FieldsAre("first", IsEmpty(), ElementsAre(0, 1), IsEmpty())));
+  EXPECT_THAT(models.at(CenterId{2}).outages,
+              ElementsAre(FieldsAre("second", IsEmpty(), ElementsAre(1, 0), IsEmpty()),
+                          FieldsAre("unit", IsEmpty(), ElementsAre(0), ElementsAre(0))));
+  EXPECT_THAT([] { split(four_bus_grid(), read_rows("wide,branch,1\nwide,branch,3")); }, refuses_with("outage 'wide'"));
+}
+
+}  // namespace
+}  // namespace tieline::grid
