@@ -27,7 +27,16 @@ Replica::Replica(Setup setup, Ports ports)
                                      .ledger = *ledger_,
                                      .vault = *vault_,
                                      .library = *library_},
-                                    round_events())) {}
+                                    round_events())),
+      desk_(Desk::create({.self = setup_.self,
+                          .membership = setup_.membership,
+                          .center_key = setup_.center_key,
+                          .runtime = ports.runtime,
+                          .ledger = *ledger_,
+                          .vault = *vault_,
+                          .library = *library_,
+                          .rounds = *rounds_,
+                          .connected = [this](ReplicaId replica) { return connected(replica); }})) {}
 
 void Replica::receive(ReplicaId from, wire::PeerEnvelope envelope) {
   if (envelope.has_ledger()) {
@@ -51,6 +60,7 @@ ledger::Ledger::Events Replica::ledger_events() {
           .decided =
               [this](const ledger::Entry& entry) {
                 rounds_->decided(entry);
+                desk_->decided(entry);
                 tell(&Observer::decided, entry);
               }};
 }
@@ -59,16 +69,20 @@ store::Vault::Events Replica::vault_events() {
   return {
       .healthy = [this] { start_when_caught_up(); },
       .confirmed = [this](SnapshotId snapshot, const Digest& submission) { rounds_->confirmed(snapshot, submission); },
-      .model =
-          [this](const Digest& model) {
-            newest_model_ = model;
-            warm_newest_model();
-          }};
+      .model = [this](const Digest& model) { rounds_->model(model); }};
 }
 
 round::Rounds::Events Replica::round_events() {
-  return {.refused = [this](SnapshotId snapshot) { tell(&Observer::refused, snapshot); },
-          .finished = [this](const round::Timeline& timeline) { tell(&Observer::finished, timeline); },
+  return {.refused =
+              [this](SnapshotId snapshot) {
+                desk_->refused(snapshot);
+                tell(&Observer::refused, snapshot);
+              },
+          .finished =
+              [this](const round::Timeline& timeline) {
+                desk_->finished(timeline);
+                tell(&Observer::finished, timeline);
+              },
           .counted = [this](std::string_view what) { tell(&Observer::counted, what); }};
 }
 
@@ -78,15 +92,7 @@ void Replica::start_when_caught_up() {
   }
   ready_ = true;
   rounds_->start();
-  warm_newest_model();
   tell(&Observer::ready);
-}
-
-// Ordering a model takes longer than solving a snapshot of it, so it is done before the first snapshot needs it.
-void Replica::warm_newest_model() {
-  if (ready_ && newest_model_) {
-    library_->load(*newest_model_, [](const auto&) {});
-  }
 }
 
 }  // namespace tieline::node

@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -12,6 +11,7 @@
 #include "base/federation.hpp"
 #include "base/ports.hpp"
 #include "ledger/ledger.hpp"
+#include "node/desk.hpp"
 #include "proto/envelope.pb.h"
 #include "round/library.hpp"
 #include "round/round.hpp"
@@ -44,7 +44,7 @@ class Replica {
   struct Observer {
     /// The ledger is enrolled, the vault is healthy and the rounds have started. Called once.
     Task ready;
-    /// As Ledger::Events::decided, after the rounds have been told.
+    /// As Ledger::Events::decided, after the rounds and the desk have been told.
     std::function<void(const ledger::Entry&)> decided;
     /// These three are those of Rounds::Events.
     std::function<void(SnapshotId)> refused;
@@ -70,6 +70,7 @@ class Replica {
   [[nodiscard]] store::Vault& vault() const { return *vault_; }
   [[nodiscard]] round::Library& library() const { return *library_; }
   [[nodiscard]] round::Rounds& rounds() const { return *rounds_; }
+  [[nodiscard]] Desk& desk() const { return *desk_; }
 
  private:
   /// Carries one part's messages in their field of an envelope.
@@ -93,7 +94,6 @@ class Replica {
   [[nodiscard]] store::Vault::Events vault_events();
   [[nodiscard]] round::Rounds::Events round_events();
   void start_when_caught_up();
-  void warm_newest_model();
 
   template <typename Event, typename... Arguments>
   void tell(Event Observer::* event, const Arguments&... arguments) const {
@@ -108,7 +108,6 @@ class Replica {
   Ports ports_;
   std::vector<Observer> observers_;
   bool ready_ = false;
-  std::optional<Digest> newest_model_;
 
   Enclosing<peer::LedgerMessage, wire::PeerEnvelope, &wire::PeerEnvelope::mutable_ledger> ledger_link_;
   Enclosing<peer::RoundMessage, wire::PeerEnvelope, &wire::PeerEnvelope::mutable_round> round_link_;
@@ -119,6 +118,7 @@ class Replica {
   std::unique_ptr<store::Vault> vault_;
   std::unique_ptr<round::Library> library_;
   std::unique_ptr<round::Rounds> rounds_;
+  std::unique_ptr<Desk> desk_;
 };
 
 }  // namespace tieline::node

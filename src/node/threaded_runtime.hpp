@@ -28,6 +28,9 @@ class ThreadedRuntime final : public Runtime {
 
   /// Runs `task` on the protocol thread. Any thread may call it.
   void post(Task task);
+  [[nodiscard]] std::function<void(Task)> poster() {
+    return [this](Task task) { post(std::move(task)); };
+  }
   /// Runs tasks until `stop`. When it returns no work is running, and no task ever runs again.
   void run();
   /// Any thread may call it.

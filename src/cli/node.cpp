@@ -1,0 +1,58 @@
+#include "node/node.hpp"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <boost/asio/signal_set.hpp>
+#include <csignal>
+
+#include "api/server.hpp"
+#include "cli/commands.hpp"
+
+namespace tieline::cli {
+namespace {
+
+void log_to_stderr(const std::string& replica) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(replica));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %n %v", spdlog::pattern_time_type::utc);
+}
+
+// The usual soft limit of 1,024 is less than the peers and clients of a large federation need.
+void allow_all_descriptors() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void run_node(const std::filesystem::path& config_file) {
+  node::NodeConfig config = node::read_node_config(config_file);
+  log_to_stderr(config.federation.name_of(config.self));
+  allow_all_descriptors();
+  std::signal(SIGPIPE, SIG_IGN);
+
+  node::Node node(std::move(config));
+  boost::asio::signal_set signals(node.runtime().context(), SIGINT, SIGTERM);
+  signals.async_wait([&](boost::system::error_code, int) { node.runtime().stop(); });
+  const auto server = api::Server::start({.config = node.config(),
+                                          .desk = node.replica().desk(),
+                                          .runtime = node.runtime(),
+                                          .post = node.runtime().poster(),
+                                          .metrics = [&] { return node.metrics().render(); }});
+  spdlog::info("event=started pid={} url={} threads={}", getpid(), node.config().url(), node.config().threads);
+  node.runtime().run();
+  spdlog::info("event=stopping");
+}
+
+}  // namespace
+
+void add_node(CLI::App& app) {
+  auto config_file = std::make_shared<std::filesystem::path>();
+  CLI::App& command = *app.add_subcommand("node", "Run one replica in the foreground, logging to standard error");
+  command.add_option("--config", *config_file, "The replica's settings, such as replica-0.toml")->required();
+  command.callback([config_file] { run_node(*config_file); });
+}
+
+}  // namespace tieline::cli

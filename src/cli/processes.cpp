@@ -1,0 +1,159 @@
+#include "cli/processes.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <chrono>
+#include <csignal>
+#include <fstream>
+#include <iterator>
+#include <sstream>
+#include <system_error>
+#include <thread>
+
+namespace tieline::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr auto stop_patience = std::chrono::seconds(10);
+
+/// Empty if the process has gone, which it may do at any moment.
+std::string proc_file(pid_t pid, std::string_view name) {
+  std::ostringstream text;
+  text << std::ifstream(fmt::format("/proc/{}/{}", pid, name)).rdbuf();
+  return text.str();
+}
+
+/// The settings file of a process that runs `PROGRAM node --config FILE`.
+std::optional<fs::path> config_of(pid_t pid) {
+  std::istringstream line(proc_file(pid, "cmdline"));
+  std::vector<std::string> words;
+  for (std::string word; std::getline(line, word, '\0');) {
+    words.push_back(word);
+  }
+  if (constexpr std::string_view joined = "--config="; words.size() == 3 && words[2].starts_with(joined)) {
+    words.push_back(words[2].substr(joined.size()));
+    words[2] = "--config";
+  }
+  if (words.size() != 4 || words[1] != "node" || words[2] != "--config") {
+    return std::nullopt;
+  }
+  std::error_code gone;
+  fs::path file = fs::weakly_canonical(fs::path(fmt::format("/proc/{}/cwd", pid)) / words[3], gone);
+  return gone ? std::nullopt : std::optional(std::move(file));
+}
+
+// Between fork and exec, so it allocates nothing.
+[[noreturn]] void become(char* const* command, Lifetime lifetime, pid_t parent, int log) {
+  if (lifetime == Lifetime::bound && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent)) {
+    _exit(EXIT_FAILURE);
+  }
+  if (log >= 0) {
+    // Not a new session: Linux shares the cores out by session before it looks at priorities, and one replica's
+    // workers must give way to another's network thread.
+    setpgid(0, 0);
+    std::signal(SIGHUP, SIG_IGN);
+    dup2(log, STDOUT_FILENO);
+    dup2(log, STDERR_FILENO);
+    dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
+  }
+  closefrom(STDERR_FILENO + 1);
+  sigset_t none;
+  sigemptyset(&none);
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  execv(command[0], command);
+  _exit(EXIT_FAILURE);
+}
+
+bool signal_and_wait(std::span<const Process> processes, int signal) {
+  for (const Process& process : processes) {
+    if (process.running()) {
+      kill(process.pid, signal);
+      kill(process.pid, SIGCONT);
+    }
+  }
+  const auto give_up = std::chrono::steady_clock::now() + stop_patience;
+  while (std::ranges::any_of(processes, &Process::running)) {
+    if (std::chrono::steady_clock::now() > give_up) {
+      return false;
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  return true;
+}
+
+}  // namespace
+
+std::optional<Process> Process::find(pid_t pid) {
+  // Of the fields in proc(5), counted from the one after the program's name.
+  constexpr std::size_t state = 0;
+  constexpr std::size_t threads = 17;
+  constexpr std::size_t start_time = 19;
+  const std::string text = proc_file(pid, "stat");
+  std::istringstream after_name(text.substr(text.rfind(')') + 1));
+  const std::vector<std::string> fields(std::istream_iterator<std::string>(after_name), {});
+  if (fields.size() <= start_time || (fields[state] == "Z" && fields[threads] == "1")) {
+    return std::nullopt;
+  }
+  return Process{pid, std::stoull(fields[start_time])};
+}
+
+std::vector<std::string> own_command(std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), fs::read_symlink("/proc/self/exe"));
+  return arguments;
+}
+
+Process spawn(const std::vector<std::string>& command, Lifetime lifetime, const std::optional<fs::path>& log) {
+  std::vector<char*> words(command.size() + 1);
+  std::ranges::transform(command, words.begin(),
+                         [](const std::string& word) { return const_cast<char*>(word.c_str()); });
+  const int output = log ? open(log->c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600) : -1;
+  if (log && output < 0) {
+    throw std::system_error(errno, std::generic_category(), log->string());
+  }
+  const pid_t parent = getpid();
+  const pid_t child = fork();
+  if (child == 0) {
+    become(words.data(), lifetime, parent, output);
+  }
+  if (child < 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot start a process");
+  }
+  close(output);
+  return Process::find(child).value_or(Process{child});
+}
+
+std::multimap<fs::path, Process> running_replicas(const fs::path& federation) {
+  const fs::path centers = fs::weakly_canonical(fs::absolute(federation) / "centers");
+  std::multimap<fs::path, Process> replicas;
+  for (const fs::directory_entry& entry : fs::directory_iterator("/proc")) {
+    const auto process = Process::find(std::atoi(entry.path().filename().c_str()));
+    const auto config = process ? config_of(process->pid) : std::nullopt;
+    if (config && config->parent_path().parent_path() == centers) {
+      replicas.emplace(*config, *process);
+    }
+  }
+  return replicas;
+}
+
+void stop(std::span<const Process> processes) {
+  if (!signal_and_wait(processes, SIGTERM) && !signal_and_wait(processes, SIGKILL)) {
+    throw std::runtime_error(
+        fmt::format("process {} cannot be stopped", std::ranges::max(processes, {}, &Process::running).pid));
+  }
+}
+
+std::size_t stop_replicas(const fs::path& federation) {
+  std::vector<Process> processes;
+  for (const auto& [config, process] : running_replicas(federation)) {
+    processes.push_back(process);
+  }
+  stop(processes);
+  return processes.size();
+}
+
+}  // namespace tieline::cli

@@ -1,0 +1,50 @@
+#pragma once
+
+// Starting, finding and stopping this program's processes, on Linux.
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace tieline::cli {
+
+/// The start time tells a process from a later one with the same ID.
+struct Process {
+  pid_t pid = 0;
+  std::uint64_t started_ticks = 0;
+
+  /// Nothing once it has ended and let go of its files and ports.
+  static std::optional<Process> find(pid_t pid);
+  [[nodiscard]] bool running() const { return find(pid) == *this; }
+
+  bool operator==(const Process&) const = default;
+};
+
+enum class Lifetime {
+  detached,
+  bound,  ///< The kernel kills it when the thread that started it ends, however that happens.
+};
+
+/// This program, followed by `arguments`.
+std::vector<std::string> own_command(std::vector<std::string> arguments);
+
+/// With a `log`, the process appends its output there and leaves the terminal's process group.
+Process spawn(const std::vector<std::string>& command, Lifetime lifetime,
+              const std::optional<std::filesystem::path>& log);
+
+/// Every `tieline node` of a federation's folder, whoever started it, by the canonical path of its settings.
+std::multimap<std::filesystem::path, Process> running_replicas(const std::filesystem::path& federation);
+
+/// Asks them to stop, paused ones too, and kills those that linger. Throws if one remains.
+void stop(std::span<const Process> processes);
+
+/// Stops all of `running_replicas`, and says how many there were.
+std::size_t stop_replicas(const std::filesystem::path& federation);
+
+}  // namespace tieline::cli

@@ -1,0 +1,218 @@
+#include "cli/up.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <chrono>
+#include <future>
+#include <thread>
+
+#include "base/check.hpp"
+#include "base/files.hpp"
+#include "cli/client.hpp"
+#include "cli/commands.hpp"
+#include "cli/nodes_file.hpp"
+#include "node/config.hpp"
+#include "node/files.hpp"
+
+namespace tieline::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto poll_gap = std::chrono::milliseconds(50);
+constexpr auto progress_gap = std::chrono::seconds(5);
+
+/// A replica of this machine.
+struct Local {
+  fs::path config_file;
+  node::NodeConfig config;
+  Process process;
+  std::uintmax_t log_start = 0;  ///< Where this run's lines begin.
+
+  [[nodiscard]] std::string name() const { return config.federation.name_of(config.self); }
+  [[nodiscard]] fs::path folder() const { return config_file.parent_path(); }
+  [[nodiscard]] fs::path log() const { return folder() / "logs" / (node::replica_name(config.self.index) + ".log"); }
+  [[nodiscard]] std::vector<std::string> command() const { return own_command({"node", "--config", config_file}); }
+  [[nodiscard]] Client client(node::Role role) const {
+    return Client({config.url(), config.tokens.at(role), config.card().authority_pem});
+  }
+};
+
+bool is_this_machine(const std::string& host) {
+  using boost::asio::ip::tcp;
+  boost::asio::io_context context;
+  boost::system::error_code failed;
+  const auto addresses = tcp::resolver(context).resolve(host, "0", tcp::resolver::numeric_service, failed);
+  return std::any_of(addresses.begin(), addresses.end(), [&](const tcp::endpoint& endpoint) {
+    tcp::socket probe(context);
+    return !probe.open(endpoint.protocol(), failed) && !probe.bind(endpoint, failed);
+  });
+}
+
+std::vector<ReplicaId> choose(const node::FederationConfig& federation, const std::vector<std::string>& only) {
+  const auto is_named = [&](ReplicaId replica, const std::string& name) {
+    return name == federation.name_of(replica) || name == federation.membership.at(replica.center).name;
+  };
+  std::vector<ReplicaId> chosen = federation.membership.replicas();
+  for (const std::string& name : only) {
+    if (std::ranges::none_of(chosen, [&](ReplicaId replica) { return is_named(replica, name); })) {
+      throw InputError(fmt::format("--only {}: the federation has no such center or replica", name));
+    }
+  }
+  std::erase_if(chosen, [&](ReplicaId replica) {
+    return only.empty() ? !is_this_machine(federation.cards.at(replica.center).replicas[replica.index].host)
+                        : std::ranges::none_of(only, [&](const std::string& name) { return is_named(replica, name); });
+  });
+  if (chosen.empty()) {
+    throw InputError("no replica's host in federation.toml is this machine; name the replicas with --only");
+  }
+  return chosen;
+}
+
+std::vector<Local> read_locals(const UpOptions& options) {
+  const node::FederationConfig federation = node::read_federation(node::federation_file(options.federation));
+  std::vector<Local> locals;
+  for (const ReplicaId replica : choose(federation, options.only)) {
+    const fs::path folder = node::center_folder(options.federation, federation.membership.at(replica.center).name);
+    const fs::path file = node::replica_file(folder, replica.index);
+    node::NodeConfig config = node::read_node_config(file);
+    locals.push_back({fs::canonical(file), std::move(config)});
+  }
+  return locals;
+}
+
+void start(Local& local, Lifetime lifetime) {
+  fs::create_directories(local.log().parent_path());
+  local.log_start = fs::exists(local.log()) ? fs::file_size(local.log()) : 0;
+  local.process = spawn(local.command(), lifetime, local.log());
+}
+
+/// Keeps the entries of replicas that an earlier `up --only` started.
+void list_nodes(const fs::path& federation, const std::vector<Local>& locals, bool keep_others) {
+  std::vector<NodeEntry> nodes = keep_others ? read_nodes(federation) : std::vector<NodeEntry>();
+  for (const Local& local : locals) {
+    std::erase_if(nodes, [&](const NodeEntry& old) { return old.url == local.config.url(); });
+    nodes.push_back({.center = local.config.center().name,
+                     .replica = local.config.self.index,
+                     .pid = local.process.pid,
+                     .url = local.config.url(),
+                     .token = local.config.tokens.at(node::Role::submit),
+                     .data_dir = local.config.data_dir,
+                     .command = local.command(),
+                     .authority = node::authority_file(local.folder()),
+                     .log = local.log()});
+  }
+  write_nodes(federation, nodes);
+}
+
+void require_running(const Local& local) {
+  constexpr std::size_t shown_bytes = 600;
+  if (local.process.running()) {
+    return;
+  }
+  std::string words = fs::exists(local.log()) ? read_file(local.log()).substr(local.log_start) : "";
+  if (words.size() > shown_bytes) {
+    words.erase(0, words.find('\n', words.size() - shown_bytes) + 1);
+  }
+  throw std::runtime_error(
+      fmt::format("{} has stopped. The end of {}:\n{}", local.name(), local.log().string(), words));
+}
+
+void await_health(const std::vector<Local>& locals, Clock::time_point give_up) {
+  Clock::time_point next_progress = Clock::now() + progress_gap;
+  for (const Local& local : locals) {
+    Client client = local.client(node::Role::read);
+    for (Response health; !(health = client.get("/v1/health", std::chrono::seconds(2))).ok();) {
+      std::ranges::for_each(locals, require_running);
+      if (Clock::now() > give_up) {
+        throw std::runtime_error(
+            fmt::format("{} is not healthy: {}\nA replica needs most replicas of most centers to be running. See {}",
+                        local.name(), health.message(), local.log().string()));
+      }
+      if (Clock::now() > next_progress) {
+        next_progress += progress_gap;
+        fmt::print("Waiting for {}: {}\n", local.name(), health.message());
+      }
+      std::this_thread::sleep_for(poll_gap);
+    }
+  }
+  std::ranges::for_each(locals, require_running);
+}
+
+void load_model(const Local& local, Clock::time_point give_up) {
+  const fs::path outages = local.folder() / "contingencies.csv";
+  const fs::path model = local.folder() / "model.m";
+  Client client = local.client(node::Role::admin);
+  Response response;
+  while ((response = register_model(client, model, fs::exists(outages) ? std::optional(outages) : std::nullopt))
+             .transient() &&
+         Clock::now() < give_up) {
+    std::this_thread::sleep_for(poll_gap);
+  }
+  if (response.status == 400) {
+    throw InputError(fmt::format("{}: {}", local.folder().string(), response.message()));
+  }
+  if (!response.ok()) {
+    throw std::runtime_error(fmt::format("{} did not take {}: {}", local.name(), model.string(), response.message()));
+  }
+}
+
+void load_models(const std::vector<Local>& locals, Clock::time_point give_up) {
+  std::map<CenterId, std::future<void>> loads;
+  for (const Local& local : locals) {
+    if (!loads.contains(local.config.self.center)) {
+      loads[local.config.self.center] = std::async(std::launch::async, load_model, std::cref(local), give_up);
+    }
+  }
+  for (auto& [center, load] : loads) {
+    load.get();
+  }
+}
+
+}  // namespace
+
+void up(const UpOptions& options) {
+  const Clock::time_point began = Clock::now();
+  const auto give_up = began + std::chrono::round<Clock::duration>(std::chrono::duration<double>(options.timeout_s));
+  std::vector<Local> locals = read_locals(options);
+  const auto running = running_replicas(options.federation);
+  std::vector<Process> started;
+  try {
+    for (Local& local : locals) {
+      if (const auto found = running.find(local.config_file); found != running.end()) {
+        local.process = found->second;
+      } else {
+        start(local, options.lifetime);
+        started.push_back(local.process);
+      }
+    }
+    fmt::print("Replicas started: {}. Already running: {}.\n", started.size(), locals.size() - started.size());
+    await_health(locals, give_up);
+    load_models(locals, give_up);
+    list_nodes(options.federation, locals, !options.only.empty() && fs::exists(nodes_file(options.federation)));
+  } catch (...) {
+    stop(started);
+    throw;
+  }
+  fmt::print("All are healthy and have their models, after {:.1f} s. They are listed in {}.\n",
+             std::chrono::duration<double>(Clock::now() - began).count(), nodes_file(options.federation).string());
+}
+
+void add_up(CLI::App& app) {
+  auto options = std::make_shared<UpOptions>();
+  CLI::App& command =
+      *app.add_subcommand("up", "Start this machine's replicas in the background and load their models");
+  command.add_option("federation", options->federation, "The folder that split wrote")->required();
+  command.add_option("--only", options->only, "Start this center (area-3) or replica (area-3/0), whatever its host")
+      ->allow_extra_args(false);
+  command.add_option("--timeout", options->timeout_s, "Seconds to wait for the replicas to become healthy")
+      ->check(CLI::Range(0.0, 86400.0))
+      ->capture_default_str();
+  command.callback([options] { up(*options); });
+}
+
+}  // namespace tieline::cli

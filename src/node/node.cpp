@@ -1,0 +1,74 @@
+#include "node/node.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "node/certificates.hpp"
+#include "store/file_disk.hpp"
+
+namespace tieline::node {
+namespace {
+
+void log_outcome(const FederationConfig& federation, const ledger::Entry& entry) {
+  if (entry.record.has_published()) {
+    const peer::Published& published = entry.record.published();
+    spdlog::info("event=published snapshot={} slot={} combiner={}", published.snapshot(), entry.slot,
+                 federation.name_of({CenterId{published.combiner_center()}, published.combiner_replica()}));
+  } else if (entry.record.has_incomplete()) {
+    const peer::Incomplete& incomplete = entry.record.incomplete();
+    spdlog::warn("event=incomplete snapshot={} slot={} reason={} missing_centers={}", incomplete.snapshot(), entry.slot,
+                 peer::Reason_Name(incomplete.reason()), fmt::join(incomplete.missing_centers(), ","));
+  }
+}
+
+void log_timeline(const round::Timeline& timeline) {
+  std::string phases;
+  for (const auto& [name, at] : timeline.phases) {
+    phases += fmt::format(" {}_ms={:.1f}", name, std::chrono::duration<double, std::milli>(at).count());
+  }
+  spdlog::info("event=timeline snapshot={}{}", raw(timeline.snapshot), phases);
+}
+
+}  // namespace
+
+Node::Node(NodeConfig config)
+    : config_(std::move(config)),
+      runtime_(config_.threads),
+      disk_(store::open_disk(config_.data_dir, runtime_.poster())),
+      transport_(Transport::start(config_, metrics_, delivery())),
+      replica_({.self = config_.self,
+                .membership = config_.federation.membership,
+                .settings = config_.federation.settings,
+                .center_key = config_.center_key,
+                .grace = config_.grace,
+                .retention = config_.retention},
+               {runtime_, *disk_, transport_->peers(), transport_->siblings()}) {
+  metrics_.certificate_expiry_s.Set(std::chrono::system_clock::to_time_t(*expiry(config_.certificate_pem)));
+  replica_.subscribe(reporter());
+}
+
+Transport::Delivery Node::delivery() {
+  const auto receive = [this](ReplicaId from, auto envelope) { replica_.receive(from, std::move(envelope)); };
+  return {.post = runtime_.poster(), .from_peer = receive, .from_sibling = receive};
+}
+
+Replica::Observer Node::reporter() {
+  return {.ready =
+              [this] {
+                metrics_.ready.Set(1);
+                spdlog::info("event=ready slot={}", replica_.ledger().position());
+              },
+          .decided =
+              [this](const ledger::Entry& entry) {
+                metrics_.record(entry);
+                log_outcome(config_.federation, entry);
+              },
+          .refused = [](SnapshotId snapshot) { spdlog::warn("event=refused_here snapshot={}", raw(snapshot)); },
+          .finished =
+              [this](const round::Timeline& timeline) {
+                metrics_.record(timeline);
+                log_timeline(timeline);
+              },
+          .counted = [this](std::string_view event) { metrics_.count(event); }};
+}
+
+}  // namespace tieline::node

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+
+#include "node/config.hpp"
+#include "node/metrics.hpp"
+#include "node/replica.hpp"
+#include "node/threaded_runtime.hpp"
+#include "node/transport/transport.hpp"
+
+namespace tieline::node {
+
+/// A replica on real threads, sockets and files. It works while `runtime().run()` does.
+class Node {
+ public:
+  /// Throws InputError if the data folder or the peer port cannot be used.
+  explicit Node(NodeConfig config);
+
+  [[nodiscard]] const NodeConfig& config() const { return config_; }
+  [[nodiscard]] Metrics& metrics() { return metrics_; }
+  [[nodiscard]] ThreadedRuntime& runtime() { return runtime_; }
+  [[nodiscard]] Replica& replica() { return replica_; }
+
+ private:
+  [[nodiscard]] Transport::Delivery delivery();
+  [[nodiscard]] Replica::Observer reporter();
+
+  NodeConfig config_;
+  Metrics metrics_;
+  ThreadedRuntime runtime_;
+  std::unique_ptr<Disk> disk_;
+  std::unique_ptr<Transport> transport_;
+  Replica replica_;
+};
+
+}  // namespace tieline::node
