@@ -141,9 +141,9 @@ Response Client::follow(std::string_view path, std::optional<std::string> last_e
 
 Response register_model(Client& client, const std::filesystem::path& case_file,
                         const std::optional<std::filesystem::path>& outages_file) {
-  nlohmann::json files{{"case", node::read_text(case_file)}, {"case_name", case_file.filename().string()}};
+  nlohmann::json files{{"case", read_file(case_file)}, {"case_name", case_file.filename().string()}};
   if (outages_file) {
-    files["contingencies"] = node::read_text(*outages_file);
+    files["contingencies"] = read_file(*outages_file);
     files["contingencies_name"] = outages_file->filename().string();
     try {
       std::ignore = files["contingencies"].dump();

@@ -162,14 +162,14 @@ std::vector<Endpoint> Whereabouts::by_url() const {
     throw InputError("--center goes with a federation's folder; a URL already belongs to one center");
   }
   const char* from_environment = std::getenv("TIELINE_TOKEN");
-  std::string token = !token_file_.empty()          ? node::read_text(token_file_)
+  std::string token = !token_file_.empty()          ? read_file(token_file_)
                       : from_environment != nullptr ? from_environment
                                                     : "";
   absl::StripAsciiWhitespace(&token);
   if (token.empty() || !std::ranges::all_of(token, absl::ascii_isgraph)) {
     throw InputError("a URL needs a token, one word: give --token-file FILE, or set TIELINE_TOKEN");
   }
-  const std::string authority = authority_file_.empty() ? "" : node::read_text(authority_file_);
+  const std::string authority = authority_file_.empty() ? "" : read_file(authority_file_);
   std::vector<Endpoint> endpoints;
   for (const absl::string_view url : absl::StrSplit(where_, ',', absl::SkipEmpty())) {
     endpoints.push_back({std::string(url), token, authority});

@@ -10,6 +10,7 @@
 #include "cli/commands.hpp"
 #include "cli/nodes_file.hpp"
 #include "cli/up.hpp"
+#include "node/config.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -69,6 +70,12 @@ void stop_when_interrupted(const fs::path& federation) {
   }).detach();
 }
 
+void show_console(const fs::path& federation) {
+  const NodeEntry first = read_nodes(federation).front();
+  const node::NodeConfig config = node::read_node_config(first.command.back());
+  fmt::print("The console of {}: {}/#token={}\n", first.center, first.url, config.tokens.at(node::Role::read));
+}
+
 void say_what_next(const fs::path& federation, bool running) {
   const std::string program = own_command({}).front();
   const auto suggest = [&](std::string_view command, std::string_view purpose) {
@@ -98,8 +105,7 @@ void demo(const DemoOptions& options) {
   stop_when_interrupted(federation);
   fmt::print("\n$ tieline up {}\n", federation.string());
   up({.federation = federation, .lifetime = Lifetime::bound});
-  const NodeEntry first = read_nodes(federation).front();
-  fmt::print("{} answers at {}, with the token in that file.\n", first.center, first.url);
+  show_console(federation);
   const ExitCode replayed = run_step({"replay", federation}, options.replay);
 
   if (!options.keep_running) {

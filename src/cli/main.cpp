@@ -9,7 +9,7 @@
 namespace tieline::cli {
 namespace {
 
-void add_commands([[maybe_unused]] CLI::App& app) {
+void add_commands(CLI::App& app) {
   // Making a study.
   add_synth(app);
 
@@ -18,6 +18,9 @@ void add_commands([[maybe_unused]] CLI::App& app) {
   add_check(app);
 
   // Running replicas.
+  add_up(app);
+  add_down(app);
+  add_demo(app);
 
   // Talking to a running federation.
   add_replay(app);

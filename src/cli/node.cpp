@@ -34,10 +34,11 @@ void run_node(const std::filesystem::path& config_file) {
   std::signal(SIGPIPE, SIG_IGN);
 
   node::Node node(std::move(config));
+  const auto desk = node::Desk::create(node.replica());
   boost::asio::signal_set signals(node.runtime().context(), SIGINT, SIGTERM);
   signals.async_wait([&](boost::system::error_code, int) { node.runtime().stop(); });
   const auto server = api::Server::start({.config = node.config(),
-                                          .desk = node.replica().desk(),
+                                          .desk = *desk,
                                           .runtime = node.runtime(),
                                           .post = node.runtime().poster(),
                                           .metrics = [&] { return node.metrics().render(); }});

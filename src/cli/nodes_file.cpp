@@ -21,14 +21,14 @@ std::vector<NodeEntry> read_nodes(const std::filesystem::path& federation) {
     throw InputError(fmt::format("{} does not exist; run: tieline up {}", file.string(), federation.string()));
   }
   try {
-    return nlohmann::json::parse(node::read_text(file)).get<std::vector<NodeEntry>>();
+    return nlohmann::json::parse(read_file(file)).get<std::vector<NodeEntry>>();
   } catch (const nlohmann::json::exception& error) {
     throw InputError(fmt::format("{}: {}", file.string(), error.what()));
   }
 }
 
 void write_nodes(const std::filesystem::path& federation, const std::vector<NodeEntry>& nodes) {
-  node::write_text(nodes_file(federation), nlohmann::json(nodes).dump(2) + "\n", node::Secrecy::secret);
+  node::replace_file(nodes_file(federation), nlohmann::json(nodes).dump(2) + "\n", FileMode::owner_only);
 }
 
 }  // namespace tieline::cli

@@ -105,7 +105,7 @@ Witness take_part(Member& member, Submission submission, const std::function<boo
 std::vector<Witness> play(std::vector<Member>& members, std::uint64_t id, std::uint64_t file, double patience_s) {
   std::vector<std::string> texts;
   std::ranges::transform(members, std::back_inserter(texts), [&](const Member& member) {
-    return node::read_text(member.snapshots / fmt::format("{}.csv", file));
+    return read_file(member.snapshots / fmt::format("{}.csv", file));
   });
   const std::string measured_at = absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone());
   std::atomic<bool> refused = false;

@@ -30,7 +30,7 @@ void submit_model(const SubmitOptions& options) {
 
 void submit_snapshot(SubmitOptions& options) {
   Contact contact = options.where.contact(node::Role::submit, Whereabouts::Default::only_center);
-  options.submission.text = node::read_text(options.file);
+  options.submission.text = read_file(options.file);
   const Response response = submit(contact, options.submission, for_seconds(patience_s));
   if (response.status == 400) {
     throw InputError(fmt::format("{}: {}", options.file, printable(response.message())));

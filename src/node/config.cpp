@@ -106,7 +106,7 @@ ReplicaId read_self(const TomlTable& table, const Membership& membership) {
 
 std::string read_secret(const TomlTable& table, std::string_view key) {
   const fs::path file = table.path(key);
-  std::string secret = boost::trim_copy(read_text(file));
+  std::string secret = boost::trim_copy(read_file(file));
   if ((fs::status(file).permissions() & fs::perms::others_all) != fs::perms::none) {
     table.refuse(key, fmt::format("is open to every user of this machine; run: chmod 600 {}", file.string()));
   }
@@ -212,7 +212,7 @@ NodeConfig read_node_config(const fs::path& file) {
   config.self = read_self(table, config.federation.membership);
   config.data_dir = table.path("data_dir");
   config.http = parse_address(table, "http", table.text("http"));
-  config.certificate_pem = read_text(table.path("certificate"));
+  config.certificate_pem = read_file(table.path("certificate"));
   config.private_key_pem = read_secret(table, "private_key") + "\n";
   check_certificate(table, config);
   config.center_key = read_secret(table, "center_key");

@@ -1,11 +1,13 @@
 #pragma once
 
-// Where things lie in a federation's folder, and whole small files.
+// Where things lie in a federation's folder.
 
 #include <cstdint>
 #include <filesystem>
 #include <string>
 #include <string_view>
+
+#include "base/files.hpp"
 
 namespace tieline::node {
 
@@ -25,11 +27,7 @@ inline std::filesystem::path authority_file(const std::filesystem::path& center)
   return center / "keys" / "authority.pem";
 }
 
-enum class Secrecy { open, secret };
-
-/// Throws InputError, naming the file and the cause.
-std::string read_text(const std::filesystem::path& file);
-/// Replaces the file in one synced step. Only its owner can ever read a secret.
-void write_text(const std::filesystem::path& file, std::string_view text, Secrecy secrecy);
+/// As write_file, but in one step that a reader never sees half done, and synced: lost keys cannot be made again.
+void replace_file(const std::filesystem::path& file, std::string_view text, FileMode mode = FileMode::everyone);
 
 }  // namespace tieline::node

@@ -53,8 +53,8 @@ std::string in_quotes(const std::string& text) {
 }
 
 void write_credential(const fs::path& stem, const Credential& credential) {
-  write_text(stem.string() + ".pem", credential.certificate_pem, Secrecy::open);
-  write_text(stem.string() + ".key", credential.private_key_pem, Secrecy::secret);
+  replace_file(stem.string() + ".pem", credential.certificate_pem);
+  replace_file(stem.string() + ".key", credential.private_key_pem, FileMode::owner_only);
 }
 
 std::string replica_settings(const Center& center, std::uint32_t index, const Place& place,
@@ -84,7 +84,7 @@ admin = "keys/admin.token"
 }  // namespace
 
 std::vector<std::string> read_hosts(const fs::path& file) {
-  std::string text = read_text(file);
+  std::string text = read_file(file);
   constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
   std::istringstream lines(text.starts_with(byte_order_mark) ? text.substr(byte_order_mark.size()) : text);
   std::vector<std::string> hosts;
@@ -131,7 +131,7 @@ Card provision_center(const fs::path& folder, const Center& center, std::span<co
   fs::create_directories(keys);
   fs::permissions(folder, fs::perms::owner_all);
   for (const char* name : {"center.key", "read.token", "submit.token", "admin.token"}) {
-    write_text(keys / name, make_secret() + "\n", Secrecy::secret);
+    replace_file(keys / name, make_secret() + "\n", FileMode::owner_only);
   }
   const Credential authority = make_authority(center.id);
   write_credential(keys / "authority", authority);
@@ -140,7 +140,7 @@ Card provision_center(const fs::path& folder, const Center& center, std::span<co
   for (std::uint32_t index = 0; index < center.replicas; ++index) {
     const Place& place = places[index];
     write_credential(keys / replica_name(index), issue_certificate(authority, {center.id, index}, place.host));
-    write_text(replica_file(folder, index), replica_settings(center, index, place, federation), Secrecy::open);
+    replace_file(replica_file(folder, index), replica_settings(center, index, place, federation));
     card.replicas.push_back({place.host, place.peer_port});
   }
   return card;
@@ -171,7 +171,7 @@ cycle_s = {}
     text += fmt::format("\n[[centers]]\nid = {}\nname = {}\nreplicas = [{}]\nauthority = '''\n{}'''\n", raw(center.id),
                         in_quotes(center.name), fmt::join(addresses, ", "), card.authority_pem);
   }
-  write_text(file, text, Secrecy::open);
+  replace_file(file, text);
 }
 
 FederationConfig provision_federation(const fs::path& folder, const Membership& membership, const Settings& settings,

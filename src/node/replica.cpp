@@ -27,16 +27,7 @@ Replica::Replica(Setup setup, Ports ports)
                                      .ledger = *ledger_,
                                      .vault = *vault_,
                                      .library = *library_},
-                                    round_events())),
-      desk_(Desk::create({.self = setup_.self,
-                          .membership = setup_.membership,
-                          .center_key = setup_.center_key,
-                          .runtime = ports.runtime,
-                          .ledger = *ledger_,
-                          .vault = *vault_,
-                          .library = *library_,
-                          .rounds = *rounds_,
-                          .connected = [this](ReplicaId replica) { return connected(replica); }})) {}
+                                    round_events())) {}
 
 void Replica::receive(ReplicaId from, wire::PeerEnvelope envelope) {
   if (envelope.has_ledger()) {
@@ -60,7 +51,6 @@ ledger::Ledger::Events Replica::ledger_events() {
           .decided =
               [this](const ledger::Entry& entry) {
                 rounds_->decided(entry);
-                desk_->decided(entry);
                 tell(&Observer::decided, entry);
               }};
 }
@@ -73,16 +63,8 @@ store::Vault::Events Replica::vault_events() {
 }
 
 round::Rounds::Events Replica::round_events() {
-  return {.refused =
-              [this](SnapshotId snapshot) {
-                desk_->refused(snapshot);
-                tell(&Observer::refused, snapshot);
-              },
-          .finished =
-              [this](const round::Timeline& timeline) {
-                desk_->finished(timeline);
-                tell(&Observer::finished, timeline);
-              },
+  return {.refused = [this](SnapshotId snapshot) { tell(&Observer::refused, snapshot); },
+          .finished = [this](const round::Timeline& timeline) { tell(&Observer::finished, timeline); },
           .counted = [this](std::string_view what) { tell(&Observer::counted, what); }};
 }
 

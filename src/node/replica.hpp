@@ -11,7 +11,6 @@
 #include "base/federation.hpp"
 #include "base/ports.hpp"
 #include "ledger/ledger.hpp"
-#include "node/desk.hpp"
 #include "proto/envelope.pb.h"
 #include "round/library.hpp"
 #include "round/round.hpp"
@@ -44,7 +43,7 @@ class Replica {
   struct Observer {
     /// The ledger is enrolled, the vault is healthy and the rounds have started. Called once.
     Task ready;
-    /// As Ledger::Events::decided, after the rounds and the desk have been told.
+    /// As Ledger::Events::decided, after the rounds have been told.
     std::function<void(const ledger::Entry&)> decided;
     /// These three are those of Rounds::Events.
     std::function<void(SnapshotId)> refused;
@@ -70,7 +69,6 @@ class Replica {
   [[nodiscard]] store::Vault& vault() const { return *vault_; }
   [[nodiscard]] round::Library& library() const { return *library_; }
   [[nodiscard]] round::Rounds& rounds() const { return *rounds_; }
-  [[nodiscard]] Desk& desk() const { return *desk_; }
 
  private:
   /// Carries one part's messages in their field of an envelope.
@@ -118,7 +116,6 @@ class Replica {
   std::unique_ptr<store::Vault> vault_;
   std::unique_ptr<round::Library> library_;
   std::unique_ptr<round::Rounds> rounds_;
-  std::unique_ptr<Desk> desk_;
 };
 
 }  // namespace tieline::node

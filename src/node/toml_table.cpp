@@ -11,7 +11,7 @@ namespace tieline::node {
 
 TomlTable TomlTable::read(const std::filesystem::path& file) {
   try {
-    return {file, std::make_shared<const toml::table>(toml::parse(read_text(file)))};
+    return {file, std::make_shared<const toml::table>(toml::parse(read_file(file)))};
   } catch (const toml::parse_error& error) {
     throw InputError(fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));
   }

@@ -1,0 +1,1 @@
+tieline_tests(node tieline_node)

@@ -1,0 +1,77 @@
+#include "node/transport/framing.hpp"
+
+#include <gmock/gmock.h>
+
+namespace tieline::node {
+namespace {
+
+using testing::ElementsAre;
+
+bool push(Outbox& outbox, std::string text, Instant now = {}) {
+  return outbox.push(std::make_shared<const std::string>(std::move(text)), now);
+}
+
+std::vector<std::string> drain(Outbox& outbox) {
+  Inbox inbox;
+  std::vector<std::string> all;
+  while (!outbox.empty()) {
+    std::ranges::move(*inbox.take(outbox.next_frame()), std::back_inserter(all));
+  }
+  return all;
+}
+
+std::string long_text(char letter) {
+  return std::string(3 * piece_bytes, letter) + "end";
+}
+
+TEST(Framing, ShortEnvelopesShareAFrameAndPassLongOnes) {
+  Outbox outbox;
+  push(outbox, long_text('a'));
+  push(outbox, "first");
+  push(outbox, long_text('b'));
+  push(outbox, "second");
+  EXPECT_EQ(Outbox(outbox).next_frame().envelopes_size(), 2);
+  EXPECT_THAT(drain(outbox), ElementsAre("first", "second", long_text('a'), long_text('b')));
+}
+
+TEST(Framing, ALongEnvelopeIsNotQueuedTwice) {
+  Outbox outbox;
+  push(outbox, long_text('a'));
+  push(outbox, long_text('a'));
+  EXPECT_THAT(drain(outbox), ElementsAre(long_text('a')));
+}
+
+TEST(Framing, ANewStreamGetsAHalfSentEnvelopeFromItsStart) {
+  Outbox outbox;
+  push(outbox, long_text('a'));
+  outbox.next_frame();
+  outbox.rewind();
+  EXPECT_THAT(drain(outbox), ElementsAre(long_text('a')));
+}
+
+TEST(Framing, DroppingAHalfSentEnvelopeLeavesTheNextWhole) {
+  const Instant later = Instant{} + std::chrono::seconds(5);
+  Outbox outbox;
+  push(outbox, long_text('a'));
+  outbox.next_frame();
+  push(outbox, "old");
+  push(outbox, long_text('b'), later);
+  EXPECT_EQ(outbox.drop_older(later), 2);
+  EXPECT_THAT(drain(outbox), ElementsAre(long_text('b')));
+}
+
+TEST(Framing, APeerThatTakesNothingCostsBoundedMemory) {
+  Outbox outbox;
+  std::size_t kept = 0;
+  for (std::size_t offered = 0; offered < 2 * Outbox::short_limit_bytes; offered += piece_bytes) {
+    kept += push(outbox, std::string(piece_bytes, 's')) ? piece_bytes : 0;
+  }
+  EXPECT_EQ(kept, Outbox::short_limit_bytes);
+  EXPECT_TRUE(push(outbox, std::string(Outbox::long_limit_bytes, 'a')));
+  EXPECT_FALSE(push(outbox, long_text('b')));
+  outbox.next_frame();
+  EXPECT_TRUE(push(outbox, "room again"));
+}
+
+}  // namespace
+}  // namespace tieline::node

@@ -1,0 +1,74 @@
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "node/threaded_runtime.hpp"
+
+namespace tieline::node {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(ThreadedRuntime, WaitingWorkStartsInOrderOfUrgencyAndEndsOnTheProtocolThread) {
+  ThreadedRuntime runtime(1);
+  std::promise<void> all_queued;
+  runtime.compute(Urgency::critical, [&] { all_queued.get_future().wait(); }, [] {});
+  std::vector<Urgency> order;
+  int finished = 0;
+  const auto protocol_thread = std::this_thread::get_id();
+  for (const Urgency urgency : {Urgency::background, Urgency::batch, Urgency::read, Urgency::critical}) {
+    runtime.compute(
+        urgency, [&, urgency] { order.push_back(urgency); },
+        [&] {
+          EXPECT_EQ(std::this_thread::get_id(), protocol_thread);
+          if (++finished == 4) {
+            runtime.stop();
+          }
+        });
+  }
+  all_queued.set_value();
+  runtime.run();
+  EXPECT_THAT(order, ElementsAre(Urgency::critical, Urgency::batch, Urgency::read, Urgency::background));
+}
+
+TEST(ThreadedRuntime, ReadsLeaveAWorkerForTheSnapshot) {
+  ThreadedRuntime runtime(2);
+  std::promise<void> solving;
+  const auto solved = solving.get_future().share();
+  std::atomic<int> reading = 0;
+  int reads = 0;
+  const auto read = [&] {
+    ++reading;
+    EXPECT_EQ(solved.wait_for(std::chrono::seconds(30)), std::future_status::ready);
+  };
+  const auto done = [&] {
+    if (++reads == 2) {
+      runtime.stop();
+    }
+  };
+  runtime.compute(Urgency::read, read, done);
+  runtime.compute(Urgency::read, read, done);
+  runtime.after(std::chrono::milliseconds(50), [&] {
+    EXPECT_LE(reading, 1);
+    runtime.compute(Urgency::batch, [&] { solving.set_value(); }, [] {});
+  });
+  runtime.run();
+  EXPECT_EQ(reading, 2);
+}
+
+TEST(ThreadedRuntime, ATimerNeverFiresEarlyOrBeforeTheCallReturns) {
+  ThreadedRuntime runtime(1);
+  const Instant began = runtime.now();
+  std::vector<int> order;
+  runtime.after({}, [&] {
+    runtime.after({}, [&] { order.push_back(2); });
+    runtime.after(std::chrono::milliseconds(20), [&] { runtime.post([&] { runtime.stop(); }); });
+    order.push_back(1);
+  });
+  runtime.run();
+  EXPECT_THAT(order, ElementsAre(1, 2));
+  EXPECT_GE(runtime.now() - began, std::chrono::milliseconds(20));
+}
+
+}  // namespace
+}  // namespace tieline::node

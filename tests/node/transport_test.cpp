@@ -1,0 +1,209 @@
+#include <gmock/gmock.h>
+#include <grpcpp/create_channel.h>
+#include <grpcpp/security/credentials.h>
+
+#include <mutex>
+
+#include "base/check.hpp"
+#include "node/certificates.hpp"
+#include "node/harness.hpp"
+#include "node/transport/terms.hpp"
+#include "proto/services.grpc.pb.h"
+
+namespace tieline::node::harness {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+struct Letter {
+  ReplicaId from;
+  bool from_sibling = false;
+  std::string payload;
+
+  bool operator==(const Letter&) const = default;
+};
+
+class Mailbox {
+ public:
+  Station::Heard slot() {
+    return [this](ReplicaId from, bool from_sibling, const std::string& payload) {
+      const std::scoped_lock lock(mutex_);
+      letters_.push_back({from, from_sibling, payload});
+    };
+  }
+  /// All that has come, once that is at least `count`.
+  std::vector<Letter> await(std::size_t count) {
+    eventually([&] {
+      const std::scoped_lock lock(mutex_);
+      return letters_.size() >= count;
+    });
+    const std::scoped_lock lock(mutex_);
+    return letters_;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<Letter> letters_;
+};
+
+class TransportTest : public testing::Test {
+ protected:
+  Station& start(ReplicaId replica) { return start(scratch.config(replica)); }
+  Station& start(const NodeConfig& config) {
+    return stations.try_emplace(config.self, config, mail[config.self].slot()).first->second;
+  }
+
+  [[nodiscard]] Credential authority(CenterId center) const {
+    return {read_file(authority_file(scratch.center(center))),
+            read_file(scratch.center(center) / "keys/authority.key")};
+  }
+  [[nodiscard]] Credential own(ReplicaId replica) const {
+    const NodeConfig config = scratch.config(replica);
+    return {config.certificate_pem, config.private_key_pem};
+  }
+
+  /// Sends one envelope to b1 over a bare gRPC stream, and gives the status that the stream ends with.
+  template <typename Service>
+  grpc::Status call_b1(const Credential& credential, const std::string& payload,
+                       const std::string& version = protocol_version) {
+    const Card card = scratch.config(b1).card();
+    grpc::ChannelArguments arguments;
+    arguments.SetSslTargetNameOverride(certificate_name(b1));
+    arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+    const auto stub = Service::NewStub(grpc::CreateCustomChannel(
+        card.replicas[b1.index].text(),
+        grpc::SslCredentials({card.authority_pem, credential.private_key_pem, credential.certificate_pem}), arguments));
+    grpc::ClientContext context;
+    context.AddMetadata(protocol_header, version);
+    const auto stream = stub->Exchange(&context);
+    wire::Frame frame;
+    frame.add_envelopes(wrap<wire::PeerEnvelope>(payload).SerializeAsString());
+    stream->Write(frame);
+    stream->WritesDone();
+    return stream->Finish();
+  }
+
+  /// The same call with a true certificate arrives, and nothing has before it.
+  void expect_only_a_true_caller_is_heard() {
+    call_b1<wire::Peer>(own(a0), "true");
+    EXPECT_THAT(mail[b1].await(1), ElementsAre(Letter{a0, false, "true"}));
+  }
+
+  Scratch scratch;
+  std::map<ReplicaId, Mailbox> mail;
+  std::map<ReplicaId, Station> stations;
+};
+
+TEST_F(TransportTest, AMulticastReachesLowerAndHigherReplicasAndTheSender) {
+  const std::vector<ReplicaId> all = {a0, a1, b0, b1};
+  for (const ReplicaId replica : all) {
+    start(replica);
+  }
+  for (const ReplicaId replica : all) {
+    ASSERT_TRUE(stations.at(a1).reaches(replica));
+  }
+  stations.at(a1).peers().send(all, wrap<wire::PeerEnvelope>("hello"));
+  for (const ReplicaId replica : all) {
+    EXPECT_THAT(mail[replica].await(1), ElementsAre(Letter{a1, false, "hello"}));
+  }
+}
+
+TEST_F(TransportTest, OnlyBytesToOtherCentersCountAsTheFederations) {
+  start(a1);
+  start(b0);
+  const Station& sender = start(a0);
+  ASSERT_TRUE(sender.reaches(b0) && eventually([&] { return sender.siblings().connected(a1); }));
+  sender.siblings().send(a1, wrap<wire::CenterEnvelope>(std::string(5000, 's')));
+  sender.send(b0, std::string(1000, 'p'));
+  sender.send(b0, "");
+  EXPECT_THAT(mail[a1].await(1), ElementsAre(Letter{a0, true, std::string(5000, 's')}));
+  mail[b0].await(2);
+  EXPECT_THAT(sender.metrics().federation_sent_bytes.Value(), testing::AllOf(testing::Gt(1000), testing::Lt(1200)));
+  EXPECT_GT(sender.metrics().center_sent_bytes.Value(), 5000);
+}
+
+TEST_F(TransportTest, AHundredMegabytesArriveWhole) {
+  start(b0);
+  ASSERT_TRUE(start(a0).reaches(b0));
+  std::string bulk(100'000'000, 0);
+  for (std::size_t index = 0; index < bulk.size(); ++index) {
+    bulk[index] = static_cast<char>(index % 251);
+  }
+  stations.at(a0).send(b0, bulk);
+  const std::vector<Letter> letters = mail[b0].await(1);
+  ASSERT_EQ(letters.size(), 1);
+  EXPECT_TRUE(letters[0].payload == bulk);
+}
+
+TEST_F(TransportTest, EitherEndMayStopAndReturn) {
+  start(a0);
+  start(b0);
+  for (const auto& turn : {std::pair(a0, b0), std::pair(b0, a0)}) {
+    const ReplicaId leaver = turn.first;
+    const Station& stayer = stations.at(turn.second);
+    ASSERT_TRUE(stayer.reaches(leaver));
+    stations.erase(leaver);
+    EXPECT_TRUE(eventually([&] { return !stayer.peers().connected(leaver); }));
+    start(leaver);
+    ASSERT_TRUE(stayer.reaches(leaver));
+    stayer.send(leaver, "again");
+    EXPECT_THAT(mail[leaver].await(1), ElementsAre(Letter{turn.second, false, "again"}));
+  }
+}
+
+TEST_F(TransportTest, APortInUseIsRefused) {
+  start(a0);
+  EXPECT_THAT([&] { Station(scratch.config(a0), {}); }, testing::ThrowsMessage<InputError>(HasSubstr("port in use")));
+}
+
+TEST_F(TransportTest, ACallerWithoutACertificateIsRefused) {
+  start(b1);
+  EXPECT_EQ(call_b1<wire::Peer>({}, "nobody").error_code(), grpc::UNAVAILABLE);
+  expect_only_a_true_caller_is_heard();
+}
+
+TEST_F(TransportTest, AStrangersCertificateIsRefused) {
+  start(b1);
+  const Credential stranger = issue_certificate(make_authority(a0.center), a0, "127.0.0.1");
+  EXPECT_EQ(call_b1<wire::Peer>(stranger, "stranger").error_code(), grpc::UNAVAILABLE);
+  expect_only_a_true_caller_is_heard();
+}
+
+TEST_F(TransportTest, OneCenterCannotCallInAnothersName) {
+  start(b1);
+  const Credential forged = issue_certificate(authority(a0.center), b0, "127.0.0.1");
+  EXPECT_EQ(call_b1<wire::Peer>(forged, "forged").error_code(), grpc::UNAUTHENTICATED);
+  EXPECT_EQ(call_b1<wire::Center>(forged, "forged").error_code(), grpc::UNAUTHENTICATED);
+  EXPECT_EQ(stations.at(b1).metrics().refused_peers.Value(), 2);
+  expect_only_a_true_caller_is_heard();
+}
+
+TEST_F(TransportTest, OneCenterCannotAnswerInAnothersName) {
+  NodeConfig impostor = scratch.config(b0);
+  const Credential forged = issue_certificate(authority(a0.center), b0, "127.0.0.1");
+  impostor.certificate_pem = forged.certificate_pem;
+  impostor.private_key_pem = forged.private_key_pem;
+  start(impostor);
+  start(b1);
+  ASSERT_TRUE(start(a0).reaches(b1));
+  std::this_thread::sleep_for(std::chrono::milliseconds(500));
+  EXPECT_FALSE(stations.at(a0).peers().connected(b0));
+  EXPECT_FALSE(stations.at(b0).peers().connected(a0));
+}
+
+TEST_F(TransportTest, TheCentersServiceRefusesOtherCenters) {
+  start(b1);
+  EXPECT_EQ(call_b1<wire::Center>(own(a0), "outsider").error_code(), grpc::PERMISSION_DENIED);
+  call_b1<wire::Center>(own(b0), "sibling");
+  EXPECT_THAT(mail[b1].await(1), ElementsAre(Letter{b0, true, "sibling"}));
+}
+
+TEST_F(TransportTest, AnotherProtocolVersionIsRefusedByName) {
+  start(b1);
+  EXPECT_THAT(call_b1<wire::Peer>(own(a0), "future", "77").error_message(), HasSubstr("protocol version 77"));
+  expect_only_a_true_caller_is_heard();
+}
+
+}  // namespace
+}  // namespace tieline::node::harness
