@@ -6,10 +6,10 @@
 #include <memory>
 
 #include "base/check.hpp"
+#include "base/files.hpp"
 #include "cli/commands.hpp"
 #include "grid/matpower.hpp"
 #include "grid/outages.hpp"
-#include "node/files.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -27,7 +27,7 @@ struct Arguments {
 void require_replaceable(const fs::path& folder) {
   const fs::path case_file = folder / "case.m";
   const bool vacant = !fs::exists(folder) || (fs::is_directory(folder) && fs::is_empty(folder));
-  if (!vacant && !(fs::exists(case_file) && node::read_text(case_file).find(provenance) != std::string::npos)) {
+  if (!vacant && !(fs::exists(case_file) && read_file(case_file).find(provenance) != std::string::npos)) {
     throw InputError(fmt::format("{} exists and is not a synthetic study; name a new folder", folder.string()));
   }
 }
@@ -36,9 +36,7 @@ void write_study(const fs::path& folder, const synth::Options& options) {
   require_replaceable(folder);
   fmt::print("Drawing {} buses in {} areas with {} ties\n", options.buses, options.areas, options.ties);
   const synth::Study study = synth::make_study(options);
-  const auto write = [&](const fs::path& name, std::string_view text) {
-    node::write_text(folder / name, text, node::Secrecy::open);
-  };
+  const auto write = [&](const fs::path& name, std::string_view text) { write_file(folder / name, text); };
   fs::remove_all(folder / "snapshots");
   fs::create_directories(folder / "snapshots");
   write("case.m", grid::write_matpower(study.grid, provenance));
