@@ -4,6 +4,13 @@
 
 namespace tieline::node {
 
+NetworkLoop::~NetworkLoop() {
+  void* none = nullptr;
+  bool ok = false;
+  queue_->Shutdown();
+  queue_->Next(&none, &ok);  // gRPC wants a queue drained before it is destroyed.
+}
+
 void* NetworkLoop::tag(Completion completion) {
   ++operations_;
   return new Completion(std::move(completion));
@@ -44,8 +51,6 @@ void NetworkLoop::run() {
     (*completion)(ok);
     --operations_;
   }
-  queue_->Shutdown();
-  queue_->Next(&finished, &ok);  // gRPC wants a queue drained before it is destroyed.
 }
 
 }  // namespace tieline::node

@@ -20,6 +20,7 @@ class NetworkLoop {
   using Completion = std::function<void(bool ok)>;
 
   explicit NetworkLoop(std::unique_ptr<grpc::ServerCompletionQueue> queue) : queue_(std::move(queue)) {}
+  ~NetworkLoop();
 
   [[nodiscard]] grpc::ServerCompletionQueue* queue() const { return queue_.get(); }
   /// To be passed to exactly one operation on the queue.
