@@ -16,8 +16,8 @@ constexpr std::string_view separators = ",;\t|";
 constexpr std::size_t most_title_rows = 100;
 constexpr std::size_t most_columns = 16384;
 /// Any other column, such as a unit or a quality flag, could change what the row means.
-constexpr std::array<std::string_view, 6> remark_columns = {"comment", "comments", "description",
-                                                            "name",    "note",     "notes"};
+constexpr std::array<std::string_view, 8> remark_columns = {"comment", "comments", "description", "name",
+                                                            "note",    "notes",    "remark",      "remarks"};
 
 constexpr bool is_digit(char letter) {
   return letter >= '0' && letter <= '9';
@@ -206,7 +206,7 @@ std::int64_t CsvReader::integer(std::size_t column) const {
   const std::string_view cell = text(column);
   std::int64_t value = 0;
   const auto [end, error] = std::from_chars(cell.data(), cell.data() + cell.size(), value);
-  // A spreadsheet may add decimals to a whole number. Three of them could be thousands.
+  // A spreadsheet may add decimals to a whole number. Three of them could be thousands, and 1.23E+05 has lost digits.
   const std::string_view rest(end, cell.data() + cell.size());
   if (error != std::errc() || !(rest.empty() || rest == ".0" || rest == ",0" || rest == ".00" || rest == ",00")) {
     fail(fmt::format("{} is {}, which is not a plain whole number", columns_[column], excerpt(cell)));
@@ -228,7 +228,12 @@ void CsvReader::note_decimal_mark(std::string_view number, std::size_t place) {
 }
 
 double CsvReader::number(std::size_t column) {
-  const std::string_view cell = text(column);
+  constexpr std::string_view minus_sign = "\xE2\x88\x92";  // As Nordic spreadsheets write it.
+  std::string_view cell = text(column);
+  std::string respelled;
+  if (cell.starts_with(minus_sign)) {
+    cell = respelled.append("-").append(cell.substr(minus_sign.size()));
+  }
   const std::size_t place =
       std::ranges::find_if(cell, [](char letter) { return letter == '.' || letter == ','; }) - cell.begin();
   const bool comma = place < cell.size() && cell[place] == ',';

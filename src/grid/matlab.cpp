@@ -245,7 +245,7 @@ class StructureReader {
     }
     const bool enclosed = value.size() > 1 && ((value.front() == '[' && value.back() == ']') ||
                                                ((value.front() == '\'' || value.front() == '"') && field == "version"));
-    const std::size_t line = statement.line + std::count(statement.code.data(), value.data(), '\r');
+    const std::size_t line = statement.line + std::count(std::string_view(statement.code).begin(), value.begin(), '\r');
     Matrix matrix = read_matrix(enclosed ? value.substr(1, value.size() - 2) : value, line, file_name_, full_name);
     if (const auto [earlier, is_new] = fields_.try_emplace(std::string(field), std::move(matrix)); !is_new) {
       reject(file_name_, statement.line, fmt::format("{} was set on line {} already", full_name, earlier->second.line));

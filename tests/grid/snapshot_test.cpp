@@ -64,7 +64,7 @@ TEST(Snapshot, FilesAsPeopleSaveThemReadAlike) {
            "\xEF\xBB\xBFtable,element,field,value\r\nbus,2,pd,1.5\r\ngen,1,pg,-0\r\nend,,,\r\n,,,\r\n",
            "table,element,field,value\rbus,2,pd,1.5\rgen,1,pg,0\rend\r",
            "sep=;\ntable;element;field;value\nbus;2;pd;1,500\ngen;1;pg;0\nend;;;\n",
-           "table;element;field;value\nbus;2;pd;1.5\ngen;1;pg;0\nend;;;\n",
+           "table;element;field;value\nbus;2;pd;1.5\ngen;1;pg;\u22120\nend;;;\n",
            "table\telement\tfield\tvalue\nbus\t2\tpd\t1,5\ngen\t1\tpg\t0\nend\t\t\t\n",
            "Export 7, 12:00\n\n Value , FIELD,Element,Table\n0,PG,1.0,Generator\n\n+15E-1,Pd,2,BUS\n,,,END\n",
            "\"table\",\"element\",\"field\",\"value\"\n\"bus\",\"2\",\"pd\",\"1,5\"\ngen,1,pg,0\nend,,,\n",
