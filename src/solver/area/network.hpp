@@ -53,7 +53,8 @@ struct Plant {
 };
 
 struct Bus {
-  Complex load;  ///< Less what DC lines inject.
+  Complex load;        ///< Less what DC lines inject.
+  double load_mw = 0;  ///< What is lost if the bus goes dark.
   Complex shunt;
   bool may_regulate = false;  ///< Its type is PV or reference.
   Plant plant;

@@ -1,0 +1,104 @@
+// An area's side of another center's batch.
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "base/check.hpp"
+#include "solver/lanes/batches.hpp"
+#include "solver/lanes/group.hpp"
+
+namespace tieline::solver {
+namespace {
+
+std::vector<LaneCase> cases_of(const LaneArea& area, const VoltageGrid& grid, const peer::BatchQuestion& question) {
+  check(question.boundaries_size() == question.keys_size(), "each outage has a boundary");
+  const auto& ties = area.base->solver->model().grid.ties;
+  std::vector<std::vector<int>> opened(question.keys_size());
+  for (const peer::TieInOutage& each : question.opened()) {
+    const auto tie = std::ranges::lower_bound(ties, TieId{each.tie()}, {}, &grid::HalfTie::id);
+    // A tie that is open at the owner needs no partner here.
+    if (tie != ties.end() && tie->id == TieId{each.tie()}) {
+      opened.at(each.outage()).push_back(static_cast<int>(tie - ties.begin()));
+    }
+  }
+
+  std::vector<LaneCase> cases;
+  cases.reserve(opened.size());
+  for (int index = 0; index < question.keys_size(); ++index) {
+    Change change;
+    for (const int tie : opened[index]) {
+      change.lines.push_back(area.base->network.branch_count + tie);
+    }
+    cases.emplace_back(area, area.held, OutageKey{question.keys(index)}, std::move(change), opened[index]);
+    cases.back().boundary = grid.unpack(question.boundaries(index));
+  }
+  return cases;
+}
+
+/// The flow changes that the equivalent predicts, a column for each case.
+Matrix predictions_for(const LaneArea& area, std::span<const LaneCase> cases) {
+  const Matrix& jacobian = area.base->part.jacobian;
+  Matrix boundaries(jacobian.columns(), static_cast<int>(cases.size()));
+  for (int row = 0; row < boundaries.rows(); ++row) {
+    std::ranges::transform(cases, boundaries[row], [row](const LaneCase& each) { return each.boundary[row]; });
+  }
+  Matrix flows(jacobian.rows(), boundaries.columns());
+  multiply_add(flows.view(), 1, jacobian.view(), boundaries.view());
+  return flows;
+}
+
+/// A group runs until its slowest case ends, and a larger disturbance takes longer.
+std::vector<LaneCase*> by_disturbance(std::span<LaneCase> cases, const Matrix& predictions) {
+  std::vector<double> sizes(cases.size());
+  std::vector<LaneCase*> order;
+  for (int index = 0; index < std::ssize(cases); ++index) {
+    for (int row = 0; row < predictions.rows(); ++row) {
+      sizes[index] += predictions[row][index] * predictions[row][index];
+    }
+    sizes[index] += static_cast<double>(cases[index].cut_lines.size());
+    order.push_back(&cases[index]);
+  }
+  std::ranges::stable_sort(order, std::greater{}, [&](const LaneCase* each) { return sizes[each - cases.data()]; });
+  return order;
+}
+
+}  // namespace
+
+Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, AnswerId id) {
+  const VoltageGrid grid(area.admittances_pu, question.fine());
+  std::vector<LaneCase> cases = cases_of(area, grid, question);
+  const Matrix predictions = predictions_for(area, cases);
+  solve_in_lanes(area, area.held, grid, by_disturbance(cases, predictions));
+
+  Reply reply{{}, center::Detail{}};
+  reply.answer.set_id(raw(id));
+  peer::BatchAnswer& answer = *reply.answer.mutable_batch();
+  answer.set_without_prediction(question.equivalent() != area.fingerprint);
+  BitWriter corrections;
+  for (int index = 0; index < std::ssize(cases); ++index) {
+    LaneCase& each = cases[index];
+    for (int row = 0; !answer.without_prediction() && row < predictions.rows(); ++row) {
+      each.flow_changes_pu[row] -= predictions[row][index];
+    }
+    if (each.residual_pu && encodable(each.flow_changes_pu)) {
+      each.record(area, grid, question.boundaries(index), *reply.detail);
+    } else {
+      answer.add_failed(index);
+      std::ranges::fill(each.flow_changes_pu, 0);
+    }
+    put_flows(corrections, each.flow_changes_pu);
+    for (const TieId tie : overloaded_ties(area, each)) {
+      peer::TieInOutage& overloaded = *answer.add_overloaded();
+      overloaded.set_outage(index);
+      overloaded.set_tie(raw(tie));
+    }
+    if (area.base->reference) {
+      answer.add_reference_turns_rad(each.reference_turn_rad);
+    }
+  }
+  answer.set_corrections(corrections.finish());
+  return reply;
+}
+
+}  // namespace tieline::solver

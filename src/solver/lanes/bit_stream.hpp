@@ -1,0 +1,47 @@
+#pragma once
+
+// Runs of integers in an Exp-Golomb code. Each run has its own order, so a run of zeros costs six bits in all and a
+// run of large values costs about two bits more than each value needs.
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace tieline::solver {
+
+class BitWriter {
+ public:
+  /// `count` is at most 32.
+  void put(std::uint64_t bits, int count);
+  /// The values are less than 2^60 in size.
+  void put_run(std::span<const std::int64_t> values);
+  std::string finish();
+
+ private:
+  void put_long(std::uint64_t bits, int count);
+
+  std::string bytes_;
+  std::uint64_t pending_ = 0;
+  int pending_count_ = 0;
+};
+
+/// Past the end of its bytes it reads zeros.
+class BitReader {
+ public:
+  explicit BitReader(std::string_view bytes) : bytes_(bytes) {}
+
+  std::uint64_t get(int count);
+  void get_run(std::span<std::int64_t> values);
+  /// Whether exactly the bytes given have been read.
+  [[nodiscard]] bool at_end() const { return (position_ + 7) / 8 == bytes_.size(); }
+
+ private:
+  [[nodiscard]] std::uint64_t peek() const;
+  std::uint64_t get_long(int count);
+
+  std::string_view bytes_;
+  std::size_t position_ = 0;
+};
+
+}  // namespace tieline::solver

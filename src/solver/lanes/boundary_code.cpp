@@ -1,0 +1,103 @@
+#include "solver/lanes/boundary_code.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "base/check.hpp"
+
+namespace tieline::solver {
+namespace {
+
+/// One step of the grid drives about this much power through a half tie.
+constexpr double voltage_step_pu = 2.5e-5;
+constexpr double least_admittance_pu = 25;
+constexpr double fine_ratio = 16;
+
+/// Without SSE4, std::llrint is a library call.
+std::int64_t nearest(double value) {
+  return static_cast<std::int64_t>(value + std::copysign(0.5, value));
+}
+
+}  // namespace
+
+VoltageGrid::VoltageGrid(std::span<const double> admittances_pu, std::string fine) : fine_(std::move(fine)) {
+  check(fine_.size() == (admittances_pu.size() + 7) / 8, "the grid covers the area's X-nodes");
+  for (std::size_t x_node = 0; x_node < admittances_pu.size(); ++x_node) {
+    const bool is_fine = (fine_[x_node / 8] >> (x_node % 8) & 1) != 0;
+    per_unit_.push_back(std::max(admittances_pu[x_node], least_admittance_pu) * (is_fine ? fine_ratio : 1) /
+                        voltage_step_pu);
+    quanta_.push_back(1 / per_unit_.back());
+  }
+}
+
+std::string VoltageGrid::bitmap(const std::vector<bool>& fine) {
+  std::string bytes((fine.size() + 7) / 8, 0);
+  for (std::size_t x_node = 0; x_node < fine.size(); ++x_node) {
+    bytes[x_node / 8] = static_cast<char>(bytes[x_node / 8] | static_cast<int>(fine[x_node]) << (x_node % 8));
+  }
+  return bytes;
+}
+
+void VoltageGrid::round(std::span<double> boundary) const {
+  for (std::size_t row = 0; row + 1 < boundary.size(); ++row) {
+    boundary[row] = static_cast<double>(nearest(boundary[row] * per_unit_[row / 2])) * quanta_[row / 2];
+  }
+  boundary.back() = static_cast<float>(boundary.back());
+}
+
+// An area mostly turns as a whole, so each angle is given against the one before it.
+std::string VoltageGrid::pack(std::span<const double> boundary) const {
+  std::vector<std::int64_t> angles(quanta_.size());
+  std::vector<std::int64_t> magnitudes(quanta_.size());
+  double previous = 0;
+  for (std::size_t x_node = 0; x_node < quanta_.size(); ++x_node) {
+    const std::int64_t angle = nearest(boundary[2 * x_node] * per_unit_[x_node]);
+    angles[x_node] = angle - nearest(previous * per_unit_[x_node]);
+    magnitudes[x_node] = nearest(boundary[2 * x_node + 1] * per_unit_[x_node]);
+    previous = static_cast<double>(angle) * quanta_[x_node];
+  }
+  BitWriter writer;
+  writer.put(std::bit_cast<std::uint32_t>(static_cast<float>(boundary.back())), 32);
+  writer.put_run(angles);
+  writer.put_run(magnitudes);
+  return writer.finish();
+}
+
+std::vector<double> VoltageGrid::unpack(std::string_view bytes) const {
+  std::vector<double> boundary(2 * quanta_.size() + 1);
+  std::vector<std::int64_t> angles(quanta_.size());
+  std::vector<std::int64_t> magnitudes(quanta_.size());
+  BitReader reader(bytes);
+  boundary.back() = std::bit_cast<float>(static_cast<std::uint32_t>(reader.get(32)));
+  reader.get_run(angles);
+  reader.get_run(magnitudes);
+  check(reader.at_end(), "a boundary covers the area's X-nodes");
+  double previous = 0;
+  for (std::size_t x_node = 0; x_node < quanta_.size(); ++x_node) {
+    previous = static_cast<double>(angles[x_node] + nearest(previous * per_unit_[x_node])) * quanta_[x_node];
+    boundary[2 * x_node] = previous;
+    boundary[2 * x_node + 1] = static_cast<double>(magnitudes[x_node]) * quanta_[x_node];
+  }
+  return boundary;
+}
+
+bool encodable(std::span<const double> values) {
+  constexpr double largest = 1e3;
+  return std::ranges::all_of(values, [](double value) { return std::abs(value) < largest; });
+}
+
+void put_flows(BitWriter& writer, std::span<const double> flows_pu) {
+  std::vector<std::int64_t> counts(flows_pu.size());
+  std::ranges::transform(flows_pu, counts.begin(), [](double flow) { return nearest(flow * (1 / flow_quantum_pu)); });
+  writer.put_run(counts);
+}
+
+void get_flows(BitReader& reader, std::span<double> flows_pu) {
+  std::vector<std::int64_t> counts(flows_pu.size());
+  reader.get_run(counts);
+  std::ranges::transform(counts, flows_pu.begin(),
+                         [](std::int64_t count) { return static_cast<double>(count) * flow_quantum_pu; });
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,48 @@
+#pragma once
+
+// How X-node voltages and tie flows are rounded for the wire and the disk.
+//
+// A boundary is one case's differences from the base solution: angle and magnitude for each X-node of an area, then
+// the slack. The rounded voltage is the question, so its rounding moves the solution a little but hides no mismatch.
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "solver/lanes/bit_stream.hpp"
+
+namespace tieline::solver {
+
+/// Flows travel as multiples of this. Their rounding counts against the tie tolerance.
+inline constexpr double flow_quantum_pu = 1e-5;
+
+/// The voltages that a question may name.
+class VoltageGrid {
+ public:
+  VoltageGrid() = default;
+  /// By X-node. A stiffer tie gets a finer grid. The owner's own X-nodes, whose bits are set in `fine`, get a finer
+  /// one still, because their rounding lands in its interior residuals.
+  VoltageGrid(std::span<const double> admittances_pu, std::string fine);
+
+  static std::string bitmap(const std::vector<bool>& fine);
+
+  [[nodiscard]] const std::string& fine() const { return fine_; }
+  void round(std::span<double> boundary) const;
+  /// `unpack` gives back the rounded boundary exactly.
+  [[nodiscard]] std::string pack(std::span<const double> boundary) const;
+  [[nodiscard]] std::vector<double> unpack(std::string_view bytes) const;
+
+ private:
+  std::vector<double> quanta_;
+  std::vector<double> per_unit_;
+  std::string fine_;
+};
+
+/// Whether a boundary or some flows are finite, and small enough for their codes.
+bool encodable(std::span<const double> values);
+
+void put_flows(BitWriter& writer, std::span<const double> flows_pu);
+void get_flows(BitReader& reader, std::span<double> flows_pu);
+
+}  // namespace tieline::solver

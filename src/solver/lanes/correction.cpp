@@ -1,0 +1,266 @@
+#include "solver/lanes/correction.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tieline::solver {
+namespace {
+
+/// Switching all regulators together is quick, but can cycle. After this many rounds, only the worst one switches.
+constexpr int joint_rounds = 8;
+constexpr int most_rounds = 20;
+
+struct Wish {
+  Mode mode{};
+  double strength = 0;
+};
+
+/// The mode that a regulator asks for, and by how much its present one is broken.
+Wish wish_of(const Correction::Switch& change, double voltage, double q) {
+  if (change.mode == Mode::holding) {
+    return q - change.q_max > change.q_min - q ? Wish{Mode::at_q_max, q - change.q_max}
+                                               : Wish{Mode::at_q_min, change.q_min - q};
+  }
+  if (change.q_min >= change.q_max) {
+    return {change.mode, 0};
+  }
+  return {Mode::holding, change.mode == Mode::at_q_max ? voltage - change.held : change.held - voltage};
+}
+
+}  // namespace
+
+Correction::Correction(const BaseSolution& base, const LinearModel& model)
+    : base_(base), model_(model), tables_(model.tables()) {}
+
+void Correction::cut(int near, int far, const EndFlow& flow) {
+  const int near_place = model_.place_of(near);
+  const int far_place = model_.place_of(far);
+  cuts_.push_back(
+      {row_at(near, 0),
+       far,
+       near_place,
+       far_place,
+       {flow.by_near.p_by_angle, flow.by_near.p_by_magnitude, flow.by_far.p_by_angle, flow.by_far.p_by_magnitude}});
+  cuts_.push_back(
+      {row_at(near, 1),
+       far,
+       near_place,
+       far_place,
+       {flow.by_near.q_by_angle, flow.by_near.q_by_magnitude, flow.by_far.q_by_angle, flow.by_far.q_by_magnitude}});
+  const int plant = tables_.equations[near].plant;
+  if (plant >= 0 && tables_.regulators[plant].mode == Mode::holding) {
+    std::vector<float>& response = direct_responses_.emplace_back(model_.response_size());
+    response[plant] = -1;
+    cuts_.back().holding_plant = plant;
+    cuts_.back().response = response.data();
+  }
+}
+
+Correction::Switch Correction::switch_of(int plant, const Plant& limits) const {
+  const Tables::Regulator& regulator = tables_.regulators[plant];
+  return {plant, regulator.mode, (limits.set_point - regulator.set_point) * regulator.stiffness,
+          limits.q_min - regulator.base_q, limits.q_max - regulator.base_q};
+}
+
+void Correction::alter(int plant, const Plant& rest) {
+  Switch change =
+      switch_of(plant, rest.regulates ? rest : Plant{.q_min = rest.scheduled.imag(), .q_max = rest.scheduled.imag()});
+  change.altered = true;
+  if (!rest.regulates) {
+    change.mode = Mode::scheduled;
+  } else if (!std::isfinite(target(change))) {
+    change.mode = Mode::holding;
+  }
+  switches_.push_back(change);
+}
+
+void Correction::ignore(int plant) {
+  ignored_.push_back(plant);
+}
+
+void Correction::mark(StateLanes& state, int lane, double in_base_mode) const {
+  for (const Switch& change : switches_) {
+    state.in_base_mode(change.plant, 0, lane) = in_base_mode;
+  }
+  for (const int plant : ignored_) {
+    state.in_base_mode(plant, 0, lane) = 0;
+  }
+}
+
+bool Correction::fixes_input(const Switch& change) const {
+  return (change.mode == Mode::holding) == (tables_.regulators[change.plant].mode == Mode::holding);
+}
+
+std::pair<double, double> Correction::voltage_and_q(const Switch& change, double input, double output) const {
+  return tables_.regulators[change.plant].mode == Mode::holding ? std::pair(input, output) : std::pair(output, input);
+}
+
+double Correction::target(const Switch& change) {
+  if (change.mode == Mode::holding) {
+    return change.held;
+  }
+  return change.mode == Mode::at_q_max ? change.q_max : change.q_min;
+}
+
+double Correction::worst_error(const StateLanes& state, int lane) const {
+  double worst = 0;
+  for (const Switch& change : switches_) {
+    const double input = state.regulators(change.plant, 0, lane);
+    const double output = state.regulators(change.plant, 1, lane);
+    const auto [voltage, q] = voltage_and_q(change, input, output);
+    const double error = std::abs((fixes_input(change) ? input : output) - target(change));
+    worst = std::max({worst, error, wish_of(change, voltage, q).strength});
+  }
+  return worst;
+}
+
+void Correction::begin(const StateLanes& state, const LinearLanes& linear, int lane) {
+  start_.resize(tables_.lowest.size());
+  outputs_.resize(start_.size());
+  for (int plant = 0; plant < std::ssize(tables_.regulators); ++plant) {
+    start_[plant] = linear.outputs(plant, 0, lane);
+  }
+  for (Cut& cut : cuts_) {
+    const int near = raw(cut.row) / 2;
+    cut.start = cut.by_step[0] * linear.steps(near, 0, lane) + cut.by_step[1] * linear.steps(near, 1, lane) +
+                cut.by_step[2] * linear.steps(cut.far, 0, lane) + cut.by_step[3] * linear.steps(cut.far, 1, lane);
+  }
+  for (Switch& change : switches_) {
+    change.input = state.regulators(change.plant, 0, lane);
+  }
+  rounds_ = 0;
+}
+
+void Correction::list_wanted(std::vector<Row>& rows) const {
+  for (const Cut& cut : cuts_) {
+    if (cut.response == nullptr) {
+      rows.push_back(cut.row);
+    }
+  }
+  for (const Switch& change : switches_) {
+    if (change.response == nullptr) {
+      rows.push_back(row_at(tables_.regulators[change.plant].position, 1));
+    }
+  }
+}
+
+void Correction::take(std::span<const float* const>& responses) {
+  responses_.clear();
+  const auto fill = [&](const float*& response) {
+    if (response == nullptr) {
+      response = responses.front();
+      responses = responses.subspan(1);
+    }
+    responses_.push_back(response);
+  };
+  for (Cut& cut : cuts_) {
+    fill(cut.response);
+  }
+  for (Switch& change : switches_) {
+    fill(change.response);
+  }
+}
+
+void Correction::factor() {
+  const int size = static_cast<int>(responses_.size());
+  Matrix matrix(size, size);
+  int row = 0;
+  for (const Cut& cut : cuts_) {
+    for (int column = 0; column < size; ++column) {
+      const float* near = responses_[column] + cut.near_place;
+      const float* far = responses_[column] + cut.far_place;
+      matrix[row][column] =
+          -(cut.by_step[0] * near[0] + cut.by_step[1] * near[1] + cut.by_step[2] * far[0] + cut.by_step[3] * far[1]);
+    }
+    matrix[row][row] += 1;
+    ++row;
+  }
+  for (const Switch& change : switches_) {
+    if (fixes_input(change)) {
+      matrix[row][row] = 1;
+    } else {
+      std::ranges::transform(responses_, matrix[row], [&](const float* response) { return response[change.plant]; });
+    }
+    ++row;
+  }
+  factors_.emplace(std::move(matrix));
+}
+
+bool Correction::solve() {
+  if (!factors_) {
+    factor();
+  }
+  Matrix sides(static_cast<int>(responses_.size()), 1);
+  double* side = sides[0];
+  for (const Cut& cut : cuts_) {
+    *side++ = cut.start;
+  }
+  for (const Switch& change : switches_) {
+    *side++ = target(change) - (fixes_input(change) ? change.input : start_[change.plant]);
+  }
+  factors_->solve(sides.view());
+  weights_.assign(sides[0], side);
+
+  std::vector<int> outside;
+  kernels_for(most_lanes)
+      .superpose(tables_, start_.data(), responses_, weights_, switch_margin_pu, outputs_.data(), outside);
+  if (++rounds_ == most_rounds || !switch_modes(outside)) {
+    return true;
+  }
+  factors_.reset();
+  return false;
+}
+
+bool Correction::switch_modes(std::span<const int> outside) {
+  const std::size_t known = switches_.size();
+  std::vector<bool> listed(tables_.regulators.size());
+  for (const Switch& change : switches_) {
+    listed[change.plant] = true;
+  }
+  for (const int plant : ignored_) {
+    listed[plant] = true;
+  }
+  for (const int plant : outside) {
+    if (!listed[plant]) {
+      switches_.push_back(switch_of(plant, base_.network.buses[tables_.regulators[plant].bus].plant));
+    }
+  }
+
+  std::vector<Wish> wishes;
+  double least = switch_margin_pu;
+  for (std::size_t index = 0; index < switches_.size(); ++index) {
+    const Switch& change = switches_[index];
+    const double input = index < known ? change.input + weights_[cuts_.size() + index] : 0;
+    const auto [voltage, q] = voltage_and_q(change, input, outputs_[change.plant]);
+    wishes.push_back(wish_of(change, voltage, q));
+    least = rounds_ > joint_rounds ? std::max(least, wishes.back().strength) : least;
+  }
+  bool changed = switches_.size() > known;
+  for (std::size_t index = 0; index < switches_.size(); ++index) {
+    if (wishes[index].strength >= least) {
+      switches_[index].mode = wishes[index].mode;
+      changed = true;
+    }
+  }
+  return changed;
+}
+
+void Correction::finish(LinearLanes& linear, int lane) {
+  const float* weight = weights_.data();
+  for (const Cut& cut : cuts_) {
+    linear.sides(raw(cut.row) / 2, raw(cut.row) % 2, lane) += cut.holding_plant < 0 ? *weight : 0;
+    ++weight;
+  }
+  for (const Switch& change : switches_) {
+    const int position = tables_.regulators[change.plant].position;
+    linear.sides(position, 1, lane) += *weight++ * model_.unit_side(row_at(position, 1));
+  }
+  const auto is_back = [this](const Switch& change) {
+    return !change.altered && change.mode == tables_.regulators[change.plant].mode;
+  };
+  if (std::erase_if(switches_, is_back) > 0) {
+    factors_.reset();
+  }
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,100 @@
+#pragma once
+
+// One outage's low-rank correction to the base factors, with its reactive limits.
+//
+// The base factors give a step d0 that ignores the outage's change to the Jacobian. The true step is d0 plus the
+// responses to a few extra sides w:
+//
+//   - at each end of a lost line, w cancels the power that the factors send through the line: w = J_line d;
+//   - at each regulator that has left its base mode, w moves its input until its own mode's equation holds.
+//
+// Those equations are small and dense. Solving them predicts every regulator's output, so limits are switched here,
+// in the linear model, until none wants to switch: they settle during the same iterations as the voltages.
+
+#include <vector>
+
+#include "solver/algebra/dense.hpp"
+#include "solver/lanes/linear_model.hpp"
+
+namespace tieline::solver {
+
+class Correction {
+ public:
+  /// A regulator for which the base mode, or the base plant, no longer holds. Its targets are on the scale of
+  /// Tables::Regulator.
+  struct Switch {
+    int plant = 0;
+    Mode mode{};
+    double held = 0;
+    double q_min = 0;
+    double q_max = 0;
+    bool altered = false;  ///< It has lost a unit.
+    double input = 0;      ///< After the step d0.
+    const float* response = nullptr;
+  };
+
+  /// Below the tolerance, so that a mode that is left alone passes the check.
+  static constexpr double switch_margin_pu = interior_tolerance_pu / 2;
+
+  Correction(const BaseSolution& base, const LinearModel& model);
+
+  /// Takes a line out of the equations at its `near` end.
+  void cut(int near, int far, const EndFlow& flow);
+  /// Gives a regulator what is left of its plant.
+  void alter(int plant, const Plant& rest);
+  /// Leaves a dark regulator out of everything.
+  void ignore(int plant);
+
+  [[nodiscard]] bool empty() const { return cuts_.empty() && switches_.empty(); }
+  [[nodiscard]] const std::vector<Switch>& switches() const { return switches_; }
+  /// Writes this lane of `in_base_mode`, for the regulators that it answers for.
+  void mark(StateLanes& state, int lane, double in_base_mode) const;
+  /// The worst error of those regulators at the evaluated state.
+  [[nodiscard]] double worst_error(const StateLanes& state, int lane) const;
+
+  /// Reads d0. Then, until `solve` says that the modes have settled: `list_wanted`, `take` the responses, `solve`.
+  void begin(const StateLanes& state, const LinearLanes& linear, int lane);
+  void list_wanted(std::vector<Row>& rows) const;
+  /// Takes from the front of `responses`, in the order of `list_wanted`.
+  void take(std::span<const float* const>& responses);
+  bool solve();
+  /// Adds w to the sides.
+  void finish(LinearLanes& linear, int lane);
+
+ private:
+  /// One equation of a lost line.
+  struct Cut {
+    Row row{};
+    int far = 0;
+    int near_place = 0;
+    int far_place = 0;
+    std::array<double, 4> by_step{};  ///< Angle and magnitude at the near end, then at the far one.
+    int holding_plant = -1;           ///< Set where the row is not in the factors, and only that output changes.
+    double start = 0;                 ///< J_line d0.
+    const float* response = nullptr;
+  };
+
+  [[nodiscard]] Switch switch_of(int plant, const Plant& limits) const;
+  [[nodiscard]] bool fixes_input(const Switch& change) const;
+  [[nodiscard]] std::pair<double, double> voltage_and_q(const Switch& change, double input, double output) const;
+  static double target(const Switch& change);
+  void factor();
+  bool switch_modes(std::span<const int> outside);
+
+  const BaseSolution& base_;
+  const LinearModel& model_;
+  const Tables& tables_;
+  std::vector<Cut> cuts_;
+  std::vector<Switch> switches_;
+  std::vector<int> ignored_;
+  std::vector<std::vector<float>> direct_responses_;
+
+  std::optional<DenseLu> factors_;
+  std::vector<const float*> responses_;  ///< Of the cuts, then the switches, as are the `weights_`.
+  std::vector<float> weights_;
+  std::vector<float> start_;
+  std::vector<float> outputs_;
+  int rounds_ = 0;
+};
+
+}  // namespace tieline::solver

@@ -1,0 +1,65 @@
+#include "solver/lanes/lane_area.hpp"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <numeric>
+
+#include "solver/lanes/batches.hpp"
+
+namespace tieline::solver {
+namespace {
+
+std::vector<int> live_ties_of(const BaseSolution& base) {
+  std::vector<int> ties;
+  for (int tie = 0; tie < base.network.tie_count(); ++tie) {
+    if (base.x_node_of_tie[tie] >= 0) {
+      ties.push_back(tie);
+    }
+  }
+  return ties;
+}
+
+std::vector<int> half_ties_of(const Network& network) {
+  std::vector<int> lines(network.tie_count());
+  std::iota(lines.begin(), lines.end(), network.branch_count);
+  return lines;
+}
+
+}  // namespace
+
+LaneArea::LaneArea(std::shared_ptr<const BaseSolution> solution)
+    : base(std::move(solution)),
+      tables(*base),
+      live_ties(live_ties_of(*base)),
+      fingerprint(fingerprint_of(base->part)),
+      held(tables, live_ties, nullptr, ends_of(half_ties_of(base->network))) {
+  for (const int tie : live_ties) {
+    const Line& line = base->network.lines[base->network.branch_count + tie];
+    const Complex flow = end_flow(line.y_tt, line.y_tf, tables.voltages[position_of(line.to)].base,
+                                  tables.voltages[position_of(line.from)].base)
+                             .power;
+    admittances_pu.push_back(base->admittance_pu[tie]);
+    base_flows_pu.insert(base_flows_pu.end(), {flow.real(), flow.imag()});
+  }
+}
+
+std::vector<int> LaneArea::ends_of(std::span<const int> lines) const {
+  std::vector<int> positions;
+  for (const int index : lines) {
+    const Line& line = base->network.lines[index];
+    positions.insert(positions.end(), {position_of(line.from), position_of(line.to)});
+  }
+  return positions;
+}
+
+std::uint64_t fingerprint_of(const BoundaryPart& part) {
+  const auto size = sizeof(double) * part.jacobian.rows() * part.jacobian.columns();
+  return XXH3_64bits(part.jacobian.view().data, size);
+}
+
+std::shared_ptr<const LaneArea> prepare_lanes(std::shared_ptr<const BaseSolution> base) {
+  return std::make_shared<LaneArea>(std::move(base));
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "solver/lanes/linear_model.hpp"
+#include "solver/lanes/tables.hpp"
+
+namespace tieline::solver {
+
+/// What all batches at one area and base solution share.
+class LaneArea {
+ public:
+  explicit LaneArea(std::shared_ptr<const BaseSolution> solution);
+
+  [[nodiscard]] int position_of(Node node) const { return base->factors.pattern().position_of(node); }
+  /// The positions at both ends of `lines`.
+  [[nodiscard]] std::vector<int> ends_of(std::span<const int> lines) const;
+
+  const std::shared_ptr<const BaseSolution> base;
+  const Tables tables;
+  const std::vector<int> live_ties;    ///< A boundary has these half ties' X-nodes, in this order.
+  std::vector<double> admittances_pu;  ///< By live tie.
+  std::vector<double> base_flows_pu;   ///< P and Q into each, at its X-node.
+  const std::uint64_t fingerprint;     ///< Of `base->part`.
+  const LinearModel held;              ///< For other centers' outages.
+};
+
+/// Tells apart two copies of an equivalent that differ in any bit.
+std::uint64_t fingerprint_of(const BoundaryPart& part);
+
+}  // namespace tieline::solver

@@ -1,0 +1,129 @@
+#include "solver/lanes/lane_case.hpp"
+
+#include <algorithm>
+
+#include "solver/lanes/batches.hpp"
+
+namespace tieline::solver {
+namespace {
+
+constexpr unsigned mode_count = 4;
+
+void cut_lines_out(const LaneArea& area, LaneCase& outage) {
+  const auto cut = [&](Node near_node, Node far_node, Complex y_near, Complex y_far) {
+    const int near = area.position_of(near_node);
+    const int far = area.position_of(far_node);
+    // A dark end keeps its line in the factors: the island then follows the rest without acting on it.
+    if (!outage.is_dark(near)) {
+      outage.correction.cut(near, far,
+                            end_flow(y_near, y_far, area.tables.voltages[near].base, area.tables.voltages[far].base));
+    }
+  };
+  for (const int index : outage.change.lines) {
+    if (const Line& line = area.base->network.lines[index]; line.live) {
+      outage.cut_lines.push_back(index);
+      cut(line.from, line.to, line.y_ff, line.y_ft);
+      cut(line.to, line.from, line.y_tt, line.y_tf);
+    }
+  }
+}
+
+void alter_plants(const LaneArea& area, LaneCase& outage) {
+  const Network& network = area.base->network;
+  std::vector<Node> done;
+  for (const int unit : outage.change.units) {
+    const Node bus = network.units[unit].bus;
+    const int position = area.position_of(bus);
+    const int plant = area.tables.equations[position].plant;
+    if (plant >= 0 && !outage.is_dark(position) && std::ranges::count(done, bus) == 0) {
+      outage.correction.alter(plant, plant_without(network, bus, outage.change.units));
+      done.push_back(bus);
+    }
+  }
+  for (const int position : outage.dark) {
+    if (const int plant = area.tables.equations[position].plant; plant >= 0) {
+      outage.correction.ignore(plant);
+    }
+  }
+}
+
+}  // namespace
+
+LaneCase::LaneCase(const LaneArea& area, const LinearModel& model, OutageKey outage_key, Change outage,
+                   std::span<const int> dead_ties)
+    : key(outage_key),
+      change(std::move(outage)),
+      correction(*area.base, model),
+      boundary(area.base_flows_pu.size() + 1) {
+  for (const Node bus : change.dark) {
+    dark.push_back(area.position_of(bus));
+  }
+  for (const int tie : dead_ties) {
+    dark.push_back(area.tables.bus_count + tie);
+  }
+  std::ranges::sort(dark);
+  cut_lines_out(area, *this);
+  alter_plants(area, *this);
+}
+
+void LaneCase::record(const LaneArea& area, const VoltageGrid& grid, std::string packed, center::Detail& detail) const {
+  center::OutageState& state = *detail.add_states();
+  state.set_key(raw(key));
+  center::BatchState& saved = *state.mutable_batch();
+  saved.set_boundary(std::move(packed));
+  saved.set_fine(grid.fine());
+  for (const Correction::Switch& each : correction.switches()) {
+    saved.add_switches(mode_count * area.tables.regulators[each.plant].bus + raw(each.mode));
+  }
+  saved.mutable_lines()->Assign(change.lines.begin(), change.lines.end());
+  saved.mutable_units()->Assign(change.units.begin(), change.units.end());
+  saved.mutable_dark()->Assign(change.dark.begin(), change.dark.end());
+
+  if (!violations.empty() || !change.dark.empty()) {
+    center::OutageFindings& findings = *detail.add_findings();
+    findings.set_key(raw(key));
+    findings.mutable_violations()->Assign(violations.begin(), violations.end());
+    findings.set_dark_buses(change.dark.size());
+    for (const Node bus : change.dark) {
+      findings.set_lost_load_mw(findings.lost_load_mw() + area.base->network.buses[bus].load_mw);
+    }
+  }
+}
+
+std::vector<TieId> overloaded_ties(const LaneArea& area, const LaneCase& solved) {
+  const auto first_tie = static_cast<std::uint32_t>(area.base->network.branch_count);
+  std::vector<TieId> ties;
+  for (const center::Violation& found : solved.violations) {
+    if (found.kind() == center::VIOLATION_KIND_FLOW && found.index() >= first_tie) {
+      ties.push_back(area.base->solver->model().grid.ties[found.index() - first_tie].id);
+    }
+  }
+  return ties;
+}
+
+std::pair<Change, State> unpack(const center::BatchState& saved, const BaseSolution& base) {
+  std::vector<Node> x_nodes;
+  std::vector<double> admittances_pu;
+  for (int tie = 0; tie < base.network.tie_count(); ++tie) {
+    if (base.x_node_of_tie[tie] >= 0) {
+      x_nodes.push_back(base.network.bus_count() + tie);
+      admittances_pu.push_back(base.admittance_pu[tie]);
+    }
+  }
+  const std::vector<double> boundary = VoltageGrid(admittances_pu, saved.fine()).unpack(saved.boundary());
+  State state = base.state;
+  state.slack += boundary.back();
+  for (std::size_t index = 0; index < x_nodes.size(); ++index) {
+    state.va[x_nodes[index]] += boundary[2 * index];
+    state.vm[x_nodes[index]] += boundary[2 * index + 1];
+  }
+  for (const std::uint32_t each : saved.switches()) {
+    state.modes.at(each / mode_count) = static_cast<Mode>(each % mode_count);
+  }
+  Change change{{saved.lines().begin(), saved.lines().end()},
+                {saved.units().begin(), saved.units().end()},
+                {saved.dark().begin(), saved.dark().end()}};
+  return {std::move(change), std::move(state)};
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <complex>
+#include <optional>
+#include <vector>
+
+#include "solver/lanes/boundary_code.hpp"
+#include "solver/lanes/correction.hpp"
+#include "solver/lanes/lane_area.hpp"
+
+namespace tieline::solver {
+
+/// One outage as one area solves it.
+struct LaneCase {
+  /// `dead_ties` are half ties whose X-nodes have no live half left.
+  LaneCase(const LaneArea& area, const LinearModel& model, OutageKey outage_key, Change outage,
+           std::span<const int> dead_ties);
+
+  [[nodiscard]] bool is_dark(int position) const { return std::ranges::binary_search(dark, position); }
+
+  /// Adds the private side of a solved case to `detail`, given its packed boundary.
+  void record(const LaneArea& area, const VoltageGrid& grid, std::string packed, center::Detail& detail) const;
+
+  OutageKey key;
+  Change change;
+  std::vector<int> cut_lines;  ///< Live in the base case, and now open or dark at an end.
+  std::vector<int> dark;       ///< Positions, in order.
+  Correction correction;
+
+  /// Given to a held area. An owner finds it.
+  std::vector<double> boundary;
+  /// For an owner: its flows' change plus the surroundings' J times the boundary must equal this.
+  std::vector<double> surroundings_side;
+  /// For an owner: where its last solve ended, as differences from the base voltages.
+  std::vector<std::complex<float>> resume;
+  /// An owner may stop early on an exchange that cannot be the last.
+  double tolerance_pu = interior_tolerance_pu;
+
+  /// The worst residual at the end, unless the solve failed. The fields below go with it.
+  std::optional<double> residual_pu;
+  std::vector<double> flow_changes_pu;
+  std::vector<center::Violation> violations;
+  double reference_turn_rad = 0;
+};
+
+/// The ties that `solved` overloads at this area's end.
+std::vector<TieId> overloaded_ties(const LaneArea& area, const LaneCase& solved);
+
+}  // namespace tieline::solver

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <span>
+#include <unordered_map>
+#include <vector>
+
+#include "solver/algebra/boundary_system.hpp"
+#include "solver/lanes/kernels.hpp"
+
+namespace tieline::solver {
+
+/// One of a node's two equations: twice its position, plus one for Q.
+enum class Row : int {};
+
+inline Row row_at(int position, int part) {
+  return Row{2 * position + part};
+}
+
+/// The rest of the interconnection as an owner sees it, over the owner's live halves in their order.
+struct Surroundings {
+  Matrix jacobian;
+  GaugedLu closed;  ///< Of that and the owner's own J together.
+};
+
+/// An area linearised at the base solution: held at its X-nodes, or joined to its surroundings if it has any.
+class LinearModel {
+ public:
+  /// `watched` has the positions whose steps the responses must include.
+  LinearModel(const Tables& tables, std::span<const int> live_ties, const Surroundings* surroundings,
+              std::vector<int> watched);
+
+  [[nodiscard]] const Tables& tables() const { return tables_; }
+  [[nodiscard]] const Surroundings* surroundings() const { return surroundings_; }
+
+  /// Fills in the steps for the sides of `linear`, or for none. A held area's X-nodes and slack move by `boundary`,
+  /// which has a column for each lane.
+  void solve(LinearLanes& linear, const Matrix& boundary, bool no_sides = false) const;
+
+  /// What one unit on the side of `row` does: to every regulator's output, then to the watched positions. Each is
+  /// computed when first asked for, and kept. A holding bus's Q row counts in units of its input.
+  [[nodiscard]] std::vector<const float*> responses(std::span<const Row> rows) const;
+  [[nodiscard]] std::size_t response_size() const { return tables_.lowest.size() + 2 * watched_.size(); }
+  /// Where a response has the steps of a watched position.
+  [[nodiscard]] int place_of(int position) const;
+  /// The side that stands for one unit on `row`.
+  [[nodiscard]] float unit_side(Row row) const;
+
+ private:
+  void compute(std::span<const Row> rows) const;
+
+  const Tables& tables_;
+  std::span<const int> live_ties_;
+  const Surroundings* surroundings_;
+  std::vector<int> watched_;
+  mutable std::mutex mutex_;
+  mutable std::unordered_map<Row, std::vector<float>> responses_;
+};
+
+}  // namespace tieline::solver

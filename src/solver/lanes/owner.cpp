@@ -1,0 +1,97 @@
+#include "solver/lanes/owner.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "solver/lanes/batch_conductor.hpp"
+
+namespace tieline::solver {
+namespace {
+
+Owner::Party party_of(CenterId center, const Interconnection& whole, const std::vector<bool>& is_own) {
+  const BoundaryPart& part = whole.parts.at(center);
+  std::vector<int> rows;
+  std::vector<double> admittances_pu;
+  std::vector<bool> fine;
+  for (const int x_node : part.x_nodes) {
+    rows.insert(rows.end(), {2 * x_node, 2 * x_node + 1});
+    admittances_pu.push_back(whole.x_nodes[x_node].admittance_pu);
+    fine.push_back(is_own[x_node]);
+  }
+  rows.push_back(2 * static_cast<int>(whole.x_nodes.size()));
+  return {center, &part, std::move(rows), VoltageGrid(admittances_pu, VoltageGrid::bitmap(fine)), fingerprint_of(part)};
+}
+
+Surroundings surroundings_of(const BoundaryPart& own, const BoundaryPart& outside) {
+  BoundaryPart closed{std::vector<int>(own.x_nodes.size()), own.jacobian};
+  std::iota(closed.x_nodes.begin(), closed.x_nodes.end(), 0);
+  const int size = own.jacobian.rows() * own.jacobian.columns();
+  std::transform(closed.jacobian[0], closed.jacobian[0] + size, outside.jacobian[0], closed.jacobian[0], std::plus{});
+  return {outside.jacobian, GaugedLu(closed)};
+}
+
+}  // namespace
+
+Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Interconnection> whole,
+             std::vector<std::vector<int>> batches, GeneralPath general_path)
+    : area(std::move(own_area)),
+      interconnection(std::move(whole)),
+      general(std::move(general_path)),
+      halves(interconnection->x_nodes.size()),
+      batches_(std::move(batches)) {
+  const CenterId center = area->base->solver->center();
+  const BoundaryPart& own = area->base->part;
+  if (own.x_nodes.empty() || batches_.empty()) {
+    return;
+  }
+  std::vector<bool> is_own(halves.size());
+  for (const int x_node : own.x_nodes) {
+    is_own[x_node] = true;
+  }
+  self = party_of(center, *interconnection, is_own);
+  std::vector<const BoundaryPart*> parts;
+  for (const auto& [other, part] : interconnection->parts) {
+    for (const int x_node : part.x_nodes) {
+      ++halves[x_node];
+    }
+    if (other != center) {
+      others.push_back(party_of(other, *interconnection, is_own));
+      parts.push_back(&part);
+    }
+  }
+  reduction.emplace(parts, static_cast<int>(halves.size()), own.x_nodes);
+  surroundings = surroundings_of(own, reduction->equivalent());
+}
+
+std::shared_ptr<Conductor> Owner::conduct(std::size_t batch) const {
+  return conduct_batch(shared_from_this(), batches_.at(batch));
+}
+
+std::shared_ptr<const OutageOwner> own_outages(std::shared_ptr<const LaneArea> area,
+                                               std::shared_ptr<const Interconnection> interconnection,
+                                               std::vector<std::vector<int>> batches, GeneralPath general) {
+  return std::make_shared<Owner>(std::move(area), std::move(interconnection), std::move(batches), std::move(general));
+}
+
+std::vector<std::vector<int>> plan_batches(const grid::Model& model, const Pattern& pattern) {
+  // A batch is one thread's job at the owner, so a larger area gets smaller ones. Each batch ends in exchanges that
+  // fill few lanes at every area, so they are no smaller than that requires.
+  constexpr int nodes_per_batch = 400'000;
+  const int size = most_lanes * std::clamp(nodes_per_batch / most_lanes / std::max(pattern.node_count(), 1), 2, 8);
+
+  // Lost generation reaches every area and takes the most exchanges, then lost ties. They go first, and together.
+  std::vector<int> order(model.outages.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](int index) {
+    const grid::Outage& outage = model.outages[index];
+    return std::pair(outage.generators.empty(), outage.ties.empty());
+  });
+  std::vector<std::vector<int>> batches;
+  for (int first = 0; first < std::ssize(order); first += size) {
+    batches.emplace_back(order.begin() + first,
+                         order.begin() + std::min<std::ptrdiff_t>(first + size, std::ssize(order)));
+  }
+  return batches;
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "solver/lanes/batches.hpp"
+#include "solver/lanes/boundary_code.hpp"
+#include "solver/lanes/lane_area.hpp"
+
+namespace tieline::solver {
+
+/// What all of an owner's batches share: the rest of the interconnection, reduced to the owner's X-nodes.
+class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
+ public:
+  /// An area with a live tie, as the owner addresses it.
+  struct Party {
+    CenterId center{};
+    const BoundaryPart* part = nullptr;
+    std::vector<int> rows;  ///< Where its boundary stands among the interconnection's rows.
+    VoltageGrid grid;
+    std::uint64_t fingerprint = 0;
+  };
+
+  Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Interconnection> whole,
+        std::vector<std::vector<int>> batches, GeneralPath general_path);
+
+  [[nodiscard]] std::shared_ptr<Conductor> conduct(std::size_t batch) const override;
+
+  const std::shared_ptr<const LaneArea> area;
+  const std::shared_ptr<const Interconnection> interconnection;
+  const GeneralPath general;
+  Party self;
+  std::vector<Party> others;
+  std::vector<int> halves;  ///< By X-node: how many live halves it has.
+  /// Both are absent for an owner with no live tie, whose outages all take the general path.
+  std::optional<Reduction> reduction;
+  std::optional<Surroundings> surroundings;
+
+ private:
+  std::vector<std::vector<int>> batches_;
+};
+
+}  // namespace tieline::solver

@@ -1,0 +1,113 @@
+// One value in each of `Width` lanes, held in as many vectors as that takes. Highway includes this file once for each
+// instruction set, hence the toggle in place of a guard.
+
+#if defined(TIELINE_SOLVER_LANES_PACK_INL_HPP) == defined(HWY_TARGET_TOGGLE)
+#ifdef TIELINE_SOLVER_LANES_PACK_INL_HPP
+#undef TIELINE_SOLVER_LANES_PACK_INL_HPP
+#else
+#define TIELINE_SOLVER_LANES_PACK_INL_HPP
+#endif
+
+#include <hwy/highway.h>
+
+#include <type_traits>
+
+#define TIELINE_EACH_VECTOR(i) _Pragma("GCC unroll 16") for (int i = 0; (i) < count; ++(i))
+#define TIELINE_PACK_OF(expression) \
+  Pack result;                      \
+  TIELINE_EACH_VECTOR(i) {          \
+    result.parts_[i] = expression;  \
+  }                                 \
+  return result
+
+HWY_BEFORE_NAMESPACE();
+namespace tieline::solver::HWY_NAMESPACE {
+namespace hn = hwy::HWY_NAMESPACE;
+
+template <typename Value, int Width>
+class Pack {
+  using Tag = hn::CappedTag<Value, Width>;
+  using Single = hn::Rebind<float, Tag>;
+  static constexpr int lanes = hn::MaxLanes(Tag{});
+  static constexpr int count = Width / lanes;
+
+ public:
+  HWY_INLINE static Pack all(Value value) { TIELINE_PACK_OF(hn::Set(Tag{}, value)); }
+
+  /// Converts between precisions, as does `store`.
+  template <typename Stored>
+  HWY_INLINE static Pack load(const Stored* from) {
+    if constexpr (std::is_same_v<Stored, Value>) {
+      TIELINE_PACK_OF(hn::LoadU(Tag{}, from + i * lanes));
+    } else {
+      TIELINE_PACK_OF(hn::PromoteTo(Tag{}, hn::LoadU(Single{}, from + i * lanes)));
+    }
+  }
+
+  template <typename Stored>
+  HWY_INLINE void store(Stored* to) const {
+    TIELINE_EACH_VECTOR(i) {
+      if constexpr (std::is_same_v<Stored, Value>) {
+        hn::StoreU(parts_[i], Tag{}, to + i * lanes);
+      } else {
+        hn::StoreU(hn::DemoteTo(Single{}, parts_[i]), Single{}, to + i * lanes);
+      }
+    }
+  }
+
+  HWY_INLINE Pack operator+(const Pack& other) const { TIELINE_PACK_OF(hn::Add(parts_[i], other.parts_[i])); }
+  HWY_INLINE Pack operator-(const Pack& other) const { TIELINE_PACK_OF(hn::Sub(parts_[i], other.parts_[i])); }
+  HWY_INLINE Pack operator*(const Pack& other) const { TIELINE_PACK_OF(hn::Mul(parts_[i], other.parts_[i])); }
+  HWY_INLINE Pack operator+(Value other) const { return *this + all(other); }
+  HWY_INLINE Pack operator-(Value other) const { return *this - all(other); }
+  HWY_INLINE Pack operator*(Value other) const { return *this * all(other); }
+  HWY_INLINE Pack operator-() const { TIELINE_PACK_OF(hn::Neg(parts_[i])); }
+  [[nodiscard]] HWY_INLINE Pack abs() const { TIELINE_PACK_OF(hn::Abs(parts_[i])); }
+  [[nodiscard]] HWY_INLINE Pack sqrt() const { TIELINE_PACK_OF(hn::Sqrt(parts_[i])); }
+  [[nodiscard]] HWY_INLINE Pack min(const Pack& other) const { TIELINE_PACK_OF(hn::Min(parts_[i], other.parts_[i])); }
+  [[nodiscard]] HWY_INLINE Pack max(const Pack& other) const { TIELINE_PACK_OF(hn::Max(parts_[i], other.parts_[i])); }
+
+  /// Whether any lane is greater than `other`'s.
+  [[nodiscard]] HWY_INLINE bool passes(const Pack& other) const {
+    auto any = hn::Gt(parts_[0], other.parts_[0]);
+    TIELINE_EACH_VECTOR(i) {
+      any = hn::Or(any, hn::Gt(parts_[i], other.parts_[i]));
+    }
+    return !hn::AllFalse(Tag{}, any);
+  }
+
+ private:
+  hn::Vec<Tag> parts_[count];
+};
+
+/// A complex number, or a node's two equations or unknowns, in each lane.
+template <typename Value, int Width>
+struct Twin {
+  using Half = Pack<Value, Width>;
+  Half x;
+  Half y;
+
+  template <typename Stored>
+  HWY_INLINE static Twin load(const Stored* rows, int row) {
+    return {Half::load(rows + row * 2 * Width), Half::load(rows + (row * 2 + 1) * Width)};
+  }
+
+  template <typename Stored>
+  HWY_INLINE void store(Stored* rows, int row) const {
+    x.store(rows + row * 2 * Width);
+    y.store(rows + (row * 2 + 1) * Width);
+  }
+
+  HWY_INLINE Twin operator+(const Twin& other) const { return {x + other.x, y + other.y}; }
+  HWY_INLINE Twin operator-(const Twin& other) const { return {x - other.x, y - other.y}; }
+  HWY_INLINE Twin operator*(const Half& scale) const { return {x * scale, y * scale}; }
+  [[nodiscard]] HWY_INLINE Half dot(const Twin& other) const { return x * other.x + y * other.y; }
+  [[nodiscard]] HWY_INLINE Half norm() const { return dot(*this); }
+};
+
+}  // namespace tieline::solver::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#undef TIELINE_PACK_OF
+#undef TIELINE_EACH_VECTOR
+#endif
