@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "base/federation.hpp"
@@ -30,10 +31,13 @@ class Ledger {
     /// This replica has joined and caught up. Called once.
     Task enrolled;
     /// Every entry that this run learns, once, in order. Entries already on the disk at the start are not repeated.
+    /// An entry may be reported before it is on this disk, so the run after a crash may learn it again.
     std::function<void(const Entry&)> decided;
+    /// Optional. Something happened that operators count, such as a cold ballot.
+    std::function<void(std::string_view what)> counted;
   };
 
-  /// Starts at once, and calls no event before it returns.
+  /// Starts at once, and calls no event before it returns. Throws InputError for a disk in an unknown format.
   static std::unique_ptr<Ledger> create(ReplicaId self, Membership membership, Duration cold_start_grace,
                                         Runtime& runtime, Disk& disk, Link<peer::LedgerMessage>& link, Events events);
 

@@ -1,0 +1,1 @@
+tieline_library(ledger tieline_base tieline_proto)

@@ -1,0 +1,64 @@
+#include "ledger/acceptor.hpp"
+
+namespace tieline::ledger {
+namespace {
+
+peer::LedgerMessage::Vote vote_on(const Context& context, const peer::Ballot& ballot) {
+  peer::LedgerMessage::Vote vote;
+  vote.set_slot(context.log.open_slot());
+  *vote.mutable_ballot() = ballot;
+  return vote;
+}
+
+/// Tells the proposer if the reason is a higher ballot.
+bool declines(Context& context, ReplicaId proposer, const peer::Ballot& ballot) {
+  if (!ballot.cold() && !context.seated()) {
+    context.count("ledger_vote_withheld");
+    return true;
+  }
+  const peer::Ballot& promised = context.log.votes().promised();
+  if (rank(ballot) < rank(promised)) {
+    peer::LedgerMessage reply;
+    *reply.mutable_outranked() = vote_on(context, promised);
+    context.send(proposer, std::move(reply));
+    return true;
+  }
+  return false;
+}
+
+void send_once_synced(Context& context, ReplicaId to, peer::LedgerMessage reply) {
+  context.log.sync([&context, to, reply = std::move(reply)] { context.send(to, reply); });
+}
+
+}  // namespace
+
+void answer_prepare(Context& context, ReplicaId proposer, const peer::Ballot& ballot) {
+  if (declines(context, proposer, ballot)) {
+    return;
+  }
+  context.log.promise(ballot);
+  peer::LedgerMessage reply;
+  peer::LedgerMessage::Vote& vote = *reply.mutable_promised() = vote_on(context, ballot);
+  if (context.log.votes().has_accepted()) {
+    *vote.mutable_accepted() = context.log.votes().accepted();
+  }
+  vote.set_empty_disk(!context.log.has_served());
+  if (ballot.cold()) {
+    send_once_synced(context, proposer, std::move(reply));
+  } else {
+    // This promise need not outlive the boot: the next boot answers no ordinary ballot in this slot.
+    context.send(proposer, std::move(reply));
+  }
+}
+
+void answer_accept(Context& context, ReplicaId proposer, const peer::Proposal& proposal) {
+  if (declines(context, proposer, proposal.ballot())) {
+    return;
+  }
+  context.log.accept(proposal);
+  peer::LedgerMessage reply;
+  *reply.mutable_accepted() = vote_on(context, proposal.ballot());
+  send_once_synced(context, proposer, std::move(reply));
+}
+
+}  // namespace tieline::ledger

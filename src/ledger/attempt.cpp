@@ -1,0 +1,110 @@
+#include "ledger/attempt.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.hpp"
+
+namespace tieline::ledger {
+
+using namespace std::chrono_literals;
+
+Attempt::Attempt(Context& context, const Survey& survey, peer::Ballot ballot)
+    : context_(context), survey_(survey), ballot_(std::move(ballot)), known_boots_(survey.answering_boots()) {
+  begin(Phase::preparing);
+}
+
+const peer::Record* Attempt::record() const {
+  return proposal_ ? &proposal_->record() : nullptr;
+}
+
+bool Attempt::concerns(const peer::LedgerMessage::Vote& vote, Phase phase) const {
+  return phase_ == phase && vote.slot() == context_.log.open_slot() && rank(vote.ballot()) == rank(ballot_);
+}
+
+void Attempt::promised(ReplicaId from, BootId boot, const peer::LedgerMessage::Vote& vote) {
+  if (!concerns(vote, Phase::preparing)) {
+    return;
+  }
+  if (const auto known = known_boots_.find(from);
+      ballot_.cold() && (known == known_boots_.end() || known->second != boot)) {
+    context_.count("ledger_promise_from_new_boot");
+    outdated_ = true;
+    return;
+  }
+  voters_[from] = vote.empty_disk() ? Witness::empty_disk : Witness::used_disk;
+  if (vote.has_accepted() && (!proposal_ || rank(vote.accepted().ballot()) > rank(proposal_->ballot()))) {
+    proposal_ = vote.accepted();
+  }
+  tally();
+}
+
+void Attempt::accepted(ReplicaId from, const peer::LedgerMessage::Vote& vote) {
+  if (concerns(vote, Phase::accepting)) {
+    voters_[from] = Witness::used_disk;
+    tally();
+  }
+}
+
+Witness Attempt::witness(ReplicaId replica) const {
+  if (const auto voter = voters_.find(replica); voter != voters_.end()) {
+    return voter->second;
+  }
+  return survey_.is_silent(replica) ? Witness::silent : Witness::awaited;
+}
+
+void Attempt::tally() {
+  if (phase_ != Phase::preparing && phase_ != Phase::accepting) {
+    return;
+  }
+  const bool enough = phase_ == Phase::preparing && ballot_.cold()
+                          ? is_cold_quorum(context_.membership, [this](ReplicaId id) { return witness(id); })
+                          : is_quorum(context_.membership, [this](ReplicaId id) { return voters_.contains(id); });
+  if (enough) {
+    context_.observe_round_trip(context_.runtime.now() - begun_at_);
+    phase_ = phase_ == Phase::preparing ? Phase::prepared : Phase::chosen;
+  }
+}
+
+void Attempt::offer(const peer::Record& wish) {
+  check(phase_ == Phase::prepared, "a ballot offers one record, after phase 1");
+  if (proposal_) {
+    context_.count(ballot_.cold() ? "ledger_record_recovered_cold" : "ledger_record_recovered");
+  } else {
+    *proposal_.emplace().mutable_record() = wish;
+  }
+  *proposal_->mutable_ballot() = ballot_;
+  begin(Phase::accepting);
+}
+
+void Attempt::begin(Phase phase) {
+  phase_ = phase;
+  voters_.clear();
+  begun_at_ = context_.runtime.now();
+  patience_ = 30ms + 3 * context_.round_trip;
+  ask();
+}
+
+Instant Attempt::remind() {
+  if (context_.runtime.now() >= remind_at_) {
+    context_.count("ledger_request_repeated");
+    patience_ = std::min<Duration>(2 * patience_, 1s);
+    ask();
+  }
+  return remind_at_;
+}
+
+void Attempt::ask() {
+  std::vector<ReplicaId> awaited = context_.everyone;
+  std::erase_if(awaited, [this](ReplicaId replica) { return voters_.contains(replica); });
+  peer::LedgerMessage message;
+  if (phase_ == Phase::preparing) {
+    *message.mutable_prepare() = ballot_;
+  } else {
+    *message.mutable_accept() = *proposal_;
+  }
+  context_.send(awaited, std::move(message));
+  remind_at_ = context_.runtime.now() + patience_;
+}
+
+}  // namespace tieline::ledger

@@ -1,0 +1,45 @@
+#include "ledger/backlog.hpp"
+
+#include "ledger/rows.hpp"
+
+namespace tieline::ledger {
+namespace {
+
+/// Three weeks of refusals at one snapshot every 30 s.
+constexpr std::size_t max_records = 65'536;
+
+std::string identity(const peer::Record& record) {
+  return subject_key(record).value() + static_cast<char>(record.kind_case());
+}
+
+}  // namespace
+
+void Backlog::add(peer::Record record) {
+  if (!context_.log.admits(record) || !identities_.insert(identity(record)).second) {
+    return;
+  }
+  if (records_.size() == max_records) {
+    context_.count("ledger_backlog_overflowed");
+    drop_oldest();
+  }
+  records_.push_back(std::move(record));
+}
+
+const peer::Record* Backlog::next() {
+  while (!records_.empty()) {
+    if (oldest_admitted_in_ == context_.log.open_slot() || context_.log.admits(records_.front())) {
+      oldest_admitted_in_ = context_.log.open_slot();
+      return &records_.front();
+    }
+    drop_oldest();
+  }
+  return nullptr;
+}
+
+void Backlog::drop_oldest() {
+  identities_.erase(identity(records_.front()));
+  records_.pop_front();
+  oldest_admitted_in_ = 0;
+}
+
+}  // namespace tieline::ledger

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <tuple>
+
+#include "base/ids.hpp"
+#include "proto/ledger.pb.h"
+
+namespace tieline::ledger {
+
+/// Drawn at random at every start, and never 0.
+enum class BootId : std::uint64_t {};
+
+inline ReplicaId replica_of(const peer::Boot& boot) {
+  return {CenterId{boot.center()}, boot.replica()};
+}
+
+inline peer::Boot encode_boot(ReplicaId replica, BootId id) {
+  peer::Boot boot;
+  boot.set_center(raw(replica.center));
+  boot.set_replica(replica.index);
+  boot.set_id(raw(id));
+  return boot;
+}
+
+/// Ballots compare by their ranks. An unset ballot ranks below all others.
+inline auto rank(const peer::Ballot& ballot) {
+  return std::tuple(ballot.cold(), ballot.round(), replica_of(ballot.proposer()), ballot.proposer().id());
+}
+
+}  // namespace tieline::ledger

@@ -1,0 +1,31 @@
+#include "ledger/context.hpp"
+
+#include <algorithm>
+
+namespace tieline::ledger {
+
+using namespace std::chrono_literals;
+
+void Context::send(std::span<const ReplicaId> to, peer::LedgerMessage message) const {
+  if (to.empty()) {
+    return;
+  }
+  message.set_format(wire_format);
+  message.set_boot(raw(boot));
+  message.set_position(log.position());
+  message.set_chain(log.chain().bytes());
+  link.send(to, std::move(message));
+}
+
+void Context::count(std::string_view what) const {
+  if (counted) {
+    counted(what);
+  }
+}
+
+void Context::observe_round_trip(Duration sample) {
+  // A longer sample measures an outage, not the network.
+  round_trip = (3 * round_trip + std::clamp<Duration>(sample, 1ms, 250ms)) / 4;
+}
+
+}  // namespace tieline::ledger

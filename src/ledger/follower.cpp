@@ -1,0 +1,105 @@
+#include "ledger/follower.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tieline::ledger {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// About 0.5 MB of published records at 14 centers.
+constexpr std::size_t batch_entries = 256;
+constexpr std::size_t asked_at_random = 3;
+
+}  // namespace
+
+void Follower::hear(ReplicaId from, Slot position) {
+  if (position > context_.log.position()) {
+    ahead_[from] = position;
+    pursue();
+  }
+}
+
+bool Follower::behind() const {
+  return std::ranges::any_of(ahead_, [this](const auto& known) { return known.second > context_.log.position(); });
+}
+
+void Follower::pursue() {
+  const Slot position = context_.log.position();
+  std::erase_if(ahead_, [position](const auto& known) { return known.second <= position; });
+  if (ahead_.empty() || fetching_after_ == position || !context_.log.has_room()) {
+    return;
+  }
+  const auto sibling =
+      std::ranges::find(ahead_, context_.self.center, [](const auto& known) { return known.first.center; });
+  const ReplicaId source =
+      (sibling != ahead_.end() ? sibling : std::next(ahead_.begin(), context_.runtime.random() % ahead_.size()))->first;
+  fetching_after_ = position;
+  fetch_from(std::span(&source, 1));
+  context_.runtime.after(50ms + 4 * context_.round_trip, [this, source, fetch = ++fetches_] {
+    if (fetch == fetches_ && std::exchange(fetching_after_, std::nullopt) == context_.log.position()) {
+      context_.count("ledger_fetch_timed_out");
+      ahead_.erase(source);
+      pursue();
+    }
+  });
+}
+
+void Follower::gossip() {
+  siblings_turn_ = !siblings_turn_;
+  const auto sibling = pick(context_.membership.replicas_of(context_.self.center), siblings_turn_ ? 1 : 0);
+  fetch_from(sibling.empty() ? pick(context_.everyone, 1) : sibling);
+}
+
+void Follower::ask_around() {
+  if (std::exchange(asked_around_, true)) {
+    ask_around_again_ = true;
+    return;
+  }
+  std::vector<ReplicaId> strangers = context_.everyone;
+  std::erase_if(strangers, [this](ReplicaId replica) { return replica.center == context_.self.center; });
+  fetch_from(pick(std::move(strangers), asked_at_random));
+  fetch_from(pick(context_.membership.replicas_of(context_.self.center), context_.everyone.size()));
+  context_.runtime.after(context_.round_trip, [this] {
+    asked_around_ = false;
+    if (std::exchange(ask_around_again_, false)) {
+      ask_around();
+    }
+  });
+}
+
+void Follower::serve(ReplicaId to, Slot after) const {
+  std::vector<Entry> entries = context_.log.entries(after, batch_entries);
+  if (entries.empty()) {
+    return;
+  }
+  peer::LedgerMessage message;
+  peer::LedgerMessage::Entries& batch = *message.mutable_entries();
+  batch.set_first_slot(after + 1);
+  batch.set_last_chain(entries.back().chain.bytes());
+  for (Entry& entry : entries) {
+    *batch.add_records() = std::move(entry.record);
+  }
+  context_.send(to, std::move(message));
+}
+
+void Follower::fetch_from(std::span<const ReplicaId> sources) const {
+  if (context_.log.has_room()) {
+    peer::LedgerMessage message;
+    message.mutable_fetch();
+    context_.send(sources, std::move(message));
+  }
+}
+
+std::vector<ReplicaId> Follower::pick(std::vector<ReplicaId> candidates, std::size_t count) const {
+  std::erase_if(candidates,
+                [this](ReplicaId replica) { return replica == context_.self || !context_.link.connected(replica); });
+  while (candidates.size() > count) {
+    std::swap(candidates[context_.runtime.random() % candidates.size()], candidates.back());
+    candidates.pop_back();
+  }
+  return candidates;
+}
+
+}  // namespace tieline::ledger

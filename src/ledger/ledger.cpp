@@ -1,0 +1,219 @@
+#include "ledger/ledger.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+#include <set>
+#include <utility>
+
+#include "ledger/acceptor.hpp"
+#include "ledger/context.hpp"
+#include "ledger/follower.hpp"
+#include "ledger/proposer.hpp"
+#include "ledger/survey.hpp"
+
+namespace tieline::ledger {
+namespace {
+
+constexpr Duration tick_interval = std::chrono::seconds(1);
+
+/// Routes messages to the ledger's parts, and learns what is decided.
+class Replica final : public Ledger {
+ public:
+  Replica(ReplicaId self, Membership membership, Duration grace, Runtime& runtime, Disk& disk,
+          Link<peer::LedgerMessage>& link, Events events)
+      : events_(std::move(events)),
+        context_{.self = self,
+                 .boot = BootId{runtime.random() | 1},
+                 .membership = membership,
+                 .everyone = membership.replicas(),
+                 .runtime = runtime,
+                 .link = link,
+                 .log = Log(runtime, disk, [this] { synced(); }),
+                 .counted = events_.counted},
+        survey_(context_, grace, [this] { proposer_.wake(); }),
+        follower_(context_),
+        proposer_(context_, survey_, follower_, [this](peer::Record record) { announce(std::move(record)); }) {
+    runtime.after(context_.jitter(tick_interval), [this] { tick(); });
+  }
+
+  void receive(ReplicaId from, const peer::LedgerMessage& message) override {
+    if (!is_intelligible(from, message)) {
+      return;
+    }
+    survey_.hear(from, message);
+    switch (message.body_case()) {
+      case peer::LedgerMessage::kFetch:
+        follower_.serve(from, message.position());
+        break;
+      case peer::LedgerMessage::kEntries:
+        learn_batch(from, message.entries());
+        break;
+      case peer::LedgerMessage::kPrepare:
+      case peer::LedgerMessage::kAccept:
+        answer_request(from, message);
+        break;
+      default:
+        proposer_.receive_vote(from, message);
+    }
+    follower_.hear(from, message.position());
+  }
+
+  void prepare() override { proposer_.prepare(); }
+  void propose(peer::Record record) override { proposer_.propose(std::move(record)); }
+  void catch_up() override { follower_.ask_around(); }
+
+  [[nodiscard]] bool enrolled() const override { return enrolled_; }
+  [[nodiscard]] Slot position() const override { return context_.log.position(); }
+  [[nodiscard]] std::vector<Entry> entries(Slot after, std::size_t limit) const override {
+    return context_.log.entries(after, limit);
+  }
+  [[nodiscard]] std::optional<Entry> outcome(SnapshotId snapshot) const override {
+    return context_.log.outcome(snapshot);
+  }
+  [[nodiscard]] std::optional<Entry> latest_published() const override { return context_.log.latest_published(); }
+
+ private:
+  struct Request {
+    ReplicaId from;
+    peer::LedgerMessage message;
+  };
+
+  bool is_intelligible(ReplicaId from, const peer::LedgerMessage& message) {
+    const Center* center = context_.membership.find(from.center);
+    if (center == nullptr || from.index >= center->replicas) {
+      context_.count("ledger_message_refused");
+      return false;
+    }
+    if (message.format() != wire_format) {
+      refuse(from, fmt::format("it speaks ledger format {}, not {}", message.format(), wire_format));
+      return false;
+    }
+    if (message.position() == position() && message.chain() != context_.log.chain().bytes()) {
+      refuse_other_history(from);
+      return false;
+    }
+    return true;
+  }
+
+  void refuse_other_history(ReplicaId from) { refuse(from, "its ledger has a different history"); }
+
+  void refuse(ReplicaId from, std::string_view cause) {
+    context_.count("ledger_message_refused");
+    if (refused_.insert(from).second) {
+      spdlog::error("ignoring replica {} of center {}: {}", from.index, raw(from.center), cause);
+    }
+  }
+
+  void answer_request(ReplicaId from, const peer::LedgerMessage& message) {
+    if (message.position() < position()) {
+      context_.send(from, {});
+    } else if (message.position() > position()) {
+      early_request_ = {from, message};
+    } else if (message.has_prepare()) {
+      proposer_.notice(message.prepare());
+      answer_prepare(context_, from, message.prepare());
+    } else {
+      proposer_.notice(message.accept().ballot());
+      answer_accept(context_, from, message.accept());
+      accepted_at_ = context_.runtime.now();
+    }
+  }
+
+  /// A quorum has the record on disk, so it is final before any replica writes it down as decided.
+  void announce(peer::Record record) {
+    const Entry entry = context_.log.append(std::move(record));
+    peer::LedgerMessage message;
+    message.mutable_entries()->set_first_slot(entry.slot);
+    message.mutable_entries()->set_last_chain(entry.chain.bytes());
+    *message.mutable_entries()->add_records() = entry.record;
+    std::vector<ReplicaId> others = context_.everyone;
+    std::erase(others, context_.self);
+    context_.send(others, std::move(message));
+    accepted_at_.reset();
+    report(entry);
+    learned();
+  }
+
+  void learn_batch(ReplicaId from, const peer::LedgerMessage::Entries& batch) {
+    const Slot open = context_.log.open_slot();
+    if (batch.first_slot() > open || open - batch.first_slot() >= batch.records_size() || !context_.log.has_room()) {
+      return;
+    }
+    const auto fresh =
+        std::ranges::subrange(batch.records().begin() + (open - batch.first_slot()), batch.records().end());
+    Digest chain = context_.log.chain();
+    for (const peer::Record& record : fresh) {
+      chain = extend_chain(chain, record);
+    }
+    if (chain.bytes() != batch.last_chain()) {
+      refuse_other_history(from);
+      return;
+    }
+    if (accepted_at_) {
+      // Replicas that never propose learn the pace of the network this way.
+      context_.observe_round_trip(context_.runtime.now() - *std::exchange(accepted_at_, std::nullopt));
+    }
+    for (const peer::Record& record : fresh) {
+      report(context_.log.append(record));
+    }
+    learned();
+  }
+
+  void report(const Entry& entry) {
+    proposer_.slot_filled();
+    events_.decided(entry);
+  }
+
+  void learned() {
+    if (context_.seated()) {
+      context_.log.mark_served();
+    }
+    if (early_request_ && early_request_->message.position() <= position()) {
+      const Request request = *std::exchange(early_request_, std::nullopt);
+      context_.count("ledger_request_overtook_entry");
+      receive(request.from, request.message);
+    }
+    context_.log.sync();
+    follower_.pursue();
+  }
+
+  void synced() {
+    follower_.pursue();
+    // Until its disk has the entries, a replica has not made up for what it may have lost.
+    if (!enrolled_ && context_.seated() && context_.log.synced_position() >= context_.log.seat(context_.self).since) {
+      enrolled_ = true;
+      events_.enrolled();
+    }
+  }
+
+  void tick() {
+    follower_.gossip();
+    // The record may be chosen, and even reported by its proposer, with no running replica knowing.
+    if (accepted_at_ && context_.runtime.now() - *accepted_at_ >= tick_interval &&
+        context_.log.votes().has_accepted()) {
+      proposer_.finish_slot();
+    }
+    context_.runtime.after(tick_interval, [this] { tick(); });
+  }
+
+  Events events_;
+  Context context_;
+  Survey survey_;
+  Follower follower_;
+  Proposer proposer_;
+  bool enrolled_ = false;
+  std::optional<Request> early_request_;  ///< For a slot that is not open here yet.
+  std::optional<Instant> accepted_at_;
+  std::set<ReplicaId> refused_;
+};
+
+}  // namespace
+
+std::unique_ptr<Ledger> Ledger::create(ReplicaId self, Membership membership, Duration cold_start_grace,
+                                       Runtime& runtime, Disk& disk, Link<peer::LedgerMessage>& link, Events events) {
+  return std::make_unique<Replica>(self, std::move(membership), cold_start_grace, runtime, disk, link,
+                                   std::move(events));
+}
+
+}  // namespace tieline::ledger

@@ -1,0 +1,237 @@
+#include "ledger/log.hpp"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.hpp"
+#include "ledger/rows.hpp"
+
+namespace tieline::ledger {
+namespace {
+
+constexpr std::size_t cached_entries = 64;
+constexpr std::size_t max_unsynced_entries = 2048;
+constexpr std::size_t max_waiters = 256;
+constexpr Duration refused_commit_retry = std::chrono::milliseconds(200);
+constexpr std::string_view undamaged =
+    "the ledger's rows are undamaged (empty this replica's data folder: it refills from the others)";
+
+std::optional<Entry> decode_entry(Slot slot, std::string_view row) {
+  rows::Entry stored;
+  if (!decode_row(row, stored)) {
+    return std::nullopt;
+  }
+  return Entry{slot, Digest::from_bytes(stored.chain()).value(), std::move(*stored.mutable_record())};
+}
+
+}  // namespace
+
+Digest extend_chain(const Digest& before, const peer::Record& record) {
+  return Digest::of(before.bytes() + record.SerializeAsString());
+}
+
+Log::Log(Runtime& runtime, Disk& disk, Task synced) : runtime_(runtime), disk_(disk), synced_(std::move(synced)) {
+  if (const auto format = disk_.get(format_key); format && *format != disk_format) {
+    throw InputError(
+        fmt::format("the ledger on this disk has format {}, and this program reads format {}", *format, disk_format));
+  }
+  load();
+}
+
+void Log::load() {
+  const std::optional<std::string> row = disk_.get(head_key);
+  if (!row) {
+    return;
+  }
+  rows::Head head;
+  const bool readable = decode_row(*row, head);
+  if (readable && head.latest_published_slot() > 0) {
+    latest_published_ = read_entry(head.latest_published_slot());
+  }
+  if (!readable || (head.latest_published_slot() > 0 && !latest_published_)) {
+    spdlog::warn("the ledger on this disk is damaged; copying it afresh from the other replicas");
+    return;
+  }
+  position_ = synced_position_ = head.position();
+  chain_ = Digest::from_bytes(head.chain()).value();
+  for (const rows::Seat& seat : head.seats()) {
+    seats_[replica_of(seat.boot())] = {BootId{seat.boot().id()}, seat.since_slot()};
+  }
+  votes_ = head.votes();
+  has_served_ = head.has_served();
+}
+
+Log::Seat Log::seat(ReplicaId replica) const {
+  const auto found = seats_.find(replica);
+  return found == seats_.end() ? Seat{} : found->second;
+}
+
+std::optional<Entry> Log::read_entry(Slot slot) const {
+  return decode_entry(slot, disk_.get(entry_key(slot)).value_or(""));
+}
+
+std::vector<Entry> Log::entries(Slot after, std::size_t limit) const {
+  std::vector<Entry> found;
+  if (after >= position_) {
+    return found;
+  }
+  const Slot last = after + std::min<Slot>(limit, position_ - after);
+  if (const Slot last_on_disk = std::min(last, before_recent()); after < last_on_disk) {
+    for (const auto& [key, row] : disk_.scan(entry_key(after + 1), entry_key(last_on_disk + 1), last_on_disk - after)) {
+      std::optional<Entry> entry = decode_entry(after + found.size() + 1, row);
+      check(entry.has_value(), undamaged);
+      found.push_back(std::move(*entry));
+    }
+    check(found.size() == last_on_disk - after, undamaged);
+  }
+  for (Slot slot = after + found.size() + 1; slot <= last; ++slot) {
+    found.push_back(recent_[slot - before_recent() - 1]);
+  }
+  return found;
+}
+
+std::optional<Slot> Log::slot_about(const std::string& subject) const {
+  if (const auto found = recent_subjects_.find(subject); found != recent_subjects_.end()) {
+    return found->second;
+  }
+  const std::optional<std::string> row = disk_.get(subject);
+  if (!row) {
+    return std::nullopt;
+  }
+  rows::Index index;
+  check(decode_row(*row, index), undamaged);
+  // Rows beyond the position are left over from before a damaged head.
+  return index.slot() <= position_ ? std::optional(index.slot()) : std::nullopt;
+}
+
+std::optional<Entry> Log::outcome(SnapshotId snapshot) const {
+  const std::optional<Slot> slot = slot_about(outcome_key(snapshot));
+  return slot ? std::optional(std::move(entries(*slot - 1, 1).front())) : std::nullopt;
+}
+
+bool Log::admits(const peer::Record& record) const {
+  const std::uint64_t latest = latest_published_ ? latest_published_->record.published().snapshot() : 0;
+  if (record.has_published() && record.published().snapshot() <= latest) {
+    return false;
+  }
+  const std::optional<std::string> subject = subject_key(record);
+  return subject && !slot_about(*subject);
+}
+
+bool Log::has_room() const {
+  return position_ - synced_position_ < max_unsynced_entries;
+}
+
+Entry Log::append(peer::Record record) {
+  chain_ = extend_chain(chain_, record);
+  const Entry& entry = recent_.emplace_back(Entry{++position_, chain_, std::move(record)});
+  if (auto subject = subject_key(entry.record)) {
+    recent_subjects_.emplace(std::move(*subject), entry.slot);
+  }
+  if (entry.record.has_published()) {
+    latest_published_ = entry;
+  }
+  for (const peer::Boot& boot : entry.record.joined().boots()) {
+    seats_[replica_of(boot)] = {BootId{boot.id()}, entry.slot};
+  }
+  votes_.Clear();
+  changed_ = true;
+  return entry;
+}
+
+void Log::promise(const peer::Ballot& ballot) {
+  *votes_.mutable_promised() = ballot;
+  changed_ = true;
+}
+
+void Log::accept(const peer::Proposal& proposal) {
+  promise(proposal.ballot());
+  *votes_.mutable_accepted() = proposal;
+  mark_served();
+}
+
+void Log::mark_served() {
+  has_served_ = true;
+  changed_ = true;
+}
+
+rows::Head Log::head() const {
+  rows::Head head;
+  head.set_position(position_);
+  head.set_chain(chain_.bytes());
+  head.set_latest_published_slot(latest_published_ ? latest_published_->slot : 0);
+  for (const auto& [replica, seat] : seats_) {
+    rows::Seat& stored = *head.add_seats();
+    *stored.mutable_boot() = encode_boot(replica, seat.boot);
+    stored.set_since_slot(seat.since);
+  }
+  *head.mutable_votes() = votes_;
+  head.set_has_served(has_served_);
+  return head;
+}
+
+std::vector<Disk::Write> Log::unsynced_writes() const {
+  std::vector<Disk::Write> writes{{std::string(head_key), encode_row(head())}};
+  if (synced_position_ == 0) {
+    writes.push_back({std::string(format_key), std::string(disk_format)});
+  }
+  for (Entry& entry : entries(synced_position_, position_ - synced_position_)) {
+    if (auto subject = subject_key(entry.record)) {
+      rows::Index index;
+      index.set_slot(entry.slot);
+      writes.push_back({std::move(*subject), encode_row(index)});
+    }
+    rows::Entry stored;
+    stored.set_chain(entry.chain.bytes());
+    *stored.mutable_record() = std::move(entry.record);
+    writes.push_back({entry_key(entry.slot), encode_row(stored)});
+  }
+  return writes;
+}
+
+void Log::sync(Task done) {
+  if (done && awaiting_next_commit_.size() < max_waiters) {
+    awaiting_next_commit_.push_back(std::move(done));
+  }
+  commit();
+}
+
+void Log::commit() {
+  if (committing_ || (!changed_ && awaiting_next_commit_.empty())) {
+    return;
+  }
+  committing_ = true;
+  changed_ = false;
+  awaiting_this_commit_ = std::exchange(awaiting_next_commit_, {});
+  disk_.commit(unsynced_writes(), [this, position = position_](bool accepted) { committed(position, accepted); });
+}
+
+void Log::committed(Slot position, bool accepted) {
+  const std::vector<Task> waiters = std::exchange(awaiting_this_commit_, {});
+  disk_refuses_ = !accepted;
+  if (!accepted) {
+    changed_ = true;
+    runtime_.after(refused_commit_retry, [this] {
+      committing_ = false;
+      commit();
+    });
+    return;
+  }
+  committing_ = false;
+  synced_position_ = position;
+  for (; before_recent() + cached_entries < synced_position_; recent_.pop_front()) {
+    if (const auto subject = subject_key(recent_.front().record)) {
+      recent_subjects_.erase(*subject);
+    }
+  }
+  for (const Task& waiter : waiters) {
+    waiter();
+  }
+  synced_();
+  commit();
+}
+
+}  // namespace tieline::ledger

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "ledger/ballot.hpp"
+#include "ledger/ledger.hpp"
+#include "proto/ledger_rows.pb.h"
+
+namespace tieline::ledger {
+
+/// The chain after `record`, given the chain before it.
+Digest extend_chain(const Digest& before, const peer::Record& record);
+
+/// All that a replica keeps: the decided entries, who may vote, and its own votes in the open slot.
+///
+/// Memory runs ahead of the disk. Each commit brings the disk up to one moment of the memory, so the disk never holds a
+/// vote without the entries before it, even when some commits are refused.
+class Log {
+ public:
+  struct Seat {
+    BootId boot{};
+    Slot since = 0;  ///< The slot of its `joined` record.
+  };
+
+  /// Calls `synced` after every commit that succeeds.
+  Log(Runtime& runtime, Disk& disk, Task synced);
+
+  [[nodiscard]] Slot position() const { return position_; }
+  [[nodiscard]] Slot open_slot() const { return position_ + 1; }
+  [[nodiscard]] Slot synced_position() const { return synced_position_; }
+  [[nodiscard]] const Digest& chain() const { return chain_; }
+  /// The one boot of a replica that votes in the open slot; boot 0 if it never joined.
+  [[nodiscard]] Seat seat(ReplicaId replica) const;
+  [[nodiscard]] std::vector<Entry> entries(Slot after, std::size_t limit) const;
+  [[nodiscard]] std::optional<Entry> outcome(SnapshotId snapshot) const;
+  [[nodiscard]] const std::optional<Entry>& latest_published() const { return latest_published_; }
+  /// Whether the rules allow an outcome or a model in the open slot.
+  [[nodiscard]] bool admits(const peer::Record& record) const;
+
+  /// False while too many entries wait for the disk.
+  [[nodiscard]] bool has_room() const;
+  /// Fills the open slot, and forgets the votes in it.
+  Entry append(peer::Record record);
+
+  [[nodiscard]] const rows::Votes& votes() const { return votes_; }
+  void promise(const peer::Ballot& ballot);
+  void accept(const peer::Proposal& proposal);
+  [[nodiscard]] bool has_served() const { return has_served_; }
+  void mark_served();
+
+  /// Starts a commit. `done`, if given, runs once the present state is synced, or never if the disk refuses.
+  void sync(Task done = {});
+  [[nodiscard]] bool disk_refuses() const { return disk_refuses_; }
+
+ private:
+  void load();
+  [[nodiscard]] std::optional<Entry> read_entry(Slot slot) const;
+  [[nodiscard]] std::optional<Slot> slot_about(const std::string& subject) const;
+  [[nodiscard]] Slot before_recent() const { return position_ - recent_.size(); }
+  [[nodiscard]] rows::Head head() const;
+  [[nodiscard]] std::vector<Disk::Write> unsynced_writes() const;
+  void commit();
+  void committed(Slot position, bool accepted);
+
+  Runtime& runtime_;
+  Disk& disk_;
+  Task synced_;
+
+  Slot position_ = 0;
+  Digest chain_;
+  std::map<ReplicaId, Seat> seats_;
+  std::optional<Entry> latest_published_;
+  rows::Votes votes_;
+  bool has_served_ = false;
+  std::deque<Entry> recent_;  ///< Every unsynced entry, and a few before them.
+  std::unordered_map<std::string, Slot> recent_subjects_;
+
+  Slot synced_position_ = 0;
+  bool changed_ = true;  ///< What a start reads may not have been synced yet.
+  bool committing_ = false;
+  bool disk_refuses_ = false;
+  std::vector<Task> awaiting_this_commit_;
+  std::vector<Task> awaiting_next_commit_;
+};
+
+}  // namespace tieline::ledger

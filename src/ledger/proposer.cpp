@@ -1,0 +1,200 @@
+#include "ledger/proposer.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tieline::ledger {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// For this long after `prepare`, phase 1 is run again in each new slot.
+constexpr Duration expectation = 5s;
+/// Lets answers that are under way arrive, so that one record seats more boots and no cold ballot begins needlessly.
+constexpr Duration gathering = 20ms;
+constexpr int max_backoff_doublings = 5;
+constexpr Duration max_backoff = 2s;
+
+}  // namespace
+
+Proposer::Proposer(Context& context, Survey& survey, const Follower& follower, std::function<void(peer::Record)> chosen)
+    : context_(context), survey_(survey), follower_(follower), chosen_(std::move(chosen)), backlog_(context) {
+  const peer::Ballot& promised = context_.log.votes().promised();
+  (promised.cold() ? slot_.highest_cold : slot_.highest_ordinary) = promised;
+  wake();
+}
+
+void Proposer::prepare() {
+  expecting_until_ = context_.runtime.now() + expectation;
+  slot_.preparing_ahead = true;
+  wake();
+}
+
+void Proposer::propose(peer::Record record) {
+  if (record.has_published()) {
+    expecting_until_ = {};
+  }
+  backlog_.add(std::move(record));
+  wake();
+}
+
+void Proposer::finish_slot() {
+  if (!std::exchange(slot_.finishing, true)) {
+    context_.count("ledger_slot_stalled");
+    wake();
+  }
+}
+
+void Proposer::receive_vote(ReplicaId from, const peer::LedgerMessage& message) {
+  if (message.has_outranked() && message.outranked().slot() == context_.log.open_slot()) {
+    notice(message.outranked().ballot());
+  } else if (slot_.attempt && message.has_promised()) {
+    slot_.attempt->promised(from, BootId{message.boot()}, message.promised());
+    step();
+  } else if (slot_.attempt && message.has_accepted()) {
+    slot_.attempt->accepted(from, message.accepted());
+    step();
+  }
+}
+
+void Proposer::notice(const peer::Ballot& ballot) {
+  peer::Ballot& highest = ballot.cold() ? slot_.highest_cold : slot_.highest_ordinary;
+  if (rank(ballot) <= rank(highest)) {
+    return;
+  }
+  highest = ballot;
+  // A cold ballot may have reached only a few acceptors, so an ordinary attempt carries on beside it.
+  if (slot_.attempt && slot_.attempt->ballot().cold() == ballot.cold() && !std::exchange(slot_.outranked, true)) {
+    context_.count("ledger_ballot_outranked");
+  }
+  slot_.preparing_ahead = false;
+  // The rival gets time for both phases. The random part doubles with each rival, until a duel has a winner.
+  const Duration both_phases = 2 * context_.round_trip;
+  const int doublings = std::min(slot_.rivals++, max_backoff_doublings);
+  hold_back(both_phases + context_.jitter(std::min(both_phases * (1 << doublings), max_backoff)));
+  wake();
+}
+
+void Proposer::slot_filled() {
+  const bool won = slot_.attempt && slot_.attempt->phase() == Attempt::Phase::chosen;
+  const bool contested = slot_.rivals > 1 || slot_.outranked;
+  slot_ = {};
+  slot_.preparing_ahead = context_.runtime.now() < expecting_until_;
+  if (!won && has_wish()) {
+    // All who waited for the slot hear of it at once.
+    hold_back(context_.jitter((contested ? 4 : 1) * context_.round_trip));
+  }
+  wake();
+}
+
+void Proposer::hold_back(Duration delay) {
+  slot_.not_before = std::max(slot_.not_before, context_.runtime.now() + delay);
+}
+
+void Proposer::wake_at(Instant when) {
+  if (alarm_ && *alarm_ <= when) {
+    return;
+  }
+  alarm_ = when;
+  context_.runtime.after(when - context_.runtime.now(), [this, when] {
+    if (alarm_ == when) {
+      alarm_.reset();
+      step();
+    }
+  });
+}
+
+bool Proposer::has_wish() {
+  return !context_.seated() || slot_.finishing || backlog_.next() != nullptr;
+}
+
+peer::Record Proposer::wish() {
+  if (!context_.seated()) {
+    peer::Record record;
+    *record.mutable_joined() = survey_.newcomers();
+    return record;
+  }
+  const peer::Record* next = backlog_.next();
+  return next != nullptr ? *next : context_.log.votes().accepted().record();
+}
+
+std::optional<Proposer::Kind> Proposer::possible_kind() const {
+  if (!context_.seated() && follower_.behind()) {
+    return std::nullopt;  // An old list of seats would hide the running quorum.
+  }
+  const bool running = context_.seated() || survey_.finds_running_quorum();
+  // A cold promise shuts out ordinary ballots for the slot, so none is asked for unless it can succeed.
+  if ((!running || slot_.highest_cold.cold()) && survey_.finds_cold_quorum()) {
+    return Kind::cold;
+  }
+  return running ? std::optional(Kind::ordinary) : std::nullopt;
+}
+
+void Proposer::step() {
+  Attempt* attempt = slot_.attempt.get();
+  if (attempt != nullptr) {
+    attempt->tally();
+    if (attempt->phase() == Attempt::Phase::chosen) {
+      chosen_(*attempt->record());
+      return;
+    }
+  }
+  slot_.preparing_ahead = slot_.preparing_ahead && context_.runtime.now() < expecting_until_;
+  const bool wishing = has_wish();
+  survey_.set_polling(!context_.seated() || (wishing && slot_.highest_cold.cold()));
+  const std::optional<Kind> kind = wishing || slot_.preparing_ahead ? possible_kind() : std::nullopt;
+  if (!kind) {
+    return;
+  }
+  if (attempt != nullptr && attempt->ballot().cold() == (kind == Kind::cold) && !slot_.outranked &&
+      !(attempt->outdated() && attempt->phase() == Attempt::Phase::preparing &&
+        context_.runtime.now() >= slot_.not_before)) {
+    drive(*attempt);
+    return;
+  }
+  wait_turn_among_newcomers();
+  if (context_.runtime.now() < slot_.not_before) {
+    wake_at(slot_.not_before);
+  } else {
+    begin(*kind);
+  }
+}
+
+void Proposer::wait_turn_among_newcomers() {
+  if (context_.seated() || std::exchange(slot_.waited_turn, true)) {
+    return;
+  }
+  // The first newcomer's record will most likely seat the others too.
+  const auto earlier = std::ranges::count_if(
+      survey_.newcomers().boots(), [this](const peer::Boot& boot) { return replica_of(boot) < context_.self; });
+  hold_back(gathering + earlier * (gathering + context_.round_trip));
+}
+
+void Proposer::begin(Kind kind) {
+  peer::Ballot& ballot = kind == Kind::cold ? slot_.highest_cold : slot_.highest_ordinary;
+  ballot.set_cold(kind == Kind::cold);
+  ballot.set_round(ballot.round() + 1);
+  *ballot.mutable_proposer() = encode_boot(context_.self, context_.boot);
+  context_.count(kind == Kind::cold ? "ledger_cold_ballot" : "ledger_ballot");
+  slot_.attempt = std::make_unique<Attempt>(context_, survey_, ballot);
+  slot_.outranked = false;
+  if (kind == Kind::cold) {
+    hold_back(gathering + 4 * context_.round_trip);  // It gets this long even if it is soon outdated.
+  }
+  drive(*slot_.attempt);
+}
+
+void Proposer::drive(Attempt& attempt) {
+  if (attempt.phase() == Attempt::Phase::prepared) {
+    if (attempt.record() != nullptr) {
+      attempt.offer(*attempt.record());
+    } else if (has_wish()) {
+      attempt.offer(wish());
+    } else {
+      return;
+    }
+  }
+  wake_at(attempt.remind());
+}
+
+}  // namespace tieline::ledger

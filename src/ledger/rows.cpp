@@ -1,0 +1,51 @@
+#include "ledger/rows.hpp"
+
+#include "base/keys.hpp"
+
+namespace tieline::ledger {
+namespace {
+
+constexpr std::size_t checksum_bytes = 8;
+
+std::string checksum(std::string_view content) {
+  return Digest::of(content).bytes().substr(0, checksum_bytes);
+}
+
+}  // namespace
+
+std::string entry_key(Slot slot) {
+  return ordered_key("ledger/entry/", slot);
+}
+
+std::string outcome_key(SnapshotId snapshot) {
+  return ordered_key("ledger/outcome/", raw(snapshot));
+}
+
+std::optional<std::string> subject_key(const peer::Record& record) {
+  switch (record.kind_case()) {
+    case peer::Record::kPublished:
+      return outcome_key(SnapshotId{record.published().snapshot()});
+    case peer::Record::kIncomplete:
+      return outcome_key(SnapshotId{record.incomplete().snapshot()});
+    case peer::Record::kModelRegistered:
+      return ordered_key("ledger/model/", record.model_registered().center()) +
+             Digest::of(record.model_registered().model()).hex();
+    default:
+      return std::nullopt;
+  }
+}
+
+std::string encode_row(const google::protobuf::MessageLite& message) {
+  const std::string content = message.SerializeAsString();
+  return checksum(content) + content;
+}
+
+bool decode_row(std::string_view row, google::protobuf::MessageLite& message) {
+  if (row.size() < checksum_bytes) {
+    return false;
+  }
+  const std::string_view content = row.substr(checksum_bytes);
+  return row.starts_with(checksum(content)) && message.ParseFromArray(content.data(), static_cast<int>(content.size()));
+}
+
+}  // namespace tieline::ledger

@@ -1,0 +1,28 @@
+#pragma once
+
+// How the ledger lies on a disk. Every row but the format is a checksum followed by a protobuf message.
+
+#include <google/protobuf/message_lite.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "ledger/ledger.hpp"
+
+namespace tieline::ledger {
+
+inline constexpr std::string_view format_key = "ledger/format";
+inline constexpr std::string_view disk_format = "1";
+inline constexpr std::string_view head_key = "ledger/head";
+
+std::string entry_key(Slot slot);
+std::string outcome_key(SnapshotId snapshot);
+/// The index row of what a record is about. No two entries share one. Nothing for `joined`.
+std::optional<std::string> subject_key(const peer::Record& record);
+
+std::string encode_row(const google::protobuf::MessageLite& message);
+/// False if the row is damaged.
+[[nodiscard]] bool decode_row(std::string_view row, google::protobuf::MessageLite& message);
+
+}  // namespace tieline::ledger

@@ -1,0 +1,140 @@
+#include "ledger/survey.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tieline::ledger {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration first_interval = 100ms;
+constexpr Duration last_interval = 500ms;
+constexpr Duration answer_lifetime = 1s;
+constexpr Duration presumed_gone = 2s;
+
+}  // namespace
+
+bool Survey::Peer::present() const {
+  return answered_at && unanswered < presumed_gone;
+}
+
+Survey::Survey(Context& context, Duration grace, Task changed)
+    : context_(context), grace_(grace), changed_(std::move(changed)) {
+  for (const ReplicaId replica : context_.everyone) {
+    peers_[replica] = {};
+  }
+}
+
+void Survey::set_polling(bool polling) {
+  if (std::exchange(polling_, polling) == polling) {
+    return;
+  }
+  ++polls_begun_;
+  for (auto& [replica, peer] : peers_) {
+    peer = {.boot = peer.boot, .position = peer.position, .heard_at = peer.heard_at};
+  }
+  if (polling) {
+    poll(first_interval);
+  }
+}
+
+void Survey::poll(Duration interval) {
+  std::vector<ReplicaId> due;
+  for (auto& [replica, peer] : peers_) {
+    peer.asked = peer.asked || !peer.answered_at || context_.runtime.now() - *peer.answered_at >= answer_lifetime;
+    if (peer.asked) {
+      due.push_back(replica);
+    }
+  }
+  context_.send(due, hello(true, false));
+  context_.runtime.after(interval, [this, interval, begun = polls_begun_] {
+    if (begun != polls_begun_) {
+      return;
+    }
+    for (auto& [replica, peer] : peers_) {
+      peer.unanswered += peer.asked ? interval : Duration::zero();
+    }
+    poll(std::min(interval * 3 / 2, last_interval));
+    changed_();
+  });
+}
+
+peer::LedgerMessage Survey::hello(bool asks, bool answers) const {
+  peer::LedgerMessage message;
+  message.mutable_hello()->set_asks(asks);
+  message.mutable_hello()->set_answers(answers);
+  message.mutable_hello()->set_empty_disk(!context_.log.has_served());
+  return message;
+}
+
+void Survey::hear(ReplicaId from, const peer::LedgerMessage& message) {
+  Peer& peer = peers_.at(from);
+  if (const BootId boot{message.boot()}; boot != peer.boot) {
+    peer = {.boot = boot, .asked = peer.asked, .unanswered = peer.unanswered};
+  }
+  peer.position = std::max(peer.position, message.position());
+  peer.heard_at = context_.runtime.now();
+  if (polling_ && message.hello().answers()) {
+    peer.answered_at = peer.heard_at;
+    peer.empty_disk = message.hello().empty_disk();
+    peer.asked = false;
+    peer.unanswered = {};
+    changed_();
+  }
+  // A replica that cannot write cannot vote. By keeping silent it holds up a cold start no longer than the grace.
+  if (message.hello().asks() && !context_.log.disk_refuses()) {
+    const bool asks_back = polling_ && !peer.answered_at && !message.hello().answers();
+    context_.send(from, hello(asks_back, true));
+  }
+}
+
+bool Survey::finds_running_quorum() const {
+  return is_quorum(context_.membership, [this](ReplicaId replica) {
+    const Peer& peer = peers_.at(replica);
+    return peer.present() && peer.boot == context_.log.seat(replica).boot;
+  });
+}
+
+bool Survey::finds_cold_quorum() const {
+  return is_cold_quorum(context_.membership, [this](ReplicaId replica) {
+    if (const Peer& peer = peers_.at(replica); peer.present()) {
+      return peer.empty_disk ? Witness::empty_disk : Witness::used_disk;
+    }
+    return is_silent(replica) ? Witness::silent : Witness::awaited;
+  });
+}
+
+bool Survey::is_silent(ReplicaId replica) const {
+  const Duration unanswered = peers_.at(replica).unanswered;
+  return unanswered > Duration::zero() && unanswered >= grace_;
+}
+
+std::map<ReplicaId, BootId> Survey::answering_boots() const {
+  std::map<ReplicaId, BootId> boots;
+  for (const auto& [replica, peer] : peers_) {
+    if (peer.answered_at) {
+      boots.emplace(replica, peer.boot);
+    }
+  }
+  return boots;
+}
+
+peer::Joined Survey::newcomers() const {
+  peer::Joined joined;
+  for (const auto& [replica, peer] : peers_) {
+    const Log::Seat seat = context_.log.seat(replica);
+    const bool recent = peer.boot != BootId{} && context_.runtime.now() - peer.heard_at < presumed_gone;
+    if (replica == context_.self) {
+      if (!context_.seated()) {
+        *joined.add_boots() = encode_boot(replica, context_.boot);
+      }
+    } else if (recent && peer.boot != seat.boot && peer.position >= seat.since) {
+      // It has seen the holder take the seat, so it is the later boot: a late message from a dead one unseats nobody.
+      *joined.add_boots() = encode_boot(replica, peer.boot);
+    }
+  }
+  return joined;
+}
+
+}  // namespace tieline::ledger

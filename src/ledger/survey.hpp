@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "ledger/context.hpp"
+#include "ledger/quorum.hpp"
+
+namespace tieline::ledger {
+
+/// Who is running, under which boot ID. It polls only while this replica is joining or needs a cold ballot.
+class Survey {
+ public:
+  /// Calls `changed` when the answers below may have changed.
+  Survey(Context& context, Duration grace, Task changed);
+
+  void set_polling(bool polling);
+  /// Takes note of any message, and answers a hello.
+  void hear(ReplicaId from, const peer::LedgerMessage& message);
+
+  [[nodiscard]] bool finds_running_quorum() const;
+  [[nodiscard]] bool finds_cold_quorum() const;
+  [[nodiscard]] bool is_silent(ReplicaId replica) const;
+  /// The boot of every replica that has answered.
+  [[nodiscard]] std::map<ReplicaId, BootId> answering_boots() const;
+  /// The boots that wait for a seat, in order of replica.
+  [[nodiscard]] peer::Joined newcomers() const;
+
+ private:
+  struct Peer {
+    BootId boot{};
+    Slot position = 0;
+    Instant heard_at;
+    std::optional<Instant> answered_at;  ///< By this boot, in this poll.
+    bool empty_disk = false;
+    bool asked = false;
+    /// Summed over the polling intervals, not read from the clock: a pause here must not make the others seem silent.
+    Duration unanswered{};
+
+    [[nodiscard]] bool present() const;
+  };
+
+  void poll(Duration interval);
+  [[nodiscard]] peer::LedgerMessage hello(bool asks, bool answers) const;
+
+  Context& context_;
+  Duration grace_;
+  Task changed_;
+  std::map<ReplicaId, Peer> peers_;
+  bool polling_ = false;
+  std::uint64_t polls_begun_ = 0;
+};
+
+}  // namespace tieline::ledger

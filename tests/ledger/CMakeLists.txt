@@ -1,0 +1,1 @@
+tieline_tests(ledger tieline_ledger tieline_simulation)

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "ledger/ledger.hpp"
+#include "simulation/network.hpp"
+#include "simulation/world.hpp"
+
+namespace tieline::ledger {
+
+peer::Record published(std::uint64_t snapshot, std::string pin = "pin");
+peer::Record incomplete(std::uint64_t snapshot);
+peer::Record model_registered(std::uint32_t center, std::string model);
+
+inline ReplicaId replica(std::uint32_t center, std::uint32_t index) {
+  return {CenterId{center}, index};
+}
+
+/// Ledgers in a simulated world, under an observer that holds every reported entry against one history.
+class Cluster {
+ public:
+  static constexpr Duration grace = std::chrono::seconds(20);
+
+  /// `replicas` gives the size of each center; their IDs count from 1. No machine is started.
+  Cluster(std::uint64_t seed, const std::vector<std::uint32_t>& replicas);
+
+  simulation::World& world() { return world_; }
+  simulation::Network<peer::LedgerMessage>& network() { return network_; }
+  simulation::Machine& machine(ReplicaId id) { return world_.machine(id); }
+  [[nodiscard]] const Membership& membership() const { return membership_; }
+  [[nodiscard]] const std::vector<ReplicaId>& everyone() const { return everyone_; }
+  /// Its machine must be up.
+  Ledger& ledger(ReplicaId id);
+
+  void start_all();
+  void crash_all();
+  /// Stops the machine and gives it an old or empty disk.
+  void swap_disk(ReplicaId id, simulation::SimulatedDisk::Image image = {});
+  /// True until a replica is first enrolled, and from a swap of its disk until it is enrolled again.
+  [[nodiscard]] bool has_amnesia(ReplicaId id) const { return amnesiacs_.contains(id); }
+
+  /// Every machine that is up is enrolled and has the whole history.
+  bool settled();
+  bool settle(Duration limit);
+  /// Proposes, and waits for the replica to know an outcome of the snapshot.
+  bool publish(ReplicaId id, std::uint64_t snapshot, Duration limit = std::chrono::seconds(5));
+
+  /// Every entry that any replica has ever reported.
+  [[nodiscard]] const std::vector<Entry>& history() const { return history_; }
+  /// Compares what a replica reads back with the history.
+  void audit(ReplicaId id);
+  void fail(std::string what);
+  /// The first broken promise, or nothing.
+  [[nodiscard]] const std::string& violation() const { return violation_; }
+
+ private:
+  struct Life {
+    std::weak_ptr<Ledger> ledger;
+    Slot position = 0;
+    Slot decided_before_start = 0;
+    bool enrolled = false;
+  };
+
+  std::shared_ptr<Ledger> boot(ReplicaId id);
+  void enrolled(ReplicaId id);
+  void decided(ReplicaId id, const Entry& entry);
+  void check_rules(const Entry& entry);
+
+  simulation::World world_;
+  simulation::Network<peer::LedgerMessage> network_;
+  Membership membership_;
+  std::vector<ReplicaId> everyone_;
+  std::map<ReplicaId, Life> lives_;
+  std::set<ReplicaId> amnesiacs_;
+  std::vector<Entry> history_;
+  std::map<std::uint64_t, Slot> outcomes_;
+  std::set<std::string> models_;
+  std::uint64_t latest_published_ = 0;
+  std::string violation_;
+};
+
+}  // namespace tieline::ledger
