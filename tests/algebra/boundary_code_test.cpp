@@ -1,0 +1,74 @@
+#include "solver/lanes/boundary_code.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <random>
+
+namespace tieline::solver {
+namespace {
+
+TEST(BitStream, RunsOfEverySizeComeBackExactly) {
+  std::mt19937_64 random(1);
+  std::vector<std::vector<std::int64_t>> runs{{}, {0, 0, 0}, {0, 0, 0, 0, (std::int64_t{1} << 60) - 1}};
+  for (int bits = 1; bits <= 60; ++bits) {
+    auto& run = runs.emplace_back(random() % 40);
+    for (std::int64_t& value : run) {
+      value = static_cast<std::int64_t>(random()) >> (64 - 1 - static_cast<int>(random() % bits));
+    }
+  }
+  BitWriter writer;
+  for (const auto& run : runs) {
+    writer.put_run(run);
+  }
+  const std::string bytes = writer.finish();
+  BitReader reader(bytes);
+  for (const auto& run : runs) {
+    EXPECT_FALSE(reader.at_end() && !run.empty());
+    std::vector<std::int64_t> read(run.size(), 7);
+    reader.get_run(read);
+    EXPECT_EQ(read, run);
+  }
+  EXPECT_TRUE(reader.at_end());
+}
+
+// Both owners of a tie must evaluate the very same voltage, whatever else their questions hold.
+TEST(VoltageGrid, TheRoundedVoltageIsTheQuestion) {
+  std::mt19937_64 random(2);
+  std::uniform_real_distribution<double> draw(-1, 1);
+  for (int trial = 0; trial < 200; ++trial) {
+    std::vector<double> admittances_pu(1 + random() % 30);
+    std::vector<bool> fine;
+    for (double& admittance : admittances_pu) {
+      admittance = std::pow(10, 3.5 + 3.9 * draw(random));
+      fine.push_back(random() % 2 == 0);
+    }
+    std::vector<double> exact(2 * admittances_pu.size() + 1);
+    std::ranges::generate(exact, [&] { return std::pow(draw(random), 5); });
+    const VoltageGrid grid(admittances_pu, VoltageGrid::bitmap(fine));
+    std::vector<double> rounded = exact;
+    grid.round(rounded);
+    EXPECT_EQ(grid.unpack(grid.pack(rounded)), rounded);
+    for (std::size_t row = 0; row + 1 < exact.size(); ++row) {
+      EXPECT_LT(std::abs(rounded[row] - exact[row]) * admittances_pu[row / 2], fine[row / 2] ? 1e-6 : 1.3e-5);
+    }
+  }
+}
+
+TEST(Flows, AreRoundedByHalfAQuantumAtMost) {
+  const std::vector<double> flows_pu{0, 4.9e-6, -5.1e-6, 0.123456789, -999.9};
+  BitWriter writer;
+  put_flows(writer, flows_pu);
+  const std::string bytes = writer.finish();
+  BitReader reader(bytes);
+  std::vector<double> read(flows_pu.size());
+  get_flows(reader, read);
+  for (std::size_t index = 0; index < read.size(); ++index) {
+    EXPECT_NEAR(read[index], flows_pu[index], flow_quantum_pu / 2);
+  }
+  EXPECT_FALSE(encodable(std::vector{0.0, std::nan("")}));
+}
+
+}  // namespace
+}  // namespace tieline::solver
