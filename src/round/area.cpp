@@ -1,0 +1,74 @@
+#include "round/area.hpp"
+
+#include "base/check.hpp"
+#include "grid/encoding.hpp"
+
+namespace tieline::round {
+namespace {
+
+constexpr auto retry_after = std::chrono::milliseconds(200);
+
+}  // namespace
+
+void Area::confirm(const Digest& submission) {
+  if (submission_.claim()) {
+    digest_ = submission;
+    read();
+  }
+  check(digest_ == submission, "a center confirms one submission for each snapshot");
+}
+
+void Area::read() {
+  site_.vault.fetch(digest_, scope_.guard([this](const store::Vault::Fetched& fetched) {
+    if (!fetched.blob) {
+      scope_.after(retry_after, [this] { read(); });
+      return;
+    }
+    scope_.compute(
+        Urgency::critical,
+        [content = fetched.blob->content] {
+          center::Submission submission;
+          check(submission.ParseFromString(*content), "a stored submission can be read");
+          return share(std::move(submission));
+        },
+        [this](auto submission) { submission_.set(std::move(submission)); });
+  }));
+}
+
+void Area::announcement(std::function<void(peer::Announcement)> waiter) {
+  submission_.when([this, waiter = std::move(waiter)](const auto& submission) {
+    peer::Announcement announcement;
+    announcement.set_model(submission->model());
+    announcement.set_submission(digest_.bytes());
+    announcement.set_measured_at_us(submission->measured_at_us());
+    announcement.set_partial(submission->partial());
+    announcement.set_settings(site_.agreed_settings);
+    waiter(std::move(announcement));
+  });
+}
+
+void Area::open(Later<Open>::Waiter waiter) {
+  if (open_.claim()) {
+    submission_.when([this](const auto&) { load(); });
+  }
+  open_.when(std::move(waiter));
+}
+
+void Area::load() {
+  const auto model = Digest::from_bytes(submission_.get()->model());
+  check(model.has_value(), "a stored submission names its model");
+  site_.library.load(*model, scope_.guard([this](std::shared_ptr<const solver::AreaSolver> solver) {
+    if (!solver) {
+      scope_.after(retry_after, [this] { load(); });
+      return;
+    }
+    scope_.compute(
+        Urgency::critical,
+        [solver = std::move(solver), submission = submission_.get()] {
+          return share(Open{solver, solver->open(grid::decode_snapshot(submission->readings()))});
+        },
+        [this](auto open) { open_.set(std::move(open)); });
+  }));
+}
+
+}  // namespace tieline::round

@@ -1,0 +1,78 @@
+#include "round/attempt.hpp"
+
+namespace tieline::round {
+
+Attempt::Attempt(Solve solve) : solve_(std::move(solve)) {
+  const solver::AnswerId answer{solve_.base->result().answers().at(raw(solve_.site.self.center))};
+  solve_.area.open(solve_.scope.guard([this, answer](const auto& open) {
+    solve_.details.gather(
+        solve_.scope, pin_stamp(solve_.stamp()), {answer},
+        [this, area_case = open->area_case](Details::Held detail) { settle(area_case, std::move(detail)); },
+        solve_.lost);
+  }));
+  equivalents_.gather([this](Equivalents::All others) {
+    settled_.when([this, others = std::move(others)](const auto& settled) { own(settled, others); });
+  });
+}
+
+void Attempt::settle(std::shared_ptr<const solver::AreaCase> area_case, Details::Held detail) {
+  solve_.scope.compute(
+      Urgency::critical,
+      [area_case = std::move(area_case), base = solve_.base, detail = std::move(detail)] {
+        return area_case->settle(base->result(), Details::unpack(detail, detail.begin()->first));
+      },
+      [this](auto settled) {
+        solve_.reached("settled");
+        settled_.set(std::move(settled));
+      });
+}
+
+void Attempt::own(std::shared_ptr<const solver::AreaBase> settled, Equivalents::All others) {
+  solve_.reached("equivalents");
+  solve_.scope.compute(
+      Urgency::critical,
+      [settled = std::move(settled), others = std::move(others)] {
+        solver::PerCenter<peer::Equivalent> equivalents;
+        for (const auto& [center, equivalent] : others) {
+          equivalents[center] = *equivalent;
+        }
+        return settled->own(equivalents);
+      },
+      [this](auto owner) {
+        solve_.reached("owned");
+        owner_.set(std::move(owner));
+      });
+}
+
+void Attempt::serve(const Duty& duty) {
+  const peer::Request& common = duty->common();
+  if (duty->has_batch()) {
+    batches_.serve(duty);
+  } else if (duty->has_equivalent_of()) {
+    equivalents_.serve(duty);
+  } else if (common.has_question()) {
+    settled_.when([this, duty](const auto& settled) { solve_.details.answer(solve_.scope, duty, settled); });
+  } else if (common.has_equivalent()) {
+    serve_equivalent(duty);
+  } else if (common.has_manifest()) {
+    lead_.serve(duty);
+  } else if (common.has_seal()) {
+    sealer_.serve(duty);
+  }
+}
+
+void Attempt::serve_equivalent(const Duty& duty) {
+  settled_.when([this, duty](const auto& settled) {
+    center::Response response;
+    *response.mutable_common()->mutable_equivalent() = settled->equivalent();
+    solve_.site.post.respond(duty, std::move(response));
+  });
+}
+
+void Attempt::keep(center::FinishedBatch finished) {
+  if (same(finished.stamp(), solve_.stamp())) {
+    batches_.keep(finished.batch(), share(std::move(*finished.mutable_manifest())));
+  }
+}
+
+}  // namespace tieline::round

@@ -1,0 +1,66 @@
+#include "round/blame.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+namespace tieline::round {
+namespace {
+
+auto given_by(const Testimonies& testimonies, const Center& center) {
+  return std::ranges::subrange(testimonies.lower_bound({center.id, 0}),
+                               testimonies.lower_bound({center.id, center.replicas})) |
+         std::views::values;
+}
+
+bool lists(const google::protobuf::RepeatedField<std::uint32_t>& centers, CenterId center) {
+  return std::ranges::find(centers, raw(center)) != centers.end();
+}
+
+/// One center, one vote, which accuses only if all its witnesses do.
+template <typename Accuses>
+bool most_accuse(const Testimonies& testimonies, const Membership& membership, CenterId accused, Accuses accuses) {
+  int margin = 0;
+  for (const Center& center : membership.centers) {
+    auto witnesses = given_by(testimonies, center) | std::views::filter(&peer::Testimony::witness);
+    if (center.id != accused && !witnesses.empty()) {
+      margin += std::ranges::all_of(witnesses, accuses) ? 1 : -1;
+    }
+  }
+  return margin > 0;
+}
+
+bool admits(const Testimonies& testimonies, const Center& center) {
+  const auto own = given_by(testimonies, center);
+  const bool cannot_seal =
+      std::ranges::any_of(own, &peer::Testimony::seal_failed) && std::ranges::none_of(own, &peer::Testimony::sealed);
+  return cannot_seal || (!own.empty() && std::ranges::none_of(own, &peer::Testimony::submitted));
+}
+
+}  // namespace
+
+bool from_quorum(const Testimonies& testimonies, const Membership& membership) {
+  const auto present = std::ranges::count_if(membership.centers, [&](const Center& center) {
+    return std::ranges::distance(given_by(testimonies, center)) >= center.majority();
+  });
+  return 2 * present > std::ssize(membership.centers);
+}
+
+peer::Incomplete blame(const Testimonies& testimonies, const Membership& membership) {
+  peer::Incomplete incomplete;
+  incomplete.set_reason(peer::REASON_LATE);
+  for (const Center& center : membership.centers) {
+    const auto unreachable = [&](const peer::Testimony& each) { return lists(each.unreachable(), center.id); };
+    const auto absent = [&](const peer::Testimony& each) {
+      return unreachable(each) || lists(each.unannounced(), center.id);
+    };
+    if (most_accuse(testimonies, membership, center.id, absent) || admits(testimonies, center)) {
+      incomplete.add_missing_centers(raw(center.id));
+    }
+    if (most_accuse(testimonies, membership, center.id, unreachable)) {
+      incomplete.set_reason(peer::REASON_UNREACHABLE);
+    }
+  }
+  return incomplete;
+}
+
+}  // namespace tieline::round

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <map>
+
+#include "base/federation.hpp"
+#include "proto/round.pb.h"
+
+namespace tieline::round {
+
+using Testimonies = std::map<ReplicaId, peer::Testimony>;
+
+/// Whether they come from a majority of the replicas in each of a majority of the centers.
+bool from_quorum(const Testimonies& testimonies, const Membership& membership);
+
+/// The missing centers and the reason, `unreachable` or `late`.
+///
+/// A center is missing if most of the other centers that bear witness say so, or if it admits to having no submission
+/// or no working storage. So the view of one center that was cut off or paused blames nobody.
+peer::Incomplete blame(const Testimonies& testimonies, const Membership& membership);
+
+}  // namespace tieline::round

@@ -1,0 +1,220 @@
+#include "round/calls.hpp"
+
+#include <algorithm>
+
+namespace tieline::round {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// At most one call in twenty is doubled for mere lateness, so overload cannot feed on itself.
+constexpr double credit_per_call = 0.05;
+constexpr double most_credit = 8;
+constexpr int samples_before_hedging = 4;
+constexpr Duration ask_again_after = 400ms;
+
+bool answers(const center::Request& request, const center::Response& response) {
+  return static_cast<int>(request.kind_case()) == static_cast<int>(response.kind_case()) &&
+         static_cast<int>(request.common().kind_case()) == static_cast<int>(response.common().kind_case());
+}
+
+}  // namespace
+
+void Calls::start(const Scope& scope, const peer::Stamp& stamp, Call call) {
+  const std::uint64_t nonce = context_.runtime.random();
+  call.request.mutable_common()->set_nonce(nonce);
+  *call.request.mutable_common()->mutable_stamp() = stamp;
+  hedge_credit_ = std::min(hedge_credit_ + credit_per_call, most_credit);
+  const ReplicaId to = first_choice(call);
+  send(running_[nonce] = {std::move(call), scope.alive(), context_.runtime.now(), {}}, to);
+}
+
+ReplicaId Calls::first_choice(const Call& call) {
+  const std::uint32_t replicas = context_.membership.at(call.center).replicas;
+  std::uint32_t& turn = turns_.try_emplace(call.center, context_.self.index + raw(context_.self.center)).first->second;
+  const std::uint32_t first = call.preferred.value_or(turn);
+  std::optional<ReplicaId> lagging;
+  for (std::uint32_t step = 0; step < replicas; ++step) {
+    const ReplicaId replica{call.center, (first + step) % replicas};
+    if (!liveness_.trusted(replica)) {
+      continue;
+    }
+    if (call.preferred) {
+      return replica;
+    }
+    if (!liveness_.lagging(replica)) {
+      turn = replica.index + 1;
+      return replica;
+    }
+    lagging = lagging.value_or(replica);
+  }
+  turn += call.preferred ? 0 : 1;
+  return lagging.value_or(ReplicaId{call.center, first % replicas});
+}
+
+std::optional<ReplicaId> Calls::next_choice(const Running& call) {
+  const std::uint32_t replicas = context_.membership.at(call.center).replicas;
+  for (std::uint32_t step = 1; step <= replicas; ++step) {
+    const ReplicaId replica{call.center, (call.legs.back().to.index + step) % replicas};
+    const auto tried = std::ranges::find(call.legs, replica, &Leg::to);
+    const bool open = tried == call.legs.end() || (tried->excuse == peer::EXCUSE_BUSY &&
+                                                   context_.runtime.now() - tried->checked_at > ask_again_after);
+    if (!open || !liveness_.trusted(replica)) {
+      continue;
+    }
+    if (std::ranges::all_of(call.legs, [&](const Leg& leg) {
+          return leg.excuse != peer::EXCUSE_NONE || liveness_.trusted(leg.to) || liveness_.outlived(replica, leg.to);
+        })) {
+      return replica;
+    }
+    liveness_.watch(replica, {});
+  }
+  return std::nullopt;
+}
+
+void Calls::send(Running& call, ReplicaId to) {
+  const Instant now = context_.runtime.now();
+  std::erase_if(call.legs, [&](const Leg& leg) { return leg.to == to; });
+  call.legs.push_back({.to = to, .sent_at = now, .checked_at = now});
+  post_.send(to, call.request);
+}
+
+void Calls::receive(ReplicaId from, center::Response response) {
+  liveness_.heard(from);
+  const std::uint64_t nonce = response.common().nonce();
+  const auto found = running_.find(nonce);
+  if (found == running_.end() || !*found->second.alive) {
+    return;
+  }
+  Running& call = found->second;
+  const auto leg = std::ranges::find(call.legs, from, &Leg::to);
+  const peer::Excuse excuse = response.common().excuse();
+  const bool fits = leg != call.legs.end() && (excuse != peer::EXCUSE_NONE || answers(call.request, response));
+  const auto result =
+      Result::against(call.request.common().stamp(), share(Received<center::Response>{from, std::move(response)}));
+  if (!fits || !result) {
+    post_.count("dropped_for_pin");
+    return;
+  }
+  if (excuse != peer::EXCUSE_NONE) {
+    leg->excuse = excuse;
+    leg->checked_at = context_.runtime.now();
+    if (excuse == peer::EXCUSE_BUSY) {
+      liveness_.mark_lagging(from);
+    }
+    review(nonce);
+    return;
+  }
+  if (call.errand != Errand::waiting) {
+    latencies_[{call.center, call.errand}].add(context_.runtime.now() - leg->sent_at);
+    std::for_each(call.legs.begin(), leg, [this](const Leg& loser) { liveness_.mark_lagging(loser.to); });
+  }
+  running_.extract(found).mapped().done(*result);
+}
+
+void Calls::probe_replied(ReplicaId from, const peer::Probe& reply) {
+  const Instant asked_at = liveness_.replied(from, reply);
+  for (const std::uint64_t nonce : reply.nonces()) {
+    const auto found = running_.find(nonce);
+    if (found == running_.end() || !*found->second.alive) {
+      continue;
+    }
+    Running& call = found->second;
+    const auto leg = std::ranges::find(call.legs, from, &Leg::to);
+    if (leg != call.legs.end() && leg->excuse == peer::EXCUSE_NONE && leg->sent_at <= asked_at) {
+      post_.count("request_resent");
+      leg->sent_at = leg->checked_at = context_.runtime.now();
+      post_.send(from, call.request);
+    }
+  }
+}
+
+bool Calls::hopeless(const Running& call) const {
+  return std::ranges::count(call.legs, peer::EXCUSE_LOST, &Leg::excuse) > 0 &&
+         std::ranges::all_of(context_.membership.replicas_of(call.center), [&](ReplicaId replica) {
+           const auto leg = std::ranges::find(call.legs, replica, &Leg::to);
+           return liveness_.gone(replica) || (leg != call.legs.end() && leg->excuse != peer::EXCUSE_NONE);
+         });
+}
+
+bool Calls::late(const Running& call) {
+  if (call.errand == Errand::waiting || call.legs.size() > 1 || hedge_credit_ < 1) {
+    return false;
+  }
+  const Usual& usual = latencies_[{call.center, call.errand}];
+  return usual.samples >= samples_before_hedging &&
+         context_.runtime.now() - call.started_at > liveness_.patience(call.center) + 3 * usual.mean + 4 * usual.spread;
+}
+
+void Calls::review(std::uint64_t nonce) {
+  const auto found = running_.find(nonce);
+  if (found == running_.end() || !*found->second.alive) {
+    return;
+  }
+  Running& call = found->second;
+  if (hopeless(call)) {
+    running_.extract(found).mapped().lost();
+    return;
+  }
+  const bool attended = std::ranges::any_of(
+      call.legs, [this](const Leg& leg) { return leg.excuse == peer::EXCUSE_NONE && liveness_.trusted(leg.to); });
+  // A replica may answer probes and yet be stuck, as when it alone cannot reach some center.
+  const bool stuck = context_.runtime.now() - call.legs.back().sent_at > context_.settings.deadline / 3;
+  const bool slow = attended && !stuck;
+  if (slow && !late(call)) {
+    return;
+  }
+  if (const auto next = next_choice(call)) {
+    hedge_credit_ -= slow ? 1 : 0;
+    if (std::ranges::count(call.legs, peer::EXCUSE_NONE, &Leg::excuse) > 0) {
+      post_.count(attended ? "hedge_for_lateness" : "hedge_for_silence");
+    }
+    send(call, *next);
+  }
+}
+
+// Probes thin out as a wait grows and as the center's answers slow down, so a saturated machine sees few of them.
+bool Calls::probe_due(const Running& call, const Leg& leg) {
+  const Instant now = context_.runtime.now();
+  const Duration period = std::max(
+      {liveness_.patience(call.center) / 2, latencies_[{call.center, Errand::question}].mean, (now - leg.sent_at) / 3});
+  const bool quiet = liveness_.heard_at(leg.to) < now - period;
+  return now - leg.checked_at > (quiet ? period : 2 * period);
+}
+
+void Calls::send_probes() {
+  std::map<ReplicaId, std::vector<std::uint64_t>> due;
+  for (const auto& [nonce, call] : running_) {
+    for (const Leg& leg : call.legs) {
+      if (leg.excuse == peer::EXCUSE_NONE && liveness_.trusted(leg.to) && probe_due(call, leg)) {
+        due[leg.to];
+      }
+    }
+  }
+  for (auto& [nonce, call] : running_) {
+    for (Leg& leg : call.legs) {
+      if (const auto probe = due.find(leg.to); probe != due.end() && leg.excuse == peer::EXCUSE_NONE) {
+        probe->second.push_back(nonce);
+        leg.checked_at = context_.runtime.now();
+      }
+    }
+  }
+  for (const auto& [replica, nonces] : due) {
+    liveness_.probe(replica, nonces);
+  }
+}
+
+void Calls::tick() {
+  std::erase_if(running_, [](const auto& entry) { return !*entry.second.alive; });
+  std::vector<std::uint64_t> nonces;
+  nonces.reserve(running_.size());
+  for (const auto& [nonce, call] : running_) {
+    nonces.push_back(nonce);
+  }
+  for (const std::uint64_t nonce : nonces) {
+    review(nonce);
+  }
+  send_probes();
+}
+
+}  // namespace tieline::round

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "round/liveness.hpp"
+#include "round/scope.hpp"
+
+namespace tieline::round {
+
+/// Calls of one kind take about equally long, so one that takes much longer is worth a second try.
+enum class Errand {
+  newton,
+  question,
+  batch,
+  waiting,  ///< It ends when other work does, so its age says nothing.
+};
+
+/// Gets a response from some replica of a center, whatever is lost on the way.
+///
+/// A request goes to one replica. It is sent again only if that replica says that it does not have it, and to a
+/// sibling if that replica is silent, declines, or is very late. So a queue of computations breeds no more work.
+class Calls {
+ public:
+  struct Call {
+    CenterId center{};
+    /// If this replica is not trusted, every caller turns to the same next one. Unset, replicas take turns.
+    std::optional<std::uint32_t> preferred;
+    Errand errand = Errand::waiting;
+    center::Request request;
+    std::function<void(const Result&)> done;
+    /// A replica has lost what the request needs, and no other can serve it.
+    Task lost;
+  };
+
+  Calls(const Rounds::Context& context, Post& post, Liveness& liveness)
+      : context_(context), post_(post), liveness_(liveness) {}
+
+  /// The call ends with `scope`.
+  void start(const Scope& scope, const peer::Stamp& stamp, Call call);
+  void receive(ReplicaId from, center::Response response);
+  void probe_replied(ReplicaId from, const peer::Probe& reply);
+  void tick();
+
+ private:
+  /// The request at one replica.
+  struct Leg {
+    ReplicaId to;
+    Instant sent_at;
+    Instant checked_at;
+    peer::Excuse excuse = peer::EXCUSE_NONE;
+  };
+
+  struct Running : Call {
+    Scope::Alive alive;
+    Instant started_at;
+    std::vector<Leg> legs;
+  };
+
+  [[nodiscard]] ReplicaId first_choice(const Call& call);
+  [[nodiscard]] std::optional<ReplicaId> next_choice(const Running& call);
+  [[nodiscard]] bool hopeless(const Running& call) const;
+  [[nodiscard]] bool late(const Running& call);
+  [[nodiscard]] bool probe_due(const Running& call, const Leg& leg);
+  void send(Running& call, ReplicaId to);
+  void review(std::uint64_t nonce);
+  void send_probes();
+
+  const Rounds::Context& context_;
+  Post& post_;
+  Liveness& liveness_;
+  std::map<std::uint64_t, Running> running_;  ///< By nonce.
+  std::map<CenterId, std::uint32_t> turns_;
+  std::map<std::pair<CenterId, Errand>, Usual> latencies_;
+  double hedge_credit_ = 0;
+};
+
+}  // namespace tieline::round

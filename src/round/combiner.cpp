@@ -1,0 +1,212 @@
+#include "round/combiner.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+namespace tieline::round {
+namespace {
+
+/// An attempt's number is its generation, then its combiner's rank, so whoever took over last prevails.
+constexpr int rank_bits = 16;
+constexpr auto pause_per_generation = std::chrono::milliseconds(50);
+
+std::uint64_t generation(const std::shared_ptr<const peer::Base>& base) {
+  return base ? base->stamp().attempt() >> rank_bits : 0;
+}
+
+bool measured_apart(const Announcements& announcements, Duration cycle) {
+  const auto [oldest, newest] = std::ranges::minmax(announcements | std::views::values |
+                                                    std::views::transform(&peer::Announcement::measured_at_us));
+  return std::chrono::microseconds(newest - oldest) > std::chrono::duration_cast<std::chrono::microseconds>(cycle);
+}
+
+}  // namespace
+
+Combiner::Combiner(Site& site, const Roll& roll, Details& details, std::uint32_t rank, Solved solved)
+    : site_(site), roll_(roll), details_(details), rank_(rank), solved_(std::move(solved)) {}
+
+void Combiner::next_stage() {
+  scope_ = std::make_unique<Scope>(site_.runtime);
+  awaiting_outlines_ = false;
+}
+
+void Combiner::solve_base(solver::PerCenter<Offer> offers) {
+  next_stage();
+  if (measured_apart(roll_.announcements(), site_.settings.cycle)) {
+    peer::Incomplete incomplete;
+    incomplete.set_reason(peer::REASON_MEASUREMENTS_APART);
+    refuse(std::move(incomplete));
+    return;
+  }
+  offers_ = std::move(offers);
+  awaiting_outlines_ = true;
+  for (const Center& center : site_.membership.centers) {
+    if (!offers_.contains(center.id)) {
+      Calls::Call call{.center = center.id,
+                       .done =
+                           [this](const Result& result) {
+                             offer(result.from().center,
+                                   {result.from().index, result.keep(result->common().outline())});
+                           },
+                       .lost = [this] { start_over(); }};
+      call.request.mutable_common()->mutable_outline();
+      site_.calls.start(*scope_, *roll_.pin(), std::move(call));
+    }
+  }
+  if (offers_.size() == site_.membership.centers.size()) {
+    conduct();
+  }
+}
+
+void Combiner::offer(CenterId center, Offer offer) {
+  offers_.emplace(center, std::move(offer));
+  if (awaiting_outlines_ && offers_.size() == site_.membership.centers.size()) {
+    conduct();
+  }
+}
+
+void Combiner::conduct() {
+  next_stage();
+  Exchange exchange{.stamp = *roll_.pin(),
+                    .stepped =
+                        [this](solver::Step& step, const Delegates& answerers) {
+                          if (step.base) {
+                            conclude(std::move(*step.base), answerers);
+                          }
+                        },
+                    .lost = [this] { start_over(); }};
+  for (const auto& [center, offered] : offers_) {
+    exchange.answerers[center] = offered.replica;
+  }
+  scope_->compute(
+      Urgency::critical,
+      [offers = offers_, physics = site_.settings.physics] {
+        solver::PerCenter<peer::Outline> outlines;
+        for (const auto& [center, offered] : offers) {
+          outlines[center] = *offered.outline;
+        }
+        return solver::conduct_base(std::move(outlines), physics);
+      },
+      [this, exchange = std::move(exchange)](auto conductor) mutable {
+        exchange.conductor = std::move(conductor);
+        run(site_, *scope_, details_, std::move(exchange));
+      });
+}
+
+void Combiner::conclude(peer::BaseResult result, const Delegates& answerers) {
+  if (result.refusal() != peer::REASON_NONE) {
+    peer::Incomplete incomplete;
+    incomplete.set_reason(result.refusal());
+    *incomplete.mutable_disputed_ties() = result.disputed_ties();
+    refuse(std::move(incomplete));
+    return;
+  }
+  peer::Base base;
+  *base.mutable_stamp() = *roll_.pin();
+  base.mutable_stamp()->set_attempt((generation(base_) + 1) << rank_bits | rank_);
+  base.mutable_stamp()->set_base(Digest::of(result.SerializeAsString()).bytes());
+  *base.mutable_result() = std::move(result);
+  std::vector<ReplicaId> leads;
+  for (const auto& [center, replica] : answerers) {
+    (*base.mutable_leads())[raw(center)] = replica;
+    if (center != site_.self.center) {
+      leads.push_back({center, replica});
+    }
+  }
+  peer::RoundMessage message = about(SnapshotId{base.stamp().snapshot()});
+  *message.mutable_base() = base;
+  site_.post.send(leads, std::move(message));
+  solved_(share(std::move(base)));
+}
+
+void Combiner::follow(std::shared_ptr<const peer::Base> base) {
+  next_stage();
+  base_ = std::move(base);
+  seals_.clear();
+  for (const Center& center : site_.membership.centers) {
+    request_seal(center.id, base_->leads().at(raw(center.id)), {});
+  }
+  site_.ledger.prepare();
+}
+
+void Combiner::request_seal(CenterId center, std::uint32_t replica, const peer::WantSeal& wanted) {
+  Calls::Call call{.center = center,
+                   .preferred = replica,
+                   .done =
+                       [this](const Result& result) {
+                         seals_.emplace(result.from().center, result);
+                         if (seals_.size() == site_.membership.centers.size()) {
+                           compare_seals();
+                         }
+                       },
+                   .lost = [this] { start_over(); }};
+  *call.request.mutable_common()->mutable_seal() = wanted;
+  site_.calls.start(*scope_, base_->stamp(), std::move(call));
+}
+
+// A center that had two leads may have given out two manifests. The one that it sealed itself counts, and those who
+// sealed the other seal again.
+void Combiner::compare_seals() {
+  peer::WantSeal wanted;
+  for (const auto& [center, seal] : seals_) {
+    const std::string& digest = seal->common().sealed().manifests().at(wanted.manifests_size());
+    peer::ManifestName& name = *wanted.add_manifests();
+    name.set_digest(digest);
+    name.set_holder(seal.from().index);
+  }
+  std::erase_if(seals_, [&](const auto& entry) {
+    const Result& seal = entry.second;
+    if (std::ranges::equal(seal->common().sealed().manifests(), wanted.manifests(), {}, {},
+                           &peer::ManifestName::digest)) {
+      return false;
+    }
+    site_.post.count("sealed_again");
+    request_seal(entry.first, seal.from().index, wanted);
+    return true;
+  });
+  if (seals_.size() == site_.membership.centers.size()) {
+    publish();
+  }
+}
+
+void Combiner::publish() {
+  peer::Record record;
+  peer::Published& published = *record.mutable_published();
+  published.set_snapshot(base_->stamp().snapshot());
+  published.set_pin(base_->stamp().pin());
+  published.set_assessment(seals_.begin()->second->common().sealed().assessment());
+  published.set_combiner_center(raw(site_.self.center));
+  published.set_combiner_replica(site_.self.index);
+  for (const auto& [center, announcement] : roll_.announcements()) {
+    const peer::Sealed& sealed = seals_.at(center)->common().sealed();
+    if (sealed.assessment() != published.assessment()) {
+      site_.post.count("assessments_differ");
+      start_over();
+      return;
+    }
+    peer::SealedArea& area = *published.add_areas();
+    area.set_center(raw(center));
+    area.set_model(announcement.model());
+    area.set_submission(announcement.submission());
+    area.set_seal(sealed.seal());
+    area.set_measured_at_us(announcement.measured_at_us());
+    area.set_partial(announcement.partial());
+  }
+  site_.ledger.propose(std::move(record));
+}
+
+void Combiner::refuse(peer::Incomplete incomplete) {
+  peer::Record record;
+  incomplete.set_snapshot(roll_.pin()->snapshot());
+  *record.mutable_incomplete() = std::move(incomplete);
+  site_.ledger.propose(std::move(record));
+}
+
+// Nothing ever stands in for an answer that is gone: the snapshot is solved again, until its deadline.
+void Combiner::start_over() {
+  site_.post.count("fresh_attempt");
+  next_stage();
+  scope_->after(generation(base_) * pause_per_generation, [this] { solve_base({}); });
+}
+
+}  // namespace tieline::round

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "round/exchange.hpp"
+#include "round/roll.hpp"
+
+namespace tieline::round {
+
+/// An outline, and the replica that gave it.
+struct Offer {
+  std::uint32_t replica = 0;
+  std::shared_ptr<const peer::Outline> outline;
+};
+
+/// Solves one snapshot's base case, has every center seal, and proposes the outcome. Several may run at once: they
+/// all move to the best base, and the ledger takes one proposal.
+class Combiner {
+ public:
+  using Solved = std::function<void(std::shared_ptr<const peer::Base>)>;
+
+  /// `roll` has its pin. `solved` must lead to `follow`, unless a better base is known.
+  Combiner(Site& site, const Roll& roll, Details& details, std::uint32_t rank, Solved solved);
+
+  /// Starts from nothing. The outlines that were not offered are asked for.
+  void solve_base(solver::PerCenter<Offer> offers);
+  void offer(CenterId center, Offer offer);
+  /// Drops what it was doing, and carries on from this base.
+  void follow(std::shared_ptr<const peer::Base> base);
+
+ private:
+  void next_stage();
+  void conduct();
+  void conclude(peer::BaseResult result, const Delegates& answerers);
+  void request_seal(CenterId center, std::uint32_t replica, const peer::WantSeal& wanted);
+  void compare_seals();
+  void publish();
+  void refuse(peer::Incomplete incomplete);
+  void start_over();
+
+  Site& site_;
+  const Roll& roll_;
+  Details& details_;
+  std::uint32_t rank_;
+  Solved solved_;
+  solver::PerCenter<Offer> offers_;
+  bool awaiting_outlines_ = false;
+  std::shared_ptr<const peer::Base> base_;
+  std::map<CenterId, Result> seals_;
+  std::unique_ptr<Scope> scope_;  ///< Of the present stage.
+};
+
+}  // namespace tieline::round

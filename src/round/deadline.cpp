@@ -1,0 +1,180 @@
+#include "round/deadline.hpp"
+
+#include <algorithm>
+
+namespace tieline::round {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// For this long before the deadline every replica probes all others, so that each has a view of its own.
+constexpr Duration survey_span = 2s;
+constexpr Duration survey_period = 700ms;
+constexpr Duration turn_length = 400ms;
+constexpr Duration inquiry_span = 1s;
+constexpr Duration alone_after = 1s;
+
+}  // namespace
+
+Deadline::Deadline(Site& site, SnapshotId snapshot, const Roll& roll, std::span<const ReplicaId> order)
+    : site_(site),
+      snapshot_(snapshot),
+      roll_(roll),
+      order_(order),
+      began_at_(site.runtime.now()),
+      scope_(site.runtime) {}
+
+std::vector<CenterId> Deadline::missing() const {
+  std::vector<CenterId> centers;
+  for (const Center& center : site_.membership.centers) {
+    if (!roll_.announcements().contains(center.id) || !site_.liveness.reachable(center)) {
+      centers.push_back(center.id);
+    }
+  }
+  return centers;
+}
+
+Pending Deadline::pending() const {
+  return {.snapshot = snapshot_,
+          .overdue = site_.runtime.now() >= at() || refused_for_,
+          .refused = refused_for_.has_value(),
+          .missing = refused_for_ ? *refused_for_ : missing()};
+}
+
+peer::Testimony Deadline::view() const {
+  const Instant now = site_.runtime.now();
+  const auto woke_at = site_.liveness.woke_at();
+  peer::Testimony testimony;
+  testimony.set_witness(now - began_at_ >= site_.settings.deadline / 4 && !(woke_at && now - *woke_at < alone_after));
+  for (const CenterId center : roll_.unannounced()) {
+    testimony.add_unannounced(raw(center));
+  }
+  for (const Center& center : site_.membership.centers) {
+    if (!site_.liveness.reachable(center)) {
+      testimony.add_unreachable(raw(center.id));
+    }
+  }
+  return testimony;
+}
+
+void Deadline::stored(store::Saved saved) {
+  if (seal_ != store::Saved::yes) {
+    seal_ = saved;
+  }
+  if (saved == store::Saved::conflict) {  // This center refused the snapshot in an earlier life.
+    end();
+    refuse_alone();
+  }
+}
+
+void Deadline::supersede() {
+  superseded_ = superseded_ || !over();
+  end();
+}
+
+void Deadline::end() {
+  if (!over()) {
+    final_view_ = view();
+    queued_at_ = quorum_seen_at_ = site_.runtime.now();
+  }
+}
+
+void Deadline::testify_to(ReplicaId inquirer) {
+  peer::RoundMessage message = about(snapshot_);
+  peer::Testimony& testimony = *message.mutable_testimony() = final_view_ ? *final_view_ : view();
+  testimony.set_submitted(submitted_);
+  testimony.set_sealed(seal_ == store::Saved::yes);
+  testimony.set_seal_failed(seal_ && seal_ != store::Saved::yes);
+  site_.post.send(inquirer, std::move(message));
+}
+
+void Deadline::receive(ReplicaId from, const peer::Testimony& testimony) {
+  site_.liveness.heard(from);
+  if (inquired_at_) {
+    testimonies_[from] = testimony;
+  }
+}
+
+bool Deadline::my_turn() const {
+  const auto ahead = std::count_if(order_.begin(), std::ranges::find(order_, site_.self),
+                                   [this](ReplicaId replica) { return site_.liveness.trusted(replica); });
+  return site_.runtime.now() - queued_at_ >= ahead * turn_length;
+}
+
+void Deadline::tick(bool may_inquire) {
+  const Instant now = site_.runtime.now();
+  if (now >= at()) {
+    end();
+  }
+  const bool surveying = over() ? now - began_at_ > survey_period
+                                : at() - now < std::min<Duration>(survey_span, site_.settings.deadline / 2);
+  if (surveying) {
+    site_.liveness.watch_all(survey_period);
+  }
+  if (!over()) {
+    return;
+  }
+  const bool quorum = site_.liveness.quorum_reachable();
+  if (quorum) {
+    quorum_seen_at_ = now;
+  } else if (now - quorum_seen_at_ > alone_after && now >= at()) {
+    refuse_alone();
+  }
+  if (inquired_at_) {
+    conclude();
+  } else if (!quorum || !may_inquire) {
+    queued_at_ = now;
+  } else if (!proposed_ && my_turn()) {
+    inquire();
+  }
+}
+
+void Deadline::inquire() {
+  inquired_at_ = site_.runtime.now();
+  peer::RoundMessage message = about(snapshot_);
+  message.mutable_inquiry();
+  site_.post.send(order_, std::move(message));
+}
+
+// Testimonies add up over inquiries, so a lossy link needs only a few.
+void Deadline::conclude() {
+  const bool complete = std::ranges::all_of(
+      order_, [this](ReplicaId replica) { return testimonies_.contains(replica) || !site_.liveness.trusted(replica); });
+  const bool enough = from_quorum(testimonies_, site_.membership);
+  if (!(complete && enough) && site_.runtime.now() - *inquired_at_ < inquiry_span) {
+    return;
+  }
+  inquired_at_.reset();
+  if (!enough) {
+    return;
+  }
+  peer::Record record;
+  peer::Incomplete& incomplete = *record.mutable_incomplete() = blame(testimonies_, site_.membership);
+  incomplete.set_snapshot(raw(snapshot_));
+  if (superseded_) {
+    incomplete.set_reason(peer::REASON_SUPERSEDED);
+  }
+  proposed_ = true;
+  site_.ledger.propose(std::move(record));
+}
+
+// The mark `refused` on a majority excludes a seal by this center, without which nothing is published. If the center
+// has sealed already, the snapshot stays pending until the ledger is in reach.
+void Deadline::refuse_alone() {
+  if (std::exchange(refusing_, true)) {
+    return;
+  }
+  site_.vault.refuse(snapshot_, scope_.guard([this](store::Saved saved) {
+    if (saved == store::Saved::yes) {
+      refused_for_ = missing();
+      site_.post.count("refused_alone");
+      if (site_.events.refused) {
+        site_.events.refused(snapshot_);
+      }
+    } else if (saved != store::Saved::conflict) {
+      scope_.after(alone_after, [this] { refusing_ = false; });
+    }
+  }));
+}
+
+}  // namespace tieline::round

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "round/blame.hpp"
+#include "round/roll.hpp"
+
+namespace tieline::round {
+
+/// Brings a snapshot that will not be published to its refusal: through the ledger, with the missing centers as a
+/// quorum saw them, or by this center alone while there is no quorum.
+class Deadline {
+ public:
+  Deadline(Site& site, SnapshotId snapshot, const Roll& roll, std::span<const ReplicaId> order);
+
+  [[nodiscard]] Instant at() const { return began_at_ + site_.settings.deadline; }
+  /// This replica has stopped working on the snapshot.
+  [[nodiscard]] bool over() const { return final_view_.has_value(); }
+  [[nodiscard]] Pending pending() const;
+
+  void submitted() { submitted_ = true; }
+  void stored(store::Saved saved);
+  void supersede();
+  void testify_to(ReplicaId inquirer);
+  void receive(ReplicaId from, const peer::Testimony& testimony);
+  /// `may_inquire` is false while too many lower snapshots are waiting for their refusal.
+  void tick(bool may_inquire);
+
+ private:
+  [[nodiscard]] peer::Testimony view() const;
+  [[nodiscard]] std::vector<CenterId> missing() const;
+  [[nodiscard]] bool my_turn() const;
+  void end();
+  void inquire();
+  void conclude();
+  void refuse_alone();
+
+  Site& site_;
+  SnapshotId snapshot_;
+  const Roll& roll_;
+  std::span<const ReplicaId> order_;
+  Instant began_at_;
+  bool submitted_ = false;
+  std::optional<store::Saved> seal_;
+  bool superseded_ = false;
+  std::optional<peer::Testimony> final_view_;
+  Instant queued_at_;  ///< Turns count from here.
+  Instant quorum_seen_at_;
+  std::optional<Instant> inquired_at_;
+  Testimonies testimonies_;
+  bool proposed_ = false;
+  bool refusing_ = false;
+  std::optional<std::vector<CenterId>> refused_for_;
+  Scope scope_;
+};
+
+}  // namespace tieline::round

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "round/site.hpp"
+
+namespace tieline::round {
+
+/// The private sides of this center's answers for one snapshot. Each goes to the siblings before its answer leaves,
+/// so that any of them can seal.
+class Details {
+ public:
+  /// Serialised, by answer.
+  using Held = std::map<solver::AnswerId, std::shared_ptr<const std::string>>;
+
+  Details(Site& site, SnapshotId snapshot) : site_(site), snapshot_(snapshot) {}
+  Details(const Details&) = delete;
+  Details& operator=(const Details&) = delete;
+  ~Details() { site_.discard(std::move(held_)); }
+
+  /// These two are for computing threads.
+  static std::optional<std::string> pack(const std::optional<center::Detail>& detail);
+  static center::Detail unpack(const Held& held, solver::AnswerId answer);
+
+  void publish(solver::AnswerId answer, std::optional<std::string> detail);
+  void keep(center::SharedDetail shared);
+  void serve(const Duty& duty);
+
+  /// Gives all of `answers`, asking siblings for those that are not here, or calls `lost`.
+  void gather(const Scope& scope, const peer::Stamp& pin, std::vector<solver::AnswerId> answers,
+              std::function<void(Held)> done, Task lost);
+
+  /// Answers the duty's question from `area`, an AreaCase or an AreaBase.
+  template <typename Area>
+  void answer(const Scope& scope, const Duty& duty, std::shared_ptr<const Area> area) {
+    const solver::AnswerId id{site_.runtime.random()};
+    scope.compute(
+        Urgency::critical,
+        [area = std::move(area), duty, id] {
+          solver::Reply reply = area->answer(duty->common().question(), id);
+          return std::pair(std::move(reply.answer), pack(reply.detail));
+        },
+        [this, duty, id](auto reply) {
+          publish(id, std::move(reply.second));
+          center::Response response;
+          *response.mutable_common()->mutable_answer() = std::move(reply.first);
+          site_.post.respond(duty, std::move(response));
+        });
+  }
+
+ private:
+  Site& site_;
+  SnapshotId snapshot_;
+  Held held_;
+};
+
+}  // namespace tieline::round

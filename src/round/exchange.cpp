@@ -1,0 +1,85 @@
+#include "round/exchange.hpp"
+
+namespace tieline::round {
+namespace {
+
+/// It lives as long as one of its calls or computations does.
+class Driver : public std::enable_shared_from_this<Driver> {
+ public:
+  Driver(Site& site, const Scope& scope, Details& details, Exchange exchange)
+      : site_(site), scope_(scope), details_(details), exchange_(std::move(exchange)) {}
+
+  void advance() {
+    const solver::AnswerId id{site_.runtime.random()};
+    scope_.compute(
+        exchange_.urgency,
+        [conductor = std::move(exchange_.conductor), results = std::exchange(results_, {}), id]() mutable {
+          solver::PerCenter<peer::Answer> answers;
+          for (const Result& result : results) {
+            answers[result.from().center] = result->common().answer();
+          }
+          Advanced advanced{.step = conductor->advance(answers, id), .conductor = std::move(conductor)};
+          advanced.detail = Details::pack(std::exchange(advanced.step.detail, std::nullopt));
+          if (advanced.step.questions.empty()) {
+            advanced.conductor.reset();
+          }
+          return advanced;
+        },
+        [self = shared_from_this(), id](Advanced advanced) { self->take(id, std::move(advanced)); });
+  }
+
+ private:
+  struct Advanced {
+    solver::Step step;
+    std::shared_ptr<solver::Conductor> conductor;
+    std::optional<std::string> detail;
+  };
+
+  void take(solver::AnswerId id, Advanced advanced) {
+    exchange_.conductor = std::move(advanced.conductor);
+    details_.publish(id, std::move(advanced.detail));
+    asked_ = advanced.step.questions.size();
+    for (auto& [center, question] : advanced.step.questions) {
+      ask(center, std::move(question));
+    }
+    exchange_.stepped(advanced.step, exchange_.answerers);
+  }
+
+  void ask(CenterId center, peer::Question question) {
+    Calls::Call call{.center = center,
+                     .errand = question.has_newton() ? Errand::newton : Errand::question,
+                     .done = [self = shared_from_this()](const Result& result) { self->answered(result); },
+                     .lost = exchange_.lost};
+    if (const auto last = exchange_.answerers.find(center);
+        question.has_newton() && last != exchange_.answerers.end()) {
+      call.preferred = last->second;
+    } else if (center == site_.self.center) {
+      call.preferred = site_.self.index;
+    }
+    *call.request.mutable_common()->mutable_question() = std::move(question);
+    site_.calls.start(scope_, exchange_.stamp, std::move(call));
+  }
+
+  void answered(const Result& result) {
+    exchange_.answerers[result.from().center] = result.from().index;
+    results_.push_back(result);
+    if (results_.size() == asked_) {
+      advance();
+    }
+  }
+
+  Site& site_;
+  const Scope& scope_;
+  Details& details_;
+  Exchange exchange_;
+  std::size_t asked_ = 0;
+  std::vector<Result> results_;
+};
+
+}  // namespace
+
+void run(Site& site, const Scope& scope, Details& details, Exchange exchange) {
+  std::make_shared<Driver>(site, scope, details, std::move(exchange))->advance();
+}
+
+}  // namespace tieline::round

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "round/details.hpp"
+
+namespace tieline::round {
+
+/// For each center, the index of one of its replicas.
+using Delegates = solver::PerCenter<std::uint32_t>;
+
+/// Drives one conductor to its end, taking its questions to the areas and their answers back.
+struct Exchange {
+  peer::Stamp stamp;
+  std::shared_ptr<solver::Conductor> conductor;
+  Urgency urgency = Urgency::critical;
+  /// Who answered last. A Newton question goes there again, since that replica has the factors.
+  Delegates answerers;
+  /// Sees every step. The last one has no questions.
+  std::function<void(solver::Step&, const Delegates& answerers)> stepped;
+  /// An area can no longer answer under this stamp.
+  Task lost;
+};
+
+/// The exchange ends early if `scope` does.
+void run(Site& site, const Scope& scope, Details& details, Exchange exchange);
+
+}  // namespace tieline::round

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "round/batches.hpp"
+
+namespace tieline::round {
+
+/// Spreads this center's batches over its replicas, and joins their results into the center's manifest. A replica
+/// becomes a lead by being asked for that manifest.
+class Lead {
+ public:
+  Lead(const Solve& solve, Batches& batches) : solve_(solve), batches_(batches) {}
+
+  void serve(const Duty& duty);
+
+ private:
+  struct Joined {
+    std::string digest;
+    /// As each center gets it: with only its own answers.
+    solver::PerCenter<peer::Manifest> copies;
+  };
+
+  struct Worker {
+    std::deque<std::uint32_t> waiting;
+    int running = 0;
+  };
+
+  static Joined join(const std::vector<std::shared_ptr<const peer::Manifest>>& parts, const solver::AreaSolver& solver,
+                     const Membership& membership);
+
+  void start(std::shared_ptr<const solver::AreaSolver> solver);
+  void dispatch();
+  [[nodiscard]] std::optional<std::uint32_t> next_for(Worker& worker);
+  void give(std::uint32_t replica, std::uint32_t batch);
+  void finish();
+
+  const Solve& solve_;
+  Batches& batches_;
+  std::shared_ptr<const solver::AreaSolver> solver_;
+  std::vector<Worker> workers_;
+  Later<Joined> joined_;
+};
+
+}  // namespace tieline::round

@@ -1,0 +1,169 @@
+#include "round/liveness.hpp"
+
+#include <algorithm>
+
+namespace tieline::round {
+namespace {
+
+using namespace std::chrono_literals;
+using std::chrono::microseconds;
+
+/// Covers the scheduling of a protocol thread on a busy machine.
+constexpr Duration least_patience = 80ms;
+constexpr Duration first_patience = 250ms;
+constexpr Duration silent_probe_period = 400ms;
+constexpr Duration gone_after = 1s;
+constexpr Duration lagging_for = 3s;
+constexpr Duration long_pause = 500ms;
+
+}  // namespace
+
+void Usual::add(Duration sample) {
+  if (samples++ == 0) {
+    mean = sample;
+    spread = sample / 4;
+    return;
+  }
+  spread += (std::chrono::abs(sample - mean) - spread) / 4;
+  mean += (sample - mean) / 8;
+}
+
+Liveness::Liveness(const Rounds::Context& context, Post& post) : context_(context), post_(post) {
+  for (const ReplicaId replica : context.membership.replicas()) {
+    peers_[replica];
+    round_trips_[replica.center];
+  }
+}
+
+Duration Liveness::patience(CenterId center) const {
+  const Usual& round_trip = round_trips_.at(center);
+  return round_trip.samples == 0 ? first_patience : least_patience + round_trip.mean + 4 * round_trip.spread;
+}
+
+bool Liveness::trusted(ReplicaId replica) const {
+  return !peers_.at(replica).silent && post_.connected(replica);
+}
+
+bool Liveness::gone(ReplicaId replica) const {
+  const Peer& peer = peers_.at(replica);
+  return !post_.connected(replica) ||
+         (peer.silent && peer.waiting_since &&
+          context_.runtime.now() - *peer.waiting_since > gone_after + patience(replica.center));
+}
+
+bool Liveness::lagging(ReplicaId replica) const {
+  return context_.runtime.now() < peers_.at(replica).lagging_until;
+}
+
+bool Liveness::outlived(ReplicaId replica, ReplicaId silent) const {
+  const std::optional<Instant>& stopped = peers_.at(silent).waiting_since;
+  return replica == context_.self || !post_.connected(silent) || !stopped || peers_.at(replica).heard_at > *stopped;
+}
+
+bool Liveness::reachable(const Center& center) const {
+  std::uint32_t answering = 0;
+  for (std::uint32_t index = 0; index < center.replicas; ++index) {
+    answering += trusted({center.id, index}) ? 1 : 0;
+  }
+  return answering >= center.majority();
+}
+
+bool Liveness::quorum_reachable() const {
+  const auto& centers = context_.membership.centers;
+  return 2 * std::ranges::count_if(centers, [this](const Center& center) { return reachable(center); }) >
+         std::ssize(centers);
+}
+
+void Liveness::probe(ReplicaId replica, std::span<const std::uint64_t> nonces) {
+  if (!post_.connected(replica)) {
+    return;
+  }
+  Peer& peer = peers_.at(replica);
+  peer.probed_at = context_.runtime.now();
+  if (!peer.waiting_since && replica != context_.self) {
+    peer.waiting_since = peer.probed_at;
+  }
+  peer::RoundMessage message;
+  message.mutable_probe()->set_sent_us(std::chrono::ceil<microseconds>(peer.probed_at.time_since_epoch()).count());
+  message.mutable_probe()->mutable_nonces()->Add(nonces.begin(), nonces.end());
+  post_.count("probe");
+  post_.send(replica, std::move(message));
+}
+
+void Liveness::watch(ReplicaId replica, Duration recently) {
+  const Peer& peer = peers_.at(replica);
+  if (replica != context_.self && !peer.waiting_since && peer.heard_at < context_.runtime.now() - recently) {
+    probe(replica, {});
+  }
+}
+
+void Liveness::watch_all(Duration recently) {
+  for (const auto& [replica, peer] : peers_) {
+    watch(replica, recently);
+  }
+}
+
+void Liveness::heard(ReplicaId replica) {
+  Peer& peer = peers_.at(replica);
+  peer.heard_at = context_.runtime.now();
+  peer.waiting_since.reset();
+  peer.silent = false;
+}
+
+Instant Liveness::replied(ReplicaId replica, const peer::Probe& reply) {
+  const Instant sent_at{microseconds(reply.sent_us())};
+  if (replica != context_.self) {
+    // The cap keeps one pause from making us slow to notice the next, yet lets patience grow on a congested link.
+    const Duration sample = std::clamp(context_.runtime.now() - sent_at, Duration{}, 2 * patience(replica.center));
+    if (!gone(replica)) {
+      round_trips_.at(replica.center).add(sample);
+    }
+  }
+  heard(replica);
+  return sent_at;
+}
+
+void Liveness::mark_lagging(ReplicaId replica) {
+  peers_.at(replica).lagging_until = context_.runtime.now() + lagging_for;
+}
+
+void Liveness::tick(Duration stalled) {
+  if (stalled > long_pause) {
+    woke_at_ = context_.runtime.now();
+  }
+  for (auto& [replica, peer] : peers_) {
+    if (peer.waiting_since) {
+      peer.waiting_since = std::min(*peer.waiting_since + stalled, context_.runtime.now());
+    }
+    review(replica, peer);
+  }
+}
+
+void Liveness::rest() {
+  for (auto& [replica, peer] : peers_) {
+    peer.waiting_since.reset();
+  }
+}
+
+void Liveness::review(ReplicaId replica, Peer& peer) {
+  if (!peer.waiting_since && !peer.silent) {
+    return;
+  }
+  const Instant now = context_.runtime.now();
+  const Duration limit = patience(replica.center);
+  if (!peer.silent && now - *peer.waiting_since > limit / 2) {
+    // Should it turn out silent, we will already know which sibling can stand in.
+    for (const ReplicaId sibling : context_.membership.replicas_of(replica.center)) {
+      watch(sibling, now - *peer.waiting_since);
+    }
+  }
+  if (!peer.silent && now - *peer.waiting_since > limit) {
+    peer.silent = true;
+    post_.count("silent_replica");
+  }
+  if (now - peer.probed_at > (peer.silent ? silent_probe_period : limit * 2 / 3)) {
+    probe(replica, {});
+  }
+}
+
+}  // namespace tieline::round

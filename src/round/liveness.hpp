@@ -1,0 +1,78 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+
+#include "round/post.hpp"
+
+namespace tieline::round {
+
+/// A running mean of durations and of their distance from it.
+struct Usual {
+  Duration mean{};
+  Duration spread{};
+  int samples = 0;
+
+  void add(Duration sample);
+};
+
+/// Which replicas answer. Only a reply counts as a sign of life, since it shows that both directions work. Whatever
+/// this concludes steers where work goes and who is listed as missing, and never a result.
+class Liveness {
+ public:
+  Liveness(const Rounds::Context& context, Post& post);
+
+  /// How long a probe to that center may go unanswered. It follows the measured round trip.
+  [[nodiscard]] Duration patience(CenterId center) const;
+  /// Connected, and not silent. A silent replica stays so from one snapshot to the next, until it replies.
+  [[nodiscard]] bool trusted(ReplicaId replica) const;
+  /// Down, or silent for much longer than a busy machine explains.
+  [[nodiscard]] bool gone(ReplicaId replica) const;
+  /// It lately lost a race with a sibling, or declined work.
+  [[nodiscard]] bool lagging(ReplicaId replica) const;
+  /// Whether `replica` has replied since `silent` stopped. If not, their center or the way to it may be the cause.
+  [[nodiscard]] bool outlived(ReplicaId replica, ReplicaId silent) const;
+  /// A majority of its replicas is trusted.
+  [[nodiscard]] bool reachable(const Center& center) const;
+  [[nodiscard]] bool quorum_reachable() const;
+  [[nodiscard]] Instant heard_at(ReplicaId replica) const { return peers_.at(replica).heard_at; }
+  /// When this replica itself last came out of a long pause.
+  [[nodiscard]] std::optional<Instant> woke_at() const { return woke_at_; }
+
+  /// Also asks whether the requests with these nonces are being served.
+  void probe(ReplicaId replica, std::span<const std::uint64_t> nonces);
+  /// Probes, unless a probe is under way or the replica has replied within `recently`.
+  void watch(ReplicaId replica, Duration recently);
+  void watch_all(Duration recently);
+  void heard(ReplicaId replica);
+  /// Gives the time at which the probe was sent.
+  Instant replied(ReplicaId replica, const peer::Probe& reply);
+  void mark_lagging(ReplicaId replica);
+
+  /// `stalled` is the time for which this replica did not run, which it must not hold against others.
+  void tick(Duration stalled);
+  /// Ticks stop while there is nothing to do.
+  void rest();
+
+ private:
+  struct Peer {
+    Instant heard_at = Instant::min();
+    Instant probed_at{};
+    std::optional<Instant> waiting_since;  ///< The first probe since the last reply.
+    Instant lagging_until = Instant::min();
+    bool silent = false;
+  };
+
+  void review(ReplicaId replica, Peer& peer);
+
+  const Rounds::Context& context_;
+  Post& post_;
+  std::map<ReplicaId, Peer> peers_;
+  std::map<CenterId, Usual> round_trips_;
+  std::optional<Instant> woke_at_;
+};
+
+}  // namespace tieline::round

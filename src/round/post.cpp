@@ -1,0 +1,124 @@
+#include "round/post.hpp"
+
+#include "base/check.hpp"
+
+namespace tieline::round {
+namespace {
+
+/// A probe's reply may overtake a response this long. The request then counts as being served for as long as the
+/// response would take at 2 Mbit/s, or a slow link would be asked to carry it again and again.
+constexpr std::int64_t overtaken_bytes = 60'000;
+constexpr Duration slowest_byte = std::chrono::microseconds(4);
+
+}  // namespace
+
+peer::RoundMessage about(SnapshotId snapshot) {
+  peer::RoundMessage message;
+  message.set_snapshot(raw(snapshot));
+  return message;
+}
+
+Post::Post(const Rounds::Context& context, const Rounds::Events& events)
+    : context_(context), events_(events), siblings_(context.membership.replicas_of(context.self.center)) {
+  std::erase(siblings_, context.self);
+}
+
+bool Post::connected(ReplicaId replica) const {
+  return replica == context_.self ||
+         (inside(replica) ? context_.crew.connected(replica) : context_.peers.connected(replica));
+}
+
+void Post::count(std::string_view what) const {
+  if (events_.counted) {
+    events_.counted(what);
+  }
+}
+
+// All traffic to one replica takes one link, so that a probe does not overtake the request that it asks about.
+void Post::send(std::span<const ReplicaId> to, peer::RoundMessage message) {
+  std::vector<ReplicaId> near;
+  std::vector<ReplicaId> far;
+  for (const ReplicaId replica : to) {
+    (inside(replica) ? near : far).push_back(replica);
+  }
+  if (!near.empty()) {
+    center::CrewMessage wrapped;
+    *wrapped.mutable_common() = message;
+    context_.crew.send(near, std::move(wrapped));
+  }
+  if (!far.empty()) {
+    context_.peers.send(far, std::move(message));
+  }
+}
+
+void Post::send(ReplicaId to, center::Request request) {
+  const SnapshotId snapshot{request.common().stamp().snapshot()};
+  if (inside(to)) {
+    center::CrewMessage message;
+    message.set_snapshot(raw(snapshot));
+    *message.mutable_request() = std::move(request);
+    context_.crew.send(to, std::move(message));
+    return;
+  }
+  check(request.kind_case() == center::Request::KIND_NOT_SET, "a sibling's request stays in the center");
+  peer::RoundMessage message = about(snapshot);
+  *message.mutable_request() = std::move(*request.mutable_common());
+  context_.peers.send(to, std::move(message));
+}
+
+void Post::tell_siblings(center::CrewMessage message) {
+  if (!siblings_.empty()) {
+    context_.crew.send(siblings_, std::move(message));
+  }
+}
+
+bool Post::active(const Service& service) const {
+  return !service.request.expired() || context_.runtime.now() < service.in_transit_until;
+}
+
+Asked Post::take(ReplicaId from, center::Request request) {
+  Service& service = serving_[{from, request.common().nonce()}];
+  if (active(service)) {
+    return nullptr;
+  }
+  auto asked = std::make_shared<const Received<center::Request>>(from, std::move(request));
+  service.request = asked;
+  return asked;
+}
+
+bool Post::serving(ReplicaId from, std::uint64_t nonce) const {
+  const auto found = serving_.find({from, nonce});
+  return found != serving_.end() && active(found->second);
+}
+
+void Post::decline(const Received<center::Request>& asked, peer::Excuse excuse) {
+  center::Response response;
+  response.mutable_common()->set_excuse(excuse);
+  respond(asked, std::move(response));
+}
+
+void Post::forget_abandoned() {
+  std::erase_if(serving_, [this](const auto& entry) { return !active(entry.second); });
+}
+
+void Post::respond(const Received<center::Request>& asked, center::Response response) {
+  const peer::Request& request = asked.message.common();
+  const auto bytes = static_cast<std::int64_t>(response.ByteSizeLong());
+  serving_[{asked.from, request.nonce()}] = {
+      .in_transit_until = context_.runtime.now() + (bytes > overtaken_bytes ? bytes * slowest_byte : Duration{})};
+  response.mutable_common()->set_nonce(request.nonce());
+  *response.mutable_common()->mutable_stamp() = request.stamp();
+  if (inside(asked.from)) {
+    center::CrewMessage message;
+    message.set_snapshot(request.stamp().snapshot());
+    *message.mutable_response() = std::move(response);
+    context_.crew.send(asked.from, std::move(message));
+    return;
+  }
+  check(response.kind_case() == center::Response::KIND_NOT_SET, "a response to a sibling stays in the center");
+  peer::RoundMessage message = about(SnapshotId{request.stamp().snapshot()});
+  *message.mutable_response() = std::move(*response.mutable_common());
+  context_.peers.send(asked.from, std::move(message));
+}
+
+}  // namespace tieline::round

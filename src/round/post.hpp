@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "round/pin.hpp"
+#include "round/round.hpp"
+
+namespace tieline::round {
+
+peer::RoundMessage about(SnapshotId snapshot);
+
+/// The one way out of a replica's rounds. It sees to it that only `peer` messages leave the center, and it knows
+/// which requests are being served.
+class Post {
+ public:
+  Post(const Rounds::Context& context, const Rounds::Events& events);
+
+  [[nodiscard]] bool connected(ReplicaId replica) const;
+  /// The other replicas of this center.
+  [[nodiscard]] std::span<const ReplicaId> siblings() const { return siblings_; }
+  void count(std::string_view what) const;
+
+  void send(std::span<const ReplicaId> to, peer::RoundMessage message);
+  void send(ReplicaId to, peer::RoundMessage message) { send(std::span(&to, 1), std::move(message)); }
+  void send(ReplicaId to, center::Request request);
+  void tell_siblings(center::CrewMessage message);
+
+  /// Null for a copy of a request that is being served.
+  Asked take(ReplicaId from, center::Request request);
+  [[nodiscard]] bool serving(ReplicaId from, std::uint64_t nonce) const;
+  void respond(const Duty& duty, center::Response response) { respond(duty.received(), std::move(response)); }
+  void decline(const Received<center::Request>& asked, peer::Excuse excuse);
+  void forget_abandoned();
+
+ private:
+  struct Service {
+    Asked::weak_type request;
+    Instant in_transit_until = Instant::min();
+  };
+
+  [[nodiscard]] bool active(const Service& service) const;
+  void respond(const Received<center::Request>& asked, center::Response response);
+  [[nodiscard]] bool inside(ReplicaId replica) const { return replica.center == context_.self.center; }
+
+  const Rounds::Context& context_;
+  const Rounds::Events& events_;
+  std::vector<ReplicaId> siblings_;
+  std::map<std::pair<ReplicaId, std::uint64_t>, Service> serving_;
+};
+
+}  // namespace tieline::round

@@ -1,0 +1,291 @@
+#include "round/round.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "round/snapshot_round.hpp"
+
+namespace tieline::round {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration tick_period = 20ms;
+/// A tick that comes this much too late shows that this replica itself did not run.
+constexpr Duration tick_slack = 30ms;
+/// Beyond this, only this center's own submissions open a round.
+constexpr std::size_t most_rounds = 4096;
+constexpr std::size_t most_prepared = 3;
+constexpr int most_inquiries = 8;
+constexpr Duration catch_up_period = 100ms;
+constexpr Duration overdue_catch_up_period = 2s;
+/// Replicas register a model one after the other, so that the first usually spares the rest.
+constexpr Duration registration_turn = 2s;
+
+std::optional<SnapshotId> subject(const peer::Record& record) {
+  if (record.has_published()) {
+    return SnapshotId{record.published().snapshot()};
+  }
+  return record.has_incomplete() ? std::optional(SnapshotId{record.incomplete().snapshot()}) : std::nullopt;
+}
+
+/// The sender of these waits for the snapshot's outcome, and would go on asking.
+bool awaits_outcome(const peer::RoundMessage& message) {
+  return message.has_want_announcement() || message.has_combine() || message.has_inquiry();
+}
+
+class ReplicaRounds final : public Rounds {
+ public:
+  ReplicaRounds(Context context, Events events) : site_(std::move(context), std::move(events)), scope_(site_.runtime) {}
+  ReplicaRounds(const ReplicaRounds&) = delete;
+  ReplicaRounds& operator=(const ReplicaRounds&) = delete;
+  ~ReplicaRounds() override { site_.closing = true; }
+
+  void start() override {
+    started_ = true;
+    if (const auto latest = site_.ledger.latest_published()) {
+      latest_published_ = *subject(latest->record);
+    }
+    for (const Task& task : std::exchange(before_start_, {})) {
+      task();
+    }
+  }
+
+  void receive(ReplicaId from, peer::RoundMessage message) override {
+    if (!started_ || !member(from)) {
+      return;
+    }
+    const SnapshotId snapshot{message.snapshot()};
+    if (message.has_probe()) {
+      answer_probe(from, message.probe());
+    } else if (message.has_probe_reply()) {
+      site_.calls.probe_replied(from, message.probe_reply());
+    } else if (message.has_request()) {
+      center::Request request;
+      *request.mutable_common() = std::move(*message.mutable_request());
+      serve(from, std::move(request));
+    } else if (message.has_response()) {
+      center::Response response;
+      *response.mutable_common() = std::move(*message.mutable_response());
+      site_.calls.receive(from, std::move(response));
+    } else if (message.has_decided()) {
+      site_.liveness.heard(from);
+      if (rounds_.contains(snapshot)) {
+        catch_up(catch_up_period);
+      }
+    } else if (SnapshotRound* round = open(snapshot, rounds_.size() < most_rounds)) {
+      round->receive(from, std::move(message));
+    } else if (awaits_outcome(message)) {
+      tell_decided(from, snapshot);
+    }
+  }
+
+  void receive(ReplicaId from, center::CrewMessage message) override {
+    if (!started_ || !member(from)) {
+      return;
+    }
+    if (message.has_common()) {
+      receive(from, std::move(*message.mutable_common()));
+    } else if (message.has_request()) {
+      serve(from, std::move(*message.mutable_request()));
+    } else if (message.has_response()) {
+      site_.calls.receive(from, std::move(*message.mutable_response()));
+    } else if (SnapshotRound* round = open(SnapshotId{message.snapshot()}, rounds_.size() < most_rounds)) {
+      round->receive(std::move(message));
+    }
+  }
+
+  void confirmed(SnapshotId snapshot, const Digest& submission) override {
+    if (!started_) {
+      before_start_.emplace_back([this, snapshot, submission] { confirmed(snapshot, submission); });
+    } else if (SnapshotRound* round = open(snapshot, true)) {
+      round->confirmed(submission);
+      if (std::ranges::count_if(rounds_, [](const auto& each) { return !each.second.over(); }) <= most_prepared) {
+        round->prepare();
+      }
+    } else if (const auto outcome = site_.ledger.outcome(snapshot)) {
+      settle(snapshot, outcome->record);
+    }
+  }
+
+  void model(const Digest& model) override {
+    if (!started_) {
+      before_start_.emplace_back([this, model] { this->model(model); });
+      return;
+    }
+    peer::Record record;
+    record.mutable_model_registered()->set_center(raw(site_.self.center));
+    record.mutable_model_registered()->set_model(model.bytes());
+    scope_.after(site_.self.index * registration_turn, [this, record] { site_.ledger.propose(record); });
+  }
+
+  void decided(const ledger::Entry& entry) override {
+    const auto snapshot = subject(entry.record);
+    if (!snapshot) {
+      return;
+    }
+    if (!started_) {
+      before_start_.emplace_back([this, snapshot] { settle(*snapshot, site_.ledger.outcome(*snapshot)->record); });
+      return;
+    }
+    settle(*snapshot, entry.record);
+    if (const auto round = rounds_.extract(*snapshot); round && site_.events.finished) {
+      site_.events.finished(round.mapped().decided());
+    }
+    if (entry.record.has_published()) {
+      latest_published_ = *snapshot;
+      std::for_each(rounds_.begin(), rounds_.lower_bound(*snapshot), [](auto& lower) { lower.second.supersede(); });
+    }
+    // The entries that follow at once may decide the next snapshot too.
+    scope_.after({}, [this] { choose(); });
+  }
+
+  [[nodiscard]] std::optional<Pending> pending(SnapshotId snapshot) const override {
+    const auto found = rounds_.find(snapshot);
+    return found == rounds_.end() ? std::nullopt : std::optional(found->second.pending());
+  }
+
+  [[nodiscard]] std::vector<Pending> all_pending() const override {
+    std::vector<Pending> all;
+    all.reserve(rounds_.size());
+    for (const auto& [snapshot, round] : rounds_) {
+      all.push_back(round.pending());
+    }
+    return all;
+  }
+
+ private:
+  [[nodiscard]] bool member(ReplicaId replica) const {
+    const Center* center = site_.membership.find(replica.center);
+    return center != nullptr && replica.index < center->replicas;
+  }
+
+  /// Null if the snapshot is decided. The first word of a snapshot starts its deadline clock.
+  SnapshotRound* open(SnapshotId snapshot, bool may_create) {
+    if (const auto found = rounds_.find(snapshot); found != rounds_.end()) {
+      return &found->second;
+    }
+    if (!may_create || raw(snapshot) == 0 || site_.ledger.outcome(snapshot)) {
+      return nullptr;
+    }
+    SnapshotRound& round = rounds_.try_emplace(snapshot, site_, snapshot, [this] { choose(); }).first->second;
+    if (snapshot < latest_published_) {
+      round.supersede();
+    }
+    if (!ticked_at_) {
+      schedule_tick();
+    }
+    return &round;
+  }
+
+  /// The snapshot in hand finishes first. Then the highest that all have announced starts, and overtakes the others.
+  void choose() {
+    if (const auto found = rounds_.find(in_hand_); found != rounds_.end() && found->second.solvable()) {
+      return;
+    }
+    const auto next =
+        std::find_if(rounds_.rbegin(), rounds_.rend(), [](const auto& each) { return each.second.solvable(); });
+    if (next == rounds_.rend()) {
+      return;
+    }
+    in_hand_ = next->first;
+    next->second.begin();
+    std::for_each(std::next(next), rounds_.rend(), [](auto& lower) {
+      if (lower.second.solvable() && !lower.second.under_way()) {
+        lower.second.supersede();
+      }
+    });
+  }
+
+  void serve(ReplicaId from, center::Request request) {
+    const SnapshotId snapshot{request.common().stamp().snapshot()};
+    if (SnapshotRound* round = open(snapshot, rounds_.size() < most_rounds)) {
+      if (const Asked asked = site_.post.take(from, std::move(request))) {
+        round->serve(asked);
+      }
+    } else {
+      tell_decided(from, snapshot);
+    }
+  }
+
+  void answer_probe(ReplicaId from, const peer::Probe& probe) {
+    peer::RoundMessage message;
+    message.mutable_probe_reply()->set_sent_us(probe.sent_us());
+    for (const std::uint64_t nonce : probe.nonces()) {
+      if (!site_.post.serving(from, nonce)) {
+        message.mutable_probe_reply()->add_nonces(nonce);
+      }
+    }
+    site_.post.send(from, std::move(message));
+  }
+
+  void tell_decided(ReplicaId replica, SnapshotId snapshot) {
+    peer::RoundMessage message = about(snapshot);
+    message.mutable_decided();
+    site_.post.send(replica, std::move(message));
+  }
+
+  void catch_up(Duration period) {
+    if (site_.runtime.now() - period >= caught_up_at_) {
+      caught_up_at_ = site_.runtime.now();
+      site_.ledger.catch_up();
+    }
+  }
+
+  void settle(SnapshotId snapshot, const peer::Record& record) {
+    std::optional<Digest> seal;
+    for (const peer::SealedArea& area : record.published().areas()) {
+      if (CenterId{area.center()} == site_.self.center) {
+        seal = Digest::from_bytes(area.seal());
+      }
+    }
+    site_.vault.settle(snapshot, seal);
+  }
+
+  void schedule_tick() {
+    ticked_at_ = site_.runtime.now();
+    scope_.after(tick_period, [this] { tick(); });
+  }
+
+  void tick() {
+    const Duration delay = site_.runtime.now() - *ticked_at_ - tick_period;
+    if (!rounds_.empty()) {
+      site_.liveness.tick(delay > tick_slack ? delay : Duration{});
+    }
+    int ended = 0;
+    for (auto& [snapshot, round] : rounds_) {
+      round.tick(ended < most_inquiries);
+      ended += round.over() ? 1 : 0;
+    }
+    if (ended > 0) {
+      catch_up(overdue_catch_up_period);
+    }
+    choose();
+    site_.calls.tick();
+    site_.post.forget_abandoned();
+    if (rounds_.empty()) {
+      ticked_at_.reset();
+      site_.liveness.rest();
+    } else {
+      schedule_tick();
+    }
+  }
+
+  Site site_;
+  bool started_ = false;
+  std::vector<Task> before_start_;
+  std::map<SnapshotId, SnapshotRound> rounds_;
+  SnapshotId in_hand_{};
+  SnapshotId latest_published_{};
+  std::optional<Instant> ticked_at_;  ///< Unset while there is no round, so an idle replica sleeps.
+  Instant caught_up_at_ = Instant::min();
+  Scope scope_;
+};
+
+}  // namespace
+
+std::unique_ptr<Rounds> Rounds::create(Context context, Events events) {
+  return std::make_unique<ReplicaRounds>(std::move(context), std::move(events));
+}
+
+}  // namespace tieline::round

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <tuple>
+#include <vector>
+
+#include "round/calls.hpp"
+#include "round/liveness.hpp"
+#include "round/post.hpp"
+#include "round/round.hpp"
+
+namespace tieline::round {
+
+/// What all snapshots at one replica share.
+struct Site : Rounds::Context {
+  Site(Rounds::Context context, Rounds::Events handlers)
+      : Rounds::Context(std::move(context)),
+        events(std::move(handlers)),
+        post(*this, events),
+        liveness(*this, post),
+        calls(*this, post, liveness) {}
+
+  /// Frees large values away from the protocol thread.
+  template <typename... Values>
+  void discard(Values... values) {
+    if (!closing) {
+      auto heap = std::make_shared<std::optional<std::tuple<Values...>>>(std::in_place, std::move(values)...);
+      runtime.compute(Urgency::background, [heap] { heap->reset(); }, [] {});
+    }
+  }
+
+  [[nodiscard]] const Center& center() const { return membership.at(self.center); }
+
+  Rounds::Events events;
+  Post post;
+  Liveness liveness;
+  Calls calls;
+  std::string agreed_settings = settings_digest(membership, settings);
+  bool closing = false;
+};
+
+}  // namespace tieline::round

@@ -1,0 +1,121 @@
+#include "round/snapshot_round.hpp"
+
+#include <algorithm>
+
+namespace tieline::round {
+
+SnapshotRound::SnapshotRound(Site& site, SnapshotId snapshot, Task pinned)
+    : site_(site),
+      snapshot_(snapshot),
+      pinned_(std::move(pinned)),
+      began_at_(site.runtime.now()),
+      timeline_{.snapshot = snapshot},
+      order_(rendezvous_order(snapshot, site.membership)),
+      roll_(site, snapshot),
+      deadline_(site, snapshot, roll_, order_),
+      work_(std::make_unique<Work>(Work::Context{.site = site,
+                                                 .snapshot = snapshot,
+                                                 .roll = roll_,
+                                                 .deadline = deadline_,
+                                                 .order = order_,
+                                                 .reached = [this](std::string_view phase) { reached(phase); }})) {
+  work_->area().announcement([this](const peer::Announcement& own) {
+    reached("announced");
+    roll_.announce(own);
+    announced();
+  });
+}
+
+void SnapshotRound::reached(std::string_view phase) {
+  std::erase_if(timeline_.phases, [&](const Timeline::Phase& earlier) { return earlier.name == phase; });
+  timeline_.phases.push_back({phase, site_.runtime.now() - began_at_});
+}
+
+Timeline SnapshotRound::decided() {
+  reached("decided");
+  return std::move(timeline_);
+}
+
+void SnapshotRound::confirmed(const Digest& submission) {
+  deadline_.submitted();
+  if (!over()) {
+    work_->area().confirm(submission);
+  }
+}
+
+void SnapshotRound::prepare() {
+  if (!over()) {
+    work_->prepare();
+  }
+}
+
+void SnapshotRound::begin() {
+  work_->begin();
+}
+
+void SnapshotRound::announced() {
+  if (solvable() && pinned_) {
+    reached("pinned");
+    work_->pinned();
+    std::exchange(pinned_, nullptr)();
+  }
+}
+
+void SnapshotRound::serve(const Asked& asked) {
+  if (over()) {
+    site_.post.decline(*asked, peer::EXCUSE_BUSY);
+  } else {
+    work_->serve(asked);
+  }
+}
+
+void SnapshotRound::receive(ReplicaId from, peer::RoundMessage message) {
+  if (message.has_inquiry()) {
+    deadline_.testify_to(from);
+  } else if (message.has_testimony()) {
+    deadline_.receive(from, message.testimony());
+  } else if (over()) {
+    return;
+  } else if (message.has_announcement() && from.center == site_.self.center) {
+    // A sibling's word that the submission is confirmed is as good as the vault's.
+    if (const auto submission = Digest::from_bytes(message.announcement().submission())) {
+      confirmed(*submission);
+    }
+  } else if (message.has_announcement()) {
+    roll_.receive(from.center, message.announcement());
+    announced();
+  } else if (message.has_want_announcement()) {
+    roll_.repeat_to(from);
+  } else if (message.has_opened()) {
+    work_->receive(from, std::move(*message.mutable_opened()));
+  } else if (message.has_combine()) {
+    work_->combine();
+  } else if (message.has_base()) {
+    work_->receive(from, std::move(*message.mutable_base()));
+  } else if (message.has_best_base()) {
+    work_->receive(from, message.best_base());
+  }
+}
+
+void SnapshotRound::receive(center::CrewMessage message) {
+  if (over()) {
+    return;
+  }
+  if (message.has_detail()) {
+    work_->details().keep(std::move(*message.mutable_detail()));
+  } else if (message.has_finished()) {
+    work_->receive(std::move(*message.mutable_finished()));
+  }
+}
+
+void SnapshotRound::tick(bool may_inquire) {
+  deadline_.tick(may_inquire);
+  if (over()) {
+    work_.reset();
+    return;
+  }
+  roll_.tick(work_->behind());
+  work_->tick();
+}
+
+}  // namespace tieline::round

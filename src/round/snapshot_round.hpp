@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "round/work.hpp"
+
+namespace tieline::round {
+
+/// One undecided snapshot at one replica. It works on it until the deadline, and then sees to its refusal.
+class SnapshotRound {
+ public:
+  /// `pinned` is called once every center has announced.
+  SnapshotRound(Site& site, SnapshotId snapshot, Task pinned);
+  SnapshotRound(const SnapshotRound&) = delete;
+  SnapshotRound& operator=(const SnapshotRound&) = delete;
+
+  [[nodiscard]] bool over() const { return deadline_.over(); }
+  [[nodiscard]] bool solvable() const { return !over() && roll_.pin(); }
+  [[nodiscard]] bool under_way() const { return work_ && work_->under_way(); }
+  [[nodiscard]] Pending pending() const { return deadline_.pending(); }
+  /// Gives the finished timeline.
+  Timeline decided();
+
+  void confirmed(const Digest& submission);
+  /// As in Work.
+  void prepare();
+  void begin();
+  void supersede() { deadline_.supersede(); }
+
+  void serve(const Asked& asked);
+  void receive(ReplicaId from, peer::RoundMessage message);
+  void receive(center::CrewMessage message);
+  void tick(bool may_inquire);
+
+ private:
+  void announced();
+  void reached(std::string_view phase);
+
+  Site& site_;
+  SnapshotId snapshot_;
+  Task pinned_;
+  Instant began_at_;
+  Timeline timeline_;
+  std::vector<ReplicaId> order_;
+  Roll roll_;
+  Deadline deadline_;
+  std::unique_ptr<Work> work_;  ///< Freed by the first tick after the deadline is over.
+};
+
+}  // namespace tieline::round

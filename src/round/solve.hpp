@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "round/area.hpp"
+#include "round/details.hpp"
+
+namespace tieline::round {
+
+/// What the roles in one attempt at one replica share.
+struct Solve {
+  Site& site;
+  Area& area;
+  Details& details;
+  const Scope& scope;
+  std::shared_ptr<const peer::Base> base;
+  Instant deadline;
+  /// Notes the end of a phase in the snapshot's timeline.
+  std::function<void(std::string_view phase)> reached;
+  /// Gives up the attempt at this replica: something that it rests on is gone.
+  Task lost;
+  /// Tells how the vault took a seal.
+  std::function<void(store::Saved)> stored;
+
+  [[nodiscard]] const peer::Stamp& stamp() const { return base->stamp(); }
+  [[nodiscard]] SnapshotId snapshot() const { return SnapshotId{stamp().snapshot()}; }
+  [[nodiscard]] std::uint32_t lead_of(CenterId center) const { return base->leads().at(raw(center)); }
+
+  void call(Calls::Call call) const {
+    call.lost = lost;
+    site.calls.start(scope, stamp(), std::move(call));
+  }
+};
+
+}  // namespace tieline::round

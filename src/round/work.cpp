@@ -1,0 +1,268 @@
+#include "round/work.hpp"
+
+#include <algorithm>
+
+namespace tieline::round {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t most_held = 4096;
+/// A request that has waited this many times our patience for the pin or the base is better served by a sibling.
+constexpr int patiences_held = 8;
+/// The next two in order watch the combiner from the start. More join as time passes, in case those are down too.
+constexpr int first_watchers = 2;
+constexpr Duration watcher_joins_after = 300ms;
+
+}  // namespace
+
+Work::Work(Context context)
+    : context_(std::move(context)),
+      site_(context_.site),
+      area_(site_),
+      details_(site_, context_.snapshot),
+      scope_(site_.runtime) {}
+
+ReplicaId Work::first_trusted() const {
+  return *std::ranges::find_if(context_.order, [this](ReplicaId replica) { return site_.liveness.trusted(replica); });
+}
+
+peer::Stamp Work::best_base() const {
+  return base_ ? base_->stamp() : peer::Stamp();
+}
+
+void Work::prepare() {
+  if (std::exchange(prepared_, true)) {
+    return;
+  }
+  area_.open([this](const auto& open) {
+    context_.reached("opened");
+    peer::RoundMessage message = about(context_.snapshot);
+    message.mutable_opened()->set_submission(context_.roll.announcements().at(site_.self.center).submission());
+    *message.mutable_opened()->mutable_outline() = open->area_case->outline();
+    site_.post.send(first_trusted(), std::move(message));
+  });
+}
+
+void Work::begin() {
+  begun_at_ = watched_at_ = site_.runtime.now();
+  prepare();
+  watch_combiner();
+}
+
+void Work::combine() {
+  combine_when_pinned_ = !context_.roll.pin();
+  if (combiner_ || combine_when_pinned_) {
+    return;
+  }
+  under_way_ = true;
+  const auto rank = static_cast<std::uint32_t>(std::ranges::find(context_.order, site_.self) - context_.order.begin());
+  site_.post.count(rank == 0 ? "combined" : "combined_in_place_of_another");
+  combiner_ = std::make_unique<Combiner>(site_, context_.roll, details_, rank,
+                                         [this](auto base) { adopt(std::move(base), true); });
+  if (base_) {
+    combiner_->follow(base_);
+    return;
+  }
+  solver::PerCenter<Offer> offers;
+  for (const auto& [center, offer] : offers_) {
+    if (offer.first == context_.roll.announcements().at(center).submission()) {
+      offers[center] = offer.second;
+    }
+  }
+  combiner_->solve_base(std::move(offers));
+}
+
+void Work::pinned() {
+  if (auto early = std::exchange(early_base_, std::nullopt)) {
+    receive(early->from, std::move(early->message));
+  }
+  if (combine_when_pinned_) {
+    combine();
+  }
+  serve_held();
+}
+
+void Work::serve(const Asked& asked) {
+  under_way_ = true;
+  const peer::Stamp& stamp = asked->message.common().stamp();
+  const auto& pin = context_.roll.pin();
+  if (pin && !same(pin_stamp(stamp), *pin)) {
+    site_.post.count("dropped_for_pin");
+  } else if (!asked->message.has_details() && !site_.liveness.reachable(site_.center())) {
+    // Its siblings would not get the details of its answers, and it could not seal them.
+    site_.post.decline(*asked, peer::EXCUSE_BUSY);
+  } else if (!pin || better_base(stamp, best_base())) {
+    if (held_.size() < most_held) {
+      held_.push_back({asked, site_.runtime.now()});
+    }
+  } else if (const auto duty = Duty::against(*pin, asked)) {
+    serve_base_case(*duty);
+  } else if (const auto outage_duty = Duty::against(best_base(), asked); !outage_duty) {
+    site_.post.count("dropped_for_base");
+    compare_bases(asked->from);
+  } else if (attempt_) {
+    attempt_->serve(*outage_duty);
+  } else {
+    site_.post.decline(*asked, peer::EXCUSE_LOST);
+  }
+}
+
+void Work::serve_base_case(const Duty& duty) {
+  if (duty->has_details()) {
+    details_.serve(duty);
+  } else if (duty->common().has_question()) {
+    area_.open([this, duty](const auto& open) { details_.answer(scope_, duty, open->area_case); });
+  } else if (duty->common().has_outline()) {
+    area_.open([this, duty](const auto& open) {
+      center::Response response;
+      *response.mutable_common()->mutable_outline() = open->area_case->outline();
+      site_.post.respond(duty, std::move(response));
+    });
+  }
+}
+
+void Work::serve_held() {
+  for (const Held& held : std::exchange(held_, {})) {
+    serve(held.asked);
+  }
+}
+
+// The first replica of a center to have its area open is a good one to ask.
+void Work::receive(ReplicaId from, peer::Opened opened) {
+  const Offer offer{from.index, share(std::move(*opened.mutable_outline()))};
+  offers_.try_emplace(from.center, opened.submission(), offer);
+  if (combiner_ && opened.submission() == context_.roll.announcements().at(from.center).submission()) {
+    combiner_->offer(from.center, offer);
+  }
+}
+
+void Work::receive(ReplicaId from, peer::Base base) {
+  const auto& pin = context_.roll.pin();
+  if (!pin) {
+    early_base_ = {from, std::move(base)};
+  } else if (same(pin_stamp(base.stamp()), *pin)) {
+    adopt(share(std::move(base)), from.center != site_.self.center);
+  } else {
+    site_.post.count("dropped_for_pin");
+  }
+}
+
+void Work::adopt(std::shared_ptr<const peer::Base> base, bool relay) {
+  if (!better_base(base->stamp(), best_base())) {
+    return;
+  }
+  if (base_) {
+    site_.post.count("base_replaced");
+  }
+  under_way_ = true;
+  base_ = std::move(base);
+  context_.reached("base");
+  if (relay) {
+    peer::RoundMessage message = about(context_.snapshot);
+    *message.mutable_base() = *base_;
+    site_.post.send(site_.post.siblings(), std::move(message));
+  }
+  attempt_scope_ = std::make_unique<Scope>(site_.runtime);
+  // Requests that the attempt held are sent again when their callers probe, and are then declined.
+  const Task give_up = [this] {
+    site_.post.count("attempt_lost");
+    attempt_scope_.reset();
+    attempt_.reset();
+  };
+  attempt_ =
+      std::make_unique<Attempt>(Solve{.site = site_,
+                                      .area = area_,
+                                      .details = details_,
+                                      .scope = *attempt_scope_,
+                                      .base = base_,
+                                      .deadline = context_.deadline.at(),
+                                      .reached = context_.reached,
+                                      .lost = give_up,
+                                      .stored = [this](store::Saved saved) { context_.deadline.stored(saved); }});
+  if (combiner_) {
+    combiner_->follow(base_);
+  }
+  serve_held();
+}
+
+void Work::receive(ReplicaId from, const peer::Stamp& best_base) {
+  if (better_base(this->best_base(), best_base)) {
+    peer::RoundMessage message = about(context_.snapshot);
+    *message.mutable_base() = *base_;
+    site_.post.count("base_resent");
+    site_.post.send(from, std::move(message));
+  } else if (better_base(best_base, this->best_base())) {
+    compare_bases(from);
+  }
+}
+
+// A base is large, so one request for it is under way at a time.
+void Work::compare_bases(ReplicaId with) {
+  const Instant now = site_.runtime.now();
+  if (compared_at_ && now - *compared_at_ < site_.liveness.patience(with.center)) {
+    return;
+  }
+  compared_at_ = now;
+  peer::RoundMessage message = about(context_.snapshot);
+  *message.mutable_best_base() = best_base();
+  site_.post.send(with, std::move(message));
+}
+
+void Work::receive(center::FinishedBatch finished) {
+  if (attempt_) {
+    attempt_->keep(std::move(finished));
+  }
+}
+
+void Work::tick() {
+  review_held();
+  watch_combiner();
+}
+
+void Work::review_held() {
+  if (held_.empty()) {
+    return;
+  }
+  const auto patiences_waited = [this](const Held& held) {
+    return (site_.runtime.now() - held.since) / site_.liveness.patience(held.asked->from.center);
+  };
+  const Held& chosen = held_[site_.runtime.random() % held_.size()];
+  if (context_.roll.pin() && patiences_waited(chosen) >= 1) {
+    compare_bases(chosen.asked->from);
+  }
+  std::erase_if(held_, [&](const Held& held) {
+    const bool stale = patiences_waited(held) >= patiences_held;
+    if (stale) {
+      site_.post.decline(*held.asked, peer::EXCUSE_BUSY);
+    }
+    return stale;
+  });
+}
+
+void Work::watch_combiner() {
+  if (!begun_at_ || combiner_) {
+    return;
+  }
+  const Instant now = site_.runtime.now();
+  const Duration age = now - *begun_at_;
+  const auto ahead = std::count_if(context_.order.begin(), std::ranges::find(context_.order, site_.self),
+                                   [this](ReplicaId replica) { return site_.liveness.trusted(replica); });
+  // Those ahead may answer probes and still get nowhere, as when they cannot reach some center that we can.
+  if (age >= ahead * Duration(site_.settings.deadline) / 4) {
+    combine();
+    return;
+  }
+  const ReplicaId combiner = first_trusted();
+  const Duration period = std::max(site_.liveness.patience(combiner.center) / 2, age / 6);
+  if (age < (ahead - first_watchers) * watcher_joins_after || now - watched_at_ < period) {
+    return;
+  }
+  watched_at_ = now;
+  site_.liveness.watch(combiner, period / 2);
+  peer::RoundMessage message = about(context_.snapshot);
+  message.mutable_combine();
+  site_.post.send(combiner, std::move(message));
+}
+
+}  // namespace tieline::round

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "round/attempt.hpp"
+#include "round/combiner.hpp"
+#include "round/deadline.hpp"
+
+namespace tieline::round {
+
+/// All the solving that one replica does for one snapshot. It checks each request's stamp and hands it to its role.
+class Work {
+ public:
+  struct Context {
+    Site& site;
+    SnapshotId snapshot{};
+    Roll& roll;
+    Deadline& deadline;
+    std::span<const ReplicaId> order;
+    std::function<void(std::string_view phase)> reached;
+  };
+
+  explicit Work(Context context);
+
+  Area& area() { return area_; }
+  Details& details() { return details_; }
+  /// Some combiner has begun.
+  [[nodiscard]] bool under_way() const { return under_way_; }
+  /// Others are further, and wait for this replica.
+  [[nodiscard]] bool behind() const { return !held_.empty() || early_base_ || combine_when_pinned_; }
+
+  /// Opens the area ahead of need, and offers its outline to the combiner.
+  void prepare();
+  /// Makes it this replica's snapshot in hand: it combines it if it is first in order, or else watches who is.
+  void begin();
+  void combine();
+  /// Goes on with all that waited for the pin.
+  void pinned();
+
+  void serve(const Asked& asked);
+  void receive(ReplicaId from, peer::Opened opened);
+  void receive(ReplicaId from, peer::Base base);
+  void receive(ReplicaId from, const peer::Stamp& best_base);
+  void receive(center::FinishedBatch finished);
+  void tick();
+
+ private:
+  struct Held {
+    Asked asked;
+    Instant since;
+  };
+
+  [[nodiscard]] ReplicaId first_trusted() const;
+  [[nodiscard]] peer::Stamp best_base() const;
+  void serve_base_case(const Duty& duty);
+  void serve_held();
+  void adopt(std::shared_ptr<const peer::Base> base, bool relay);
+  void compare_bases(ReplicaId with);
+  void review_held();
+  void watch_combiner();
+
+  Context context_;
+  Site& site_;
+  Area area_;
+  Details details_;
+  bool under_way_ = false;
+  bool prepared_ = false;
+  bool combine_when_pinned_ = false;
+  std::optional<Instant> begun_at_;
+  Instant watched_at_;
+  std::optional<Instant> compared_at_;
+  std::vector<Held> held_;                                   ///< Requests that are ahead of this replica's pin or base.
+  solver::PerCenter<std::pair<std::string, Offer>> offers_;  ///< Each with the submission that it was made from.
+  std::optional<Received<peer::Base>> early_base_;
+  std::shared_ptr<const peer::Base> base_;
+  std::unique_ptr<Attempt> attempt_;  ///< Null with a base once the attempt is lost.
+  std::unique_ptr<Scope> attempt_scope_;
+  std::unique_ptr<Combiner> combiner_;
+  Scope scope_;
+};
+
+}  // namespace tieline::round
