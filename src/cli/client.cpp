@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/check.hpp"
-#include "node/files.hpp"
+#include "base/files.hpp"
 
 namespace tieline::cli {
 namespace {

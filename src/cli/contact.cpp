@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/check.hpp"
+#include "base/files.hpp"
 #include "cli/wording.hpp"
 #include "node/files.hpp"
 

@@ -1,6 +1,5 @@
 #include "cli/replay.hpp"
 
-#include <absl/strings/numbers.h>
 #include <absl/time/clock.h>
 #include <fmt/format.h>
 
@@ -12,9 +11,11 @@
 #include <thread>
 
 #include "base/check.hpp"
+#include "base/files.hpp"
 #include "cli/commands.hpp"
 #include "cli/contact.hpp"
 #include "cli/wording.hpp"
+#include "grid/study.hpp"
 #include "node/files.hpp"
 
 namespace tieline::cli {
@@ -29,7 +30,7 @@ constexpr std::uint64_t most_skipped_ids = 100'000;
 
 struct Member {
   std::string name;
-  fs::path snapshots;
+  std::map<SnapshotId, fs::path> snapshots;
   Contact contact;
   std::optional<std::string> model_version;
 };
@@ -43,19 +44,15 @@ struct Witness {
   std::string trouble;
 };
 
-std::set<std::uint64_t> file_numbers(const std::vector<Member>& members) {
-  std::set<std::uint64_t> numbers;
+std::set<SnapshotId> file_numbers(const std::vector<Member>& members) {
+  std::set<SnapshotId> numbers;
   for (const Member& member : members) {
-    std::error_code absent;
-    for (const fs::directory_entry& file : fs::directory_iterator(member.snapshots, absent)) {
-      if (std::uint64_t number = 0;
-          file.path().extension() == ".csv" && absl::SimpleAtoi(file.path().stem().string(), &number)) {
-        numbers.insert(number);
-      }
+    for (const auto& [number, file] : member.snapshots) {
+      numbers.insert(number);
     }
   }
   if (numbers.empty()) {
-    throw InputError(fmt::format("{} has no files 1.csv, 2.csv and so on", members.front().snapshots.string()));
+    throw InputError("no center has a folder snapshots/ with files 1.csv, 2.csv and so on");
   }
   return numbers;
 }
@@ -102,10 +99,13 @@ Witness take_part(Member& member, Submission submission, const std::function<boo
   return witness;
 }
 
-std::vector<Witness> play(std::vector<Member>& members, std::uint64_t id, std::uint64_t file, double patience_s) {
+std::vector<Witness> play(std::vector<Member>& members, std::uint64_t id, SnapshotId file, double patience_s) {
   std::vector<std::string> texts;
   std::ranges::transform(members, std::back_inserter(texts), [&](const Member& member) {
-    return read_file(member.snapshots / fmt::format("{}.csv", file));
+    if (!member.snapshots.contains(file)) {
+      throw InputError(fmt::format("{} has no snapshots/{}.csv, which another center has", member.name, raw(file)));
+    }
+    return read_file(member.snapshots.at(file));
   });
   const std::string measured_at = absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone());
   std::atomic<bool> refused = false;
@@ -189,11 +189,11 @@ bool replay(const ReplayOptions& options) {
   for (const Center& center : federation.membership.centers) {
     const fs::path folder = node::center_folder(options.federation, center.name);
     const std::vector<Endpoint> replicas = center_endpoints(folder, node::Role::submit);
-    members.push_back({center.name, folder / "snapshots", Contact(replicas)});
+    members.push_back({center.name, grid::snapshot_files(folder), Contact(replicas)});
     everyone.insert(everyone.end(), replicas.begin(), replicas.end());
   }
-  const std::set<std::uint64_t> numbers = file_numbers(members);
-  const std::vector<std::uint64_t> files(numbers.begin(), numbers.end());
+  const std::set<SnapshotId> numbers = file_numbers(members);
+  const std::vector<SnapshotId> files(numbers.begin(), numbers.end());
   const double patience_s = std::chrono::duration<double>(federation.settings.deadline).count() + grace_s;
   const auto period = std::chrono::duration_cast<Clock::duration>(std::chrono::duration<double>(options.period_s));
 

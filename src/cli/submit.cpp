@@ -1,10 +1,10 @@
 #include <fmt/format.h>
 
 #include "base/check.hpp"
+#include "base/files.hpp"
 #include "cli/commands.hpp"
 #include "cli/contact.hpp"
 #include "cli/wording.hpp"
-#include "node/files.hpp"
 
 namespace tieline::cli {
 namespace {

@@ -1,0 +1,47 @@
+// The banners that say when the page is not to be trusted as the present state of the grid.
+
+import { byId, html } from "./dom.js";
+import { explain } from "./snapshots.js";
+
+/** A solution is normally replaced when it is one cycle old, plus the time that the next one takes. */
+export const staleAfterS = (status) => 1.5 * status.cycle_s;
+
+function* alarms({ status, latest, problem }, ageS) {
+  if (problem) {
+    yield ["alarm", `NOT UPDATING: ${problem}`];
+  }
+  if (!status) {
+    return;
+  }
+  if (!latest) {
+    yield ["alarm", "NO SOLUTION has been read yet."];
+  } else if (ageS > staleAfterS(status)) {
+    yield ["alarm", `STALE: solution ${latest.solution.snapshot} is over ${staleAfterS(status)} s old.`];
+  }
+  const last = status.pending.findLast((state) => state.state === "incomplete" || state.overdue) ??
+    status.recent.find((state) => state.reason !== "superseded");
+  if (last && last.state !== "published") {
+    yield ["alarm", `SNAPSHOT ${last.snapshot} ${last.state === "pending" ? "IS OVERDUE" : "WAS REFUSED"}: ${explain(last)}.`];
+  }
+  if (latest?.possibly_stale) {
+    yield ["alarm", "POSSIBLY STALE: this replica cannot reach its siblings, so a newer solution may exist."];
+  }
+  const partial = latest?.solution.areas.filter((area) => area.partial).map((area) => area.center) ?? [];
+  if (partial.length) {
+    yield ["caution", `Partial snapshot from ${partial.join(", ")}: some values are the model's, not measured.`];
+  }
+  if (status.warnings.length) {
+    yield ["caution", `Warning: ${status.warnings.join("; ")}.`];
+  }
+}
+
+let shown = "";
+
+export function showAlarms(view, ageS) {
+  const all = [...alarms(view, ageS)];
+  if (JSON.stringify(all) !== shown) { // A screen reader speaks at every change.
+    shown = JSON.stringify(all);
+    byId("alarms").replaceChildren(...all.map(([level, text]) => html("p", { class: level }, `⚠ ${text}`)));
+  }
+  return all.some(([level]) => level === "alarm");
+}

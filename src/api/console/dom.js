@@ -1,0 +1,40 @@
+// Building elements and wording numbers. Text only ever becomes text nodes, so a name cannot become markup.
+
+export const byId = (id) => document.getElementById(id);
+
+function fill(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (name.startsWith("on")) {
+      element.addEventListener(name.slice(2), value);
+    } else {
+      element.setAttribute(name, value);
+    }
+  }
+  element.append(...children);
+  return element;
+}
+
+export const html = (tag, attributes = {}, ...children) => fill(document.createElement(tag), attributes, children);
+export const svg = (tag, attributes = {}, ...children) =>
+  fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+/** Replaces the children, and moves the keyboard's focus to the new element with the same data-focus. */
+export function redraw(parent, children) {
+  const focused = parent.contains(document.activeElement) ? document.activeElement.dataset.focus : undefined;
+  parent.replaceChildren(...children);
+  if (focused !== undefined) {
+    parent.querySelector(`[data-focus="${CSS.escape(focused)}"]`)?.focus({ preventScroll: true });
+  }
+}
+
+export const count = (number) => number.toLocaleString("en-US");
+export const fixed = (number, decimals) => (number === null ? "–" : number.toFixed(decimals));
+export const signed = (number, decimals) => (number > 0 ? "+" : "") + number.toFixed(decimals);
+export const words = (code) => code.replaceAll("_", " ");
+
+export function age(seconds) {
+  if (seconds < 120) {
+    return `${Math.floor(seconds)} s`;
+  }
+  return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}

@@ -1,0 +1,88 @@
+// What the solution means for this center: the tiles, and the tables of violations, unsolved outages and lost load.
+
+import { byId, count, fixed, html, words } from "./dom.js";
+import { openOutage } from "./outage.js";
+import { Table } from "./table.js";
+import { elementName, violationColumns } from "./violations.js";
+
+let reading = null;
+let names = new Map();
+
+const label = (row) => (row.contingency === null ? "base case" : names.get(row.contingency) ?? `${row.center} ${row.contingency}`);
+const searchText = (row) => `${label(row)} ${row.contingency ?? ""} ${row.center ?? ""}`;
+const identity = (found) => `${found.contingency} ${found.kind} ${found.element}`;
+
+function outageCell(row) {
+  if (row.contingency === null) {
+    return html("span", { class: "alarm-text" }, "base case");
+  }
+  const onclick = () => openOutage(row.contingency, label(row), reading);
+  return html("button", { class: "link", "data-focus": identity(row), onclick }, label(row));
+}
+
+const outageColumn = { title: "Outage", value: label, cell: outageCell };
+const tables = {
+  violations: new Table(byId("violations"), {
+    title: "Violations in this center", columns: [...violationColumns, outageColumn], sortBy: 0, pageSize: 16,
+    text: (found) => `${elementName(found)} ${found.kind} ${searchText(found)} ${found.isNew ? "new" : ""}`,
+    none: "None in the base case or after any solved outage.",
+  }),
+  unsolved: new Table(byId("unsolved"), {
+    title: "Outages without a solution",
+    columns: [outageColumn, { title: "Owner", value: (row) => row.center }, { title: "Reason", value: (row) => words(row.reason) }],
+    sortBy: 1, pageSize: 5, text: searchText, none: "Every outage of every center is solved.",
+  }),
+  losses: new Table(byId("losses"), {
+    title: "Outages that darken buses here",
+    columns: [
+      outageColumn,
+      { title: "Lost load", number: true, value: (row) => row.lost_load_mw, cell: (row) => `${fixed(row.lost_load_mw, 1)} MW` },
+      { title: "Dark buses", number: true, value: (row) => row.dark_buses },
+    ],
+    sortBy: 1, pageSize: 5, text: searchText, none: "None.",
+  }),
+  own: new Table(byId("own"), {
+    title: "This center's outages: look up a name or a key",
+    columns: [outageColumn, { title: "Key", value: (row) => row.contingency }],
+    sortBy: 0, pageSize: 5, text: searchText, none: "This center lists no outages.",
+  }),
+};
+
+function tile(title, figure, level, note) {
+  return html("div", { class: figure > 0 ? level : "" },
+    html("dt", {}, title), html("dd", { class: "figure" }, count(figure)), html("dd", { class: "note" }, note));
+}
+
+function showTiles({ solution, area }, previous) {
+  const after = area.violations.filter((found) => found.contingency !== null);
+  const fresh = previous ? `${count(after.filter((found) => found.isNew).length)} new since solution ${previous.snapshot}`
+    : "No earlier solution to compare with";
+  const shedding = area.losses.filter((loss) => loss.contingency !== null && loss.lost_load_mw > 0);
+  const worstMw = shedding.reduce((worst, loss) => Math.max(worst, loss.lost_load_mw), 0);
+  const counts = solution.contingencies;
+  byId("tiles").replaceChildren(
+    tile("Violations now", area.violations.length - after.length, "alarm", `${count(area.unrated_branches)} branches have no rating`),
+    tile("Violations after an outage", after.length, "caution", fresh),
+    tile("Outages without a solution", counts.no_solution, "alarm", `${count(counts.solved)} of ${count(counts.total)} solved, in all centers`),
+    tile("Outages that lose load here", shedding.length, "caution", `At worst ${fixed(worstMw, 1)} MW`),
+    tile("Load lost now, MW", Math.round(10 * area.lost_load_mw) / 10, "alarm", `Slack taken here: ${fixed(area.slack_mw, 1)} MW`));
+}
+
+/** `previous` is this center's part of the solution before, or null. */
+export function showFindings(latest, previous) {
+  reading = latest;
+  const { area } = latest;
+  names = new Map(area.contingencies.map((own) => [own.key, own.id]));
+  const known = previous && new Set(previous.violations.map(identity));
+  for (const found of area.violations) {
+    found.isNew = known !== null && !known.has(identity(found));
+  }
+  showTiles(latest, previous);
+  tables.violations.show(area.violations);
+  tables.unsolved.show(area.no_solution);
+  tables.losses.show(area.losses);
+  tables.own.show(area.contingencies.map((own) => ({ contingency: own.key, center: area.center })));
+}
+
+// An empty table must not read as a secure grid.
+Object.values(tables).forEach((table) => table.show([], "No solution has been read yet."));

@@ -1,0 +1,62 @@
+// Places the centers on the map. Centers share no geography, so only the pattern of their ties decides.
+
+const rounds = 300;
+
+/** The number of borders between every two centers. Centers that no ties join are set one further than the farthest. */
+function hops(size, links) {
+  const apart = Array.from({ length: size }, (_, i) => Array.from({ length: size }, (_, j) => (i === j ? 0 : Infinity)));
+  for (const [i, j] of links) {
+    apart[i][j] = apart[j][i] = 1;
+  }
+  for (let via = 0; via < size; via++) {
+    for (const row of apart) {
+      row.forEach((direct, j) => (row[j] = Math.min(direct, row[via] + apart[via][j])));
+    }
+  }
+  const farthest = Math.max(...apart.flat().filter(Number.isFinite));
+  return apart.map((row) => row.map((distance) => Math.min(distance, farthest + 1)));
+}
+
+/** Stress majorisation: each point moves to where the others, weighted by 1 / hops², would have it. */
+function relax(points, apart) {
+  points.forEach((point, i) => {
+    const sum = { x: 0, y: 0, weight: 0 };
+    points.forEach((other, j) => {
+      if (i !== j) {
+        const weight = apart[i][j] ** -2;
+        const stretch = apart[i][j] / (Math.hypot(point.x - other.x, point.y - other.y) || 1);
+        sum.x += weight * (other.x + stretch * (point.x - other.x));
+        sum.y += weight * (other.y + stretch * (point.y - other.y));
+        sum.weight += weight;
+      }
+    });
+    if (sum.weight > 0) {
+      Object.assign(point, { x: sum.x / sum.weight, y: sum.y / sum.weight });
+    }
+  });
+}
+
+/** Turns the points so that their long axis lies flat. */
+function level(points) {
+  const mean = (value) => points.reduce((sum, point) => sum + value(point), 0) / points.length;
+  const [x0, y0] = [mean(({ x }) => x), mean(({ y }) => y)];
+  const angle = Math.atan2(2 * mean(({ x, y }) => (x - x0) * (y - y0)), mean(({ x, y }) => (x - x0) ** 2 - (y - y0) ** 2)) / 2;
+  return points.map(({ x, y }) => ({ x: x * Math.cos(angle) + y * Math.sin(angle), y: y * Math.cos(angle) - x * Math.sin(angle) }));
+}
+
+/** Points in the unit square, the same for the same `links`, which are pairs of indices. */
+export function layOut(size, links) {
+  const apart = hops(size, links);
+  const ring = apart.map((_, i) => ({ x: Math.cos((2 * Math.PI * i) / size), y: Math.sin((2 * Math.PI * i) / size) }));
+  for (let round = 0; round < rounds; round++) {
+    relax(ring, apart);
+  }
+  const points = level(ring);
+  const scale = (axis) => {
+    const values = points.map((point) => point[axis]);
+    const [low, high] = [Math.min(...values), Math.max(...values)];
+    return values.map((value) => (high - low < 0.5 ? 0.5 : (value - low) / (high - low)));
+  };
+  const [xs, ys] = [scale("x"), scale("y")];
+  return xs.map((x, i) => ({ x, y: ys[i] }));
+}

@@ -1,0 +1,136 @@
+// Signs in, and keeps the page up to date.
+
+import { showAlarms, staleAfterS } from "./alarms.js";
+import { age, byId, html } from "./dom.js";
+import { showFindings } from "./findings.js";
+import { showMap } from "./map.js";
+import { follow, get, Refusal, token } from "./replica.js";
+import { showSnapshots } from "./snapshots.js";
+
+// Outcomes arrive as events. Polling is for who is in reach, and for a stream that has silently died.
+const pollMs = 3000;
+const areaLists = "ties,contingencies,violations,no_solution,losses";
+
+/** `latest` is the answer for the latest solution, with this center's `area` and the time `readAt`. */
+const view = { status: null, latest: null, problem: null };
+
+function tick() {
+  const { status, latest } = view;
+  // Whichever clock says more: the monotonic one stops while the computer sleeps, and the other can be set back.
+  const ageS = latest && latest.age_s + Math.max(performance.now() - latest.readAt.steady, Date.now() - latest.readAt.wall) / 1000;
+  const alarmed = showAlarms(view, ageS);
+  if (latest) {
+    byId("solution").replaceChildren("Solution ", html("strong", {}, `${latest.solution.snapshot}`), ", measured ",
+      html("strong", { class: ageS > staleAfterS(status) ? "alarm-text" : "" }, age(ageS)), " ago");
+  }
+  if (status) {
+    byId("center").textContent = status.center;
+    byId("link").textContent = `replica ${status.replica} · ${view.problem ? "not updating" : "live"}`;
+  }
+  document.title = `${alarmed ? "⚠ " : ""}Tieline ${status?.center ?? ""}`;
+}
+
+/** Gives null where there is no such thing, or no longer. */
+async function getIfAny(path) {
+  try {
+    return await get(path);
+  } catch (error) {
+    if (error.status === 404 || error.status === 410) {
+      return null;
+    }
+    throw error;
+  }
+}
+
+async function previousArea(snapshot) {
+  const before = view.status.recent.find((state) => state.state === "published" && state.snapshot < snapshot);
+  if (!before || before.snapshot === view.latest?.area.snapshot) {
+    return view.latest?.area ?? null;
+  }
+  return getIfAny(`/v1/solutions/${before.snapshot}/area?lists=violations`);
+}
+
+async function readLatest() {
+  const latest = await getIfAny("/v1/solutions/latest?allow_stale=true");
+  if (!latest || latest.solution.snapshot < view.latest?.solution.snapshot) {
+    return;
+  }
+  const { snapshot } = latest.solution;
+  latest.readAt = { steady: performance.now(), wall: Date.now() };
+  if (snapshot === view.latest?.solution.snapshot) {
+    latest.area = view.latest.area;
+  } else {
+    const [area, previous] = await Promise.all([get(`/v1/solutions/${snapshot}/area?lists=${areaLists}`), previousArea(snapshot)]);
+    latest.area = area;
+    showFindings(latest, previous);
+  }
+  view.latest = latest;
+}
+
+function askForToken(problem) {
+  token.forget();
+  document.querySelector("main").hidden = true;
+  byId("sign-in").hidden = false;
+  byId("sign-in-problem").textContent = problem;
+  byId("token").focus();
+}
+
+async function read() {
+  try {
+    view.status = await get("/v1/status");
+    showSnapshots(view.status);
+    await readLatest();
+    view.problem = null;
+  } catch (error) {
+    if (error.status === 401) {
+      askForToken("That token is not one of this center's.");
+      return;
+    }
+    view.problem = error instanceof Refusal ? `${error.message}.` : "this replica does not answer. Open a sibling's console.";
+  }
+  if (view.status) {
+    showMap(view.status, view.latest?.solution.ties ?? []);
+  }
+  byId("sign-in").hidden = true;
+  document.querySelector("main").hidden = false;
+  tick();
+}
+
+let reading = false;
+let wanted = false;
+let following = false;
+
+/** One read at a time. Whatever happens during it brings one more. */
+async function refresh() {
+  wanted = true;
+  while (wanted && !reading && token.get()) {
+    [wanted, reading] = [false, true];
+    await read().finally(() => (reading = false));
+    if (!following && !view.problem && token.get()) {
+      following = true;
+      follow(refresh).catch(() => {}).finally(() => (following = false)); // The next poll shows why it broke.
+    }
+  }
+}
+
+function signIn(value) {
+  if (/^\s*[!-~]+\s*$/.test(value)) {
+    token.set(value);
+    refresh();
+  } else {
+    askForToken("A token is one word of letters and digits.");
+  }
+}
+
+byId("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  signIn(byId("token").value);
+  byId("token").value = "";
+});
+
+// A link may carry the token after its #, which browsers never send.
+const given = new URLSearchParams(location.hash.slice(1)).get("token") ?? token.get();
+history.replaceState(null, "", location.pathname);
+given ? signIn(given) : askForToken("");
+setInterval(refresh, pollMs);
+setInterval(tick, 500);

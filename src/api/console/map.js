@@ -1,0 +1,107 @@
+// The map of the centers, and the table of ties that goes with it.
+
+import { byId, count, fixed, html, redraw, svg } from "./dom.js";
+import { layOut } from "./layout.js";
+import { Table } from "./table.js";
+
+const canvas = byId("map").querySelector("svg");
+const margin = { x: 50, y: 26 };
+const box = { width: 82, height: 36 };
+
+/** Percent of the base-case limit at the worse end, or -1 for an unrated tie. */
+function loading(tie) {
+  const mva = Math.max(Math.hypot(tie.p_from_mw, tie.q_from_mvar), Math.hypot(tie.p_to_mw, tie.q_to_mvar));
+  return tie.base_limit_mva === null ? -1 : (100 * mva) / tie.base_limit_mva;
+}
+
+const levelOf = (percent) => (percent > 100 ? "alarm" : percent >= 90 ? "caution" : "");
+const breakers = (tie) => ["open", "open at one end", "closed"][tie.from_closed + tie.to_closed];
+
+const table = new Table(byId("ties"), {
+  title: "Ties",
+  columns: [
+    {
+      title: "Loading", number: true, value: loading,
+      cell: (tie) => html("span", { class: `${levelOf(loading(tie))}-text` }, loading(tie) < 0 ? "unrated" : `${fixed(loading(tie), 1)}%`),
+    },
+    { title: "Tie", value: (tie) => `${tie.id}` },
+    { title: "From", value: (tie) => tie.from_center },
+    { title: "To", value: (tie) => tie.to_center },
+    { title: "MW", number: true, value: (tie) => tie.p_from_mw, cell: (tie) => fixed(tie.p_from_mw, 1) },
+    { title: "MVAr", number: true, value: (tie) => tie.q_from_mvar, cell: (tie) => fixed(tie.q_from_mvar, 1) },
+    { title: "Breakers", value: breakers },
+  ],
+  sortBy: 0, pageSize: 10, text: (tie) => `${tie.id} ${tie.from_center} ${tie.to_center} ${breakers(tie)}`, none: "None.",
+});
+
+/** All ties between each two centers, with the net flow from `ends[0]` to `ends[1]`. */
+function corridorsOf(ties, names) {
+  const corridors = new Map();
+  for (const tie of ties) {
+    const [from, to] = [names.indexOf(tie.from_center), names.indexOf(tie.to_center)];
+    if (from >= 0 && to >= 0) {
+      const ends = from < to ? [from, to] : [to, from];
+      const corridor = corridors.get(`${ends}`) ?? { ends, mw: 0, loading: -1, ties: 0 };
+      corridor.mw += ((from < to ? 1 : -1) * (tie.p_from_mw - tie.p_to_mw)) / 2;
+      corridor.loading = Math.max(corridor.loading, loading(tie));
+      corridor.ties += 1;
+      corridors.set(`${ends}`, corridor);
+    }
+  }
+  return [...corridors.values()];
+}
+
+function drawCorridor(corridor, points, names, heaviestMw) {
+  const ends = corridor.mw >= 0 ? corridor.ends : [...corridor.ends].reverse();
+  const [from, to] = ends.map((index) => points[index]);
+  const along = (share) => ({ x: from.x + share * (to.x - from.x), y: from.y + share * (to.y - from.y) });
+  const degrees = (Math.atan2(to.y - from.y, to.x - from.x) * 180) / Math.PI;
+  const mw = count(Math.round(Math.abs(corridor.mw)));
+  const level = levelOf(corridor.loading);
+  const worst = corridor.loading < 0 ? "unrated" : `${fixed(corridor.loading, 0)}%`;
+  const [arrow, label] = [along(0.64), along(0.42)];
+  return {
+    line: svg("g", { class: `corridor ${level}` },
+      svg("title", {}, `${names[ends[0]]} to ${names[ends[1]]}: ${mw} MW over ${corridor.ties} ties, the most loaded ${worst}`),
+      svg("line", { x1: from.x, y1: from.y, x2: to.x, y2: to.y, "stroke-width": 1 + (3.5 * Math.abs(corridor.mw)) / heaviestMw }),
+      svg("polygon", { points: "7,0 -5,6 -5,-6", transform: `translate(${arrow.x} ${arrow.y}) rotate(${degrees})` })),
+    label: svg("g", { class: `corridor ${level}` }, svg("text", label, level ? `${mw} · ${worst}` : mw)),
+  };
+}
+
+function drawCenter(center, point, own) {
+  const connected = center.replicas_connected.filter(Boolean).length;
+  const all = center.replicas_connected.length;
+  const level = !center.reachable ? "alarm" : connected < all ? "caution" : "";
+  const health = center.reachable ? `${connected} of ${all} up` : "CUT OFF";
+  const listTies = (event) => {
+    if (event.type === "click" || event.key === "Enter" || event.key === " ") {
+      event.preventDefault();
+      table.find(`${center.center} `);
+      table.search.focus();
+    }
+  };
+  return svg("g", {
+    class: `center ${level} ${own ? "own" : ""}`, transform: `translate(${point.x} ${point.y})`, role: "button", tabindex: 0,
+    "aria-label": `${center.center}, ${health}: list its ties`, "data-focus": center.center, onclick: listTies, onkeydown: listTies,
+  },
+  svg("rect", { x: -box.width / 2, y: -box.height / 2, ...box, rx: own ? box.height / 2 : 5 }),
+  svg("text", { y: -6, class: "name" }, center.center),
+  svg("text", { y: 9, class: "health" }, health));
+}
+
+export function showMap(status, ties) {
+  const names = status.centers.map((center) => center.center);
+  const corridors = corridorsOf(ties, names);
+  const { width, height } = canvas.viewBox.baseVal;
+  const points = layOut(names.length, corridors.map((corridor) => corridor.ends))
+    .map(({ x, y }) => ({ x: margin.x + x * (width - 2 * margin.x), y: margin.y + y * (height - 2 * margin.y) }));
+  const heaviestMw = Math.max(1, ...corridors.map((corridor) => Math.abs(corridor.mw)));
+  const drawn = corridors.map((corridor) => drawCorridor(corridor, points, names, heaviestMw));
+  redraw(canvas, [
+    ...drawn.map(({ line }) => line),
+    ...drawn.map(({ label }) => label),
+    ...status.centers.map((center, index) => drawCenter(center, points[index], center.center === status.center)),
+  ]);
+  table.show(ties);
+}

@@ -1,0 +1,65 @@
+// The recent snapshots, and where their time went.
+
+import { byId, fixed, html, words } from "./dom.js";
+import { Table } from "./table.js";
+
+export function explain(state) {
+  const parts = [];
+  if (state.reason) {
+    parts.push(words(state.reason));
+  }
+  if (state.missing_areas.length) {
+    parts.push(`${state.state === "pending" ? "waiting for" : "missing"} ${state.missing_areas.join(", ")}`);
+  }
+  if (state.disputed_ties.length) {
+    parts.push(`tie ${state.disputed_ties.join(", ")}`);
+  }
+  return parts.join("; ") || "being solved";
+}
+
+const total = (state) => state.timeline?.at(-1)?.at_s ?? -1;
+let slowest = 0;
+
+function timeline(state) {
+  const spans = state.timeline.map(({ phase, at_s }, index) => ({
+    phase: words(phase), seconds: Math.max(0, at_s - (state.timeline[index - 1]?.at_s ?? 0)),
+  }));
+  const text = (span) => `${span.phase} ${fixed(span.seconds, 2)}`;
+  const bar = html("div", { class: "timeline", role: "img", "aria-label": spans.map(text).join(", ") });
+  for (const span of spans) {
+    bar.appendChild(html("span", { title: `${text(span)} s` })).style.width = `${(100 * span.seconds) / slowest}%`;
+  }
+  const longest = [...spans].sort((a, b) => b.seconds - a.seconds).slice(0, 3);
+  return [bar, html("div", { class: "note" }, spans.filter((span) => longest.includes(span)).map(text).join(" · "))];
+}
+
+function detail(state) {
+  if (state.state !== "published") {
+    return explain(state);
+  }
+  return state.timeline.length ? timeline(state) : html("span", { class: "quiet" }, "not timed at this replica");
+}
+
+function outcome(state) {
+  if (state.state === "incomplete") {
+    return html("span", { class: "alarm-text" }, "✕ incomplete");
+  }
+  return state.overdue ? html("span", { class: "caution-text" }, "overdue") : state.state;
+}
+
+const table = new Table(byId("snapshots"), {
+  title: "Recent snapshots",
+  columns: [
+    { title: "ID", number: true, value: (state) => state.snapshot },
+    { title: "Outcome", value: (state) => state.state, cell: outcome },
+    { title: "Combiner", value: ({ combiner }) => (combiner ? `${combiner.center}/${combiner.replica}` : "–") },
+    { title: "Seconds", number: true, value: total, cell: (state) => (total(state) < 0 ? "–" : fixed(total(state), 2)) },
+    { title: "Where the time went", value: explain, cell: detail },
+  ],
+  sortBy: 0, pageSize: 7, none: "None has been submitted yet.",
+});
+
+export function showSnapshots(status) {
+  slowest = Math.max(0.001, ...status.recent.filter((state) => state.state === "published").map(total));
+  table.show([...status.pending, ...status.recent]);
+}

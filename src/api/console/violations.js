@@ -1,0 +1,30 @@
+// The columns that every table of violations has.
+
+import { fixed, html, signed } from "./dom.js";
+
+const isFlow = (found) => found.kind === "flow";
+const amount = (found, value) => (isFlow(found) ? `${fixed(value, 1)} MVA` : `${fixed(value, 4)} pu`);
+
+export const elementName = (found) => `${isFlow(found) ? "branch" : "bus"} ${found.element}`;
+
+/** How far past its limit, in the steps by which a violation counts as worse: 2% of a rating, or 0.005 pu. */
+function severity(found) {
+  const excess = Math.abs(found.value - found.limit);
+  return isFlow(found) ? excess / found.limit / 0.02 : excess / 0.005;
+}
+
+function excessText(found) {
+  return isFlow(found) ? `${signed(100 * (found.value / found.limit - 1), 1)}%` : `${signed(found.value - found.limit, 4)} pu`;
+}
+
+export const violationColumns = [
+  { title: "Past limit", number: true, value: severity, cell: (found) => html("strong", {}, excessText(found)) },
+  {
+    title: "Element",
+    value: elementName,
+    cell: (found) => [elementName(found), ...(found.isNew ? [html("span", { class: "badge" }, "NEW")] : [])],
+  },
+  { title: "Before", number: true, value: (found) => found.base_value, cell: (found) => amount(found, found.base_value) },
+  { title: "After", number: true, value: (found) => found.value, cell: (found) => (found.contingency ? amount(found, found.value) : "–") },
+  { title: "Limit", number: true, value: (found) => found.limit, cell: (found) => amount(found, found.limit) },
+];
