@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "base/federation.hpp"
@@ -49,6 +50,8 @@ class Vault {
     std::function<void(SnapshotId, const Digest& submission)> confirmed;
     /// A model is known here, whether new, copied from a sibling, or found on the disk at the start.
     std::function<void(const Digest& model)> model;
+    /// Something happened that operators count, such as a damaged blob. May be left empty.
+    std::function<void(std::string_view what)> counted;
   };
 
   struct Fetched {
@@ -70,7 +73,8 @@ class Vault {
   virtual void list_models(std::function<void(std::optional<std::vector<Digest>>)> done) = 0;
 
   virtual void submit(SnapshotId snapshot, Blob submission, Done done) = 0;
-  /// Syncs the bundle and the mark `sealed`. A conflict means that the ID is marked `refused`.
+  /// Syncs the bundle and the mark `sealed`. A conflict means that the ID is marked `refused`. An attempt that the
+  /// ledger has already passed over is `unavailable`.
   virtual void seal(SnapshotId snapshot, Bundle bundle, Done done) = 0;
   /// Writes the mark `refused`. After a yes, no attempt at this ID can ever be sealed here.
   virtual void refuse(SnapshotId snapshot, Done done) = 0;

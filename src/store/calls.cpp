@@ -1,0 +1,185 @@
+#include "store/calls.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tieline::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration first_retry = 50ms;
+constexpr Duration longest_retry = 250ms;
+
+/// Whether a reply promises that something is on the replier's disk.
+bool is_acknowledged(const Request& request) {
+  return request.has_write() || request.has_raise_position();
+}
+
+/// Blobs take their time, and a retry that overtook them would have them sent twice.
+Duration first_retry_of(const Calls::Call& call) {
+  constexpr auto time_per_byte = 50ns;
+  Duration delay = call.request.has_get() ? longest_retry : first_retry;
+  for (const Blob& blob : call.blobs) {
+    delay += time_per_byte * std::ssize(*blob.content);
+  }
+  return delay;
+}
+
+}  // namespace
+
+std::size_t count_of(const Replies& replies, Reply::Verdict verdict) {
+  return std::ranges::count(replies, verdict, [](const auto& reply) { return reply.second.verdict(); });
+}
+
+Calls::Calls(const Context& context, Link<center::VaultMessage>& link, Serve serve)
+    : context_(context),
+      link_(link),
+      serve_(std::move(serve)),
+      last_id_(context.boot),
+      contacts_(context.center.replicas, Contact{.heard = context.runtime.now()}),
+      fences_(context.center.replicas) {}
+
+void Calls::start(Call call) {
+  const std::uint64_t id = ++last_id_;
+  const std::vector<std::uint32_t> targets = call.targets;
+  const Duration delay = targets.empty() ? Duration() : first_retry_of(call);
+  open_.emplace(id, Open{.call = std::move(call), .deadline = context_.runtime.now() + context_.patience});
+  transmit(id, targets, true);
+  retry_after(id, delay);
+}
+
+void Calls::start_all(Call call) {
+  call.targets = context_.siblings;
+  call.targets.push_back(context_.self.index);
+  start(std::move(call));
+}
+
+void Calls::receive(std::uint32_t from, const center::VaultMessage& message) {
+  if (message.has_request()) {
+    serve(from, message);
+  } else if (message.has_reply()) {
+    take_reply(from, message);
+  }
+}
+
+bool Calls::connected(std::uint32_t sibling) const {
+  return link_.connected({context_.self.center, sibling});
+}
+
+void Calls::serve(std::uint32_t from, const center::VaultMessage& message) {
+  if (message.request().pull().starting()) {
+    fence(from);
+  }
+  std::vector<Blob> blobs;
+  for (const auto& blob : message.request().blobs()) {
+    blobs.push_back({to_digest(blob.digest()), std::make_shared<const std::string>(blob.content())});
+  }
+  serve_(message.request(), blobs,
+         [this, from, id = message.call(), transmission = message.transmission()](Reply reply) {
+           auto answer = envelope(id, transmission);
+           *answer.mutable_reply() = std::move(reply);
+           link_.send(ReplicaId{context_.self.center, from}, std::move(answer));
+         });
+}
+
+void Calls::take_reply(std::uint32_t from, const center::VaultMessage& message) {
+  const auto found = open_.find(message.call());
+  if (found == open_.end() || found->second.replies.contains(from)) {
+    return;
+  }
+  Open& open = found->second;
+  const bool fenced = is_acknowledged(open.call.request) && message.transmission() <= fences_[from];
+  if (fenced || context_.runtime.now() >= open.deadline) {
+    return;
+  }
+  contacts_[from] = {message.boot(), context_.runtime.now()};
+  if (message.reply().verdict() == Reply::SEND_BLOBS) {
+    context_.count("blobs_sent_again");
+    transmit(message.call(), {from}, true);
+    return;
+  }
+  open.replies.emplace(from, message.reply());
+  const bool complete = open.replies.size() == open.call.targets.size();
+  if (complete || (open.call.enough && open.call.enough(open.replies))) {
+    finish(message.call(), complete || !open.call.request.has_write());
+  }
+}
+
+/// A starting sibling may have lost what it acknowledged. From its first poll on, only new replies count. So any
+/// write that counted an old one has finished before the sibling's second poll, which finds it.
+void Calls::fence(std::uint32_t sibling) {
+  fences_[sibling] = transmissions_;
+  for (auto& [id, open] : open_) {
+    if (is_acknowledged(open.call.request) && open.replies.erase(sibling) > 0) {
+      context_.count("reply_fenced");
+    }
+  }
+}
+
+void Calls::transmit(std::uint64_t id, const std::vector<std::uint32_t>& to, bool with_blobs) {
+  const Call& call = open_.at(id).call;
+  const std::vector<Blob> blobs = with_blobs ? call.blobs : std::vector<Blob>();
+  auto message = envelope(id, ++transmissions_);
+  std::vector<ReplicaId> siblings;
+  for (const std::uint32_t target : to) {
+    if (target != context_.self.index) {
+      siblings.push_back({context_.self.center, target});
+      continue;
+    }
+    serve_(call.request, blobs, [this, target, header = message](Reply reply) {
+      auto answer = header;
+      *answer.mutable_reply() = std::move(reply);
+      context_.runtime.after({}, [this, target, answer = std::move(answer)] { take_reply(target, answer); });
+    });
+  }
+  if (siblings.empty()) {
+    return;
+  }
+  *message.mutable_request() = call.request;
+  for (const Blob& blob : blobs) {
+    auto& content = *message.mutable_request()->add_blobs();
+    content.set_digest(blob.digest.bytes());
+    content.set_content(*blob.content);
+  }
+  link_.send(siblings, std::move(message));
+}
+
+void Calls::retry_after(std::uint64_t id, Duration delay) {
+  context_.runtime.after(delay, [this, id, delay] {
+    const auto found = open_.find(id);
+    if (found == open_.end()) {
+      return;
+    }
+    std::vector<std::uint32_t> silent = found->second.call.targets;
+    std::erase_if(silent, [&](std::uint32_t target) { return found->second.replies.contains(target); });
+    if (silent.empty() || context_.runtime.now() >= found->second.deadline) {
+      finish(id, true);
+      return;
+    }
+    transmit(id, silent, false);
+    retry_after(id, found->second.call.request.has_get() ? 2 * delay : std::min(2 * delay, longest_retry));
+  });
+}
+
+void Calls::finish(std::uint64_t id, bool close) {
+  Open& open = open_.at(id);
+  const auto done = std::exchange(open.call.done, nullptr);
+  Replies replies = close ? std::move(open.replies) : open.replies;
+  if (close) {
+    open_.erase(id);
+  }
+  if (done) {
+    done(std::move(replies));
+  }
+}
+
+center::VaultMessage Calls::envelope(std::uint64_t id, std::uint64_t transmission) const {
+  center::VaultMessage message;
+  message.set_boot(context_.boot);
+  message.set_call(id);
+  message.set_transmission(transmission);
+  return message;
+}
+
+}  // namespace tieline::store

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "store/context.hpp"
+#include "store/record.hpp"
+
+namespace tieline::store {
+
+/// By replica index.
+using Replies = std::map<std::uint32_t, Reply>;
+using Respond = std::function<void(Reply)>;
+
+/// Requests and replies between the replicas of a center, over a link that loses messages.
+class Calls {
+ public:
+  struct Call {
+    std::vector<std::uint32_t> targets;  ///< May include this replica.
+    Request request;
+    /// Sent with the first transmission, and later only to a replica that asks for them.
+    std::vector<Blob> blobs;
+    /// Asked after each reply. Without it, the call waits for every target.
+    std::function<bool(const Replies&)> enough;
+    /// Called once: when there are enough replies, or all, or the patience has run out.
+    std::function<void(Replies)> done;
+  };
+
+  /// What the replies of a sibling have shown.
+  struct Contact {
+    std::uint64_t boot = 0;
+    Instant heard;
+  };
+
+  using Serve = std::function<void(const Request&, const std::vector<Blob>&, const Respond&)>;
+
+  Calls(const Context& context, Link<center::VaultMessage>& link, Serve serve);
+
+  /// A write goes on after `done`, until every target has replied or the patience has run out.
+  void start(Call call);
+  /// Calls every replica of the center.
+  void start_all(Call call);
+  void receive(std::uint32_t from, const center::VaultMessage& message);
+
+  [[nodiscard]] const Contact& contact(std::uint32_t sibling) const { return contacts_[sibling]; }
+  [[nodiscard]] bool connected(std::uint32_t sibling) const;
+
+ private:
+  struct Open {
+    Call call;
+    Replies replies;
+    Instant deadline;
+  };
+
+  void serve(std::uint32_t from, const center::VaultMessage& message);
+  void take_reply(std::uint32_t from, const center::VaultMessage& message);
+  void fence(std::uint32_t sibling);
+  void transmit(std::uint64_t id, const std::vector<std::uint32_t>& to, bool with_blobs);
+  void retry_after(std::uint64_t id, Duration delay);
+  void finish(std::uint64_t id, bool close);
+  [[nodiscard]] center::VaultMessage envelope(std::uint64_t id, std::uint64_t transmission) const;
+
+  const Context& context_;
+  Link<center::VaultMessage>& link_;
+  Serve serve_;
+  std::map<std::uint64_t, Open> open_;
+  std::uint64_t last_id_;
+  std::uint64_t transmissions_ = 0;
+  std::vector<Contact> contacts_;
+  std::vector<std::uint64_t> fences_;  ///< The last transmission whose acknowledgement is void, by replica.
+};
+
+/// How many of the replies have this verdict.
+std::size_t count_of(const Replies& replies, Reply::Verdict verdict);
+
+}  // namespace tieline::store

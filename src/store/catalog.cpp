@@ -1,0 +1,179 @@
+#include "store/catalog.hpp"
+
+#include <algorithm>
+#include <chrono>
+
+namespace tieline::store {
+namespace {
+
+using std::chrono::milliseconds;
+
+/// Bounds how long one step holds the protocol thread.
+constexpr std::size_t page_records = 128;
+constexpr std::size_t most_undecided = 10'000;
+
+bool is_undecided(const Record& record) {
+  return record.has_content() && !record.decided();
+}
+
+}  // namespace
+
+Catalog::Catalog(const Context& context, Rows& rows, Shelf& shelf, Changed changed)
+    : context_(context),
+      rows_(rows),
+      shelf_(shelf),
+      changed_(std::move(changed)),
+      head_(rows.read<center::VaultHead>(Table::head, "")),
+      service_began_(context.runtime.now() - milliseconds(head_.service_clock_ms())),
+      position_(from_sortable(rows.get(Table::position, "").value_or(sortable(0)))) {}
+
+Record Catalog::get(const std::string& name) const {
+  auto record = rows_.read<Record>(Table::record, name);
+  record.set_name(name);
+  return record;
+}
+
+Record Catalog::learn(const Record& facts) {
+  const Record before = get(facts.name());
+  Record after = before;
+  merge(after, facts, context_.healthy ? context_.boot : 0);
+  if (after.SerializeAsString() == before.SerializeAsString()) {
+    return after;
+  }
+  if (after.decided() && !before.decided()) {
+    after.set_decided_at_ms(service_clock_ms());
+  }
+  log(after);
+  index(before, after);
+  save_head();
+  shelf_.relink(after.name(), references_of(before), references_of(after));
+  changed_(before, after);
+  return after;
+}
+
+void Catalog::set_founded() {
+  if (!head_.founded()) {
+    head_.set_founded(true);
+    save_head();
+  }
+}
+
+void Catalog::raise_position(std::uint64_t known) {
+  if (known > position_) {
+    position_ = known;
+    rows_.put(Table::position, "", sortable(known));
+  }
+}
+
+std::vector<Record> Catalog::models() const {
+  std::vector<Record> found;
+  for (auto row = rows_.scan(Table::record, "", 1); !row.empty(); row = rows_.scan(Table::record, row[0].first, 1)) {
+    auto record = parse_row<Record>(row[0].second);
+    if (snapshot_of(record)) {
+      break;
+    }
+    if (!record.content().confirmed().empty()) {
+      found.push_back(std::move(record));
+    }
+  }
+  return found;
+}
+
+std::vector<Record> Catalog::undecided() const {
+  std::vector<Record> found;
+  for (const auto& [key, value] : rows_.scan(Table::undecided, "", most_undecided)) {
+    found.push_back(get(name_of(SnapshotId{from_sortable(key)})));
+  }
+  return found;
+}
+
+Reply Catalog::page_after(const center::LogCursor& cursor) const {
+  const auto boot_end = rows_.get(Table::boot, sortable(cursor.head_boot()));
+  const bool continues = boot_end && from_sortable(*boot_end) >= cursor.head_change();
+  if (!continues && cursor.change() != 0) {
+    context_.count("log_went_back");
+  }
+  Reply page;
+  auto& next = *page.mutable_cursor();
+  next.set_head_boot(head_.boot());
+  next.set_head_change(head_.change());
+  next.set_change(continues ? cursor.change() : 0);
+  for (const auto& [change, name] : rows_.scan(Table::log, sortable(next.change()), page_records)) {
+    *page.add_records() = get(name);
+    next.set_change(from_sortable(change));
+  }
+  page.set_position(position_);
+  page.set_founded(head_.founded());
+  return page;
+}
+
+void Catalog::expire(const Retention& retention) {
+  expire({Table::detail, Record::DETAILS, retention.detail_age, retention.detail_bytes});
+  if (retention.solution_age || retention.solution_bytes) {
+    expire({Table::solution, Record::EVERYTHING, retention.solution_age, retention.solution_bytes});
+  }
+}
+
+void Catalog::expire(const Limit& limit) {
+  for (std::size_t step = 0; step < page_records && !rows_.overflowing(); ++step) {
+    const auto oldest = rows_.scan(limit.queue, "", 1);
+    if (oldest.empty() || from_sortable(oldest[0].first) >= head_.latest_published()) {
+      return;
+    }
+    Record record = get(name_of(SnapshotId{from_sortable(oldest[0].first)}));
+    const std::uint64_t bytes = limit.queue == Table::detail ? head_.detail_bytes() : head_.solution_bytes();
+    const bool too_old = limit.age && milliseconds(service_clock_ms() - record.decided_at_ms()) > *limit.age;
+    if (!too_old && bytes <= limit.bytes.value_or(bytes)) {
+      return;
+    }
+    record.set_expired(limit.expiry);
+    learn(record);
+    context_.count(limit.queue == Table::detail ? "details_expired" : "solution_expired");
+  }
+}
+
+void Catalog::log(Record& record) {
+  if (record.change() != 0) {
+    rows_.erase(Table::log, sortable(record.change()));
+  }
+  head_.set_boot(context_.boot);
+  head_.set_change(head_.change() + 1);
+  record.set_change(head_.change());
+  rows_.put(Table::boot, sortable(context_.boot), sortable(head_.change()));
+  rows_.put(Table::log, sortable(record.change()), record.name());
+  rows_.put(Table::record, record.name(), record.SerializeAsString());
+}
+
+void Catalog::index(const Record& before, const Record& after) {
+  head_.set_highest_rank(std::max(head_.highest_rank(), after.rank()));
+  const auto snapshot = snapshot_of(after);
+  if (!snapshot) {
+    return;
+  }
+  if (!after.named_seal().empty()) {
+    head_.set_latest_published(std::max(head_.latest_published(), raw(*snapshot)));
+  }
+  list(Table::undecided, *snapshot, is_undecided(before), is_undecided(after));
+  list(Table::detail, *snapshot, detail_bytes(before).has_value(), detail_bytes(after).has_value());
+  list(Table::solution, *snapshot, solution_bytes(before).has_value(), solution_bytes(after).has_value());
+  head_.set_detail_bytes(head_.detail_bytes() - detail_bytes(before).value_or(0) + detail_bytes(after).value_or(0));
+  head_.set_solution_bytes(head_.solution_bytes() - solution_bytes(before).value_or(0) +
+                           solution_bytes(after).value_or(0));
+}
+
+void Catalog::list(Table table, SnapshotId snapshot, bool was_listed, bool listed) {
+  if (listed != was_listed) {
+    rows_.put(table, sortable(raw(snapshot)), listed ? std::optional<std::string>("") : std::nullopt);
+  }
+}
+
+std::uint64_t Catalog::service_clock_ms() const {
+  return std::chrono::duration_cast<milliseconds>(context_.runtime.now() - service_began_).count();
+}
+
+void Catalog::save_head() {
+  head_.set_service_clock_ms(service_clock_ms());
+  rows_.put(Table::head, "", head_.SerializeAsString());
+}
+
+}  // namespace tieline::store

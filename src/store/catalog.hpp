@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "store/context.hpp"
+#include "store/record.hpp"
+#include "store/rows.hpp"
+#include "store/shelf.hpp"
+#include "store/vault.hpp"
+
+namespace tieline::store {
+
+/// This replica's records, with a log that lists each record once, at its last change. Siblings follow that log.
+class Catalog {
+ public:
+  using Changed = std::function<void(const Record& before, const Record& after)>;
+
+  Catalog(const Context& context, Rows& rows, Shelf& shelf, Changed changed);
+
+  [[nodiscard]] Record get(const std::string& name) const;
+  /// Merges the facts, and gives the record as it then stands. Writes nothing if they are no news.
+  Record learn(const Record& facts);
+
+  [[nodiscard]] const center::VaultHead& head() const { return head_; }
+  void set_founded();
+  [[nodiscard]] std::uint64_t position() const { return position_; }
+  void raise_position(std::uint64_t known);
+
+  /// The confirmed models, in no order.
+  [[nodiscard]] std::vector<Record> models() const;
+  /// The snapshots that have a submission and no decision.
+  [[nodiscard]] std::vector<Record> undecided() const;
+  /// The next records of the log. If this disk has gone back since `cursor` was given, they are its first.
+  [[nodiscard]] Reply page_after(const center::LogCursor& cursor) const;
+
+  /// Expires some of the oldest snapshots that are past a limit.
+  void expire(const Retention& retention);
+
+ private:
+  struct Limit {
+    Table queue;
+    Record::Expiry expiry;
+    std::optional<Duration> age;
+    std::optional<std::uint64_t> bytes;
+  };
+
+  void log(Record& record);
+  void index(const Record& before, const Record& after);
+  void list(Table table, SnapshotId snapshot, bool was_listed, bool listed);
+  void expire(const Limit& limit);
+  /// Runs only while the replica does, so no wall clock can make it expire anything early.
+  [[nodiscard]] std::uint64_t service_clock_ms() const;
+  void save_head();
+
+  const Context& context_;
+  Rows& rows_;
+  Shelf& shelf_;
+  Changed changed_;
+  center::VaultHead head_;
+  Instant service_began_;
+  std::uint64_t position_;
+};
+
+}  // namespace tieline::store

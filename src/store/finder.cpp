@@ -1,0 +1,100 @@
+#include "store/finder.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tieline::store {
+namespace {
+
+constexpr Duration hedge_delay = std::chrono::milliseconds(100);
+
+}  // namespace
+
+struct Finder::Search {
+  Digest digest;
+  Done done;  ///< Empty once called.
+  Found found;
+  std::vector<std::uint32_t> unasked;
+  std::size_t awaited = 0;
+
+  void finish() {
+    if (done) {
+      std::exchange(done, nullptr)(found);
+    }
+  }
+};
+
+void Finder::find(const Digest& digest, Done done) {
+  shelf_.read(digest, [this, digest, done = std::move(done)](std::optional<Blob> blob) {
+    const auto search = std::make_shared<Search>(Search{digest, done});
+    search->found.expired = !blob && shelf_.expired(digest);
+    search->found.blob = std::move(blob);
+    if (!search->found.blob) {
+      std::ranges::copy_if(order_, std::back_inserter(search->unasked),
+                           [this](std::uint32_t sibling) { return calls_.connected(sibling); });
+    }
+    ask_next(search);
+  });
+}
+
+void Finder::copy(const Want& want, std::function<void(bool, const std::set<std::uint32_t>&)> done) {
+  if (shelf_.close(want)) {
+    done(true, {});
+    return;
+  }
+  find(want.digest, [this, want, done = std::move(done)](const Found& found) {
+    if (found.blob) {
+      shelf_.store(*found.blob, [this, want, done](bool) { done(shelf_.close(want), {}); });
+    } else {
+      done(shelf_.close(want), found.lacking);
+    }
+  });
+}
+
+void Finder::ask_next(const std::shared_ptr<Search>& search) {
+  if (!search->done || search->unasked.empty()) {
+    if (search->awaited == 0) {
+      search->finish();
+    }
+    return;
+  }
+  const std::uint32_t sibling = search->unasked.front();
+  search->unasked.erase(search->unasked.begin());
+  ++search->awaited;
+  Calls::Call call{.targets = {sibling}};
+  call.request.set_get(search->digest.bytes());
+  call.done = [this, search, sibling](Replies replies) {
+    --search->awaited;
+    if (!replies.empty()) {
+      take(*search, sibling, replies.at(sibling));
+    }
+    ask_next(search);
+  };
+  calls_.start(std::move(call));
+  // The timer must not keep a found blob in memory.
+  context_.runtime.after(hedge_delay, [this, weak = std::weak_ptr(search)] {
+    if (const auto slow = weak.lock()) {
+      ask_next(slow);
+    }
+  });
+}
+
+void Finder::take(Search& search, std::uint32_t sibling, Reply& reply) {
+  Found& found = search.found;
+  if (reply.verdict() == Reply::YES) {
+    context_.count("blob_from_sibling");
+    std::iter_swap(order_.begin(), std::ranges::find(order_, sibling));
+    found.blob = Blob{search.digest, std::make_shared<const std::string>(std::move(*reply.mutable_content()))};
+    found.expired = false;
+    search.finish();
+    return;
+  }
+  found.lacking.insert(sibling);
+  found.expired |= reply.verdict() == Reply::EXPIRED && shelf_.state(search.digest).references() == 0;
+  // One replica's word is not enough: a newer snapshot that it has missed may share the blob.
+  if (found.expired && found.lacking.size() + 1 >= context_.center.majority()) {
+    search.finish();
+  }
+}
+
+}  // namespace tieline::store

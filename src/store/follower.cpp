@@ -1,0 +1,85 @@
+#include "store/follower.hpp"
+
+#include <utility>
+
+namespace tieline::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Writes reach every replica directly. This only bounds the lag when a writer has died or given up.
+constexpr Duration idle_interval = 3s;
+/// Far below any grace, so that a sibling that is up never looks silent.
+constexpr Duration starting_interval = 200ms;
+
+}  // namespace
+
+Follower::Follower(const Context& context, std::uint32_t sibling, Rows& rows, Catalog& catalog, Calls& calls,
+                   Task advanced)
+    : context_(context),
+      sibling_(sibling),
+      rows_(rows),
+      catalog_(catalog),
+      calls_(calls),
+      advanced_(std::move(advanced)),
+      cursor_(rows.read<center::LogCursor>(Table::cursor, sortable(sibling))) {}
+
+void Follower::refresh() {
+  required_ = sent_ + 1;
+  if (!pulling_) {
+    pull();
+  }
+}
+
+void Follower::pull() {
+  pulling_ = true;
+  ++sent_;
+  Calls::Call call{.targets = {sibling_}};
+  *call.request.mutable_pull()->mutable_cursor() = cursor_;
+  call.request.mutable_pull()->set_starting(!context_.healthy);
+  call.done = [this](const Replies& replies) {
+    if (replies.empty()) {
+      pull();
+    } else if (rows_.overflowing()) {
+      rest();
+    } else {
+      take(replies.at(sibling_));
+    }
+  };
+  calls_.start(std::move(call));
+}
+
+void Follower::take(const Reply& page) {
+  founded_ = page.founded();
+  bare_ = bare_.value_or(page.cursor().head_change() == 0 && page.position() == 0);
+  for (const Record& record : page.records()) {
+    catalog_.learn(record);
+  }
+  catalog_.raise_position(page.position());
+  if (page.cursor().SerializeAsString() != cursor_.SerializeAsString()) {
+    cursor_ = page.cursor();
+    rows_.put(Table::cursor, sortable(sibling_), cursor_.SerializeAsString());
+  }
+  if (cursor_.change() < cursor_.head_change()) {
+    rows_.flush([this](bool) { pull(); });
+    return;
+  }
+  finished_ = sent_;
+  if (fresh()) {
+    rest();
+    advanced_();
+  } else {
+    pull();
+  }
+}
+
+void Follower::rest() {
+  pulling_ = false;
+  context_.runtime.after(context_.healthy ? idle_interval : starting_interval, [this, sent = sent_] {
+    if (sent == sent_) {
+      pull();
+    }
+  });
+}
+
+}  // namespace tieline::store

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "store/calls.hpp"
+#include "store/catalog.hpp"
+
+namespace tieline::store {
+
+/// Reads one sibling's log of changes into the catalog, for as long as the replica runs.
+class Follower {
+ public:
+  /// `advanced` is called whenever a poll has reached the end of the log.
+  Follower(const Context& context, std::uint32_t sibling, Rows& rows, Catalog& catalog, Calls& calls, Task advanced);
+
+  /// Asks for a poll that begins no earlier than now.
+  void refresh();
+  /// That poll has reached the end of the log.
+  [[nodiscard]] bool fresh() const { return finished_ >= required_; }
+
+  [[nodiscard]] std::uint32_t sibling() const { return sibling_; }
+  /// The sibling's disk has caught up at least once.
+  [[nodiscard]] bool founded() const { return founded_; }
+  /// The sibling had stored nothing when it first answered.
+  [[nodiscard]] bool bare() const { return bare_.value_or(true); }
+
+ private:
+  void pull();
+  void take(const Reply& page);
+  void rest();
+
+  const Context& context_;
+  std::uint32_t sibling_;
+  Rows& rows_;
+  Catalog& catalog_;
+  Calls& calls_;
+  Task advanced_;
+  center::LogCursor cursor_;
+  bool pulling_ = false;
+  // Requests are numbered from 1.
+  std::uint64_t sent_ = 0;
+  std::uint64_t finished_ = 0;
+  std::uint64_t required_ = 0;
+  bool founded_ = false;
+  std::optional<bool> bare_;
+};
+
+}  // namespace tieline::store

@@ -1,0 +1,56 @@
+#include "store/repair.hpp"
+
+#include <utility>
+
+namespace tieline::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Most wants are met by a write that is already under way.
+constexpr Duration wake_delay = 100ms;
+constexpr Duration retry_delay = 2s;
+/// Few, so that most of the disk's threads and the link stay free for the snapshot in flight.
+constexpr std::size_t copies_at_once = 2;
+
+}  // namespace
+
+void Repair::wake() {
+  woken_ = true;
+  if (context_.healthy && !std::exchange(passing_, true)) {
+    context_.runtime.after(wake_delay, [this] {
+      woken_ = false;
+      unmet_ = false;
+      copy_after("");
+    });
+  }
+}
+
+void Repair::copy_after(const std::string& key) {
+  const std::vector<Want> wants = shelf_.wants(key, copies_at_once);
+  if (wants.empty()) {
+    end_pass();
+    return;
+  }
+  const auto copied = after_all(wants.size(), [this, last = wants.back().key()](bool met) {
+    unmet_ = unmet_ || !met;
+    context_.runtime.after({}, [this, last] { copy_after(last); });
+  });
+  for (const Want& want : wants) {
+    finder_.copy(want, [copied](bool met, const auto&) { copied(met); });
+  }
+}
+
+void Repair::end_pass() {
+  passing_ = false;
+  if (woken_) {
+    wake();
+  } else if (unmet_ && !std::exchange(retry_set_, true)) {
+    context_.runtime.after(retry_delay, [this] {
+      retry_set_ = false;
+      wake();
+    });
+  }
+}
+
+}  // namespace tieline::store

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+
+#include "store/finder.hpp"
+#include "store/shelf.hpp"
+
+namespace tieline::store {
+
+/// Copies every wanted blob in the background, newest snapshot first, a few at a time.
+class Repair {
+ public:
+  Repair(const Context& context, Shelf& shelf, Finder& finder) : context_(context), shelf_(shelf), finder_(finder) {}
+
+  /// There may be new wants. Does nothing until the replica has caught up.
+  void wake();
+
+ private:
+  void copy_after(const std::string& key);
+  void end_pass();
+
+  const Context& context_;
+  Shelf& shelf_;
+  Finder& finder_;
+  bool passing_ = false;
+  bool woken_ = false;  ///< Since this pass began.
+  bool unmet_ = false;  ///< In this pass.
+  bool retry_set_ = false;
+};
+
+}  // namespace tieline::store

@@ -1,0 +1,123 @@
+#include "store/rows.hpp"
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+#include <utility>
+
+namespace tieline::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Most changes that nobody waits for ride along with a commit that somebody does.
+constexpr Duration flush_delay = 1s;
+constexpr std::size_t most_refused_rows = 10'000;
+
+std::string full_key(Table table, std::string_view key) {
+  return (std::string("vault/") + static_cast<char>(table) + '/').append(key);
+}
+
+}  // namespace
+
+std::string sortable(std::uint64_t number) {
+  std::string bytes(sizeof number, '\0');
+  boost::endian::store_big_u64(reinterpret_cast<unsigned char*>(bytes.data()), number);
+  return bytes;
+}
+
+std::uint64_t from_sortable(std::string_view bytes) {
+  check(bytes.size() == sizeof(std::uint64_t), "a stored number has eight bytes");
+  return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(bytes.data()));
+}
+
+std::optional<std::string> Rows::get(Table table, std::string_view key) const {
+  const std::string full = full_key(table, key);
+  const auto change = unsynced_.find(full);
+  return change != unsynced_.end() ? change->second.value : disk_.get(full);
+}
+
+std::vector<Disk::Row> Rows::scan(Table table, std::string_view after, std::size_t limit) const {
+  const std::string first = full_key(table, after) + '\0';
+  std::string end = full_key(table, "");
+  ++end.back();
+  const auto changes_begin = unsynced_.lower_bound(first);
+  const auto changes_end = unsynced_.lower_bound(end);
+  // Each change may hide one row of the disk.
+  auto stored = disk_.scan(first, end, limit + std::distance(changes_begin, changes_end));
+  std::map<std::string, std::optional<std::string>> merged(std::move_iterator(stored.begin()),
+                                                           std::move_iterator(stored.end()));
+  for (auto change = changes_begin; change != changes_end; ++change) {
+    merged[change->first] = change->second.value;
+  }
+  std::vector<Disk::Row> rows;
+  for (auto& [key, value] : merged) {
+    if (value && rows.size() < limit) {
+      rows.emplace_back(key.substr(end.size()), std::move(*value));
+    }
+  }
+  return rows;
+}
+
+void Rows::put(Table table, std::string_view key, std::optional<std::string> value) {
+  unsynced_[full_key(table, key)] = {std::move(value), ++serial_};
+  flush_later();
+}
+
+void Rows::flush(Disk::Synced done) {
+  if (unsynced_.empty()) {
+    done(true);
+  } else if (!committing_) {
+    waiting_.push_back(std::move(done));
+    commit();
+  } else {
+    waiting_for_next_.push_back(std::move(done));
+  }
+}
+
+bool Rows::synced(Table table, std::string_view key) const {
+  return !unsynced_.contains(full_key(table, key));
+}
+
+bool Rows::overflowing() const {
+  return refused_ && unsynced_.size() > most_refused_rows;
+}
+
+void Rows::flush_later() {
+  if (!std::exchange(timer_set_, true)) {
+    runtime_.after(flush_delay, [this] {
+      timer_set_ = false;
+      flush([](bool) {});
+    });
+  }
+}
+
+void Rows::commit() {
+  std::vector<Disk::Write> writes;
+  writes.reserve(unsynced_.size());
+  for (const auto& [key, change] : unsynced_) {
+    writes.push_back({key, change.value});
+  }
+  committing_ = serial_;
+  disk_.commit(std::move(writes), [this](bool synced) { committed(synced); });
+}
+
+void Rows::committed(bool synced) {
+  refused_ = !synced;
+  if (synced) {
+    std::erase_if(unsynced_, [this](const auto& row) { return row.second.serial <= *committing_; });
+  } else {
+    flush_later();
+  }
+  committing_.reset();
+  auto finished = std::exchange(waiting_, std::exchange(waiting_for_next_, {}));
+  if (unsynced_.empty()) {
+    std::ranges::move(std::exchange(waiting_, {}), std::back_inserter(finished));
+  } else if (!waiting_.empty()) {
+    commit();
+  }
+  for (const Disk::Synced& done : finished) {
+    done(synced);
+  }
+}
+
+}  // namespace tieline::store

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/check.hpp"
+#include "base/ports.hpp"
+
+namespace tieline::store {
+
+/// Eight bytes that sort as the number does.
+std::string sortable(std::uint64_t number);
+std::uint64_t from_sortable(std::string_view bytes);
+
+template <typename Message>
+Message parse_row(const std::string& value) {
+  Message message;
+  check(message.ParseFromString(value), "a row of the vault parses");
+  return message;
+}
+
+/// The vault's rows, each in a table. A change is visible at once and reaches the disk soon. The disk always holds
+/// the state at some earlier moment, so rows that change in one step stay consistent through a crash.
+class Rows {
+ public:
+  /// The letters are part of the storage format.
+  enum class Table : char {
+    head = 'h',
+    position = 'p',
+    record = 'r',
+    log = 'l',
+    boot = 'b',
+    cursor = 'c',
+    undecided = 'u',
+    detail = 'd',
+    solution = 's',
+    blob = 'o',
+    want = 'w',
+    trash = 't',
+  };
+
+  Rows(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(disk) {}
+
+  [[nodiscard]] std::optional<std::string> get(Table table, std::string_view key) const;
+  /// An absent row reads as an empty message.
+  template <typename Message>
+  [[nodiscard]] Message read(Table table, std::string_view key) const {
+    return parse_row<Message>(get(table, key).value_or(""));
+  }
+  /// Up to `limit` rows with keys above `after`.
+  [[nodiscard]] std::vector<Disk::Row> scan(Table table, std::string_view after, std::size_t limit) const;
+  void put(Table table, std::string_view key, std::optional<std::string> value = "");
+  void erase(Table table, std::string_view key) { put(table, key, std::nullopt); }
+
+  /// Syncs every change so far. With none, `done` is called at once.
+  void flush(Disk::Synced done);
+  [[nodiscard]] bool synced(Table table, std::string_view key) const;
+  /// The disk refused the last commit.
+  [[nodiscard]] bool refused() const { return refused_; }
+  /// So much waits for a full disk that nothing more should be added.
+  [[nodiscard]] bool overflowing() const;
+
+ private:
+  struct Change {
+    std::optional<std::string> value;
+    std::uint64_t serial = 0;
+  };
+
+  void flush_later();
+  void commit();
+  void committed(bool synced);
+
+  Runtime& runtime_;
+  Disk& disk_;
+  std::map<std::string, Change> unsynced_;
+  std::uint64_t serial_ = 0;
+  std::optional<std::uint64_t> committing_;  ///< The last serial of the commit under way.
+  std::vector<Disk::Synced> waiting_;
+  std::vector<Disk::Synced> waiting_for_next_;
+  bool timer_set_ = false;
+  bool refused_ = false;
+};
+
+using Table = Rows::Table;
+
+}  // namespace tieline::store

@@ -1,0 +1,92 @@
+#include "store/scrub.hpp"
+
+#include <utility>
+
+namespace tieline::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Only the newest writes are likely to be on a bare majority, where one bad copy matters most.
+constexpr std::size_t newest_records = 64;
+constexpr std::int64_t newest_bytes = 16 << 20;
+
+constexpr Duration first_pass_delay = 10min;
+constexpr Duration pass_interval = 24h;
+constexpr Duration slow_pace = 250ms;
+
+}  // namespace
+
+void Scrub::start(Task checked) {
+  checked_ = std::move(checked);
+  check_newest("", newest_records, newest_bytes);
+  context_.runtime.after(first_pass_delay, [this] { check_all("", false); });
+}
+
+void Scrub::on_damage() {
+  if (!std::exchange(hurrying_, true)) {
+    check_all("", true);
+  }
+}
+
+void Scrub::check_newest(const std::string& after, std::size_t records_left, std::int64_t bytes_left) {
+  const auto rows = rows_.scan(Table::record, after, 1);
+  if (rows.empty() || records_left == 0 || bytes_left <= 0) {
+    if (!hurrying_ && checked_) {
+      std::exchange(checked_, nullptr)();
+    }
+    return;
+  }
+  const std::set<Digest> live = references_of(parse_row<Record>(rows[0].second)).live;
+  check({live.begin(), live.end()}, [=, this, name = rows[0].first](std::size_t bytes) {
+    if (name.starts_with(model_letter)) {
+      check_newest(name, records_left, bytes_left);
+    } else {
+      check_newest(name, records_left - 1, bytes_left - static_cast<std::int64_t>(bytes));
+    }
+  });
+}
+
+void Scrub::check_all(const std::string& after, bool hurried) {
+  const auto rows = rows_.scan(Table::blob, after, hurried ? 4 : 1);
+  if (rows.empty()) {
+    end_pass(hurried);
+    return;
+  }
+  std::vector<Digest> digests;
+  digests.reserve(rows.size());
+  for (const auto& [key, value] : rows) {
+    digests.push_back(to_digest(key));
+  }
+  check(digests, [this, hurried, last = rows.back().first](std::size_t bytes) {
+    context_.runtime.after(hurried || bytes == 0 ? Duration() : slow_pace, [=, this] { check_all(last, hurried); });
+  });
+}
+
+void Scrub::end_pass(bool hurried) {
+  if (!hurried) {
+    context_.runtime.after(pass_interval, [this] { check_all("", false); });
+    return;
+  }
+  hurrying_ = false;
+  if (checked_) {
+    std::exchange(checked_, nullptr)();
+  }
+}
+
+void Scrub::check(const std::vector<Digest>& digests, const std::function<void(std::size_t)>& done) {
+  const auto bytes = std::make_shared<std::size_t>(0);
+  const auto checked = after_all(digests.size(), [bytes, done](bool) { done(*bytes); });
+  for (const Digest& digest : digests) {
+    if (!shelf_.state(digest).held()) {
+      checked(true);
+      continue;
+    }
+    shelf_.read(digest, [bytes, checked](const std::optional<Blob>& blob) {
+      *bytes += blob ? blob->content->size() : 0;
+      checked(true);
+    });
+  }
+}
+
+}  // namespace tieline::store

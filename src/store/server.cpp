@@ -1,0 +1,146 @@
+#include "store/server.hpp"
+
+#include <algorithm>
+
+namespace tieline::store {
+namespace {
+
+Reply with_verdict(Reply::Verdict verdict) {
+  Reply reply;
+  reply.set_verdict(verdict);
+  return reply;
+}
+
+Disk::Synced respond_once_synced(Reply reply, Respond respond) {
+  return [reply = std::move(reply), respond = std::move(respond)](bool synced) {
+    respond(synced ? reply : with_verdict(Reply::DISK_FULL));
+  };
+}
+
+/// The blobs that a vote for `proposal` vouches for. Passing on a confirmed value needs none.
+std::set<Digest> blobs_of(const Record& proposal) {
+  return proposal.content().confirmed().empty() ? references_of(proposal).live : std::set<Digest>();
+}
+
+Reply::Verdict judge(const Record& record, const Record& proposal, std::uint64_t boot) {
+  const auto verdict = proposal.has_mark() ? store::judge(record.mark(), proposal.mark(), boot)
+                                           : store::judge(record.content(), proposal.content(), boot);
+  const bool unused = record.decided() && std::ranges::any_of(proposal.attempts(), [&](const auto& attempt) {
+                        return attempt.seal() != record.named_seal();
+                      });
+  return verdict == Reply::YES && unused ? Reply::ABSTAINED : verdict;
+}
+
+}  // namespace
+
+void Server::serve(const Request& request, const std::vector<Blob>& blobs, const Respond& respond) {
+  if (request.has_pull()) {
+    pull(request.pull(), respond);
+  } else if (request.has_survey()) {
+    survey(request.survey(), respond);
+  } else if (request.has_get()) {
+    get(to_digest(request.get()), respond);
+  } else if (!context_.healthy) {
+    context_.count("request_before_caught_up");
+  } else if (request.has_write()) {
+    write(request.write(), blobs, respond);
+  } else if (request.has_raise_position()) {
+    raise_position(request.raise_position(), respond);
+  } else if (request.has_list_models()) {
+    list_models(respond);
+  }
+}
+
+void Server::write(const Record& proposal, const std::vector<Blob>& blobs, const Respond& respond) {
+  if (!rows_.refused()) {
+    accept(proposal, blobs, respond);
+    return;
+  }
+  // No new vote piles up in memory until the disk has shown that it has room again.
+  rows_.flush([this, proposal, blobs, respond](bool synced) {
+    if (synced) {
+      accept(proposal, blobs, respond);
+    } else {
+      respond(with_verdict(Reply::DISK_FULL));
+    }
+  });
+}
+
+void Server::accept(const Record& proposal, const std::vector<Blob>& blobs, const Respond& respond) {
+  Reply reply = with_verdict(judge(catalog_.get(proposal.name()), proposal, context_.boot));
+  if (reply.verdict() != Reply::YES) {
+    context_.count(reply.verdict() == Reply::ABSTAINED ? "abstained" : "voted_against");
+    rows_.flush(respond_once_synced(std::move(reply), respond));
+    return;
+  }
+  std::set<Digest> needed = blobs_of(proposal);
+  if (blobs.empty() && !std::ranges::all_of(needed, [this](const Digest& digest) { return shelf_.at_hand(digest); })) {
+    respond(with_verdict(Reply::SEND_BLOBS));
+    return;
+  }
+  const References references = references_of(catalog_.learn(proposal));
+  std::erase_if(needed, [&](const Digest& digest) { return !references.live.contains(digest); });
+  reply.set_highest_rank(catalog_.head().highest_rank());
+  // The record and its blobs sync side by side. A record that outlives its blobs in a crash merely wants them.
+  const auto synced = after_all(needed.size() + 1, respond_once_synced(std::move(reply), respond));
+  for (const Digest& digest : needed) {
+    if (const auto blob = std::ranges::find(blobs, digest, &Blob::digest); blob != blobs.end()) {
+      shelf_.store(*blob, synced);
+    } else {
+      shelf_.await(digest, synced);
+    }
+  }
+  rows_.flush(synced);
+}
+
+void Server::raise_position(std::uint64_t known, const Respond& respond) {
+  catalog_.raise_position(known);
+  Reply reply = with_verdict(Reply::YES);
+  reply.set_position(catalog_.position());
+  if (rows_.synced(Table::position, "")) {
+    respond(std::move(reply));
+  } else {
+    rows_.flush(respond_once_synced(std::move(reply), respond));
+  }
+}
+
+void Server::list_models(const Respond& respond) const {
+  Reply reply = with_verdict(Reply::YES);
+  for (Record& model : catalog_.models()) {
+    *reply.add_records() = std::move(model);
+  }
+  respond(std::move(reply));
+}
+
+void Server::pull(const Request::Pull& pull, const Respond& respond) {
+  Reply page = catalog_.page_after(pull.cursor());
+  if (page.records().empty()) {
+    respond(std::move(page));
+    return;
+  }
+  // The facts are true in any case. But a crash that lost them would void the cursor, and cost a whole new reading.
+  rows_.flush([page = std::move(page), respond](bool) { respond(page); });
+}
+
+void Server::survey(const Request::Survey& survey, const Respond& respond) const {
+  Reply reply;
+  for (const auto& want : survey.wants()) {
+    // A blob that is held for another record only may be collected at any time.
+    const Digest digest = to_digest(want.digest());
+    reply.add_held(shelf_.state(digest).held() && references_of(catalog_.get(want.record())).live.contains(digest));
+  }
+  respond(std::move(reply));
+}
+
+void Server::get(const Digest& digest, const Respond& respond) {
+  shelf_.read(digest, [this, digest, respond](const std::optional<Blob>& blob) {
+    Reply reply = with_verdict(shelf_.expired(digest) ? Reply::EXPIRED : Reply::NO);
+    if (blob) {
+      reply.set_verdict(Reply::YES);
+      reply.set_content(*blob->content);
+    }
+    respond(std::move(reply));
+  });
+}
+
+}  // namespace tieline::store

@@ -1,0 +1,159 @@
+#include "store/shelf.hpp"
+
+namespace tieline::store {
+namespace {
+
+constexpr std::size_t erasures_per_sweep = 256;
+
+}  // namespace
+
+void Shelf::relink(const std::string& record, const References& before, const References& after) {
+  for (const Digest& digest : after.live) {
+    if (!before.live.contains(digest)) {
+      refer({record, digest});
+    }
+  }
+  for (const Digest& digest : before.live) {
+    if (!after.live.contains(digest)) {
+      release({record, digest});
+    }
+  }
+  for (const Digest& digest : after.expired) {
+    if (!before.expired.contains(digest)) {
+      auto blob = state(digest);
+      blob.set_expired(true);
+      save(digest, blob);
+    }
+  }
+}
+
+center::BlobState Shelf::state(const Digest& digest) const {
+  return rows_.read<center::BlobState>(Table::blob, digest.bytes());
+}
+
+bool Shelf::expired(const Digest& digest) const {
+  const auto blob = state(digest);
+  return blob.expired() && blob.references() == 0;
+}
+
+bool Shelf::at_hand(const Digest& digest) const {
+  return storing_.contains(digest) || state(digest).held();
+}
+
+void Shelf::store(const Blob& blob, Disk::Synced done) {
+  const auto [storing, fresh] = storing_.try_emplace(blob.digest, Storing{blob});
+  if (fresh) {
+    storing->second.waiting.push_back(std::move(done));
+    disk_.put_blob(blob, [this, digest = blob.digest](bool synced) { stored(digest, synced); });
+    return;
+  }
+  // The write under way may have begun before there was room.
+  storing->second.waiting.emplace_back(
+      [this, blob, done = std::move(done)](bool synced) { synced ? done(true) : store(blob, done); });
+}
+
+void Shelf::await(const Digest& digest, Disk::Synced done) {
+  if (const auto storing = storing_.find(digest); storing != storing_.end()) {
+    storing->second.waiting.push_back(std::move(done));
+  } else {
+    done(state(digest).held());
+  }
+}
+
+void Shelf::read(const Digest& digest, std::function<void(std::optional<Blob>)> done) {
+  if (const auto storing = storing_.find(digest); storing != storing_.end()) {
+    context_.runtime.after({}, [done = std::move(done), blob = storing->second.blob] { done(blob); });
+    return;
+  }
+  disk_.get_blob(digest, [this, digest, held = state(digest).held(), done = std::move(done)](std::optional<Blob> blob) {
+    if (held && !blob) {
+      lose(digest);
+    }
+    done(std::move(blob));
+  });
+}
+
+std::vector<Want> Shelf::wants(std::string_view after, std::size_t limit) const {
+  std::vector<Want> found;
+  for (const auto& [key, value] : rows_.scan(Table::want, after, limit)) {
+    const std::size_t name_size = key.size() - sizeof(Digest::value);
+    found.push_back({key.substr(0, name_size), to_digest(key.substr(name_size))});
+  }
+  return found;
+}
+
+bool Shelf::close(const Want& want) {
+  const auto blob = state(want.digest);
+  if (!blob.held() && blob.references() > 0) {
+    return false;
+  }
+  rows_.erase(Table::want, want.key());
+  return true;
+}
+
+void Shelf::empty_trash() {
+  for (const auto& [key, value] : rows_.scan(Table::trash, "", erasures_per_sweep)) {
+    // Until the release is synced, a crash would bring back a row that calls the blob held.
+    if (const Digest digest = to_digest(key); rows_.synced(Table::trash, key) && !storing_.contains(digest)) {
+      disk_.erase_blob(digest);
+      rows_.erase(Table::trash, key);
+      context_.count("blob_collected");
+    }
+  }
+}
+
+void Shelf::refer(const Want& want) {
+  auto blob = state(want.digest);
+  blob.set_references(blob.references() + 1);
+  save(want.digest, blob);
+  if (rows_.get(Table::trash, want.digest.bytes())) {
+    rows_.erase(Table::trash, want.digest.bytes());
+  }
+  if (!blob.held()) {
+    rows_.put(Table::want, want.key());
+    events_.wanted();
+  }
+}
+
+void Shelf::release(const Want& want) {
+  auto blob = state(want.digest);
+  check(blob.references() > 0, "a released blob was referred to");
+  blob.set_references(blob.references() - 1);
+  if (blob.references() == 0) {
+    blob.set_held(false);
+    rows_.put(Table::trash, want.digest.bytes());
+  }
+  save(want.digest, blob);
+  rows_.erase(Table::want, want.key());
+}
+
+void Shelf::stored(const Digest& digest, bool synced) {
+  const auto storing = storing_.extract(digest);
+  if (auto blob = state(digest); blob.references() == 0) {
+    rows_.put(Table::trash, digest.bytes());
+  } else if (synced && !blob.held()) {
+    blob.set_held(true);
+    save(digest, blob);
+  }
+  for (const Disk::Synced& done : storing.mapped().waiting) {
+    done(synced);
+  }
+}
+
+void Shelf::lose(const Digest& digest) {
+  if (auto blob = state(digest); blob.held()) {
+    blob.set_held(false);
+    save(digest, blob);
+    rows_.put(Table::want, Want{"", digest}.key());
+    context_.count("blob_damaged");
+    events_.wanted();
+    events_.damaged();
+  }
+}
+
+void Shelf::save(const Digest& digest, const center::BlobState& state) {
+  const bool matters = state.references() > 0 || state.expired();
+  rows_.put(Table::blob, digest.bytes(), matters ? std::optional(state.SerializeAsString()) : std::nullopt);
+}
+
+}  // namespace tieline::store

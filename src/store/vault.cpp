@@ -1,0 +1,196 @@
+#include "store/vault.hpp"
+
+#include <algorithm>
+#include <deque>
+#include <set>
+#include <utility>
+
+#include "store/catch_up.hpp"
+#include "store/majority.hpp"
+#include "store/repair.hpp"
+#include "store/scrub.hpp"
+#include "store/server.hpp"
+
+namespace tieline::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration least_patience = 2s;
+constexpr Duration most_patience = 10s;
+constexpr Duration housekeeping_interval = 1s;
+/// How long the replica that took a submission has to confirm it, before the others that hold it step in.
+constexpr Duration first_takeover_delay = 250ms;
+constexpr Duration longest_takeover_delay = 2s;
+
+Context make_context(ReplicaId self, Center center, Duration grace, Runtime& runtime, const Vault::Events& events) {
+  Context context{.self = self,
+                  .center = std::move(center),
+                  .boot = runtime.random() | 1U,
+                  .patience = std::clamp(grace, least_patience, most_patience),
+                  .grace = std::max(grace, least_patience),
+                  .runtime = runtime,
+                  .count = events.counted ? events.counted : [](std::string_view) {}};
+  for (std::uint32_t index = 0; index < context.center.replicas; ++index) {
+    if (index != self.index) {
+      context.siblings.push_back(index);
+    }
+  }
+  return context;
+}
+
+class ReplicatedVault final : public Vault {
+ public:
+  ReplicatedVault(Context context, Retention retention, Disk& disk, Link<center::VaultMessage>& link, Events events)
+      : context_(std::move(context)),
+        retention_(retention),
+        events_(std::move(events)),
+        rows_(context_.runtime, disk),
+        shelf_(context_, rows_, disk,
+               {.wanted = [this] { repair_.wake(); }, .damaged = [this] { scrub_.on_damage(); }}),
+        catalog_(context_, rows_, shelf_, std::bind_front(&ReplicatedVault::changed, this)),
+        server_(context_, rows_, shelf_, catalog_),
+        calls_(context_, link, std::bind_front(&Server::serve, &server_)),
+        majority_(context_, calls_),
+        finder_(context_, shelf_, calls_),
+        repair_(context_, shelf_, finder_),
+        scrub_(context_, rows_, shelf_),
+        catch_up_(context_, {rows_, shelf_, catalog_, calls_, finder_, followers_}, [this] { become_healthy(); }) {
+    for (const std::uint32_t sibling : context_.siblings) {
+      followers_.emplace_back(context_, sibling, rows_, catalog_, calls_, [this] { catch_up_.advance(); });
+    }
+    for (const Record& model : catalog_.models()) {
+      changed({}, model);
+    }
+    context_.runtime.after({}, [this] { scrub_.start([this] { catch_up_.start(); }); });
+  }
+
+  void receive(ReplicaId from, const center::VaultMessage& message) override {
+    if (from.center == context_.self.center && from.index < context_.center.replicas) {
+      calls_.receive(from.index, message);
+    }
+  }
+
+  [[nodiscard]] bool healthy() const override { return context_.healthy; }
+
+  void add_model(Blob model, Done done) override {
+    const std::string name = name_of(model.digest);
+    majority_.write_content(name, std::move(model), std::move(done));
+  }
+
+  void list_models(std::function<void(std::optional<std::vector<Digest>>)> done) override {
+    majority_.list_models(std::move(done));
+  }
+
+  void submit(SnapshotId snapshot, Blob submission, Done done) override {
+    majority_.write_content(name_of(snapshot), std::move(submission), std::move(done));
+  }
+
+  void seal(SnapshotId snapshot, Bundle bundle, Done done) override {
+    majority_.write_mark(snapshot, std::move(bundle), std::move(done));
+  }
+
+  void refuse(SnapshotId snapshot, Done done) override {
+    majority_.write_mark(snapshot, std::nullopt, std::move(done));
+  }
+
+  void settle(SnapshotId snapshot, std::optional<Digest> seal) override {
+    Record decision;
+    decision.set_name(name_of(snapshot));
+    decision.set_decided(true);
+    decision.set_named_seal(seal ? seal->bytes() : "");
+    // A replica whose disk has long been full learns the decision from its siblings later.
+    if (!rows_.overflowing()) {
+      catalog_.learn(decision);
+    }
+  }
+
+  void fetch(const Digest& digest, std::function<void(Fetched)> done) override {
+    finder_.find(digest, std::move(done));
+  }
+
+  void read_position(std::uint64_t known, std::function<void(std::optional<std::uint64_t>)> done) override {
+    majority_.read_position(std::max(known, catalog_.position()), std::move(done));
+  }
+
+ private:
+  void become_healthy() {
+    context_.healthy = true;
+    for (const Record& record : catalog_.undecided()) {
+      changed({}, record);
+    }
+    repair_.wake();
+    keep_house();
+    events_.healthy();
+  }
+
+  /// Events run later, so that their handlers may call the vault.
+  void changed(const Record& before, const Record& after) {
+    const auto snapshot = snapshot_of(after);
+    if (snapshot && (!context_.healthy || after.decided())) {
+      return;
+    }
+    if (after.content().confirmed() != before.content().confirmed()) {
+      context_.runtime.after({}, [this, snapshot, digest = to_digest(after.content().confirmed())] {
+        snapshot ? events_.confirmed(*snapshot, digest) : events_.model(digest);
+      });
+    } else if (snapshot && !after.content().seen().empty() && unconfirmed_.insert(*snapshot).second) {
+      take_over(*snapshot, first_takeover_delay);
+    }
+  }
+
+  /// Submits this replica's vote again, after `delay`, unless the ID has been confirmed or decided by then.
+  void take_over(SnapshotId snapshot, Duration delay) {
+    context_.runtime.after(delay, [this, snapshot, delay] {
+      const Record record = catalog_.get(name_of(snapshot));
+      const auto vote = vote_of(record.content(), context_.boot);
+      if (!vote || record.decided()) {
+        unconfirmed_.erase(snapshot);
+        return;
+      }
+      const auto again = [this, snapshot, delay](Saved) {
+        take_over(snapshot, std::min(2 * delay, longest_takeover_delay));
+      };
+      fetch(to_digest(*vote), [this, snapshot, again](Fetched fetched) {
+        if (fetched.blob) {
+          context_.count("submission_taken_over");
+          submit(snapshot, std::move(*fetched.blob), again);
+        } else {
+          again(Saved::unavailable);
+        }
+      });
+    });
+  }
+
+  void keep_house() {
+    catalog_.expire(retention_);
+    shelf_.empty_trash();
+    context_.runtime.after(housekeeping_interval, [this] { keep_house(); });
+  }
+
+  Context context_;
+  Retention retention_;
+  Events events_;
+  Rows rows_;
+  Shelf shelf_;
+  Catalog catalog_;
+  Server server_;
+  Calls calls_;
+  Majority majority_;
+  Finder finder_;
+  Repair repair_;
+  Scrub scrub_;
+  std::deque<Follower> followers_;
+  CatchUp catch_up_;
+  std::set<SnapshotId> unconfirmed_;
+};
+
+}  // namespace
+
+std::unique_ptr<Vault> Vault::create(ReplicaId self, Center center, Duration grace, Retention retention,
+                                     Runtime& runtime, Disk& disk, Link<center::VaultMessage>& link, Events events) {
+  Context context = make_context(self, std::move(center), grace, runtime, events);
+  return std::make_unique<ReplicatedVault>(std::move(context), retention, disk, link, std::move(events));
+}
+
+}  // namespace tieline::store
