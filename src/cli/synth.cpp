@@ -27,7 +27,8 @@ struct Arguments {
 void require_replaceable(const fs::path& folder) {
   const fs::path case_file = folder / "case.m";
   const bool vacant = !fs::exists(folder) || (fs::is_directory(folder) && fs::is_empty(folder));
-  if (!vacant && !(fs::exists(case_file) && read_file(case_file).find(provenance) != std::string::npos)) {
+  const bool synthetic = fs::exists(case_file) && read_file(case_file).find(provenance) != std::string::npos;
+  if (!vacant && !synthetic) {
     throw InputError(fmt::format("{} exists and is not a synthetic study; name a new folder", folder.string()));
   }
 }

@@ -12,6 +12,7 @@
 #include <set>
 
 #include "base/check.hpp"
+#include "base/digest.hpp"
 #include "grid/matpower.hpp"
 #include "grid/outages.hpp"
 
@@ -201,8 +202,9 @@ TEST(Synth, TheSeedAloneDecidesTheFiles) {
     return grid::write_matpower(study.grid, "") + grid::write_outages(study.outages, study.grid) +
            grid::write_snapshot(make_snapshot(study, options, 3), study.grid, grid::Coverage::study);
   };
-  EXPECT_TRUE(files(7) == files(7));
-  EXPECT_FALSE(files(7) == files(8));
+  // Any machine must give this digest. It changes when the generator or a file's layout is changed on purpose.
+  EXPECT_EQ(Digest::of(files(7)).hex(), "09b0d1bdca5d387e3efcb829c8697840548498edf63301ae9493a4c176b2392d");
+  EXPECT_NE(Digest::of(files(8)), Digest::of(files(7)));
 }
 
 TEST(Synth, RefusesImpossibleSizesByName) {

@@ -1,0 +1,135 @@
+"""The phases of a run. Each returns its figures, with their units in their names."""
+
+from __future__ import annotations
+
+import random
+import sys
+import time
+from collections import Counter
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+from threading import Event
+from typing import Any
+from urllib.parse import quote
+
+import numpy as np
+
+from bench.workload import Workload
+from harness.case import read_case, read_outages, single_outages
+from harness.checker import Assessment, check_assessment
+from harness.federation import Federation, Publication
+from harness.physics import Rules, expect
+from harness.replica import Replica
+
+Figures = dict[str, Any]
+
+
+def percentiles(name: str, values: Sequence[float]) -> Figures:
+    """Each is a value that was seen: nothing is interpolated."""
+    ranks = {"p50": 50, "p90": 90, "p99": 99, "max": 100}
+    return {name: {rank: float(np.percentile(values, at, method="inverted_cdf")) for rank, at in ranks.items()}}
+
+
+@dataclass
+class Run:
+    study: Path
+    federation: Federation
+    workload: Workload
+    period_s: float
+    publications: dict[int, Publication] = field(default_factory=dict)
+
+    def publish_next(self) -> Publication:
+        snapshot, due = len(self.publications) + 1, time.monotonic() + self.period_s
+        publication = self.federation.publish(snapshot, self.workload.files(snapshot))
+        if publication.solution is None:
+            print(f"snapshot {snapshot}: {publication.outcome}", file=sys.stderr)
+        else:
+            del publication.solution["ties"]  # A long run would fill the memory with them.
+        self.publications[snapshot] = publication
+        time.sleep(max(0, due - time.monotonic()))
+        return publication
+
+    def published(self) -> list[int]:
+        return [snapshot for snapshot, each in self.publications.items() if each.solution is not None]
+
+    def _totals(self) -> list[float]:
+        meters = (Replica.cpu_s, Replica.sent_bytes, Replica.stored_bytes, Replica.memory_bytes)
+        return [sum(map(meter, self.federation.replicas)) for meter in meters]
+
+    def time_snapshots(self, count: int) -> Figures:
+        """The first snapshot after the start is reported apart. A refused one counts with the time of its refusal."""
+        first = self.publish_next()
+        before = self._totals()
+        timed = []
+        for done in range(1, count + 1):
+            timed.append(self.publish_next())
+            if done % 10 == 0:
+                print(f"{done} of {count} snapshots, the last in {timed[-1].latency_s:.3f} s", file=sys.stderr)
+        after = self._totals()
+        cpu_s, sent, stored, _ = ((late - early) / count for early, late in zip(before, after, strict=True))
+        outages = [each.solution["contingencies"] for each in timed if each.solution is not None]
+        expect(outages, "no snapshot was published")
+        return {
+            "snapshots": count,
+            "share_published": len(outages) / count,
+            "outages": outages[0]["total"],
+            "most_without_solution": max(each["no_solution"] for each in outages),
+            "first_snapshot_s": first.latency_s if first.solution is not None else None,
+            **percentiles("publish_latency_s", [each.latency_s for each in timed]),
+            "cpu_s_per_snapshot": cpu_s,
+            "sent_mb_per_snapshot": sent / 1e6,
+            "stored_mb_per_snapshot": stored / 1e6,
+            "memory_mb": {"after_first": before[-1] / 1e6, "after_last": after[-1] / 1e6},
+        }
+
+    def check_answers(self, rules: Rules, every_outage: bool, snapshots: int, outages_each: int) -> Figures:
+        """Takes the newest snapshots, whose detail cannot have expired. Raises WrongAnswer."""
+        model = read_case(self.study / "case.m")
+        outages = single_outages(model) if every_outage else read_outages(self.study, model)
+        checked: Counter[str] = Counter()
+        for snapshot in self.published()[-snapshots:]:
+            print(f"checking snapshot {snapshot}", file=sys.stderr)
+            assessment = Assessment(self.federation.one_per_center(snapshot + 1), snapshot)
+            names = assessment.sample(outages_each, snapshot)
+            check_assessment(assessment, self.workload.case(model, snapshot), outages, rules, names)
+            checked.update(base_cases=1, outages=len(names))
+        return {"checked": dict(checked)}
+
+    def time_reads(self, snapshots: int) -> Figures:
+        """One client reads the newest solution at random replicas, while further snapshots are being solved."""
+        newest = self.federation.replicas[0].get(f"/v1/solutions/{self.published()[-1]}/contingencies")
+        keys = [entry["key"] for entry in newest["contingencies"] if entry["status"] == "solved"]
+        finished = Event()
+        with ThreadPoolExecutor(1) as pool:
+            reading = pool.submit(_read_until, finished, self.federation.replicas, keys)
+            try:
+                for _ in range(snapshots):
+                    self.publish_next()
+            finally:
+                finished.set()
+        times_ms = reading.result()
+        figures: Figures = {"reads_of_each_kind": len(times_ms["latest"])}
+        for kind, times in times_ms.items():
+            figures |= percentiles(f"read_{kind}_ms", times)
+        return figures
+
+
+def _read_until(finished: Event, replicas: Sequence[Replica], keys: Sequence[str]) -> dict[str, list[float]]:
+    chooser = random.Random(1)
+    times_ms: dict[str, list[float]] = {}
+
+    def read(replica: Replica, kind: str, path: str) -> Any:
+        started = time.perf_counter()
+        answer = replica.succeed("GET", f"/v1/solutions/{path}")
+        times_ms.setdefault(kind, []).append(1e3 * (time.perf_counter() - started))
+        return answer
+
+    while not (times_ms and finished.wait(0.01)):
+        replica = chooser.choice(replicas)
+        snapshot = read(replica, "latest", "latest").json()["solution"]["snapshot"]
+        read(replica, "area", f"{snapshot}/area")
+        for key in chooser.sample(keys, min(1, len(keys))):
+            read(replica, "outage", f"{snapshot}/area?contingency={quote(key, safe='')}")
+    return times_ms

@@ -1,0 +1,94 @@
+"""Checks a published solution: its base case, its outage list, and the state after any or all of its outages."""
+
+from __future__ import annotations
+
+import random
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import quote
+
+from harness.case import Case, Outage
+from harness.physics import Rules, State, WrongAnswer, check_flows, checked_state, expect
+from harness.replica import Replica, at_once
+from harness.violations import check_violations
+
+PROMISED_MISMATCH_PU = 1e-3
+
+
+@dataclass
+class Assessment:
+    """One published solution, as one replica of every center tells it."""
+
+    replicas: Sequence[Replica]
+    snapshot: int
+
+    def __post_init__(self) -> None:
+        self.solution = self._identical("", "solution")
+        self.areas = self._read("/area")
+        by_key = {entry["key"]: entry for entry in self._identical("/contingencies", "contingencies")}
+        own = [entry for area in self.areas for entry in area["contingencies"]]
+        expect(sorted(by_key) == sorted(entry["key"] for entry in own), "the public outages are not the centers' own")
+        self.outages: dict[str, Any] = {str(entry["id"]): by_key[entry["key"]] for entry in own}
+
+    def _read(self, tail: str) -> list[Any]:
+        return at_once(self.replicas, lambda replica: replica.get(f"/v1/solutions/{self.snapshot}{tail}"))
+
+    def _identical(self, tail: str, member: str) -> Any:
+        first, *others = (answer[member] for answer in self._read(tail))
+        expect(all(other == first for other in others), f"centers differ on the {member} of snapshot {self.snapshot}")
+        return first
+
+    def areas_after(self, outage: str) -> list[Any]:
+        return self._read(f"/area?contingency={quote(self.outages[outage]['key'], safe='')}")
+
+    def violations(self, outage: str | None) -> list[list[Any]]:
+        """Each center's entries for one outage, or for the base case."""
+        key = None if outage is None else self.outages[outage]["key"]
+        return [[entry for entry in area["violations"] if entry["contingency"] == key] for area in self.areas]
+
+    def solved(self) -> list[str]:
+        return [name for name, entry in self.outages.items() if entry["status"] == "solved"]
+
+    def sample(self, count: int, seed: int) -> list[str]:
+        """Solved outages: a third of them islanding, a third with the most violations, and the rest at random."""
+        names = self.solved()
+        random.Random(seed).shuffle(names)
+        violations = Counter(entry["contingency"] for area in self.areas for entry in area["violations"])
+        islanding = [name for name in names if self.outages[name]["islanding"]]
+        severe = sorted(names, key=lambda name: -violations[self.outages[name]["key"]])
+        return list(dict.fromkeys(islanding[: count // 3] + severe[: count // 3] + names))[:count]
+
+
+def check_assessment(
+    assessment: Assessment, case: Case, outages: dict[str, Outage], rules: Rules, names: Sequence[str]
+) -> State:
+    """`case` has the snapshot's values in it. Checks the state after each outage in `names`; returns the base state."""
+    solution = assessment.solution
+    expect(assessment.outages.keys() == outages.keys(), "the outages are not the study's")
+    solved = len(assessment.solved())
+    counts = {"total": len(outages), "solved": solved, "no_solution": len(outages) - solved}
+    expect(counts.items() <= solution["contingencies"].items(), f"the outages should count {counts}")
+    for entry in [solution] + [assessment.outages[name] for name in assessment.solved()]:
+        expect(entry["max_tie_mismatch_pu"] < PROMISED_MISMATCH_PU, f"a tie mismatch is {entry['max_tie_mismatch_pu']}")
+    base = checked_state(case, assessment.areas, rules)
+    check_flows(base, solution["ties"], "id", base.is_tie)
+    check_violations(base, None, assessment.violations(None))
+    for name in names:
+        try:
+            _check_outage(
+                assessment, name, checked_state(case.without(outages[name]), assessment.areas_after(name), rules), base
+            )
+        except WrongAnswer as wrong:
+            raise WrongAnswer(f"snapshot {assessment.snapshot}, outage {name}: {wrong}") from None
+    return base
+
+
+def _check_outage(assessment: Assessment, name: str, state: State, base: State) -> None:
+    entry, violations = assessment.outages[name], assessment.violations(name)
+    expect(entry["islanding"] == (base.live != state.live).any(), "`islanding` is wrong")
+    check_violations(state, base, violations)
+    overloaded = {int(found["element"]) for area in violations for found in area if found["kind"] == "flow"}
+    ties = {row for row in overloaded if state.is_tie[row - 1]}
+    expect(set(map(int, entry["overloaded_ties"])) == ties, f"`overloaded_ties` should be {sorted(ties)}")

@@ -1,0 +1,138 @@
+"""A federation of real processes on this machine."""
+
+from __future__ import annotations
+
+import json
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, fields
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+from harness.physics import expect
+from harness.replica import PATIENCE_S, Refused, Replica, at_once, wait_until
+
+
+@dataclass(frozen=True)
+class Program:
+    path: Path
+
+    def run(self, *words: object) -> subprocess.CompletedProcess[str]:
+        command = [str(word) for word in (self.path, *words)]
+        return subprocess.run(command, capture_output=True, text=True, timeout=3 * PATIENCE_S, check=False)
+
+    def succeed(self, *words: object) -> str:
+        result = self.run(*words)
+        if result.returncode != 0:
+            raise Refused(f"tieline {words[0]} exited with {result.returncode}: {result.stdout}{result.stderr}")
+        return result.stdout
+
+
+def now() -> str:
+    return datetime.now(UTC).isoformat(timespec="milliseconds").replace("+00:00", "Z")
+
+
+@dataclass(frozen=True)
+class Publication:
+    latency_s: float
+    """From the start of the last center's submission until every center has read the solution, or its refusal."""
+    outcome: Any
+    solution: Any
+    """None unless published."""
+
+
+class Federation:
+    def __init__(self, program: Program, folder: Path) -> None:
+        self.program = program
+        self.folder = folder
+        self.replicas: list[Replica] = []
+        self._children: list[subprocess.Popen[bytes]] = []
+
+    @property
+    def centers(self) -> dict[str, list[Replica]]:
+        names = dict.fromkeys(replica.center for replica in self.replicas)
+        return {name: [replica for replica in self.replicas if replica.center == name] for name in names}
+
+    def one_per_center(self, turn: int = 0) -> list[Replica]:
+        return [replicas[turn % len(replicas)] for replicas in self.centers.values()]
+
+    def up(self) -> None:
+        try:
+            self.program.succeed("up", self.folder)
+        finally:
+            with suppress(FileNotFoundError):
+                names = [each.name for each in fields(Replica) if each.init]
+                entries = json.loads((self.folder / "nodes.json").read_text())
+                self.replicas = [Replica(**{name: entry[name] for name in names}) for entry in entries]
+
+    def down(self) -> None:
+        for child in self._children:
+            child.terminate()
+            child.wait(PATIENCE_S)
+        for replica in self.replicas:
+            replica.hang_up()
+        self.program.succeed("down", self.folder)
+
+    def kill(self, replica: Replica) -> None:
+        replica.hang_up()
+        if replica.is_running():
+            os.kill(replica.pid, signal.SIGKILL)
+            wait_until(lambda: not replica.is_running(), f"process {replica.pid} is gone")
+
+    def restart(self, replicas: Sequence[Replica]) -> None:
+        """Starts killed replicas with their own commands, and waits until they serve."""
+        for replica in replicas:
+            with (self.folder / f"restarted-{replica.center}-{replica.replica}.log").open("ab") as log:
+                self._children.append(subprocess.Popen(replica.command, stdout=log, stderr=log))
+            replica.pid = self._children[-1].pid
+        wait_until(lambda: all(replica.is_healthy() for replica in replicas), "the restarted replicas are healthy")
+
+    def snapshot_files(self, number: int) -> dict[str, bytes]:
+        """By center."""
+        return {
+            name: (self.folder / "centers" / name / f"snapshots/{number}.csv").read_bytes() for name in self.centers
+        }
+
+    def publish(self, snapshot: int, files: Mapping[str, bytes], through: Sequence[Replica] = ()) -> Publication:
+        """Submits each center's file at once, through one of its replicas, and reads the result there."""
+        measured_at = now()
+
+        def submit_and_read(replica: Replica) -> tuple[float, float, Any, bytes]:
+            started = time.perf_counter()
+            replica.submit(snapshot, measured_at, files[replica.center])
+            outcome = replica.outcome(snapshot)
+            published = outcome["state"] == "published"
+            body = replica.succeed("GET", f"/v1/solutions/{snapshot}").body if published else b'{"solution": null}'
+            return started, time.perf_counter(), outcome, body
+
+        starts, ends, outcomes, bodies = zip(
+            *at_once(through or self.one_per_center(snapshot), submit_and_read), strict=True
+        )
+        solutions = [json.loads(body)["solution"] for body in bodies]
+        expect(all(each == solutions[0] for each in solutions), f"centers differ on snapshot {snapshot}: {outcomes}")
+        expect(solutions[0] is None or int(solutions[0]["snapshot"]) == snapshot, f"solution {snapshot} names another")
+        return Publication(max(ends) - max(starts), outcomes[0], solutions[0])
+
+    @contextmanager
+    def running(self) -> Iterator[Federation]:
+        """Runs the replicas for the length of the block. No process outlives it."""
+        previous = signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that a timeout cleans up too.
+        try:
+            self.up()
+            yield self
+        finally:
+            with suppress(Refused, subprocess.TimeoutExpired):
+                self.down()
+            for replica in self.replicas:
+                self.kill(replica)
+            signal.signal(signal.SIGTERM, previous)
+
+
+def split(program: Program, study: Path, folder: Path, *options: object) -> Federation:
+    program.succeed("split", study, folder, *options)
+    return Federation(program, folder)
