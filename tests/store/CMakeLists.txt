@@ -1,0 +1,1 @@
+tieline_tests(store tieline_store tieline_simulation)

@@ -1,0 +1,123 @@
+#include "store/center.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+namespace tieline::store {
+
+SimulatedCenter::SimulatedCenter(const Options& options) : world(options.seed), lives_(options.replicas) {
+  for (std::uint32_t index = 0; index < size(); ++index) {
+    machine(index).install([this, index, options] { return boot(index, options); });
+  }
+}
+
+std::shared_ptr<SimulatedCenter::Replica> SimulatedCenter::boot(std::uint32_t index, const Options& options) {
+  auto life = std::make_shared<Replica>();
+  Replica* told = life.get();
+  Vault::Events events{.healthy = [] {},
+                       .confirmed =
+                           [this, told](SnapshotId snapshot, const Digest& submission) {
+                             told->confirmed[snapshot] = submission;
+                             ever_confirmed[snapshot].insert(submission);
+                           },
+                       .model = [told](const Digest& model) { told->models.insert(model); },
+                       .counted = [this](std::string_view what) { world.count(what); }};
+  life->vault = Vault::create(id(index), {CenterId{1}, "area-1", size()}, options.grace, options.retention,
+                              machine(index), disk(index), network.link(id(index)), std::move(events));
+  network.listen(id(index), [told](ReplicaId from, const auto& message) { told->vault->receive(from, message); });
+  lives_[index] = life;
+  return life;
+}
+
+bool SimulatedCenter::start_all(Duration limit) {
+  const auto all = std::views::iota(0U, size());
+  std::ranges::for_each(all, [this](std::uint32_t index) { machine(index).start(); });
+  return world.run_until([&] { return std::ranges::all_of(all, [this](auto index) { return healthy(index); }); },
+                         limit);
+}
+
+bool SimulatedCenter::await_healthy(std::uint32_t index, Duration limit) {
+  return world.run_until([&] { return healthy(index); }, limit);
+}
+
+void SimulatedCenter::restart_with(std::uint32_t index, simulation::SimulatedDisk::Image image) {
+  machine(index).crash();
+  disk(index).restore(std::move(image));
+  machine(index).start();
+}
+
+void SimulatedCenter::isolate(std::uint32_t index) {
+  for (std::uint32_t other = 0; other < size(); ++other) {
+    world.cut(id(index), id(other));
+    world.cut(id(other), id(index));
+  }
+}
+
+std::uint32_t SimulatedCenter::holders(const Blob& blob) {
+  return std::ranges::count_if(std::views::iota(0U, size()), [&](auto at) { return disk(at).holds(blob.digest); });
+}
+
+Saved SimulatedCenter::submit(std::uint32_t at, std::uint64_t snapshot, const Blob& submission) {
+  return await<Saved>([&](auto done) { vault(at).submit(SnapshotId{snapshot}, submission, done); });
+}
+
+Saved SimulatedCenter::seal(std::uint32_t at, std::uint64_t snapshot, const Bundle& bundle) {
+  return await<Saved>([&](auto done) { vault(at).seal(SnapshotId{snapshot}, bundle, done); });
+}
+
+Saved SimulatedCenter::refuse(std::uint32_t at, std::uint64_t snapshot) {
+  return await<Saved>([&](auto done) { vault(at).refuse(SnapshotId{snapshot}, done); });
+}
+
+Saved SimulatedCenter::add_model(std::uint32_t at, const Blob& model) {
+  return await<Saved>([&](auto done) { vault(at).add_model(model, done); });
+}
+
+std::optional<std::vector<Digest>> SimulatedCenter::list_models(std::uint32_t at) {
+  return await<std::optional<std::vector<Digest>>>([&](auto done) { vault(at).list_models(done); });
+}
+
+Vault::Fetched SimulatedCenter::fetch(std::uint32_t at, const Blob& blob) {
+  return await<Vault::Fetched>([&](auto done) { vault(at).fetch(blob.digest, done); });
+}
+
+std::optional<std::uint64_t> SimulatedCenter::read_position(std::uint32_t at, std::uint64_t known) {
+  return await<std::optional<std::uint64_t>>([&](auto done) { vault(at).read_position(known, done); });
+}
+
+void SimulatedCenter::publish(std::uint64_t snapshot) {
+  ASSERT_EQ(submit(0, snapshot, submission_of(snapshot)), Saved::yes);
+  ASSERT_EQ(seal(0, snapshot, bundle_of(snapshot)), Saved::yes);
+  settle(snapshot, bundle_of(snapshot).seal.digest);
+}
+
+void SimulatedCenter::settle(std::uint64_t snapshot, std::optional<Digest> seal) {
+  for (std::uint32_t index = 0; index < size(); ++index) {
+    machine(index).run([=, this] { vault(index).settle(SnapshotId{snapshot}, seal); });
+  }
+}
+
+Blob blob_of(std::string_view kind, std::uint64_t snapshot, std::uint64_t variant) {
+  return Blob::of(fmt::format("{:60}{:20}{:20}", kind, snapshot, variant));
+}
+
+Blob submission_of(std::uint64_t snapshot, std::uint64_t variant) {
+  return blob_of("submission", snapshot, variant);
+}
+
+Bundle bundle_of(std::uint64_t snapshot, std::uint64_t attempt) {
+  return {.seal = blob_of("seal", snapshot, attempt),
+          .kept = {blob_of("results", snapshot, attempt), blob_of("assessment", snapshot)},
+          .expiring = {blob_of("states", snapshot, attempt)}};
+}
+
+std::vector<Blob> blobs_in(const Bundle& bundle) {
+  std::vector<Blob> blobs = bundle.kept;
+  blobs.push_back(bundle.seal);
+  blobs.insert(blobs.end(), bundle.expiring.begin(), bundle.expiring.end());
+  return blobs;
+}
+
+}  // namespace tieline::store

@@ -1,0 +1,227 @@
+// TIELINE_SEEDS sets how many seeds each test runs, and TIELINE_FIRST_SEED where it begins.
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+#include <ranges>
+
+#include "store/workload.hpp"
+
+namespace tieline::store {
+namespace {
+
+using simulation::SimulatedDisk;
+
+std::uint64_t from_environment(const char* name, std::uint64_t otherwise) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? otherwise : std::stoull(text);
+}
+
+/// Any fault at any time, but the replicas that have lost their disks and not yet caught up stay a minority.
+class Faults {
+ public:
+  /// An old disk cannot be told from a good one, so it is covered only while no sibling is silent past the grace.
+  Faults(SimulatedCenter& center, bool old_disks)
+      : center_(center), random_(center.world.random()), old_disks_(old_disks), images_(center.size()) {}
+
+  void strike() {
+    const auto at = static_cast<std::uint32_t>(random_.below(center_.size()));
+    simulation::Machine& machine = center_.machine(at);
+    const Duration span = random_.between(0ms, random_.chance(0.8) ? 300ms : 4s);
+    switch (random_.below(12)) {
+      case 0:
+        machine.crash();
+        break;
+      case 1:
+        machine.disk().crash_after_writes(1 + random_.below(4));
+        break;
+      case 2:
+        machine.pause();
+        center_.world.after(span, [&machine] { machine.resume(); });
+        break;
+      case 3:
+        center_.isolate(at);
+        center_.world.after(span, [this] { center_.world.heal(); });
+        break;
+      case 4:
+      case 5:
+        center_.world.cut(center_.id(at), center_.id(random_.below(center_.size())));
+        center_.world.after(span, [this] { center_.world.heal(); });
+        break;
+      case 6:
+        machine.disk().set_full(true);
+        center_.world.after(span, [&machine] { machine.disk().set_full(false); });
+        break;
+      case 7:
+        machine.jump_wall_clock(random_.between(0h, 2000h) - 1000h);
+        images_[at].push_back(machine.disk().image());
+        break;
+      case 8:
+        for (std::uint32_t index = 0; index < center_.size() && span < 100ms; ++index) {
+          center_.machine(index).crash();
+        }
+        break;
+      default:
+        lose_disk(at);
+    }
+  }
+
+  /// Notes who has caught up, and starts some who are down.
+  void tend() {
+    std::erase_if(lost_, [this](std::uint32_t index) { return center_.healthy(index); });
+    for (std::uint32_t index = 0; index < center_.size(); ++index) {
+      if (random_.chance(0.1)) {
+        center_.machine(index).start();
+      }
+    }
+  }
+
+  void end() {
+    center_.world.conditions() = {};
+    for (std::uint32_t index = 0; index < center_.size(); ++index) {
+      center_.disk(index).crash_after_writes(0);
+    }
+  }
+
+ private:
+  void lose_disk(std::uint32_t at) {
+    if (!lost_.contains(at) && 2 * (lost_.size() + 1) >= center_.size()) {
+      return;
+    }
+    lost_.insert(at);
+    center_.machine(at).crash();
+    SimulatedDisk& disk = center_.disk(at);
+    const std::uint64_t kind = old_disks_ ? random_.below(3) : 0;
+    if (kind == 0) {
+      disk.restore({});
+    } else if (kind == 1 && !images_[at].empty()) {
+      disk.restore(random_.pick(images_[at]));
+    } else {
+      for (const auto& [digest, content] : disk.image().blobs) {
+        if (random_.chance(0.3)) {
+          disk.corrupt(digest);
+        }
+      }
+    }
+    center_.machine(at).start();
+  }
+
+  SimulatedCenter& center_;
+  simulation::Random& random_;
+  bool old_disks_;
+  std::vector<std::vector<SimulatedDisk::Image>> images_;
+  std::set<std::uint32_t> lost_;
+};
+
+struct Trial {
+  std::uint32_t replicas = 3;
+  bool short_grace = false;
+  std::size_t skipped_syncs = 0;
+};
+
+std::vector<std::string> violations_in(const Trial& trial, std::uint64_t seed, simulation::Counters& counters) {
+  spdlog::set_level(spdlog::level::off);
+  SimulatedCenter center({.replicas = trial.replicas, .seed = seed, .grace = trial.short_grace ? 2s : 1h});
+  if (!center.start_all() || center.add_model(0, blob_of("first model", 0)) != Saved::yes) {
+    return {"a center without faults does not serve"};
+  }
+  center.world.run_for(2s);
+  simulation::Random& random = center.world.random();
+  simulation::Conditions& conditions = center.world.conditions();
+  conditions.loss = random.pick(std::array{0.0, 0.02, 0.2});
+  conditions.duplication = random.pick(std::array{0.0, 0.1});
+  conditions.late = random.pick(std::array{0.0, 0.02, 0.2});
+  conditions.sync.most = random.pick(std::array{3ms, 40ms});
+  const double fault_chance = random.pick(std::array{0.02, 0.06, 0.15});
+  for (std::uint32_t index = 0; index < center.size(); ++index) {
+    center.disk(index).skip_syncs(trial.skipped_syncs);
+  }
+  Workload workload(center);
+  Faults faults(center, !trial.short_grace);
+  for (int step = 0; step < 400; ++step) {
+    faults.tend();
+    workload.step();
+    center.world.run_for(random.between(0ms, random.chance(0.5) ? 1ms : 120ms));
+    if (random.chance(fault_chance)) {
+      faults.strike();
+      workload.check_kept(1);
+    }
+  }
+  faults.end();
+  if (!center.start_all(10s)) {
+    return {"not healthy after the faults have ended"};
+  }
+  center.world.run_for(25s);
+  workload.check_at_rest();
+  for (const auto& [what, count] : center.world.counters()) {
+    counters[what] += count;
+  }
+  return workload.violations();
+}
+
+void expect_no_violation(const Trial& trial, const std::vector<std::string>& rare_paths) {
+  const std::uint64_t first = from_environment("TIELINE_FIRST_SEED", 0);
+  simulation::Counters counters;
+  for (std::uint64_t seed = first; seed < first + from_environment("TIELINE_SEEDS", 200); ++seed) {
+    ASSERT_THAT(violations_in(trial, seed, counters), testing::IsEmpty()) << "seed " << seed;
+  }
+  for (const std::string& path : rare_paths) {
+    EXPECT_GT(counters[path], 0) << path << " never ran";
+  }
+}
+
+const std::vector<std::string>& paths_of_a_center() {
+  static const std::vector<std::string> paths = {"abstained",
+                                                 "voted_against",
+                                                 "blob_collected",
+                                                 "blob_copied_before_healthy",
+                                                 "blob_damaged",
+                                                 "blob_from_sibling",
+                                                 "blobs_sent_again",
+                                                 "catch_up_repeated",
+                                                 "log_went_back",
+                                                 "position_written_back",
+                                                 "reply_fenced",
+                                                 "request_before_caught_up",
+                                                 "submission_taken_over",
+                                                 "old disk",
+                                                 "empty disk",
+                                                 "blob torn",
+                                                 "unsynced commit lost",
+                                                 "crash between writes",
+                                                 "write refused by a full disk"};
+  return paths;
+}
+
+TEST(SeededFaults, OneReplica) {
+  expect_no_violation({.replicas = 1}, {"blob torn", "unsynced commit lost", "submission_taken_over"});
+}
+
+TEST(SeededFaults, ThreeReplicas) {
+  expect_no_violation({.replicas = 3}, paths_of_a_center());
+}
+
+TEST(SeededFaults, FiveReplicas) {
+  expect_no_violation({.replicas = 5}, paths_of_a_center());
+}
+
+TEST(SeededFaults, ThreeReplicasSilentPastTheGrace) {
+  expect_no_violation({.replicas = 3, .short_grace = true}, {"grace_ran_out", "empty disk"});
+}
+
+TEST(SeededFaults, FiveReplicasSilentPastTheGrace) {
+  expect_no_violation({.replicas = 5, .short_grace = true}, {"grace_ran_out", "empty disk"});
+}
+
+TEST(SeededFaults, ASkippedSyncIsCaught) {
+  simulation::Counters counters;
+  EXPECT_TRUE(std::ranges::any_of(std::views::iota(0, 200), [&](std::uint64_t seed) {
+    return !violations_in({.skipped_syncs = 3}, seed, counters).empty();
+  }));
+}
+
+}  // namespace
+}  // namespace tieline::store

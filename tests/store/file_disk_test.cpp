@@ -1,0 +1,246 @@
+#include "store/file_disk.hpp"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <cstdlib>
+#include <fstream>
+#include <future>
+#include <random>
+
+#include "base/check.hpp"
+
+namespace tieline::store {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::string_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Pair;
+using testing::ThrowsMessage;
+
+std::string noise(std::size_t bytes) {
+  std::mt19937 engine(bytes);
+  std::string text(bytes, '\0');
+  std::ranges::generate(text, engine);
+  return text;
+}
+
+std::string content_of(const fs::path& file) {
+  std::ifstream stream(file, std::ios::binary);
+  return {std::istreambuf_iterator<char>(stream), {}};
+}
+
+void flip_bit(const fs::path& file, std::size_t place) {
+  std::string bytes = content_of(file);
+  bytes.at(place) ^= 1;
+  std::ofstream(file, std::ios::binary) << bytes;
+}
+
+/// While it lives, no file of this process can grow past `bytes`.
+class FileSizeLimit {
+ public:
+  explicit FileSizeLimit(rlim_t bytes) : handler_(std::signal(SIGXFSZ, SIG_IGN)) {
+    getrlimit(RLIMIT_FSIZE, &before_);
+    const rlimit limit{bytes, before_.rlim_max};
+    setrlimit(RLIMIT_FSIZE, &limit);
+  }
+  ~FileSizeLimit() {
+    setrlimit(RLIMIT_FSIZE, &before_);
+    std::signal(SIGXFSZ, handler_);
+  }
+
+ private:
+  void (*handler_)(int);
+  rlimit before_{};
+};
+
+class RealDisk : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::string pattern = testing::TempDir() + "tieline-disk-XXXXXX";
+    ASSERT_NE(mkdtemp(pattern.data()), nullptr);
+    root = pattern;
+    folder = root / "data";
+    reopen();
+  }
+  void TearDown() override {
+    disk.reset();
+    fs::remove_all(root);
+  }
+
+  std::unique_ptr<Disk> open() const {
+    return open_disk(folder, [](const Task& task) { task(); });
+  }
+  void reopen() {
+    disk.reset();
+    disk = open();
+  }
+
+  template <typename Result, typename Call>
+  static Result await(const Call& call) {
+    const auto promise = std::make_shared<std::promise<Result>>();
+    call([promise](Result result) { promise->set_value(std::move(result)); });
+    return promise->get_future().get();
+  }
+  bool commit(const std::vector<Disk::Write>& writes) {
+    return await<bool>([&](auto done) { disk->commit(writes, done); });
+  }
+  bool put(const Blob& blob) {
+    return await<bool>([&](auto done) { disk->put_blob(blob, done); });
+  }
+  std::optional<std::string> get(const Blob& blob) {
+    const auto found = await<std::optional<Blob>>([&](auto done) { disk->get_blob(blob.digest, done); });
+    return found ? std::optional(*found->content) : std::nullopt;
+  }
+  fs::path file_of(const Blob& blob) const {
+    return folder / "blobs" / blob.digest.hex().substr(0, 1) / blob.digest.hex();
+  }
+
+  fs::path root;
+  fs::path folder;
+  std::unique_ptr<Disk> disk;
+};
+
+TEST_F(RealDisk, RowsLastAndScanInByteOrder) {
+  ASSERT_TRUE(commit({{"a\xff", "high"}, {"a\0b"s, "zero\0"s}, {"a", ""}, {"b", "outside"}, {"ab", "gone"}}));
+  ASSERT_TRUE(commit({{"ab", std::nullopt}}));
+  reopen();
+  EXPECT_THAT(disk->scan("a", "b", 10), ElementsAre(Pair("a", ""), Pair("a\0b"s, "zero\0"s), Pair("a\xff", "high")));
+  EXPECT_THAT(disk->scan("", "z", 1), ElementsAre(Pair("a", "")));
+  EXPECT_EQ(disk->get("a"), "");
+  EXPECT_EQ(disk->get("ab"), std::nullopt);
+}
+
+TEST_F(RealDisk, CommitsTakeEffectInOrderAndFinishBeforeClosing) {
+  int synced = 0;
+  for (int value = 1; value <= 500; ++value) {
+    disk->commit({{"key", std::to_string(value)}}, [&, value](bool ok) { synced += ok && synced + 1 == value; });
+  }
+  reopen();
+  EXPECT_EQ(synced, 500);
+  EXPECT_EQ(disk->get("key"), "500");
+}
+
+TEST_F(RealDisk, BlobsLastAndShrinkWhereTheyCan) {
+  for (const std::string& content : {""s, noise(300'000), std::string(300'000, 'x')}) {
+    const Blob blob = Blob::of(content);
+    EXPECT_EQ(get(blob), std::nullopt);
+    ASSERT_TRUE(put(blob));
+    reopen();
+    EXPECT_EQ(get(blob), content);
+    EXPECT_LT(fs::file_size(file_of(blob)), content.starts_with("xxx") ? 100 : content.size() + 100);
+    disk->erase_blob(blob.digest);
+    EXPECT_EQ(get(blob), std::nullopt);
+  }
+}
+
+TEST_F(RealDisk, AnErasureDoesNotOvertakeALaterWrite) {
+  const Blob blob = Blob::of("content");
+  for (int round = 0; round < 10; ++round) {
+    disk->erase_blob(blob.digest);
+    ASSERT_TRUE(put(blob));
+    ASSERT_EQ(get(blob), "content");
+  }
+}
+
+TEST_F(RealDisk, ADamagedBlobIsSetAsideAndCanBeWrittenAgain) {
+  const Blob blob = Blob::of(noise(1000));
+  for (const std::size_t place : {0, 6, 500}) {
+    ASSERT_TRUE(put(blob));
+    flip_bit(file_of(blob), place);
+    EXPECT_EQ(get(blob), std::nullopt);
+    EXPECT_TRUE(fs::exists(folder / "damaged" / blob.digest.hex()));
+  }
+  ASSERT_TRUE(put(blob));
+  fs::resize_file(file_of(blob), 10);
+  ASSERT_TRUE(put(blob));
+  EXPECT_EQ(get(blob), *blob.content);
+}
+
+TEST_F(RealDisk, AFlippedBitInAValueLosesTheDatabase) {
+  ASSERT_TRUE(commit({{"key", "a promise"}, {"other", "row"}}));
+  disk.reset();
+  flip_bit(folder / "rows.db", content_of(folder / "rows.db").find("a promise"));
+  reopen();
+  EXPECT_EQ(disk->get("other"), std::nullopt);
+  EXPECT_TRUE(fs::exists(folder / "damaged" / "rows.db"));
+  EXPECT_TRUE(commit({{"key", "new"}}));
+}
+
+TEST_F(RealDisk, DamageAnywhereGivesAllRowsOrNone) {
+  std::vector<Disk::Write> writes;
+  writes.reserve(300);
+  for (int row = 0; row < 300; ++row) {
+    writes.push_back({std::to_string(row), noise(row % 50 + 1)});
+  }
+  ASSERT_TRUE(commit(writes));
+  const auto rows = disk->scan("", "z", 1000);
+  disk.reset();
+  const std::string sound = content_of(folder / "rows.db");
+  for (std::size_t place = 0; place < sound.size(); place += place % 4096 < 24 ? 1 : 512 - place % 512) {
+    std::ofstream(folder / "rows.db", std::ios::binary) << sound;
+    flip_bit(folder / "rows.db", place);
+    const auto found = open()->scan("", "z", 1000);
+    EXPECT_TRUE(found.empty() || found == rows) << "byte " << place;
+  }
+}
+
+TEST_F(RealDisk, AFolderOfGarbageOpensEmpty) {
+  ASSERT_TRUE(commit({{"key", "value"}}));
+  disk.reset();
+  for (const char* name : {"format", "lock", "rows.db", "rows.db-wal", "rows.db-shm"}) {
+    std::ofstream(folder / name, std::ios::binary) << noise(50'000);
+  }
+  reopen();
+  EXPECT_EQ(disk->get("key"), std::nullopt);
+  EXPECT_TRUE(commit({{"key", "value"}}));
+}
+
+TEST_F(RealDisk, DamageWhileRunningStopsTheProcess) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  ASSERT_TRUE(commit({{"key", "a promise"}}));
+  reopen();
+  flip_bit(folder / "rows.db", content_of(folder / "rows.db").find("a promise"));
+  // The dying process runs no TearDown.
+  EXPECT_DEATH((fs::remove_all(root), disk->get("key")), "");
+}
+
+TEST_F(RealDisk, AFullDiskRefusesWholeWritesUntilThereIsRoom) {
+  const Blob blob = Blob::of(noise(500'000));
+  const std::vector<Disk::Write> writes = {{"small", "row"}, {"large", *blob.content}};
+  {
+    const FileSizeLimit limit(100'000);
+    EXPECT_FALSE(put(blob));
+    EXPECT_FALSE(commit(writes));
+    EXPECT_EQ(disk->get("small"), std::nullopt);
+    EXPECT_FALSE(fs::exists(file_of(blob)));
+  }
+  EXPECT_TRUE(put(blob));
+  EXPECT_TRUE(commit(writes));
+  EXPECT_EQ(disk->get("large"), *blob.content);
+}
+
+TEST_F(RealDisk, AFolderInUseIsRefused) {
+  EXPECT_THAT([&] { open(); }, ThrowsMessage<InputError>(HasSubstr("another process is using it")));
+}
+
+TEST_F(RealDisk, AnUnknownFormatIsRefusedByName) {
+  disk.reset();
+  std::ofstream(folder / "format") << "tieline-store 2\n";
+  EXPECT_THAT([&] { open(); }, ThrowsMessage<InputError>(HasSubstr("storage format 2")));
+}
+
+TEST_F(RealDisk, OnlyTheOwnerCanReadAnything) {
+  ASSERT_TRUE(commit({{"key", "value"}}));
+  ASSERT_TRUE(put(Blob::of("content")));
+  EXPECT_EQ(fs::status(folder).permissions(), fs::perms::owner_all);
+  for (const auto& entry : fs::recursive_directory_iterator(folder)) {
+    EXPECT_EQ(entry.status().permissions() & ~fs::perms::owner_all, fs::perms::none) << entry.path();
+  }
+}
+
+}  // namespace
+}  // namespace tieline::store

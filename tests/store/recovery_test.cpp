@@ -1,0 +1,183 @@
+#include <gmock/gmock.h>
+
+#include "store/center.hpp"
+
+namespace tieline::store {
+namespace {
+
+using testing::Optional;
+
+class Recovery : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(center.start_all());
+    ASSERT_EQ(center.add_model(0, blob_of("model", 1)), Saved::yes);
+    center.world.run_for(2s);
+  }
+
+  /// Only replicas 0 and 1 hold the snapshot, and replica 2 stays cut off.
+  void publish_on_bare_majority(std::uint64_t snapshot) {
+    center.isolate(2);
+    center.publish(snapshot);
+    center.world.run_for(15s);
+    ASSERT_EQ(center.holders(bundle_of(snapshot).seal), 2);
+  }
+
+  /// The moment replica 0 is healthy, replica 1 loses its disk.
+  void expect_survival_of_a_second_loss() {
+    center.world.heal();
+    center.world.cut(center.id(1), center.id(2));
+    ASSERT_TRUE(center.await_healthy(0));
+    center.restart_with(1, {});
+    center.world.heal();
+    center.world.run_for(5s);
+    for (const Blob& blob : blobs_in(bundle_of(1))) {
+      EXPECT_EQ(center.holders(blob), 3);
+    }
+    EXPECT_EQ(center.submit(2, 1, submission_of(1, 1)), Saved::conflict);
+    EXPECT_EQ(center.refuse(2, 1), Saved::conflict);
+  }
+
+  SimulatedCenter center{{}};
+};
+
+TEST_F(Recovery, ABareMajoritySurvivesAnEmptyDiskAndThenAnother) {
+  publish_on_bare_majority(1);
+  center.restart_with(0, {});
+  expect_survival_of_a_second_loss();
+}
+
+TEST_F(Recovery, ABareMajoritySurvivesAnOldDiskAndThenALoss) {
+  const auto old_disk = center.disk(0).image();
+  publish_on_bare_majority(1);
+  center.restart_with(0, old_disk);
+  expect_survival_of_a_second_loss();
+}
+
+TEST_F(Recovery, ABareMajoritySurvivesDamagedBlobsAndThenALoss) {
+  publish_on_bare_majority(1);
+  center.disk(0).corrupt(bundle_of(1).seal.digest);
+  center.machine(0).restart();
+  expect_survival_of_a_second_loss();
+}
+
+TEST_F(Recovery, AReplicaThatWasCutOffCatchesUpPromptly) {
+  publish_on_bare_majority(1);
+  center.world.heal();
+  center.world.run_for(500ms);
+  EXPECT_EQ(center.holders(bundle_of(1).seal), 3);
+}
+
+TEST_F(Recovery, DamageIsRepairedWhenReadAndWhenNotRead) {
+  center.publish(1);
+  center.publish(2);
+  center.world.run_for(2s);
+  center.disk(1).corrupt(submission_of(1).digest);
+  center.disk(2).corrupt(submission_of(2).digest);
+  EXPECT_TRUE(center.fetch(1, submission_of(1)).blob);
+  center.world.run_for(500ms);
+  EXPECT_EQ(center.holders(submission_of(1)), 3);
+  center.world.run_for(11min);
+  EXPECT_EQ(center.holders(submission_of(2)), 3);
+}
+
+TEST_F(Recovery, AStartingReplicaAcknowledgesNothingUntilTheGraceIsOver) {
+  center.machine(2).crash();
+  center.machine(1).restart();
+  EXPECT_EQ(center.submit(0, 1, submission_of(1)), Saved::unavailable);
+  EXPECT_EQ(center.read_position(0, 1), std::nullopt);
+  EXPECT_FALSE(center.await_healthy(1, 35s));
+  EXPECT_TRUE(center.await_healthy(1, 10s));
+  EXPECT_EQ(center.submit(0, 1, submission_of(1)), Saved::yes);
+}
+
+TEST_F(Recovery, AnEmptyDiskWaitsPastTheGraceForTheOnlyOtherHolder) {
+  publish_on_bare_majority(1);
+  center.machine(1).pause();
+  center.world.heal();
+  center.restart_with(0, {});
+  EXPECT_FALSE(center.await_healthy(0, 5min));
+  center.machine(1).resume();
+  ASSERT_TRUE(center.await_healthy(0));
+  EXPECT_TRUE(center.disk(0).holds(bundle_of(1).seal.digest));
+}
+
+TEST_F(Recovery, TheReadPositionSurvivesAnEmptyDisk) {
+  center.isolate(2);
+  ASSERT_THAT(center.read_position(0, 9), Optional(9));
+  center.restart_with(0, {});
+  center.world.heal();
+  center.world.cut(center.id(1), center.id(2));
+  ASSERT_TRUE(center.await_healthy(0));
+  center.machine(1).crash();
+  EXPECT_THAT(center.read_position(2, 0), Optional(9));
+}
+
+TEST_F(Recovery, AnEmptyDiskBehindAThousandSolutionsIsHealthyBeforeItCopiesThem) {
+  constexpr std::uint64_t solutions = 1000;
+  for (std::uint64_t snapshot = 1; snapshot <= solutions; ++snapshot) {
+    center.publish(snapshot);
+  }
+  center.world.run_for(2s);
+  center.restart_with(2, {});
+  ASSERT_TRUE(center.await_healthy(2, 1s));
+  EXPECT_EQ(center.disk(2).image().blobs.size(), 1);
+  EXPECT_TRUE(center.fetch(2, bundle_of(1).seal).blob);
+  center.world.run_for(20s);
+  EXPECT_EQ(center.disk(2).image().blobs.size(), 1 + 5 * solutions);
+}
+
+TEST_F(Recovery, APlainRestartReadsOnlyWhatItMissed) {
+  for (std::uint64_t snapshot = 1; snapshot <= 300; ++snapshot) {
+    center.publish(snapshot);
+  }
+  center.world.run_for(10s);
+  center.machine(2).crash();
+  center.publish(301);
+  int records = 0;
+  center.network.tap([&](ReplicaId, ReplicaId, const auto& message) { records += message.reply().records_size(); });
+  ASSERT_TRUE(center.start_all());
+  center.world.run_for(10s);
+  EXPECT_LT(records, 10);
+  EXPECT_EQ(center.holders(bundle_of(301).seal), 3);
+}
+
+TEST(FirstStart, AMajorityOfNewReplicasServesAfterTheGrace) {
+  SimulatedCenter center({.grace = 5s});
+  center.machine(0).start();
+  center.world.run_for(1min);
+  EXPECT_FALSE(center.healthy(0));
+  center.machine(1).start();
+  ASSERT_TRUE(center.await_healthy(1, 6s));
+  EXPECT_EQ(center.submit(0, 1, submission_of(1)), Saved::yes);
+}
+
+// Replica 1 acknowledges `sealed`, loses its disk, and catches up while no other disk has that mark: the writer's own
+// disk is full. Counting the old acknowledgement would let both marks reach a majority.
+TEST_F(Recovery, AnAcknowledgementFromBeforeALostDiskDoesNotCount) {
+  center.disk(0).set_full(true);
+  ASSERT_EQ(center.submit(0, 1, submission_of(1)), Saved::yes);
+  center.network.drop_if([&](ReplicaId from, ReplicaId to, const auto& message) {
+    return from == center.id(0) && to == center.id(2) && message.request().has_write();
+  });
+  std::optional<Saved> sealed;
+  center.vault(0).seal(SnapshotId{2}, bundle_of(2), [&](Saved saved) { sealed = saved; });
+  center.world.run_for(20ms);
+  center.disk(0).set_full(false);
+  center.network.drop_if([&](ReplicaId from, ReplicaId, const auto& message) {
+    return from == center.id(0) && message.request().has_write();
+  });
+  center.restart_with(1, {});
+  ASSERT_TRUE(center.await_healthy(1));
+  center.network.drop_if([&](ReplicaId from, ReplicaId to, const auto& message) {
+    const bool crosses = message.request().has_write() && to == center.id(from == center.id(0) ? 1 : 2);
+    return crosses || message.request().has_pull();
+  });
+  center.world.run_for(300ms);
+  EXPECT_EQ(center.refuse(1, 2), Saved::yes);
+  center.world.run_for(10s);
+  EXPECT_NE(sealed.value(), Saved::yes);
+}
+
+}  // namespace
+}  // namespace tieline::store

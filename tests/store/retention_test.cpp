@@ -1,0 +1,85 @@
+#include "store/center.hpp"
+
+namespace tieline::store {
+namespace {
+
+Blob states_of(std::uint64_t snapshot) {
+  return bundle_of(snapshot).expiring.front();
+}
+
+void publish_five(SimulatedCenter& center) {
+  ASSERT_TRUE(center.start_all());
+  for (std::uint64_t snapshot = 1; snapshot <= 5; ++snapshot) {
+    center.publish(snapshot);
+  }
+  center.world.run_for(5s);
+}
+
+TEST(Retention, ByDefaultOnlyDetailsExpireAndNeverTheLatest) {
+  SimulatedCenter center({.retention = {.detail_age = 1min}});
+  publish_five(center);
+  EXPECT_EQ(center.holders(states_of(1)), 3);
+  center.world.run_for(1min);
+  EXPECT_EQ(center.holders(states_of(4)), 0);
+  EXPECT_TRUE(center.fetch(1, states_of(4)).expired);
+  EXPECT_EQ(center.holders(states_of(5)), 3);
+  EXPECT_EQ(center.disk(2).image().blobs.size(), 5 * 4 + 1);
+}
+
+TEST(Retention, TheOldestDetailsMakeRoom) {
+  SimulatedCenter center({.retention = {.detail_bytes = 250}});
+  publish_five(center);
+  EXPECT_EQ(center.holders(states_of(3)), 0);
+  EXPECT_EQ(center.holders(states_of(4)), 3);
+}
+
+TEST(Retention, WholeSolutionsGoPastALimitButTheirIdsStayTaken) {
+  for (const Retention& retention : {Retention{.solution_age = 1s}, Retention{.solution_bytes = 1}}) {
+    SimulatedCenter center({.retention = retention});
+    publish_five(center);
+    EXPECT_TRUE(center.fetch(0, bundle_of(4).seal).expired);
+    EXPECT_TRUE(center.fetch(0, submission_of(4)).expired);
+    EXPECT_EQ(center.submit(1, 4, submission_of(4)), Saved::yes);
+    EXPECT_EQ(center.submit(1, 4, submission_of(4, 1)), Saved::conflict);
+    EXPECT_EQ(center.disk(1).image().blobs.size(), 5);
+    EXPECT_EQ(center.holders(bundle_of(5).seal), 3);
+  }
+}
+
+TEST(Retention, AWrongWallClockExpiresNothing) {
+  SimulatedCenter center({.retention = {.solution_age = 24h}});
+  publish_five(center);
+  center.machine(0).jump_wall_clock(24h * 365);
+  center.machine(0).restart();
+  center.world.run_for(10s);
+  EXPECT_EQ(center.holders(states_of(1)), 3);
+}
+
+TEST(Retention, ABlobStaysWhileANewerSnapshotSharesIt) {
+  SimulatedCenter center({.retention = {.detail_bytes = 0}});
+  ASSERT_TRUE(center.start_all());
+  center.publish(1);
+  Bundle second = bundle_of(2);
+  second.expiring = {states_of(1)};
+  ASSERT_EQ(center.seal(0, 2, second), Saved::yes);
+  center.settle(2, second.seal.digest);
+  center.world.run_for(5s);
+  EXPECT_GT(center.world.counted("details_expired"), 0);
+  EXPECT_EQ(center.holders(states_of(1)), 3);
+}
+
+TEST(Retention, OldAndEmptyDisksLearnWhatHasExpired) {
+  SimulatedCenter center({.retention = {.detail_age = 1min}});
+  publish_five(center);
+  const auto old_disk = center.disk(1).image();
+  center.world.run_for(1min);
+  for (const auto& image : {old_disk, {}}) {
+    center.restart_with(1, image);
+    center.world.run_for(5s);
+    EXPECT_TRUE(center.fetch(1, states_of(1)).expired);
+    EXPECT_EQ(center.holders(states_of(1)), 0);
+  }
+}
+
+}  // namespace
+}  // namespace tieline::store

@@ -1,0 +1,170 @@
+#include <gmock/gmock.h>
+
+#include "store/center.hpp"
+
+namespace tieline::store {
+namespace {
+
+using testing::ElementsAre;
+using testing::Optional;
+
+class VaultOfAnySize : public testing::TestWithParam<std::uint32_t> {
+ protected:
+  void SetUp() override { ASSERT_TRUE(center.start_all(100ms)); }
+
+  void restart_all() {
+    for (std::uint32_t index = 0; index < center.size(); ++index) {
+      center.machine(index).crash();
+    }
+    ASSERT_TRUE(center.start_all(100ms));
+  }
+
+  SimulatedCenter center{{.replicas = GetParam()}};
+  std::uint32_t last = GetParam() - 1;
+};
+
+INSTANTIATE_TEST_SUITE_P(Replicas, VaultOfAnySize, testing::Values(1, 2, 3, 5), testing::PrintToStringParamName());
+
+TEST_P(VaultOfAnySize, ASubmissionIsWrittenOnceEvenAfterItsDecision) {
+  for (int stage = 0; stage < 2; ++stage) {
+    EXPECT_EQ(center.submit(0, 7, submission_of(7)), Saved::yes);
+    EXPECT_EQ(center.submit(last, 7, submission_of(7)), Saved::yes);
+    EXPECT_EQ(center.submit(last, 7, submission_of(7, 1)), Saved::conflict);
+    center.settle(7, std::nullopt);
+    restart_all();
+  }
+  EXPECT_EQ(*center.fetch(last, submission_of(7)).blob.value().content, *submission_of(7).content);
+  EXPECT_EQ(center.holders(submission_of(7, 1)), 0);
+}
+
+TEST_P(VaultOfAnySize, AMarkIsWrittenOnce) {
+  EXPECT_EQ(center.seal(0, 1, bundle_of(1)), Saved::yes);
+  EXPECT_EQ(center.refuse(0, 2), Saved::yes);
+  restart_all();
+  EXPECT_EQ(center.refuse(last, 1), Saved::conflict);
+  EXPECT_EQ(center.seal(last, 1, bundle_of(1, 1)), Saved::yes);
+  EXPECT_EQ(center.seal(last, 2, bundle_of(2)), Saved::conflict);
+  EXPECT_EQ(center.refuse(last, 2), Saved::yes);
+}
+
+TEST_P(VaultOfAnySize, UndecidedSubmissionsAreConfirmedAgainAfterARestart) {
+  center.publish(1);
+  ASSERT_EQ(center.submit(0, 2, submission_of(2)), Saved::yes);
+  center.world.run_for(2s);
+  restart_all();
+  center.world.run_for(1ms);
+  for (std::uint32_t index = 0; index < center.size(); ++index) {
+    EXPECT_THAT(center.replica(index).confirmed, ElementsAre(std::pair(SnapshotId{2}, submission_of(2).digest)));
+  }
+}
+
+TEST_P(VaultOfAnySize, ModelsAreListedOldestFirst) {
+  std::vector<Digest> added;
+  for (std::uint32_t model = 0; model < 6; ++model) {
+    added.push_back(blob_of("model", model).digest);
+    ASSERT_EQ(center.add_model(model % center.size(), blob_of("model", model)), Saved::yes);
+  }
+  ASSERT_EQ(center.add_model(last, blob_of("model", 0)), Saved::yes);
+  restart_all();
+  EXPECT_THAT(center.list_models(last), Optional(added));
+  EXPECT_EQ(center.replica(last).models, std::set(added.begin(), added.end()));
+}
+
+TEST_P(VaultOfAnySize, AnUnchangedReadPositionNeedsNoWrite) {
+  EXPECT_THAT(center.read_position(0, 5), Optional(5));
+  restart_all();
+  center.world.run_for(5s);
+  for (std::uint32_t index = 0; index < center.size(); ++index) {
+    center.disk(index).set_full(true);
+  }
+  EXPECT_THAT(center.read_position(last, 3), Optional(5));
+  EXPECT_EQ(center.world.counted("write refused by a full disk"), 0);
+  EXPECT_EQ(center.read_position(last, 6), std::nullopt);
+}
+
+TEST_P(VaultOfAnySize, AFullDiskRefusesUntilThereIsRoom) {
+  for (const bool full : {true, false}) {
+    for (std::uint32_t index = 0; index < center.size(); ++index) {
+      center.disk(index).set_full(full);
+    }
+    EXPECT_EQ(center.submit(0, 1, submission_of(1)), full ? Saved::disk_full : Saved::yes);
+    EXPECT_EQ(center.seal(0, 1, bundle_of(1)), full ? Saved::disk_full : Saved::yes);
+  }
+}
+
+TEST_P(VaultOfAnySize, OnlyTheNamedAttemptIsKept) {
+  ASSERT_EQ(center.seal(0, 1, bundle_of(1, 0)), Saved::yes);
+  ASSERT_EQ(center.seal(last, 1, bundle_of(1, 1)), Saved::yes);
+  ASSERT_EQ(center.seal(last, 2, bundle_of(2)), Saved::yes);
+  center.settle(1, bundle_of(1, 1).seal.digest);
+  center.settle(2, std::nullopt);
+  EXPECT_EQ(center.seal(0, 1, bundle_of(1, 2)), Saved::unavailable);
+  center.world.run_for(3s);
+  for (const Blob& blob : blobs_in(bundle_of(1, 1))) {
+    EXPECT_EQ(center.holders(blob), center.size());
+  }
+  EXPECT_EQ(center.disk(last).image().blobs.size(), blobs_in(bundle_of(1, 1)).size());
+}
+
+TEST(Vault, NothingIsSavedOrReadWithoutAMajority) {
+  SimulatedCenter center({});
+  ASSERT_TRUE(center.start_all());
+  center.isolate(0);
+  EXPECT_EQ(center.submit(0, 1, submission_of(1)), Saved::unavailable);
+  EXPECT_EQ(center.list_models(0), std::nullopt);
+  EXPECT_EQ(center.read_position(0, 1), std::nullopt);
+  EXPECT_TRUE(center.ever_confirmed.empty());
+  EXPECT_FALSE(center.fetch(0, submission_of(2)).expired);
+}
+
+TEST(Vault, OfTwoContentsAtTwoReplicasExactlyOneIsSaved) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    SimulatedCenter center({.seed = seed});
+    ASSERT_TRUE(center.start_all());
+    std::map<Saved, std::uint32_t> answered;
+    for (const std::uint32_t at : {0, 1}) {
+      center.vault(at).submit(SnapshotId{1}, submission_of(1, at), [&, at](Saved saved) { answered[saved] = at; });
+    }
+    center.world.run_for(5s);
+    ASSERT_TRUE(answered.contains(Saved::yes) && answered.contains(Saved::conflict));
+    EXPECT_EQ(center.holders(submission_of(1, answered[Saved::yes])), 3);
+    EXPECT_EQ(center.holders(submission_of(1, answered[Saved::conflict])), 0);
+  }
+}
+
+TEST(Vault, SiblingsConfirmASubmissionWhoseWriterDied) {
+  SimulatedCenter center({});
+  ASSERT_TRUE(center.start_all());
+  center.world.cut(center.id(0), center.id(2));
+  center.vault(0).submit(SnapshotId{1}, submission_of(1), [](Saved) {});
+  center.machine(0).crash();
+  center.world.run_for(300ms);
+  EXPECT_TRUE(center.replica(1).confirmed.contains(SnapshotId{1}));
+  EXPECT_TRUE(center.replica(2).confirmed.contains(SnapshotId{1}));
+}
+
+TEST(Vault, ASiblingThatMissedTheBlobsGetsThemFromTheWriter) {
+  SimulatedCenter center({});
+  ASSERT_TRUE(center.start_all());
+  center.isolate(2);
+  center.publish(1);
+  center.world.heal();
+  center.world.run_for(100ms);
+  EXPECT_EQ(center.holders(bundle_of(1).seal), 3);
+}
+
+TEST(Vault, AnIdleCenterSendsLittleAndWritesNothing) {
+  SimulatedCenter center({});
+  ASSERT_TRUE(center.start_all());
+  center.publish(1);
+  center.world.run_for(10s);
+  std::size_t bytes = 0;
+  center.network.tap([&](ReplicaId, ReplicaId, const auto& message) { bytes += message.ByteSizeLong(); });
+  center.disk(0).set_full(true);
+  center.world.run_for(100s);
+  EXPECT_LT(bytes / 100, 250);
+  EXPECT_EQ(center.world.counted("write refused by a full disk"), 0);
+}
+
+}  // namespace
+}  // namespace tieline::store
