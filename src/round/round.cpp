@@ -113,6 +113,9 @@ class ReplicaRounds final : public Rounds {
       before_start_.emplace_back([this, model] { this->model(model); });
       return;
     }
+    // Ordering a model takes longer than solving a snapshot of it. Of several that come at once, the last is readied.
+    newest_model_ = model;
+    scope_.after({}, [this] { site_.library.load(newest_model_, [](const auto&) {}); });
     peer::Record record;
     record.mutable_model_registered()->set_center(raw(site_.self.center));
     record.mutable_model_registered()->set_model(model.bytes());
@@ -275,6 +278,7 @@ class ReplicaRounds final : public Rounds {
   bool started_ = false;
   std::vector<Task> before_start_;
   std::map<SnapshotId, SnapshotRound> rounds_;
+  Digest newest_model_;
   SnapshotId in_hand_{};
   SnapshotId latest_published_{};
   std::optional<Instant> ticked_at_;  ///< Unset while there is no round, so an idle replica sleeps.
