@@ -1,41 +1,70 @@
-// What one message costs between two replicas on loopback, both ends together, over three carriers with the same
-// certificates: the node's gRPC streams, one gRPC call per round trip, and bare TLS with blocking sockets.
+// What one message costs between two processes on loopback, over three carriers with the same certificates: the node's
+// gRPC streams, one gRPC call per round trip, and bare TLS on blocking sockets.
 
+#include <absl/synchronization/mutex.h>
 #include <fmt/format.h>
 #include <grpcpp/generic/async_generic_service.h>
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/security/server_credentials.h>
 #include <grpcpp/server_builder.h>
 #include <spdlog/spdlog.h>
+#include <sys/wait.h>
 
 #include <boost/asio.hpp>
 #include <boost/asio/ssl.hpp>
 #include <ctime>
-#include <future>
 #include <semaphore>
 
+#include "base/check.hpp"
 #include "node/harness.hpp"
 #include "node/transport/dialer.hpp"
 
 namespace tieline::node::harness {
 namespace {
 
+namespace asio = boost::asio;
+using asio::ip::tcp;
+
 constexpr int round_trips = 3000;
 
+/// In a round trip the caller sends one message and receives one, so its CPU time is that of one message's two ends.
 void measure(std::string_view carrier, std::size_t bytes, const Task& all_round_trips) {
   const Instant began = std::chrono::steady_clock::now();
   const std::clock_t cpu_us = std::clock();
   all_round_trips();
   const std::chrono::duration<double, std::micro> taken = std::chrono::steady_clock::now() - began;
   fmt::print("{:<22} {:>7} bytes  {:7.1f} us per message  {:7.1f} us of CPU\n", carrier, bytes,
-             taken.count() / (2 * round_trips), static_cast<double>(std::clock() - cpu_us) / (2 * round_trips));
+             taken.count() / (2 * round_trips), static_cast<double>(std::clock() - cpu_us) / round_trips);
 }
 
-void streams(const Scratch& scratch, const std::string& payload, int in_flight) {
+pid_t in_child(const Task& task) {
+  const pid_t child = fork();
+  if (child == 0) {
+    task();
+    std::fflush(stdout);
+    _exit(0);
+  }
+  return child;
+}
+
+/// Each end needs a process of its own, as all of gRPC in one process shares one poller.
+void converse(const Task& echo, const Task& caller) {
+  const pid_t echoing = in_child(echo);
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  waitpid(in_child(caller), nullptr, 0);
+  kill(echoing, SIGKILL);
+  waitpid(echoing, nullptr, 0);
+}
+
+void echo_streams(const NodeConfig& config) {
+  const Station echo(config, [&](ReplicaId from, bool, const std::string& in) { echo.send(from, in); });
+  pause();
+}
+
+void call_streams(const NodeConfig& config, const std::string& payload, int in_flight) {
   std::binary_semaphore finished(0);
   int answered = 0;
-  const Station echo(scratch.config(b0), [&](ReplicaId from, bool, const std::string& in) { echo.send(from, in); });
-  const Station caller(scratch.config(a0), [&](ReplicaId from, bool, const std::string& in) {
+  const Station caller(config, [&](ReplicaId from, bool, const std::string& in) {
     if (++answered == round_trips) {
       finished.release();
     } else if (answered + in_flight <= round_trips) {
@@ -51,73 +80,70 @@ void streams(const Scratch& scratch, const std::string& payload, int in_flight) 
   });
 }
 
-class Echo final : public grpc::CallbackGenericService {
-  struct Reactor final : grpc::ServerGenericBidiReactor {
-    Reactor() { StartRead(&message); }
-    void OnReadDone(bool) override { StartWriteAndFinish(&message, {}, {}); }
-    void OnDone() override { delete this; }
-    grpc::ByteBuffer message;
-  };
-  grpc::ServerGenericBidiReactor* CreateReactor(grpc::GenericCallbackServerContext*) override { return new Reactor; }
-};
+void await(grpc::CompletionQueue& queue) {
+  void* tag = nullptr;
+  bool ok = false;
+  queue.Next(&tag, &ok);
+}
 
-void calls(const Scratch& scratch, const std::string& payload) {
-  const NodeConfig config = scratch.config(b0);
+void echo_calls(const NodeConfig& config) {
   grpc::SslServerCredentialsOptions options(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
-  options.pem_root_certs = scratch.config(a0).card().authority_pem;
+  options.pem_root_certs = config.federation.cards.at(a0.center).authority_pem;
   options.pem_key_cert_pairs.push_back({config.private_key_pem, config.certificate_pem});
-  Echo echo;
-  const auto server = grpc::ServerBuilder()
-                          .AddListeningPort(config.card().replicas[0].text(), grpc::SslServerCredentials(options))
-                          .RegisterCallbackGenericService(&echo)
-                          .BuildAndStart();
-  grpc::GenericStub stub(make_channel(scratch.config(a0), b0));
+  grpc::AsyncGenericService service;
+  grpc::ServerBuilder builder;
+  builder.AddListeningPort(config.card().replicas[0].text(), grpc::SslServerCredentials(options));
+  const auto queue = builder.RegisterAsyncGenericService(&service).AddCompletionQueue();
+  const auto server = builder.BuildAndStart();
+  for (int trip = 0; trip < round_trips; ++trip) {
+    grpc::GenericServerContext context;
+    grpc::GenericServerAsyncReaderWriter call(&context);
+    grpc::ByteBuffer message;
+    service.RequestCall(&context, &call, queue.get(), queue.get(), &call);
+    await(*queue);
+    call.Read(&message, &call);
+    await(*queue);
+    call.WriteAndFinish(message, {}, {}, &call);
+    await(*queue);
+  }
+  pause();
+}
+
+void call_calls(const NodeConfig& config, const std::string& payload) {
+  grpc::GenericStub stub(make_channel(config, b0));
+  grpc::CompletionQueue queue;
   measure("call", payload.size(), [&] {
     for (int trip = 0; trip < round_trips; ++trip) {
       const grpc::Slice slice(payload);
-      const grpc::ByteBuffer request(&slice, 1);
       grpc::ByteBuffer answer;
       grpc::ClientContext context;
-      std::promise<bool> done;
-      stub.UnaryCall(&context, "/echo", {}, &request, &answer,
-                     [&](const grpc::Status& status) { done.set_value(status.ok()); });
-      if (!done.get_future().get()) {
-        throw std::runtime_error("a call failed");
-      }
+      grpc::Status status;
+      const auto call = stub.PrepareUnaryCall(&context, "/echo", grpc::ByteBuffer(&slice, 1), &queue);
+      call->StartCall();
+      call->Finish(&answer, &status, &status);
+      await(queue);
+      check(status.ok(), "a call is answered");
     }
   });
 }
 
-void bare_tls(const Scratch& scratch, const std::string& payload) {
-  namespace asio = boost::asio;
-  using asio::ip::tcp;
-  const NodeConfig config = scratch.config(b0);
+void bare_tls(const NodeConfig& config, std::string message, bool echoes) {
   asio::io_context io;
   asio::ssl::context tls(asio::ssl::context::tlsv13);
   tls.use_certificate_chain(asio::buffer(config.certificate_pem));
   tls.use_private_key(asio::buffer(config.private_key_pem), asio::ssl::context::pem);
-  tcp::acceptor acceptor(io, {asio::ip::address_v4::loopback(), 0});
-  asio::ssl::stream<tcp::socket> client(io, tls);
-  client.next_layer().connect(acceptor.local_endpoint());
-  asio::ssl::stream<tcp::socket> server(acceptor.accept(), tls);
-  client.next_layer().set_option(tcp::no_delay(true));
-  server.next_layer().set_option(tcp::no_delay(true));
-  const std::jthread echo([&] {
-    server.handshake(asio::ssl::stream_base::server);
-    std::string message = payload;
-    for (int trip = 0; trip < round_trips; ++trip) {
-      asio::read(server, asio::buffer(message));
-      asio::write(server, asio::buffer(message));
+  const tcp::endpoint address(asio::ip::address_v4::loopback(), config.card().replicas[0].port);
+  asio::ssl::stream<tcp::socket> stream(io, tls);
+  echoes ? tcp::acceptor(io, address).accept(stream.next_layer()) : stream.next_layer().connect(address);
+  stream.next_layer().set_option(tcp::no_delay(true));
+  stream.handshake(echoes ? asio::ssl::stream_base::server : asio::ssl::stream_base::client);
+  const Task converse = [&] {
+    for (int turn = 0; turn < 2 * round_trips; ++turn) {
+      (turn % 2 == 0) == echoes ? asio::read(stream, asio::buffer(message))
+                                : asio::write(stream, asio::buffer(message));
     }
-  });
-  client.handshake(asio::ssl::stream_base::client);
-  measure("bare TLS", payload.size(), [&] {
-    std::string message = payload;
-    for (int trip = 0; trip < round_trips; ++trip) {
-      asio::write(client, asio::buffer(message));
-      asio::read(client, asio::buffer(message));
-    }
-  });
+  };
+  echoes ? converse() : measure("bare TLS", message.size(), converse);
 }
 
 }  // namespace
@@ -126,13 +152,17 @@ void bare_tls(const Scratch& scratch, const std::string& payload) {
 int main() try {
   using namespace tieline::node::harness;
   spdlog::set_level(spdlog::level::warn);
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   const Scratch scratch;
+  const auto caller = scratch.config(a0);
+  const auto echo = scratch.config(b0);
   for (const std::size_t bytes : {1'000, 15'000, 200'000}) {
     const std::string payload(bytes, 'x');
-    streams(scratch, payload, 1);
-    streams(scratch, payload, 16);
-    calls(scratch, payload);
-    bare_tls(scratch, payload);
+    for (const int in_flight : {1, 16}) {
+      converse([&] { echo_streams(echo); }, [&] { call_streams(caller, payload, in_flight); });
+    }
+    converse([&] { echo_calls(echo); }, [&] { call_calls(caller, payload); });
+    converse([&] { bare_tls(echo, payload, true); }, [&] { bare_tls(echo, payload, false); });
   }
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
