@@ -150,7 +150,6 @@ void Log::promise(const peer::Ballot& ballot) {
 void Log::accept(const peer::Proposal& proposal) {
   promise(proposal.ballot());
   *votes_.mutable_accepted() = proposal;
-  mark_served();
 }
 
 void Log::mark_served() {

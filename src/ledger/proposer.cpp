@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 constexpr Duration expectation = 5s;
 /// Lets answers that are under way arrive, so that one record seats more boots and no cold ballot begins needlessly.
 constexpr Duration gathering = 20ms;
-constexpr int max_backoff_doublings = 5;
+constexpr int max_backoff_doublings = 10;
 constexpr Duration max_backoff = 2s;
 
 }  // namespace
@@ -20,7 +20,7 @@ constexpr Duration max_backoff = 2s;
 Proposer::Proposer(Context& context, Survey& survey, const Follower& follower, std::function<void(peer::Record)> chosen)
     : context_(context), survey_(survey), follower_(follower), chosen_(std::move(chosen)), backlog_(context) {
   const peer::Ballot& promised = context_.log.votes().promised();
-  (promised.cold() ? slot_.highest_cold : slot_.highest_ordinary) = promised;
+  contest(kind_of(promised)).highest = promised;
   wake();
 }
 
@@ -58,7 +58,8 @@ void Proposer::receive_vote(ReplicaId from, const peer::LedgerMessage& message) 
 }
 
 void Proposer::notice(const peer::Ballot& ballot) {
-  peer::Ballot& highest = ballot.cold() ? slot_.highest_cold : slot_.highest_ordinary;
+  const Kind kind = kind_of(ballot);
+  peer::Ballot& highest = contest(kind).highest;
   if (rank(ballot) <= rank(highest)) {
     return;
   }
@@ -70,25 +71,25 @@ void Proposer::notice(const peer::Ballot& ballot) {
   slot_.preparing_ahead = false;
   // The rival gets time for both phases. The random part doubles with each rival, until a duel has a winner.
   const Duration both_phases = 2 * context_.round_trip;
-  const int doublings = std::min(slot_.rivals++, max_backoff_doublings);
-  hold_back(both_phases + context_.jitter(std::min(both_phases * (1 << doublings), max_backoff)));
+  const int doublings = std::min(contest(kind).rivals++, max_backoff_doublings);
+  hold_back(kind, both_phases + context_.jitter(std::min(both_phases * (1 << doublings), max_backoff)));
   wake();
 }
 
 void Proposer::slot_filled() {
   const bool won = slot_.attempt && slot_.attempt->phase() == Attempt::Phase::chosen;
-  const bool contested = slot_.rivals > 1 || slot_.outranked;
+  const bool contested = slot_.ordinary.rivals > 1 || slot_.outranked;
   slot_ = {};
   slot_.preparing_ahead = context_.runtime.now() < expecting_until_;
   if (!won && has_wish()) {
     // All who waited for the slot hear of it at once.
-    hold_back(context_.jitter((contested ? 4 : 1) * context_.round_trip));
+    hold_back(Kind::ordinary, context_.jitter((contested ? 4 : 1) * context_.round_trip));
   }
   wake();
 }
 
-void Proposer::hold_back(Duration delay) {
-  slot_.not_before = std::max(slot_.not_before, context_.runtime.now() + delay);
+void Proposer::hold_back(Kind kind, Duration delay) {
+  contest(kind).not_before = std::max(contest(kind).not_before, context_.runtime.now() + delay);
 }
 
 void Proposer::wake_at(Instant when) {
@@ -124,7 +125,7 @@ std::optional<Proposer::Kind> Proposer::possible_kind() const {
   }
   const bool running = context_.seated() || survey_.finds_running_quorum();
   // A cold promise shuts out ordinary ballots for the slot, so none is asked for unless it can succeed.
-  if ((!running || slot_.highest_cold.cold()) && survey_.finds_cold_quorum()) {
+  if ((!running || slot_.cold.highest.cold()) && survey_.finds_cold_quorum()) {
     return Kind::cold;
   }
   return running ? std::optional(Kind::ordinary) : std::nullopt;
@@ -141,23 +142,27 @@ void Proposer::step() {
   }
   slot_.preparing_ahead = slot_.preparing_ahead && context_.runtime.now() < expecting_until_;
   const bool wishing = has_wish();
-  survey_.set_polling(!context_.seated() || (wishing && slot_.highest_cold.cold()));
+  survey_.set_polling(!context_.seated() || (wishing && slot_.cold.highest.cold()));
   const std::optional<Kind> kind = wishing || slot_.preparing_ahead ? possible_kind() : std::nullopt;
   if (!kind) {
     return;
   }
-  if (attempt != nullptr && attempt->ballot().cold() == (kind == Kind::cold) && !slot_.outranked &&
-      !(attempt->outdated() && attempt->phase() == Attempt::Phase::preparing &&
-        context_.runtime.now() >= slot_.not_before)) {
+  if (attempt != nullptr && is_worth_continuing(*attempt, *kind)) {
     drive(*attempt);
     return;
   }
   wait_turn_among_newcomers();
-  if (context_.runtime.now() < slot_.not_before) {
-    wake_at(slot_.not_before);
+  if (context_.runtime.now() < contest(*kind).not_before) {
+    wake_at(contest(*kind).not_before);
   } else {
     begin(*kind);
   }
+}
+
+bool Proposer::is_worth_continuing(const Attempt& attempt, Kind kind) const {
+  const bool superseded = attempt.outdated() && attempt.phase() == Attempt::Phase::preparing &&
+                          context_.runtime.now() >= slot_.cold.not_before;
+  return kind_of(attempt.ballot()) == kind && !slot_.outranked && !superseded;
 }
 
 void Proposer::wait_turn_among_newcomers() {
@@ -167,11 +172,13 @@ void Proposer::wait_turn_among_newcomers() {
   // The first newcomer's record will most likely seat the others too.
   const auto earlier = std::ranges::count_if(
       survey_.newcomers().boots(), [this](const peer::Boot& boot) { return replica_of(boot) < context_.self; });
-  hold_back(gathering + earlier * (gathering + context_.round_trip));
+  for (const Kind kind : {Kind::ordinary, Kind::cold}) {
+    hold_back(kind, gathering + earlier * (gathering + context_.round_trip));
+  }
 }
 
 void Proposer::begin(Kind kind) {
-  peer::Ballot& ballot = kind == Kind::cold ? slot_.highest_cold : slot_.highest_ordinary;
+  peer::Ballot& ballot = contest(kind).highest;
   ballot.set_cold(kind == Kind::cold);
   ballot.set_round(ballot.round() + 1);
   *ballot.mutable_proposer() = encode_boot(context_.self, context_.boot);
@@ -179,7 +186,7 @@ void Proposer::begin(Kind kind) {
   slot_.attempt = std::make_unique<Attempt>(context_, survey_, ballot);
   slot_.outranked = false;
   if (kind == Kind::cold) {
-    hold_back(gathering + 4 * context_.round_trip);  // It gets this long even if it is soon outdated.
+    hold_back(kind, gathering + 4 * context_.round_trip);  // It gets this long even if it is soon outdated.
   }
   drive(*slot_.attempt);
 }

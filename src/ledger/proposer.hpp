@@ -33,17 +33,25 @@ class Proposer {
  private:
   enum class Kind { ordinary, cold };
 
+  /// Each kind of ballot has its own contest. Ordinary ballots that lack a quorum must not hold back the cold ballot
+  /// that would restore it.
+  struct Contest {
+    peer::Ballot highest;
+    int rivals = 0;
+    Instant not_before;
+  };
+
   struct OpenSlot {
     std::unique_ptr<Attempt> attempt;
     bool outranked = false;
-    peer::Ballot highest_ordinary;
-    peer::Ballot highest_cold;
-    int rivals = 0;
-    Instant not_before;
+    Contest ordinary;
+    Contest cold;
     bool waited_turn = false;
     bool finishing = false;
     bool preparing_ahead = false;
   };
+
+  static Kind kind_of(const peer::Ballot& ballot) { return ballot.cold() ? Kind::cold : Kind::ordinary; }
 
   void wake_at(Instant when);
   void step();
@@ -53,7 +61,9 @@ class Proposer {
   void wait_turn_among_newcomers();
   void begin(Kind kind);
   void drive(Attempt& attempt);
-  void hold_back(Duration delay);
+  [[nodiscard]] bool is_worth_continuing(const Attempt& attempt, Kind kind) const;
+  Contest& contest(Kind kind) { return kind == Kind::cold ? slot_.cold : slot_.ordinary; }
+  void hold_back(Kind kind, Duration delay);
 
   Context& context_;
   Survey& survey_;

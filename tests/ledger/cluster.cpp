@@ -43,6 +43,9 @@ Cluster::Cluster(std::uint64_t seed, const std::vector<std::uint32_t>& replicas)
 }
 
 std::shared_ptr<Ledger> Cluster::boot(ReplicaId id) {
+  if (reuses_boot_ids_) {
+    machine(id).rig_next_random(1);
+  }
   Ledger::Events events{.enrolled = [this, id] { enrolled(id); },
                         .decided = [this, id](const Entry& entry) { decided(id, entry); },
                         .counted = [this](std::string_view what) { world_.count(what); }};

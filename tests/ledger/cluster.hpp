@@ -37,6 +37,9 @@ class Cluster {
   /// Its machine must be up.
   Ledger& ledger(ReplicaId id);
 
+  /// A planted bug: every life of a replica draws the same boot ID, so it votes from an old disk without catching up.
+  void reuse_boot_ids() { reuses_boot_ids_ = true; }
+
   void start_all();
   void crash_all();
   /// Stops the machine and gives it an old or empty disk.
@@ -82,6 +85,7 @@ class Cluster {
   std::set<std::string> models_;
   std::uint64_t latest_published_ = 0;
   std::string violation_;
+  bool reuses_boot_ids_ = false;
 };
 
 }  // namespace tieline::ledger

@@ -69,7 +69,7 @@ WallTime Machine::wall_time() const {
 }
 
 std::uint64_t Machine::random() {
-  return world_.random().next();
+  return rigged_ ? *std::exchange(rigged_, std::nullopt) : world_.random().next();
 }
 
 void Machine::after(Duration delay, Task task) {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/ports.hpp"
 #include "simulation/disk.hpp"
@@ -34,6 +35,8 @@ class Machine final : public Runtime {
   void pause() { paused_ = up_; }
   void resume();
   void jump_wall_clock(Duration by) { wall_offset_ += by; }
+  /// Fixes the next draw of `random`, to plant a bug or script a race.
+  void rig_next_random(std::uint64_t value) { rigged_ = value; }
 
   /// True while paused too.
   [[nodiscard]] bool up() const { return up_; }
@@ -59,6 +62,7 @@ class Machine final : public Runtime {
   std::uint64_t life_ = 0;
   Duration clock_offset_{};
   Duration wall_offset_{};
+  std::optional<std::uint64_t> rigged_;
   std::deque<Task> held_;
   std::shared_ptr<void> running_;
 };

@@ -1,0 +1,256 @@
+#include "ledger/storm.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+
+#include "ledger/cluster.hpp"
+
+namespace tieline::ledger {
+namespace {
+
+using namespace std::chrono_literals;
+using simulation::Machine;
+using simulation::Random;
+
+std::vector<std::uint32_t> draw_shape(std::uint64_t seed) {
+  // Small shapes come often: they are cheap, and their quorums overlap least.
+  static const std::vector<std::vector<std::uint32_t>> shapes{
+      {1}, {3}, {3}, {3}, {3}, {5}, {5}, {1, 1}, {1, 1, 1}, {3, 3}, {3, 1, 1}, {3, 3, 3}, {1, 3, 5}, {3, 1, 3, 1}};
+  return shapes[seed % shapes.size()];
+}
+
+class Storm {
+ public:
+  Storm(std::uint64_t seed, Planted planted)
+      : cluster_(seed, draw_shape(seed)), world_(cluster_.world()), random_(world_.random()), planted_(planted) {}
+
+  StormResult run() {
+    draw_conditions();
+    plant();
+    cluster_.start_all();
+    for (std::size_t step = 0; step < steps && cluster_.violation().empty(); ++step) {
+      act();
+      // Bursts put faults inside a round of Paxos, and lulls let replicas rejoin.
+      const Duration round = 4 * world_.conditions().between_centers.most + world_.conditions().sync.most;
+      world_.run_for(random_.between({}, random_.chance(0.15) ? 150ms + 3 * round : round / 2));
+    }
+    if (cluster_.violation().empty()) {
+      heal();
+      check_recovery();
+    }
+    const auto& history = cluster_.history();
+    return {cluster_.violation(), world_.counters(), history.empty() ? Digest{} : history.back().chain};
+  }
+
+ private:
+  using Action = void (Storm::*)(ReplicaId);
+  struct Wish {
+    ReplicaId proposer;
+    std::uint64_t life = 0;
+    peer::Record record;
+  };
+
+  static constexpr std::size_t steps = 150;
+
+  void draw_conditions() {
+    simulation::Conditions& conditions = world_.conditions();
+    conditions.loss = random_.pick(std::array{0.0, 0.02, 0.1, 0.3});
+    conditions.duplication = random_.pick(std::array{0.0, 0.1});
+    conditions.late = random_.pick(std::array{0.0, 0.05, 0.2});
+    conditions.lateness = {1ms, random_.pick(std::array{50ms, 1500ms})};
+    conditions.sync.most = random_.pick(std::array{1ms, 20ms});
+    if (random_.chance(0.15)) {
+      conditions.between_centers = {5ms, 30ms};
+    }
+    // Each seed has its own mix, since a fault that is always on hides the bugs that need its absence.
+    actions_.assign(8, &Storm::propose);
+    actions_.insert(actions_.end(), 4, &Storm::revive);
+    actions_.insert(actions_.end(), 2, &Storm::reconnect);
+    for (const Action fault :
+         {&Storm::crash, &Storm::restart, &Storm::crash_between_writes, &Storm::cut_power, &Storm::pause,
+          &Storm::cut_one_way, &Storm::isolate, &Storm::split, &Storm::old_disk, &Storm::old_disk, &Storm::empty_disk,
+          &Storm::fill_disk, &Storm::jump_clock, &Storm::lose_for_good}) {
+      actions_.insert(actions_.end(), random_.below(3), fault);
+    }
+  }
+
+  void plant() {
+    if (planted_ == Planted::reused_boot_id) {
+      cluster_.reuse_boot_ids();
+    }
+    for (const ReplicaId id : cluster_.everyone()) {
+      cluster_.machine(id).disk().skip_syncs(planted_ == Planted::skipped_sync ? 2 : 0);
+    }
+  }
+
+  void act() {
+    const ReplicaId id = random_.pick(cluster_.everyone());
+    if (random_.chance(0.2)) {
+      backups_[id].push_back(cluster_.machine(id).disk().image());
+    }
+    if (!gone_.contains(id)) {
+      (this->*random_.pick(actions_))(id);
+    }
+  }
+
+  void propose(ReplicaId id) {
+    Machine& machine = cluster_.machine(id);
+    if (!machine.up() || machine.paused()) {
+      return;
+    }
+    if (random_.chance(0.2)) {
+      random_.chance(0.8) ? cluster_.ledger(id).prepare() : cluster_.ledger(id).catch_up();
+      return;
+    }
+    newest_snapshot_ += random_.below(2);
+    const std::uint64_t snapshot = newest_snapshot_ - random_.below(3);
+    const std::array records{published(snapshot, std::to_string(wishes_.size())), incomplete(snapshot),
+                             published(snapshot), model_registered(1, std::to_string(random_.below(4)))};
+    wishes_.push_back({id, machine.life(), random_.pick(records)});
+    cluster_.ledger(id).propose(wishes_.back().record);
+  }
+
+  void revive(ReplicaId /*any*/) {
+    for (const ReplicaId id : cluster_.everyone()) {
+      if (random_.chance(0.5)) {
+        repair(id);
+      }
+    }
+  }
+
+  void repair(ReplicaId id) {
+    if (!gone_.contains(id)) {
+      cluster_.machine(id).disk().set_full(false);
+      cluster_.machine(id).start();
+      cluster_.machine(id).resume();
+    }
+  }
+
+  void reconnect(ReplicaId /*any*/) { world_.heal(); }
+  void crash(ReplicaId id) { cluster_.machine(id).crash(); }
+  void restart(ReplicaId id) { cluster_.machine(id).restart(); }
+  void crash_between_writes(ReplicaId id) { cluster_.machine(id).disk().crash_after_writes(1 + random_.below(3)); }
+  void pause(ReplicaId id) { cluster_.machine(id).pause(); }
+  void cut_one_way(ReplicaId id) { world_.cut(id, random_.pick(cluster_.everyone())); }
+  void isolate(ReplicaId id) { world_.partition(std::span(&id, 1), cluster_.everyone()); }
+  void fill_disk(ReplicaId id) { cluster_.machine(id).disk().set_full(true); }
+  void jump_clock(ReplicaId id) { cluster_.machine(id).jump_wall_clock(random_.between(-48h, 48h)); }
+  void empty_disk(ReplicaId id) { swap_disk(id, {}); }
+
+  void cut_power(ReplicaId /*any*/) {
+    cluster_.crash_all();
+    std::ranges::for_each(cluster_.everyone(), [this](ReplicaId id) { repair(id); });
+  }
+
+  void split(ReplicaId /*any*/) {
+    std::array<std::vector<ReplicaId>, 2> sides;
+    for (const ReplicaId id : cluster_.everyone()) {
+      sides.at(random_.below(2)).push_back(id);
+    }
+    world_.partition(sides[0], sides[1]);
+  }
+
+  void old_disk(ReplicaId id) {
+    if (const auto& backups = backups_[id]; !backups.empty()) {
+      swap_disk(id, random_.chance(0.7) ? backups.back() : random_.pick(backups));
+    }
+  }
+
+  void swap_disk(ReplicaId id, const simulation::SimulatedDisk::Image& image) {
+    if (planted_ == Planted::majority_of_old_disks || center_can_spare(id)) {
+      cluster_.swap_disk(id, image);
+      cluster_.machine(id).start();
+    }
+  }
+
+  void lose_for_good(ReplicaId id) {
+    if (random_.chance(0.1) && center_can_spare(id)) {
+      world_.count("replica gone for good");
+      cluster_.machine(id).crash();
+      gone_.insert(id);
+    }
+  }
+
+  bool center_can_spare(ReplicaId lost) {
+    const auto sound = std::ranges::count_if(cluster_.membership().replicas_of(lost.center), [&](ReplicaId id) {
+      return id != lost && !cluster_.has_amnesia(id) && !gone_.contains(id);
+    });
+    return sound >= cluster_.membership().at(lost.center).majority();
+  }
+
+  void heal() {
+    if (world_.elapsed() + 2s > Cluster::grace) {
+      cluster_.fail("the storm outlasted the grace, so a cut may have broken the assumption");
+    }
+    world_.heal();
+    world_.conditions().loss = 0;
+    world_.conditions().late = 0;
+    for (const ReplicaId id : cluster_.everyone()) {
+      cluster_.machine(id).disk().crash_after_writes(0);
+      repair(id);
+    }
+  }
+
+  /// A record is granted once it is decided or excluded. Only a crash of its proposer releases the ledger from it.
+  bool is_granted(const Wish& wish) {
+    if (cluster_.machine(wish.proposer).life() != wish.life) {
+      return true;
+    }
+    const Ledger& ledger = cluster_.ledger(wish.proposer);
+    if (wish.record.has_model_registered()) {
+      return std::ranges::any_of(cluster_.history(), [&](const Entry& entry) {
+        return entry.record.model_registered().model() == wish.record.model_registered().model();
+      });
+    }
+    if (wish.record.has_incomplete()) {
+      return ledger.outcome(SnapshotId{wish.record.incomplete().snapshot()}).has_value();
+    }
+    const std::uint64_t snapshot = wish.record.published().snapshot();
+    const std::optional<Entry> latest = ledger.latest_published();
+    return ledger.outcome(SnapshotId{snapshot}) || (latest && latest->record.published().snapshot() > snapshot);
+  }
+
+  void check_recovery() {
+    const Duration limit = 10s + (gone_.empty() ? 0s : Cluster::grace);
+    const auto recovered = [this] {
+      while (!wishes_.empty() && is_granted(wishes_.back())) {
+        wishes_.pop_back();
+      }
+      return wishes_.empty() && cluster_.settled();
+    };
+    const Duration healed_at = world_.elapsed();
+    if (!world_.run_until(recovered, limit)) {
+      cluster_.fail(fmt::format("no recovery after healing, with {} proposals open", wishes_.size()));
+      return;
+    }
+    if (world_.elapsed() - healed_at > Cluster::grace / 2) {
+      world_.count("recovery after the grace");
+    }
+    std::vector<ReplicaId> living = cluster_.everyone();
+    std::erase_if(living, [this](ReplicaId id) { return gone_.contains(id); });
+    if (!cluster_.publish(random_.pick(living), newest_snapshot_ + 1, limit) || !cluster_.settle(limit)) {
+      cluster_.fail("a healed federation does not publish");
+    }
+    std::ranges::for_each(living, [this](ReplicaId id) { cluster_.audit(id); });
+  }
+
+  Cluster cluster_;
+  simulation::World& world_;
+  Random& random_;
+  Planted planted_;
+  std::vector<Action> actions_;
+  std::map<ReplicaId, std::vector<simulation::SimulatedDisk::Image>> backups_;
+  std::set<ReplicaId> gone_;
+  std::vector<Wish> wishes_;
+  std::uint64_t newest_snapshot_ = 3;
+};
+
+}  // namespace
+
+StormResult run_storm(std::uint64_t seed, Planted planted) {
+  return Storm(seed, planted).run();
+}
+
+}  // namespace tieline::ledger

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "simulation/world.hpp"
+
+namespace tieline::ledger {
+
+/// A defect put in on purpose, to show that the storm's checks can fail.
+enum class Planted { nothing, skipped_sync, reused_boot_id, majority_of_old_disks };
+
+struct StormResult {
+  std::string violation;  ///< Empty if every promise held.
+  simulation::Counters counters;
+  Digest chain;  ///< At the end of the history.
+};
+
+/// Runs a seeded federation under seeded proposals and faults, heals it, and checks that it recovers.
+///
+/// The faults keep to the ledger's assumption: in each center, the replicas with amnesia and those gone for good are
+/// together a minority.
+StormResult run_storm(std::uint64_t seed, Planted planted = Planted::nothing);
+
+}  // namespace tieline::ledger

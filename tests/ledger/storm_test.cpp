@@ -1,0 +1,86 @@
+#include "ledger/storm.hpp"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+
+namespace tieline::ledger {
+namespace {
+
+std::uint64_t from_environment(const char* name, std::uint64_t otherwise) {
+  const char* text = std::getenv(name);
+  return text != nullptr ? std::stoull(text) : otherwise;
+}
+
+TEST(Storm, KeepsEveryPromise) {
+  const std::uint64_t first = from_environment("TIELINE_FIRST_SEED", 0);
+  const std::uint64_t seeds = from_environment("TIELINE_SEEDS", 3000);
+  simulation::Counters totals;
+  for (std::uint64_t seed = first; seed < first + seeds; ++seed) {
+    const StormResult result = run_storm(seed);
+    EXPECT_EQ(result.violation, "") << "replay with TIELINE_FIRST_SEED=" << seed << " TIELINE_SEEDS=1";
+    for (const auto& [what, count] : result.counters) {
+      totals[what] += count;
+    }
+  }
+  for (const auto& [what, count] : totals) {
+    fmt::print("{:>12} {}\n", count, what);
+  }
+  EXPECT_EQ(totals["ledger_message_refused"], 0);
+  if (seeds < 1000) {
+    return;
+  }
+  for (const char* path : {"ledger_ballot_outranked",
+                           "ledger_cold_ballot",
+                           "ledger_fetch_timed_out",
+                           "ledger_promise_from_new_boot",
+                           "ledger_record_recovered",
+                           "ledger_record_recovered_cold",
+                           "ledger_request_overtook_entry",
+                           "ledger_request_repeated",
+                           "ledger_slot_stalled",
+                           "ledger_vote_withheld",
+                           "crash between writes",
+                           "empty disk",
+                           "old disk",
+                           "message cut off",
+                           "message doubled",
+                           "message late",
+                           "message lost",
+                           "recovery after the grace",
+                           "unsynced commit kept",
+                           "unsynced commit lost",
+                           "write refused by a full disk"}) {
+    EXPECT_GT(totals[path], 0) << path << " never ran";
+  }
+}
+
+TEST(Storm, ReplaysFromItsSeed) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    const StormResult first = run_storm(seed);
+    const StormResult second = run_storm(seed);
+    EXPECT_EQ(first.chain, second.chain);
+    EXPECT_EQ(first.counters, second.counters);
+  }
+}
+
+TEST(Storm, CatchesPlantedBugs) {
+  spdlog::set_level(spdlog::level::off);
+  for (const Planted planted : {Planted::skipped_sync, Planted::reused_boot_id, Planted::majority_of_old_disks}) {
+    std::uint64_t seed = 0;
+    std::string violation;
+    for (; seed < 3000 && violation.find("caught up") == std::string::npos &&
+           violation.find("twice") == std::string::npos;
+         ++seed) {
+      violation = run_storm(seed, planted).violation;
+    }
+    EXPECT_LT(seed, 3000) << "planted bug " << static_cast<int>(planted) << " went unnoticed";
+    fmt::print("seed {}: {}\n", seed - 1, violation.substr(0, 60));
+  }
+  spdlog::set_level(spdlog::level::info);
+}
+
+}  // namespace
+}  // namespace tieline::ledger
