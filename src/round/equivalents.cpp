@@ -2,7 +2,7 @@
 
 namespace tieline::round {
 
-void Equivalents::gather(std::function<void(All)> done) {
+void Equivalents::gather(const std::function<void(All)>& done) {
   const Site& site = solve_.site;
   const std::size_t wanted = site.membership.centers.size() - 1;
   if (wanted == 0) {

@@ -14,7 +14,7 @@ class Equivalents {
 
   explicit Equivalents(const Solve& solve) : solve_(solve) {}
 
-  void gather(std::function<void(All)> done);
+  void gather(const std::function<void(All)>& done);
   /// A sibling's request.
   void serve(const Duty& duty);
 

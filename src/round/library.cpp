@@ -55,14 +55,15 @@ class RecentModels final : public Library {
       : center_(center), center_key_(std::move(center_key)), physics_(physics), vault_(vault), scope_(runtime) {}
 
   void load(const Digest& model, Loaded done) override {
-    if (const auto found = std::ranges::find(ready_, model, &Ready::first); found != ready_.end()) {
-      ready_.splice(ready_.begin(), ready_, found);
-      scope_.after({}, [done = std::move(done), solver = found->second] { done(solver); });
-      return;
-    }
     auto& waiting = loading_[model];
     waiting.push_back(std::move(done));
-    if (waiting.size() == 1) {
+    if (waiting.size() > 1) {
+      return;
+    }
+    if (const auto found = std::ranges::find(ready_, model, &Ready::first); found != ready_.end()) {
+      ready_.splice(ready_.begin(), ready_, found);
+      scope_.after({}, [this, model, solver = found->second] { tell(model, solver); });
+    } else {
       fetch(model);
     }
   }
@@ -86,6 +87,10 @@ class RecentModels final : public Library {
       ready_.emplace_front(model, solver);
       ready_.resize(std::min(ready_.size(), models_kept));
     }
+    tell(model, solver);
+  }
+
+  void tell(const Digest& model, const Solver& solver) {
     const auto waiting = loading_.extract(model);
     for (const Loaded& done : waiting.mapped()) {
       done(solver);

@@ -6,7 +6,6 @@ namespace tieline::round {
 
 SnapshotRound::SnapshotRound(Site& site, SnapshotId snapshot, Task pinned)
     : site_(site),
-      snapshot_(snapshot),
       pinned_(std::move(pinned)),
       began_at_(site.runtime.now()),
       timeline_{.snapshot = snapshot},

@@ -38,7 +38,6 @@ class SnapshotRound {
   void reached(std::string_view phase);
 
   Site& site_;
-  SnapshotId snapshot_;
   Task pinned_;
   Instant began_at_;
   Timeline timeline_;
