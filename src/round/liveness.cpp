@@ -107,7 +107,34 @@ void Liveness::heard(ReplicaId replica) {
   Peer& peer = peers_.at(replica);
   peer.heard_at = context_.runtime.now();
   peer.waiting_since.reset();
-  peer.silent = false;
+  if (std::exchange(peer.silent, false) && replica.center == context_.self.center) {
+    report_siblings();
+  }
+}
+
+void Liveness::watch_siblings(Duration recently) {
+  for (const ReplicaId sibling : post_.siblings()) {
+    watch(sibling, std::max(recently, least_patience));
+  }
+}
+
+void Liveness::reported_silent(ReplicaId replica) {
+  Peer& peer = peers_.at(replica);
+  if (!peer.silent && peer.heard_at < context_.runtime.now() - patience(replica.center)) {
+    peer.silent = true;
+    probe(replica, {});
+  }
+}
+
+// A replica that hears too few of its siblings is more likely the one at fault, and keeps its view to itself.
+void Liveness::report_siblings() {
+  std::vector<std::uint32_t> silent;
+  for (const ReplicaId sibling : post_.siblings()) {
+    if (peers_.at(sibling).silent && reachable(context_.membership.at(sibling.center))) {
+      silent.push_back(sibling.index);
+    }
+  }
+  post_.report_silent(std::move(silent));
 }
 
 Instant Liveness::replied(ReplicaId replica, const peer::Probe& reply) {
@@ -137,6 +164,7 @@ void Liveness::tick(Duration stalled) {
     }
     review(replica, peer);
   }
+  report_siblings();
 }
 
 void Liveness::rest() {

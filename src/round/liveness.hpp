@@ -47,7 +47,10 @@ class Liveness {
   /// Probes, unless a probe is under way or the replica has replied within `recently`.
   void watch(ReplicaId replica, Duration recently);
   void watch_all(Duration recently);
+  void watch_siblings(Duration recently);
   void heard(ReplicaId replica);
+  /// One of its own siblings says that it is silent.
+  void reported_silent(ReplicaId replica);
   /// Gives the time at which the probe was sent.
   Instant replied(ReplicaId replica, const peer::Probe& reply);
   void mark_lagging(ReplicaId replica);
@@ -66,6 +69,7 @@ class Liveness {
     bool silent = false;
   };
 
+  void report_siblings();
   void review(ReplicaId replica, Peer& peer);
 
   const Rounds::Context& context_;

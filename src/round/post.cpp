@@ -47,7 +47,7 @@ void Post::send(std::span<const ReplicaId> to, peer::RoundMessage message) {
     context_.crew.send(near, std::move(wrapped));
   }
   if (!far.empty()) {
-    context_.peers.send(far, std::move(message));
+    send_far(far, std::move(message));
   }
 }
 
@@ -63,6 +63,11 @@ void Post::send(ReplicaId to, center::Request request) {
   check(request.kind_case() == center::Request::KIND_NOT_SET, "a sibling's request stays in the center");
   peer::RoundMessage message = about(snapshot);
   *message.mutable_request() = std::move(*request.mutable_common());
+  send_far(std::span(&to, 1), std::move(message));
+}
+
+void Post::send_far(std::span<const ReplicaId> to, peer::RoundMessage message) {
+  message.mutable_silent_siblings()->Add(silent_siblings_.begin(), silent_siblings_.end());
   context_.peers.send(to, std::move(message));
 }
 
@@ -118,7 +123,7 @@ void Post::respond(const Received<center::Request>& asked, center::Response resp
   check(response.kind_case() == center::Response::KIND_NOT_SET, "a response to a sibling stays in the center");
   peer::RoundMessage message = about(SnapshotId{request.stamp().snapshot()});
   *message.mutable_response() = std::move(*response.mutable_common());
-  context_.peers.send(asked.from, std::move(message));
+  send_far(std::span(&asked.from, 1), std::move(message));
 }
 
 }  // namespace tieline::round

@@ -24,6 +24,8 @@ class Post {
   /// The other replicas of this center.
   [[nodiscard]] std::span<const ReplicaId> siblings() const { return siblings_; }
   void count(std::string_view what) const;
+  /// Every message to another center says so from now on.
+  void report_silent(std::vector<std::uint32_t> siblings) { silent_siblings_ = std::move(siblings); }
 
   void send(std::span<const ReplicaId> to, peer::RoundMessage message);
   void send(ReplicaId to, peer::RoundMessage message) { send(std::span(&to, 1), std::move(message)); }
@@ -44,12 +46,14 @@ class Post {
   };
 
   [[nodiscard]] bool active(const Service& service) const;
+  void send_far(std::span<const ReplicaId> to, peer::RoundMessage message);
   void respond(const Received<center::Request>& asked, center::Response response);
   [[nodiscard]] bool inside(ReplicaId replica) const { return replica.center == context_.self.center; }
 
   const Rounds::Context& context_;
   const Rounds::Events& events_;
   std::vector<ReplicaId> siblings_;
+  std::vector<std::uint32_t> silent_siblings_;
   std::map<std::pair<ReplicaId, std::uint64_t>, Service> serving_;
 };
 

@@ -55,6 +55,11 @@ class ReplicaRounds final : public Rounds {
     if (!started_ || !member(from)) {
       return;
     }
+    for (const std::uint32_t index : message.silent_siblings()) {
+      if (member({from.center, index})) {
+        site_.liveness.reported_silent({from.center, index});
+      }
+    }
     const SnapshotId snapshot{message.snapshot()};
     if (message.has_probe()) {
       answer_probe(from, message.probe());
@@ -175,6 +180,7 @@ class ReplicaRounds final : public Rounds {
     if (snapshot < latest_published_) {
       round.supersede();
     }
+    site_.liveness.watch_siblings({});
     if (!ticked_at_) {
       schedule_tick();
     }

@@ -218,6 +218,9 @@ void Work::receive(center::FinishedBatch finished) {
 void Work::tick() {
   review_held();
   watch_combiner();
+  if (begun_at_) {
+    site_.liveness.watch_siblings((site_.runtime.now() - *begun_at_) / 6);
+  }
 }
 
 void Work::review_held() {
