@@ -6,8 +6,11 @@
 #include <algorithm>
 #include <complex>
 #include <cstdint>
+#include <span>
 #include <vector>
 
+#include "base/federation.hpp"
+#include "grid/model.hpp"
 #include "solver/algebra/bordered_lu.hpp"
 
 namespace tieline::solver {
@@ -38,6 +41,7 @@ struct Unit {
   double weight = 0;  ///< 0 for a unit that takes no slack.
   double room_down = 0;
   double room_up = 0;
+  double p_max = 0;
 
   /// How far the unit moves from its schedule at a value of the slack scalar.
   [[nodiscard]] double move(double slack) const { return std::clamp(weight * slack, -room_down, room_up); }
@@ -57,6 +61,7 @@ struct Bus {
   double load_mw = 0;  ///< What is lost if the bus goes dark.
   Complex shunt;
   bool may_regulate = false;  ///< Its type is PV or reference.
+  bool is_reference = false;  ///< By its type.
   Plant plant;
 };
 
@@ -79,6 +84,15 @@ struct Change {
   std::vector<int> units;
   std::vector<Node> dark;  ///< Buses that were energised.
 };
+
+/// Every bus that is not of the isolated type is energised, until a scope says which are in the main island.
+Network build_network(const grid::Grid& grid, Physics physics);
+
+/// Also stops the lines and units of the dark buses.
+void apply(Network& network, const Change& change);
+
+/// The positions among the half ties of those that are live.
+std::vector<int> live_ties(const Network& network);
 
 /// The plant of `bus` once the units in `lost` have tripped.
 Plant plant_without(const Network& network, Node bus, std::span<const int> lost);

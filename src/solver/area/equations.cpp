@@ -1,0 +1,130 @@
+#include "solver/area/equations.hpp"
+
+#include <cmath>
+
+namespace tieline::solver {
+namespace {
+
+void add(Block& block, Complex by_angle, Complex by_magnitude) {
+  block.p_by_angle += by_angle.real();
+  block.q_by_angle += by_angle.imag();
+  block.p_by_magnitude += by_magnitude.real();
+  block.q_by_magnitude += by_magnitude.imag();
+}
+
+}  // namespace
+
+Layout::Layout(const grid::Grid& grid) {
+  const int bus_count = static_cast<int>(grid.buses.size());
+  std::vector<std::pair<Node, Node>> edges;
+  edges.reserve(grid.branches.size() + grid.ties.size());
+  for (const grid::Branch& branch : grid.branches) {
+    edges.emplace_back(branch.from, branch.to);
+  }
+  int node_count = bus_count;
+  for (const grid::HalfTie& tie : grid.ties) {
+    edges.emplace_back(tie.bus, node_count++);
+  }
+  pattern = std::make_shared<const Pattern>(node_count, bus_count, edges);
+  for (const auto& [from, to] : edges) {
+    slots.emplace_back(pattern->slot(from, to), pattern->slot(to, from));
+  }
+}
+
+std::vector<Complex> phasors(const State& state) {
+  std::vector<Complex> voltages(state.vm.size());
+  for (std::size_t node = 0; node < voltages.size(); ++node) {
+    voltages[node] = state.vm[node] * Complex(std::cos(state.va[node]), std::sin(state.va[node]));
+  }
+  return voltages;
+}
+
+std::pair<Complex, Complex> line_flows(const Line& line, std::span<const Complex> voltages) {
+  if (!line.live) {
+    return {};
+  }
+  const Complex from = voltages[line.from];
+  const Complex to = voltages[line.to];
+  return {from * std::conj(line.y_ff * from + line.y_ft * to), to * std::conj(line.y_tf * from + line.y_tt * to)};
+}
+
+std::vector<Complex> node_powers(const Network& network, std::span<const Complex> voltages) {
+  std::vector<Complex> sums(network.node_count());
+  for (Node bus = 0; bus < network.bus_count(); ++bus) {
+    sums[bus] = network.buses[bus].shunt * voltages[bus];
+  }
+  for (const Line& line : network.lines) {
+    if (line.live) {
+      sums[line.from] += line.y_ff * voltages[line.from] + line.y_ft * voltages[line.to];
+      sums[line.to] += line.y_tf * voltages[line.from] + line.y_tt * voltages[line.to];
+    }
+  }
+  for (Node node = 0; node < network.node_count(); ++node) {
+    sums[node] = voltages[node] * std::conj(sums[node]);
+  }
+  return sums;
+}
+
+double given_reactive(const Plant& plant, Mode mode) {
+  if (mode == Mode::scheduled) {
+    return plant.scheduled.imag();
+  }
+  return mode == Mode::at_q_max ? plant.q_max : plant.q_min;
+}
+
+double spread_weight(const Unit& unit) {
+  // The second term keeps a case with no scheduled power solvable.
+  return std::max(unit.scheduled.real(), 0.0) + (unit.weight > 0 ? 1e-3 : 0);
+}
+
+std::vector<double> slack_slopes(const Network& network, double slack, bool spreading) {
+  std::vector<double> slopes(network.bus_count());
+  for (const Unit& unit : network.units) {
+    const double wanted = unit.weight * slack;
+    const bool free = (slack >= 0 && wanted < unit.room_up) || (slack <= 0 && -wanted < unit.room_down);
+    if (unit.running && (spreading || free)) {
+      slopes[unit.bus] -= spreading ? spread_weight(unit) : unit.weight;
+    }
+  }
+  return slopes;
+}
+
+BorderedLu factor_jacobian(const Layout& layout, const Network& network, const State& state,
+                           std::span<const Complex> voltages, std::optional<Node> anchor) {
+  BorderedLu factors(layout.pattern);
+  const Pattern& pattern = *layout.pattern;
+  const auto add_end = [&](Node here, Node there, Complex own_admittance, Complex mutual_admittance, int slot) {
+    Complex mutual = voltages[here] * std::conj(mutual_admittance * voltages[there]);
+    Complex turned(-mutual.imag(), mutual.real());
+    if (here < network.bus_count() && state.modes[here] == Mode::holding) {
+      mutual.imag(0);
+      turned.imag(0);
+    }
+    add(factors.at(slot), -turned, mutual / state.vm[there]);
+    add(factors.at(pattern.diagonal_slot(here)), turned,
+        2 * state.vm[here] * std::conj(own_admittance) + mutual / state.vm[here]);
+  };
+  for (std::size_t index = 0; index < network.lines.size(); ++index) {
+    if (const Line& line = network.lines[index]; line.live) {
+      add_end(line.from, line.to, line.y_ff, line.y_ft, layout.slots[index].first);
+      add_end(line.to, line.from, line.y_tt, line.y_tf, layout.slots[index].second);
+    }
+  }
+  for (Node bus = 0; bus < network.bus_count(); ++bus) {
+    Block& block = factors.at(pattern.diagonal_slot(bus));
+    add(block, 0, 2 * state.vm[bus] * std::conj(network.buses[bus].shunt));
+    if (network.energised[bus] == 0) {
+      block = {1, 0, 0, 1};
+    } else if (state.modes[bus] == Mode::holding) {
+      block.q_by_magnitude = 1;
+    }
+  }
+  if (anchor) {
+    double& stiffness = factors.at(pattern.diagonal_slot(*anchor)).p_by_angle;
+    stiffness += 1 + 2 * std::abs(stiffness);
+  }
+  factors.factor();
+  return factors;
+}
+
+}  // namespace tieline::solver

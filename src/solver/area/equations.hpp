@@ -1,0 +1,53 @@
+#pragma once
+
+// The AC equations of one area. With V = vm e^(j va), the power that leaves node i is
+//
+//   S_i = V_i conj(shunt_i V_i + sum over its lines of (y_ff V_i + y_ft V_k))
+//
+// and F_i = S_i + load_i - generation_i. A line's mutual term M = V_i conj(y_ft V_k) and own term O = vm_i^2 conj(y_ff)
+// give
+//
+//   dS_i/dva_i = j M    dS_i/dva_k = -j M    dS_i/dvm_i = (2 O + M) / vm_i    dS_i/dvm_k = M / vm_k
+
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "solver/algebra/bordered_lu.hpp"
+#include "solver/area/network.hpp"
+
+namespace tieline::solver {
+
+/// Where a model's lines stand in its Jacobian.
+struct Layout {
+  explicit Layout(const grid::Grid& grid);
+
+  std::shared_ptr<const Pattern> pattern;
+  std::vector<std::pair<int, int>> slots;  ///< By line: of (from, to) and of (to, from).
+};
+
+std::vector<Complex> phasors(const State& state);
+
+/// Into the line at its from end and at its to end.
+std::pair<Complex, Complex> line_flows(const Line& line, std::span<const Complex> voltages);
+
+/// S, by node.
+std::vector<Complex> node_powers(const Network& network, std::span<const Complex> voltages);
+
+/// What a plant that is not holding its voltage makes.
+double given_reactive(const Plant& plant, Mode mode);
+
+/// A unit's part of the slack that is spread whatever the limits.
+double spread_weight(const Unit& unit);
+
+/// By bus: dF_P by the slack or, when `spreading`, by the excess. At a slack of zero, a unit with headroom in either
+/// direction counts, so that Newton's method falls short of the next limit instead of leaping over it.
+std::vector<double> slack_slopes(const Network& network, double slack, bool spreading);
+
+/// Factors dF/d(va, vm). An area that is the whole island has no X-node to hold its angles, so a spring holds those of
+/// the `anchor` bus.
+BorderedLu factor_jacobian(const Layout& layout, const Network& network, const State& state,
+                           std::span<const Complex> voltages, std::optional<Node> anchor);
+
+}  // namespace tieline::solver

@@ -1,0 +1,22 @@
+#pragma once
+
+// An area's J: the derivatives of its tie flows by its X-node voltages and the slack, with its interior in balance.
+
+#include <span>
+
+#include "proto/newton.pb.h"
+#include "solver/algebra/bordered_lu.hpp"
+#include "solver/algebra/matrix.hpp"
+
+namespace tieline::solver {
+
+/// Over the half ties at the positions `ties`. `p_by_slack` is by bus.
+Matrix boundary_jacobian(const BorderedLu& factors, std::span<const int> ties, std::span<const double> p_by_slack);
+
+peer::Jacobian pack(const Matrix& jacobian);
+Matrix unpack(const peer::Jacobian& packed, int x_count);
+
+/// Whether Newton's method would converge noticeably faster with `fresh`.
+bool has_moved(const peer::Jacobian& old, const peer::Jacobian& fresh, int x_count);
+
+}  // namespace tieline::solver

@@ -1,0 +1,150 @@
+#include "solver/area/network.hpp"
+
+#include <cmath>
+#include <limits>
+#include <numbers>
+
+namespace tieline::solver {
+namespace {
+
+constexpr double unlimited = std::numeric_limits<double>::infinity();
+/// Small enough to move no voltage by a tolerance, and large enough for a flow to be computed to 1e-8 pu.
+constexpr double least_impedance_pu = 1e-7;
+/// A unit with no PMAX shares the slack as one of this size does.
+constexpr double unlimited_unit_mw = 10'000;
+
+Complex series_admittance(const grid::Circuit& circuit) {
+  const Complex impedance(circuit.r_pu, circuit.x_pu);
+  const double square = std::norm(impedance);
+  return square < least_impedance_pu * least_impedance_pu ? Complex(0, -1 / least_impedance_pu)
+                                                          : std::conj(impedance) / square;
+}
+
+Line line_of(Node from, Node to, const grid::Circuit& circuit, Complex series, double to_charging) {
+  const Complex turn = circuit.shift_deg == 0 ? 1 : std::polar(1.0, circuit.shift_deg * std::numbers::pi / 180);
+  return {.from = from,
+          .to = to,
+          .y_ff = (series + Complex(0, circuit.b_pu / 2)) / (circuit.tap * circuit.tap),
+          .y_ft = -series * turn / circuit.tap,
+          .y_tf = -series * std::conj(turn) / circuit.tap,
+          .y_tt = series + Complex(0, to_charging),
+          .live = circuit.in_service};
+}
+
+Unit unit_of(const grid::Generator& generator, double base_mva, Physics physics) {
+  Unit unit{.bus = generator.bus,
+            .running = generator.in_service,
+            .scheduled = Complex(generator.pg_mw, generator.qg_mvar) / base_mva,
+            .set_point = generator.vg_pu,
+            .q_min = physics.q_limits ? generator.qmin_mvar / base_mva : -unlimited,
+            .q_max = physics.q_limits ? generator.qmax_mvar / base_mva : unlimited,
+            .p_max = generator.pmax_mw / base_mva};
+  if (physics.slack == SlackRule::shared && generator.pg_mw > 0 && generator.pmax_mw > 0) {
+    unit.weight = std::isinf(unit.p_max) ? unlimited_unit_mw / base_mva : unit.p_max;
+    unit.room_up = std::max(generator.pmax_mw - generator.pg_mw, 0.0) / base_mva;
+    unit.room_down = std::max(generator.pg_mw - generator.pmin_mw, 0.0) / base_mva;
+  }
+  return unit;
+}
+
+void add_unit(Plant& plant, const Unit& unit, const Bus& bus) {
+  if (bus.may_regulate && !plant.regulates) {
+    plant.regulates = true;
+    plant.set_point = unit.set_point;
+  }
+  plant.scheduled += unit.scheduled;
+  plant.q_min += unit.q_min;
+  plant.q_max += unit.q_max;
+}
+
+/// Stops whatever touches a dark bus, and sums the plants anew.
+void propagate(Network& network) {
+  for (int index = 0; index < std::ssize(network.lines); ++index) {
+    Line& line = network.lines[index];
+    line.live = line.live && network.energised[line.from] != 0 && network.energised[line.to] != 0;
+    if (index >= network.branch_count) {
+      network.energised[line.to] = line.live ? 1 : 0;
+    }
+  }
+  for (Unit& unit : network.units) {
+    unit.running = unit.running && network.energised[unit.bus] != 0;
+    network.buses[unit.bus].plant = {};
+  }
+  for (const Unit& unit : network.units) {
+    if (unit.running) {
+      add_unit(network.buses[unit.bus].plant, unit, network.buses[unit.bus]);
+    }
+  }
+}
+
+}  // namespace
+
+Network build_network(const grid::Grid& grid, Physics physics) {
+  Network network{.base_mva = grid.base_mva, .branch_count = static_cast<int>(grid.branches.size())};
+  const double per_unit = 1 / grid.base_mva;
+  network.buses.reserve(grid.buses.size());
+  for (const grid::Bus& bus : grid.buses) {
+    network.buses.push_back({.load = Complex(bus.pd_mw, bus.qd_mvar) * per_unit,
+                             .load_mw = bus.pd_mw,
+                             .shunt = Complex(bus.gs_mw, bus.bs_mvar) * per_unit,
+                             .may_regulate = bus.type == grid::BusType::pv || bus.type == grid::BusType::reference,
+                             .is_reference = bus.type == grid::BusType::reference});
+    network.energised.push_back(bus.type == grid::BusType::isolated ? 0 : 1);
+  }
+  for (const grid::DcTerminal& terminal : grid.dc_terminals) {
+    if (terminal.in_service) {
+      network.buses[terminal.bus].load -= Complex(terminal.p_mw, terminal.q_mvar) * per_unit;
+    }
+  }
+  network.units.reserve(grid.generators.size());
+  for (const grid::Generator& generator : grid.generators) {
+    network.units.push_back(unit_of(generator, grid.base_mva, physics));
+  }
+  network.lines.reserve(grid.branches.size() + grid.ties.size());
+  for (const auto& [element, from, to, circuit] : grid.branches) {
+    network.lines.push_back(line_of(from, to, circuit, series_admittance(circuit), circuit.b_pu / 2));
+  }
+  for (const grid::HalfTie& tie : grid.ties) {
+    network.lines.push_back(
+        line_of(tie.bus, network.node_count(), tie.circuit, 2.0 * series_admittance(tie.circuit), 0));
+    network.energised.push_back(1);
+  }
+  propagate(network);
+  return network;
+}
+
+void apply(Network& network, const Change& change) {
+  for (const int line : change.lines) {
+    network.lines[line].live = false;
+  }
+  for (const int unit : change.units) {
+    network.units[unit].running = false;
+  }
+  for (const Node bus : change.dark) {
+    network.energised[bus] = 0;
+  }
+  propagate(network);
+}
+
+std::vector<int> live_ties(const Network& network) {
+  std::vector<int> ties;
+  for (int tie = 0; tie < network.tie_count(); ++tie) {
+    if (network.lines[network.branch_count + tie].live) {
+      ties.push_back(tie);
+    }
+  }
+  return ties;
+}
+
+Plant plant_without(const Network& network, Node bus, std::span<const int> lost) {
+  Plant plant;
+  for (int index = 0; index < std::ssize(network.units); ++index) {
+    const Unit& unit = network.units[index];
+    if (unit.bus == bus && unit.running && std::ranges::find(lost, index) == lost.end()) {
+      add_unit(plant, unit, network.buses[bus]);
+    }
+  }
+  return plant;
+}
+
+}  // namespace tieline::solver

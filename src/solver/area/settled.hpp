@@ -1,0 +1,59 @@
+#pragma once
+
+// An area at its base solution, as the general path sees it.
+
+#include <memory>
+#include <optional>
+
+#include "solver/area/base_solution.hpp"
+#include "solver/area/point.hpp"
+
+namespace tieline::solver {
+
+center::SavedState save_base(const Point& point);
+State load_base(const center::SavedState& saved, const Network& network);
+
+/// The bus whose angles a spring holds, if `scope` leaves the area with no X-node to do that.
+std::optional<Node> anchor_of(const Network& network, const peer::Scope& scope);
+
+/// What turns the area's reference bus to its angle in the case.
+double rotation_to_reference(const Network& network, const State& state, const grid::Grid& grid);
+
+/// Whether an area's network within `scope` is the one that its equivalent stands for.
+bool leaves_alone(const peer::Scope& scope, const peer::Equivalent& equivalent);
+
+class Settled {
+ public:
+  /// `grid` has the snapshot's values, and `network` is built from it.
+  Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const Layout> layout, const grid::Grid& grid,
+          Network network, const peer::BaseResult& result, const center::SavedState& saved);
+
+  [[nodiscard]] const std::shared_ptr<const BaseSolution>& base() const { return base_; }
+  [[nodiscard]] const peer::Equivalent& equivalent() const { return equivalent_; }
+  [[nodiscard]] double base_mismatch_pu() const { return base_mismatch_pu_; }
+  [[nodiscard]] const grid::Grid& model_grid() const { return base_->solver->model().grid; }
+
+  /// Those elements of one of the model's outages that are live.
+  [[nodiscard]] Change elements_of(int outage) const;
+  /// The network after `change`, within `scope` if there is one.
+  [[nodiscard]] Network network_after(const Change& change, const peer::Scope* scope) const;
+  /// Where the path of an outage begins. `change` is empty unless this area owns it.
+  [[nodiscard]] Point start(const Change& change, const peer::Scope& scope, peer::NewtonQuestion::Start how) const;
+  /// For a point that is a solution: completes the answer, and gives its private side.
+  center::Detail conclude(const Point& point, const Change& change, OutageKey key, peer::NewtonAnswer& answer) const;
+
+  /// The area after an outage, from either kind of saved state.
+  [[nodiscard]] Point rebuild(const center::OutageState& saved) const;
+
+ private:
+  void describe(std::span<const Complex> voltages);
+  [[nodiscard]] std::shared_ptr<Problem> pose(const Change& change, const peer::Scope* scope) const;
+  [[nodiscard]] std::vector<Complex> relief_for(const Network& network, const State& start) const;
+
+  std::shared_ptr<const Layout> layout_;
+  std::shared_ptr<const BaseSolution> base_;
+  peer::Equivalent equivalent_;
+  double base_mismatch_pu_;
+};
+
+}  // namespace tieline::solver

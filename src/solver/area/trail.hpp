@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "proto/newton.pb.h"
+#include "solver/area/point.hpp"
+
+namespace tieline::solver {
+
+/// The points that recent questions reached, so that the next question of each conductor costs one move.
+class Trail {
+ public:
+  /// The end of the question's path. `start` is called if no part of the path has been kept.
+  std::shared_ptr<const Point> reach(const peer::NewtonQuestion& question, const std::function<Point()>& start);
+  void clear();
+
+ private:
+  struct Mark {
+    std::size_t path_hash = 0;
+    std::shared_ptr<const Point> point;
+    std::size_t bytes = 0;
+  };
+
+  std::shared_ptr<const Point> find(std::size_t path_hash);
+  void keep(Mark mark);
+
+  std::mutex mutex_;
+  std::deque<Mark> marks_;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace tieline::solver

@@ -1,0 +1,111 @@
+#include "solver/area/violations.hpp"
+
+#include <cmath>
+#include <limits>
+
+#include "solver/area/equations.hpp"
+
+namespace tieline::solver {
+namespace {
+
+constexpr double voltage_band_pu = 1e-6;
+/// A standing violation is listed again once an outage makes it this much worse.
+constexpr double worse_flow_share = 0.02;
+constexpr double worse_voltage_pu = 0.005;
+
+Thresholds plain_thresholds(const grid::Grid& grid, std::span<const FlowLimits> limits, double FlowLimits::* which) {
+  Thresholds thresholds;
+  for (const FlowLimits& each : limits) {
+    thresholds.flow_pu.push_back(each.*which > 0 ? each.*which / grid.base_mva
+                                                 : std::numeric_limits<double>::infinity());
+  }
+  for (const grid::Bus& bus : grid.buses) {
+    thresholds.vm_low.push_back(bus.vmin_pu - voltage_band_pu);
+    thresholds.vm_high.push_back(bus.vmax_pu + voltage_band_pu);
+  }
+  return thresholds;
+}
+
+}  // namespace
+
+double lower_limit(double a, double b) {
+  return a > 0 && b > 0 ? std::min(a, b) : std::max(a, b);
+}
+
+FlowLimits limits_of(const grid::Ratings& ratings) {
+  const double emergency = ratings.c_mva > 0 ? ratings.c_mva : ratings.b_mva;
+  const double outage = emergency > 0 ? emergency : ratings.a_mva;
+  const auto finite = [](double limit) { return std::isinf(limit) ? 0 : limit; };
+  return {finite(lower_limit(ratings.a_mva, outage)), finite(outage)};
+}
+
+std::vector<FlowLimits> line_limits(const grid::Grid& grid, const peer::BaseResult& base) {
+  std::vector<FlowLimits> limits;
+  limits.reserve(grid.branches.size() + grid.ties.size());
+  for (const grid::Branch& branch : grid.branches) {
+    limits.push_back(limits_of(branch.circuit.ratings));
+  }
+  for (const grid::HalfTie& tie : grid.ties) {
+    const auto agreed = std::lower_bound(base.ties().begin(), base.ties().end(), raw(tie.id),
+                                         [](const peer::TieFlow& flow, std::uint32_t id) { return flow.id() < id; });
+    const bool found = agreed != base.ties().end() && agreed->id() == raw(tie.id);
+    limits.push_back(found ? FlowLimits{agreed->base_limit_mva(), agreed->outage_limit_mva()}
+                           : limits_of(tie.circuit.ratings));
+  }
+  return limits;
+}
+
+double judged_flow_pu(const Network& network, int line, std::span<const Complex> voltages) {
+  const auto [from, to] = line_flows(network.lines[line], voltages);
+  return std::sqrt(std::max(std::norm(from), line < network.branch_count ? std::norm(to) : 0));
+}
+
+Thresholds base_thresholds(const grid::Grid& grid, std::span<const FlowLimits> limits) {
+  return plain_thresholds(grid, limits, &FlowLimits::base_mva);
+}
+
+Thresholds outage_thresholds(const grid::Grid& grid, std::span<const FlowLimits> limits, const Network& network,
+                             const State& base, std::span<const Complex> voltages) {
+  Thresholds thresholds = plain_thresholds(grid, limits, &FlowLimits::outage_mva);
+  for (int line = 0; line < std::ssize(limits); ++line) {
+    double& threshold = thresholds.flow_pu[line];
+    if (const double flow = judged_flow_pu(network, line, voltages); flow > threshold) {
+      threshold = flow + worse_flow_share * threshold;
+    }
+  }
+  for (Node bus = 0; bus < network.bus_count(); ++bus) {
+    if (base.vm[bus] < thresholds.vm_low[bus]) {
+      thresholds.vm_low[bus] = base.vm[bus] - worse_voltage_pu;
+    }
+    if (base.vm[bus] > thresholds.vm_high[bus]) {
+      thresholds.vm_high[bus] = base.vm[bus] + worse_voltage_pu;
+    }
+  }
+  return thresholds;
+}
+
+center::OutageFindings find_violations(const Network& network, const State& state, std::span<const Complex> voltages,
+                                       const Thresholds& thresholds) {
+  center::OutageFindings findings;
+  const auto add = [&](center::ViolationKind kind, int index, double value) {
+    center::Violation& violation = *findings.add_violations();
+    violation.set_kind(kind);
+    violation.set_index(index);
+    violation.set_value_pu(value);
+  };
+  for (int line = 0; line < std::ssize(network.lines); ++line) {
+    if (const double flow = judged_flow_pu(network, line, voltages); flow > thresholds.flow_pu[line]) {
+      add(center::VIOLATION_KIND_FLOW, line, flow);
+    }
+  }
+  for (Node bus = 0; bus < network.bus_count(); ++bus) {
+    if (network.energised[bus] != 0 && state.vm[bus] < thresholds.vm_low[bus]) {
+      add(center::VIOLATION_KIND_LOW_VOLTAGE, bus, state.vm[bus]);
+    } else if (network.energised[bus] != 0 && state.vm[bus] > thresholds.vm_high[bus]) {
+      add(center::VIOLATION_KIND_HIGH_VOLTAGE, bus, state.vm[bus]);
+    }
+  }
+  return findings;
+}
+
+}  // namespace tieline::solver

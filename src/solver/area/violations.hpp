@@ -1,0 +1,37 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "grid/model.hpp"
+#include "proto/results.pb.h"
+#include "solver/area/base_solution.hpp"
+
+namespace tieline::solver {
+
+/// In MVA, and 0 for none.
+struct FlowLimits {
+  double base_mva = 0;
+  double outage_mva = 0;
+};
+
+FlowLimits limits_of(const grid::Ratings& ratings);
+
+/// Of two limits, where 0 means none.
+double lower_limit(double a, double b);
+
+/// By line. A tie has the lower of its two owners' limits.
+std::vector<FlowLimits> line_limits(const grid::Grid& grid, const peer::BaseResult& base);
+
+/// The flow that is judged: at the worse end of a branch, and at the bus of a half tie.
+double judged_flow_pu(const Network& network, int line, std::span<const Complex> voltages);
+
+Thresholds base_thresholds(const grid::Grid& grid, std::span<const FlowLimits> limits);
+Thresholds outage_thresholds(const grid::Grid& grid, std::span<const FlowLimits> limits, const Network& network,
+                             const State& base, std::span<const Complex> voltages);
+
+/// Whatever is past its threshold.
+center::OutageFindings find_violations(const Network& network, const State& state, std::span<const Complex> voltages,
+                                       const Thresholds& thresholds);
+
+}  // namespace tieline::solver

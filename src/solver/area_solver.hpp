@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "solver/area/base_solution.hpp"
+#include "solver/area/equations.hpp"
+#include "solver/area/starts.hpp"
+#include "solver/solver.hpp"
+
+namespace tieline::solver {
+
+/// What `AreaSolver::create` makes.
+class ModelSolver final : public AreaSolver, public std::enable_shared_from_this<ModelSolver> {
+ public:
+  ModelSolver(CenterId center, grid::Model model, std::vector<OutageKey> keys, Physics physics);
+
+  [[nodiscard]] CenterId center() const override { return center_; }
+  [[nodiscard]] Physics physics() const override { return physics_; }
+  [[nodiscard]] const grid::Model& model() const override { return model_; }
+  [[nodiscard]] std::span<const OutageKey> keys() const override { return keys_; }
+  [[nodiscard]] std::size_t batch_count() const override { return batches_.size(); }
+  [[nodiscard]] std::shared_ptr<const AreaCase> open(const grid::Snapshot& snapshot) const override;
+
+  [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
+  [[nodiscard]] const std::vector<std::vector<int>>& batches() const { return batches_; }
+
+  /// The last base solution, if there was one. It is only ever a place to start from.
+  [[nodiscard]] std::shared_ptr<const Seed> seed() const;
+  void sow(const BaseSolution& base) const;
+
+ private:
+  CenterId center_;
+  grid::Model model_;
+  std::vector<OutageKey> keys_;
+  Physics physics_;
+  std::shared_ptr<const Layout> layout_;
+  std::vector<std::vector<int>> batches_;
+
+  mutable std::mutex mutex_;
+  mutable std::shared_ptr<const Seed> seed_;
+};
+
+}  // namespace tieline::solver

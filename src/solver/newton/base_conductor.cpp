@@ -1,0 +1,222 @@
+// The ladder for a base case, from the cheapest rung to the surest.
+
+#include <algorithm>
+#include <complex>
+
+#include "solver/newton/rungs.hpp"
+#include "solver/newton/ties.hpp"
+
+namespace tieline::solver {
+namespace {
+
+using Question = peer::NewtonQuestion;
+
+constexpr double tolerance_pu = 5e-7;
+constexpr Walk::Budget budget{.exchanges = 600, .moves = 600};
+constexpr Goal exact{.tolerance_pu = tolerance_pu};
+
+Step refusal(peer::Reason reason, const TieSet& disputed = {}) {
+  Step step;
+  step.base.emplace().set_refusal(reason);
+  step.base->mutable_disputed_ties()->Add(disputed.begin(), disputed.end());
+  return step;
+}
+
+/// From nothing injected to the whole case. Losses grow with the square of the ramp, so on the way every running unit
+/// takes a part of the imbalance: one reference bus could not.
+Task<bool> solve_from_flat(Walk& walk) {
+  walk.position().slack.spread(false);
+  bool solved = co_await walk.hold({.ramp = 0});
+  if (solved) {
+    solved = co_await climb(walk, {.limits = false, .patience = 1}, 0.25, 1.0 / 256);
+  }
+  if (!solved) {
+    co_return false;
+  }
+  const Position spread = walk.position();
+  for (const int stages : {1, 8}) {
+    walk.position() = spread;
+    solved = true;
+    for (int left = stages - 1; left >= 0 && solved; --left) {
+      walk.position().slack.stop_spreading(spread.slack.excess() * left / stages);
+      solved = co_await walk.hold({});
+      if (solved) {
+        solved = co_await solve_in_lockstep(walk, {.limits = false});
+      }
+    }
+    if (solved) {
+      co_return co_await solve_in_lockstep(walk, exact);
+    }
+  }
+  co_return false;
+}
+
+class BaseConductor final : public ScriptedConductor {
+ public:
+  BaseConductor(PerCenter<peer::Outline> outlines, Physics physics)
+      : outlines_(std::move(outlines)), physics_(physics), ties_(match_halves(outlines_)) {}
+
+ private:
+  struct Rung {
+    Start start{};
+    bool by_areas = false;
+  };
+
+  Task<Step> script(Channel& channel) override {
+    if (!ties_.disputed.empty()) {
+      co_return refusal(peer::REASON_TIE_DISAGREEMENT, ties_.disputed);
+    }
+    std::optional<MainIsland> main = main_island(outlines_, ties_.dead, physics_);
+    if (!main) {
+      main = co_await survey(channel);
+    }
+    if (!main->has_unit) {
+      co_return refusal(peer::REASON_SHORTFALL);
+    }
+    for (const std::uint32_t id : main->live_ties) {
+      x_nodes_.emplace(id, static_cast<int>(x_nodes_.size()));
+    }
+
+    Walk walk(channel, parties(*main), {}, budget);
+    std::optional<Position> found;
+    for (const Rung rung : ladder()) {
+      const bool solved = co_await attempt(walk, rung);
+      if (solved && (!found || !walk.verdict().doubtful || rung.start == Question::FLAT)) {
+        found = walk.position();
+      }
+      if (solved && !walk.verdict().doubtful) {
+        break;
+      }
+    }
+    if (!found) {
+      co_return refusal(walk.ran_out_of_headroom() ? peer::REASON_SHORTFALL : peer::REASON_DIVERGED);
+    }
+    walk.position() = *found;
+    co_return walk.verdict().overdrawn ? refusal(peer::REASON_SHORTFALL) : result(walk);
+  }
+
+  Task<MainIsland> survey(Channel& channel) {
+    for (const auto& [center, outline] : outlines_) {
+      channel.questions[center].mutable_newton()->set_survey(true);
+    }
+    co_await channel.exchange();
+    PerCenter<peer::NewtonAnswer> surveys;
+    for (const auto& [center, answer] : *channel.answers) {
+      surveys[center] = answer.newton();
+    }
+    co_return main_island(outlines_, ties_.dead, physics_, surveys);
+  }
+
+  [[nodiscard]] std::vector<Rung> ladder() const {
+    std::vector<Rung> rungs;
+    if (!x_nodes_.empty()) {
+      rungs.push_back({Question::SEEDED, true});
+    }
+    rungs.insert(rungs.end(), {{Question::SEEDED}, {Question::STORED}, {Question::FLAT}, {Question::RELEASED}});
+    return rungs;
+  }
+
+  Task<bool> attempt(Walk& walk, Rung rung) {
+    walk.position() = starting_position(rung.start);
+    if (rung.start == Question::FLAT) {
+      co_return co_await solve_from_flat(walk);
+    }
+    const bool held = co_await walk.hold({.solve_interior = rung.by_areas});
+    if (!held) {
+      co_return false;
+    }
+    if (rung.by_areas) {
+      co_return co_await solve_by_areas(walk, tolerance_pu);
+    }
+    co_return co_await solve_in_lockstep(walk, exact);
+  }
+
+  [[nodiscard]] bool is_live(const peer::Half& half) const {
+    return half.breaker() == peer::Half::CLOSED && x_nodes_.contains(half.id());
+  }
+
+  [[nodiscard]] std::vector<Party> parties(const MainIsland& main) const {
+    std::vector<Party> parties;
+    for (const auto& [center, outline] : outlines_) {
+      Party& party = parties.emplace_back(center, main.scopes.at(center));
+      for (const peer::Half& half : outline.halves()) {
+        if (is_live(half)) {
+          party.x_nodes.push_back(x_nodes_.at(half.id()));
+        }
+      }
+      if (party.scope.has_whole_island()) {
+        party.x_nodes.push_back(0);
+      }
+    }
+    return parties;
+  }
+
+  /// An X-node is at the midpoint, so its voltage is the mean of what its two ends would give it.
+  [[nodiscard]] Position starting_position(Start start) const {
+    Position position{.standings = std::vector(outlines_.size(), Standing{start})};
+    for (std::size_t x_node = 0; x_node <= x_nodes_.size(); ++x_node) {
+      position.voltages.insert(position.voltages.end(), {0, 1});
+    }
+    std::vector<bool> has_one_end(x_nodes_.size());
+    for (const auto& [center, outline] : outlines_) {
+      const auto& given = start == Question::SEEDED ? outline.seeded_voltages() : outline.stored_voltages();
+      for (int place = 0; start != Question::FLAT && place < outline.halves_size(); ++place) {
+        if (is_live(outline.halves(place))) {
+          const int x_node = x_nodes_.at(outline.halves(place).id());
+          double& va = position.voltages[2 * x_node];
+          double& vm = position.voltages[2 * x_node + 1];
+          const Complex end = std::polar(given.at(2 * place + 1), given.at(2 * place) - va);
+          const Complex mean = (vm + end) / 2.0;
+          va = has_one_end[x_node] ? va + std::arg(mean) : given.at(2 * place);
+          vm = std::abs(has_one_end[x_node] ? mean : end);
+          has_one_end[x_node] = true;
+        }
+      }
+    }
+    return position;
+  }
+
+  Step result(Walk& walk) {
+    Step step;
+    peer::BaseResult& base = step.base.emplace();
+    const std::vector<double> mismatches = walk.mismatches_pu();
+    base.set_max_tie_mismatch_pu(std::ranges::max(mismatches));
+    auto standing = walk.position().standings.begin();
+    for (const auto& [center, outline] : outlines_) {
+      const peer::NewtonAnswer& answer = *standing->answer;
+      (*base.mutable_answers())[raw(center)] = raw(standing++->answer_id);
+      if (answer.has_rotation_rad()) {
+        base.set_rotation_rad(answer.rotation_rad());
+      }
+      int place = 0;
+      for (const peer::Half& half : outline.halves()) {
+        if (is_live(half)) {
+          peer::TieFlow& tie = ties_.ties.at(half.id());
+          const double p_mw = answer.end_flows().at(place++) * outline.base_mva();
+          const double q_mvar = answer.end_flows().at(place++) * outline.base_mva();
+          half.from_end() ? tie.set_p_from_mw(p_mw) : tie.set_p_to_mw(p_mw);
+          half.from_end() ? tie.set_q_from_mvar(q_mvar) : tie.set_q_to_mvar(q_mvar);
+          tie.set_mismatch_pu(mismatches[x_nodes_.at(half.id())]);
+          tie.set_energised(true);
+        }
+      }
+    }
+    for (const auto& [id, tie] : ties_.ties) {
+      *base.add_ties() = tie;
+    }
+    return step;
+  }
+
+  PerCenter<peer::Outline> outlines_;
+  Physics physics_;
+  TieList ties_;
+  std::map<std::uint32_t, int> x_nodes_;  ///< By the ID of a live tie.
+};
+
+}  // namespace
+
+std::shared_ptr<Conductor> conduct_base(PerCenter<peer::Outline> outlines, Physics physics) {
+  return std::make_shared<BaseConductor>(std::move(outlines), physics);
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,163 @@
+#include "solver/newton/outage_conductor.hpp"
+
+#include <algorithm>
+
+#include "solver/area/pieces.hpp"
+#include "solver/newton/islands.hpp"
+#include "solver/newton/outage_ladder.hpp"
+
+namespace tieline::solver {
+namespace {
+
+constexpr Walk::Budget budget{.exchanges = 200, .moves = 500};
+
+class OutageConductor final : public ScriptedConductor {
+ public:
+  OutageConductor(std::shared_ptr<const OwnerView> view, int outage)
+      : view_(std::move(view)),
+        area_(*view_->area),
+        owner_(area_.base()->solver->center()),
+        key_(area_.base()->solver->keys()[outage]),
+        change_(area_.elements_of(outage)) {}
+
+ private:
+  Task<Step> script(Channel& channel) override {
+    const MainIsland main = co_await find_main_island(channel);
+    if (!main.has_unit) {
+      co_return no_solution(peer::REASON_SHORTFALL);
+    }
+    Walk walk(channel, parties(main), key_, budget);
+    const Position base = base_position(walk.parties());
+    const bool solved = co_await solve_outage(walk, base);
+    if (!solved) {
+      co_return no_solution(walk.ran_out_of_headroom() ? peer::REASON_SHORTFALL : peer::REASON_DIVERGED);
+    }
+    co_return walk.verdict().overdrawn ? no_solution(peer::REASON_SHORTFALL) : solution(walk, channel.own_id);
+  }
+
+  Task<MainIsland> find_main_island(Channel& channel) {
+    const Physics physics = area_.base()->solver->physics();
+    const Network network = area_.network_after(change_, nullptr);
+    const Pieces pieces(network);
+    PerCenter<peer::Outline> outlines;
+    for (const auto& [center, equivalent] : view_->equivalents) {
+      outlines[center] = center == owner_ ? pieces.outline(area_.model_grid(), false) : equivalent.outline();
+    }
+    TieSet lost;
+    for (const int line : change_.lines) {
+      if (line >= network.branch_count) {
+        lost.insert(raw(area_.model_grid().ties[line - network.branch_count].id));
+      }
+    }
+    if (std::optional<MainIsland> main = main_island(outlines, lost, physics)) {
+      co_return std::move(*main);
+    }
+
+    for (const auto& [center, outline] : outlines) {
+      if (center != owner_) {
+        channel.questions[center].mutable_newton()->set_survey(true);
+      }
+    }
+    co_await channel.exchange();
+    PerCenter<peer::NewtonAnswer> surveys;
+    for (const auto& [center, answer] : *channel.answers) {
+      surveys[center] = answer.newton();
+    }
+    pieces.survey(surveys[owner_]);
+    co_return main_island(outlines, lost, physics, surveys);
+  }
+
+  [[nodiscard]] std::vector<Party> parties(const MainIsland& main) const {
+    const Interconnection& whole = *view_->interconnection;
+    std::vector<Party> parties;
+    for (const auto& [center, equivalent] : view_->equivalents) {
+      Party& party = parties.emplace_back(center, main.scopes.at(center));
+      for (const int x_node : whole.parts.at(center).x_nodes) {
+        if (main.live_ties.contains(raw(whole.x_nodes[x_node].id))) {
+          party.x_nodes.push_back(x_node);
+        }
+      }
+      if (party.scope.has_whole_island()) {
+        party.x_nodes.push_back(static_cast<int>(whole.x_nodes.size()));
+      }
+      party.quiet = center != owner_ && leaves_alone(party.scope, equivalent);
+      if (center == owner_) {
+        party.local_start = [this, scope = party.scope](Start start) { return area_.start(change_, scope, start); };
+      }
+    }
+    return parties;
+  }
+
+  [[nodiscard]] Position base_position(std::span<const Party> parties) const {
+    Position position{.slack = Slack(area_.base()->state.slack)};
+    for (const Interconnection::XNode& x_node : view_->interconnection->x_nodes) {
+      position.voltages.insert(position.voltages.end(), {x_node.va, x_node.vm});
+    }
+    position.voltages.insert(position.voltages.end(), {0, 1});
+    for (const Party& party : parties) {
+      Standing& standing = position.standings.emplace_back();
+      if (party.quiet) {
+        const peer::Equivalent& equivalent = view_->equivalents.at(party.center);
+        peer::NewtonAnswer answer;
+        answer.set_balance(peer::NewtonAnswer::NEAR);
+        answer.set_has_headroom(equivalent.has_headroom());
+        *answer.mutable_flows() = *answer.mutable_balanced_flows() = equivalent.flows();
+        standing.answer = std::make_shared<const peer::NewtonAnswer>(std::move(answer));
+        standing.part = {view_->interconnection, &view_->interconnection->parts.at(party.center)};
+        standing.part_id = equivalent.jacobian().id();
+      }
+    }
+    return position;
+  }
+
+  [[nodiscard]] Step no_solution(peer::Reason reason) const {
+    Step step;
+    peer::OutageResult& result = *step.finished.add_outages();
+    result.set_key(raw(key_));
+    result.set_center(raw(owner_));
+    result.set_no_solution(reason);
+    return step;
+  }
+
+  Step solution(Walk& walk, AnswerId own_id) const {
+    check(!walk.position().is_frozen() && walk.position().ramp == 1, "every area has evaluated the whole outage");
+    Step step = no_solution(peer::REASON_NONE);
+    peer::OutageResult& result = *step.finished.mutable_outages(0);
+    result.set_max_tie_mismatch_pu(static_cast<float>(walk.verdict().mismatch_pu));
+    TieSet overloaded;
+    auto standing = walk.position().standings.begin();
+    for (const Party& party : walk.parties()) {
+      peer::NewtonAnswer answer = *standing->answer;
+      if (party.center == owner_) {
+        check(standing->point->is_solution(), "the owner's area is solved");
+        step.detail = area_.conclude(*standing->point, change_, key_, answer);
+      }
+      result.set_islanding(result.islanding() || answer.islanding());
+      overloaded.insert(answer.overloaded_ties().begin(), answer.overloaded_ties().end());
+      if (answer.has_rotation_rad()) {
+        result.set_rotation_rad(answer.rotation_rad());
+      }
+      peer::UsedAnswer& used = *step.finished.add_used();
+      used.set_center(raw(party.center));
+      used.set_answer(raw(party.center == owner_ ? own_id : standing->answer_id));
+      used.add_outages(0);
+      ++standing;
+    }
+    result.mutable_overloaded_ties()->Add(overloaded.begin(), overloaded.end());
+    return step;
+  }
+
+  std::shared_ptr<const OwnerView> view_;
+  const Settled& area_;
+  CenterId owner_;
+  OutageKey key_;
+  Change change_;
+};
+
+}  // namespace
+
+std::shared_ptr<Conductor> conduct_alone(std::shared_ptr<const OwnerView> view, int outage) {
+  return std::make_shared<OutageConductor>(std::move(view), outage);
+}
+
+}  // namespace tieline::solver

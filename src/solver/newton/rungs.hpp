@@ -1,0 +1,31 @@
+#pragma once
+
+// The ways to take a walk to a solution. Each starts from a position that has been asked about.
+
+#include "solver/newton/walk.hpp"
+
+namespace tieline::solver {
+
+struct Goal {
+  /// Of the tie mismatches. Without one, it is enough to be one Newton step from a solution.
+  std::optional<double> tolerance_pu;
+  bool limits = true;
+  int patience = 4;  ///< Steps of one Newton solve that may stall or be shortened.
+  int retries = 3;   ///< Times that switching may be undone and tried with fewer buses.
+};
+
+/// Every area solves its own interior, limits included, at each exchange. It takes the fewest exchanges, but an area
+/// that is held at its X-nodes can fail where the whole network would not.
+Task<bool> solve_by_areas(Walk& walk, double tolerance_pu);
+
+/// Newton solves of the whole network with the modes fixed, and switching between them.
+Task<bool> solve_in_lockstep(Walk& walk, Goal goal);
+
+/// From a solution, raises the ramp as far toward 1 as there are solutions, and stays at the last. Small rises keep to
+/// the high-voltage root.
+Task<bool> climb(Walk& walk, Goal goal, double first_rise, double least_rise);
+
+/// The true equations hold everywhere, but for what `Verdict::overdrawn` says.
+bool is_solved(const Verdict& verdict, double tolerance_pu);
+
+}  // namespace tieline::solver

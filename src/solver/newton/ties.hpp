@@ -1,0 +1,21 @@
+#pragma once
+
+// Matches the halves that the centers declare into ties.
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "solver/newton/islands.hpp"
+
+namespace tieline::solver {
+
+struct TieList {
+  std::map<std::uint32_t, peer::TieFlow> ties;  ///< With their ends, breakers and limits.
+  TieSet disputed;
+  TieSet dead;  ///< Those with an end at a bus that is not part of the network.
+};
+
+TieList match_halves(const PerCenter<peer::Outline>& outlines);
+
+}  // namespace tieline::solver

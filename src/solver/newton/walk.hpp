@@ -1,0 +1,128 @@
+#pragma once
+
+// Newton's method on the boundary system. Each area's interior is eliminated from the whole network's Newton step:
+//
+//   sum over areas of  J_a * (step of X-nodes and slack) = - sum over areas of balanced flows
+//
+// so when every area takes one interior step for each exchange, this is exactly a central solver's iteration.
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "solver/area/point.hpp"
+#include "solver/newton/boundary_steps.hpp"
+#include "solver/newton/slack.hpp"
+#include "solver/newton/task.hpp"
+
+namespace tieline::solver {
+
+using Start = peer::NewtonQuestion::Start;
+
+/// An area, as the conductor deals with it.
+struct Party {
+  CenterId center{};
+  peer::Scope scope;
+  std::vector<int> x_nodes;
+  /// The outage leaves its network as it is, so its Jacobian seldom moves and can stand in for it.
+  bool quiet = false;
+  /// Set for the conductor's own area, which it evaluates itself.
+  std::function<Point(Start)> local_start;
+};
+
+struct PathLink {
+  std::shared_ptr<const PathLink> earlier;
+  peer::Move move;
+};
+
+/// What is known of one party.
+struct Standing {
+  Start start{};
+  std::shared_ptr<const PathLink> path;  ///< Its last move is where `answer` holds.
+  std::shared_ptr<const Point> point;    ///< Only of the local party.
+  std::shared_ptr<const peer::NewtonAnswer> answer = std::make_shared<const peer::NewtonAnswer>();
+  AnswerId answer_id{};
+  std::shared_ptr<const BoundaryPart> part;
+  std::uint64_t part_id = 0;
+};
+
+/// A point of the whole interconnection. Keep a copy to go back to it.
+struct Position {
+  /// Angle and magnitude by X-node. One more stands for the anchor of an area that is the whole island.
+  std::vector<double> voltages;
+  Slack slack;
+  double ramp = 1;
+  std::vector<Standing> standings;  ///< By party.
+  /// The quiet parties are not asked. Their flows are predicted from their answers at `frozen_at`: the voltages, then
+  /// the slack.
+  std::vector<double> frozen_at;
+
+  [[nodiscard]] bool is_frozen() const { return !frozen_at.empty(); }
+  void freeze();
+  void thaw() { frozen_at.clear(); }
+};
+
+/// What the parties' answers say together.
+struct Verdict {
+  peer::NewtonAnswer::Balance balance = peer::NewtonAnswer::EXACT;
+  bool stalled = false;
+  std::vector<int> switchers;  ///< The parties that want to switch modes.
+  bool has_headroom = false;
+  bool overdrawn = false;
+  bool doubtful = false;
+  double mismatch_pu = 0;  ///< The largest at an X-node, of power or of current.
+};
+
+struct Stride {
+  std::optional<double> ramp;
+  double switching_share = 0;
+  std::optional<int> only_switcher;
+  bool solve_interior = false;
+  bool renew_quiet = false;
+};
+
+class Walk {
+ public:
+  struct Budget {
+    int exchanges = 0;  ///< Between centers.
+    int moves = 0;      ///< Those too that the local party makes alone.
+  };
+
+  Walk(Channel& channel, std::vector<Party> parties, OutageKey outage, Budget budget);
+
+  [[nodiscard]] std::span<const Party> parties() const { return parties_; }
+  Position& position() { return position_; }
+  [[nodiscard]] Verdict verdict() const;
+  /// By X-node.
+  [[nodiscard]] std::vector<double> mismatches_pu() const;
+  /// Before anything went wrong, a step asked for more than all headroom.
+  [[nodiscard]] bool ran_out_of_headroom() const { return ran_out_; }
+
+  /// Asks at the present position. Like `step`, it returns false if an area has failed or the budget is spent.
+  Task<bool> hold(Stride stride);
+  /// One Newton step, shortened as far as the areas need.
+  Task<bool> step(Stride stride);
+  [[nodiscard]] bool was_shortened() const { return shortened_; }
+
+ private:
+  [[nodiscard]] bool is_asked(int party) const { return !parties_[party].quiet || !position_.is_frozen(); }
+  [[nodiscard]] Matrix sum_of_flows(bool balanced) const;
+  [[nodiscard]] Matrix newton_step();
+  [[nodiscard]] peer::Move move_for(int party, const Stride& stride, double length) const;
+  [[nodiscard]] peer::Question question_for(int party) const;
+  void record(int party, peer::NewtonAnswer answer, AnswerId id);
+  Task<bool> exchange(Stride stride, double length);
+
+  Channel& channel_;
+  std::vector<Party> parties_;
+  OutageKey outage_;
+  Budget budget_;
+  Position position_;
+  BoundarySteps steps_;
+  bool shortened_ = false;
+  bool troubled_ = false;
+  bool ran_out_ = false;
+};
+
+}  // namespace tieline::solver

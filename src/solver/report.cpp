@@ -1,0 +1,191 @@
+#include "solver/report.hpp"
+
+#include <cmath>
+#include <numbers>
+
+#include "base/check.hpp"
+#include "solver/area/pieces.hpp"
+#include "solver/area/settled.hpp"
+#include "solver/area/violations.hpp"
+#include "solver/area_solver.hpp"
+
+namespace tieline::solver {
+namespace {
+
+/// Each unit goes as far through its range as the others. If a range is unlimited, each makes the same, as far as its
+/// limits allow.
+std::vector<double> share_reactive(std::span<const Unit* const> units, const Plant& plant, double total) {
+  const double range = plant.q_max - plant.q_min;
+  std::vector<double> shares;
+  const auto fill = [&](const auto& share_of) {
+    shares.clear();
+    double sum = 0;
+    for (const Unit* unit : units) {
+      sum += shares.emplace_back(share_of(*unit));
+    }
+    return sum;
+  };
+  if (std::isfinite(range)) {
+    const double part = range > 0 ? std::clamp((total - plant.q_min) / range, 0.0, 1.0) : 0;
+    fill([&](const Unit& unit) { return std::lerp(unit.q_min, unit.q_max, part); });
+    return shares;
+  }
+  constexpr int halvings = 80;
+  double level = 0;
+  for (int halving = 0; halving < halvings; ++halving) {
+    const double sum = fill([&](const Unit& unit) { return std::max(unit.q_min, std::min(level, unit.q_max)); });
+    level += std::ldexp(sum < total ? 1 : -1, 24 - halving);
+  }
+  return shares;
+}
+
+/// By unit.
+std::vector<Complex> unit_powers(const Network& network, const State& state, std::span<const Complex> voltages) {
+  std::vector<Complex> outputs(network.units.size());
+  std::map<Node, std::vector<const Unit*>> regulating;
+  for (std::size_t index = 0; index < outputs.size(); ++index) {
+    if (const Unit& unit = network.units[index]; unit.running) {
+      outputs[index] = unit.scheduled + unit.move(state.slack);
+      if (state.modes[unit.bus] != Mode::scheduled) {
+        regulating[unit.bus].push_back(&unit);
+      }
+    }
+  }
+  const std::vector<Complex> powers = node_powers(network, voltages);
+  for (const auto& [node, units] : regulating) {
+    const Bus& bus = network.buses[node];
+    const Mode mode = state.modes[node];
+    const double total = mode == Mode::holding ? (powers[node] + bus.load).imag() : given_reactive(bus.plant, mode);
+    const std::vector<double> shares = share_reactive(units, bus.plant, total);
+    for (std::size_t place = 0; place < units.size(); ++place) {
+      outputs[units[place] - network.units.data()].imag(shares[place]);
+    }
+  }
+  return outputs;
+}
+
+AreaReport describe(const grid::Grid& grid, const Network& network, const State& state, double rotation_rad) {
+  AreaReport report;
+  const std::vector<Complex> voltages = phasors(state);
+  for (Node bus = 0; bus < network.bus_count(); ++bus) {
+    BusReport& row = report.buses.emplace_back(grid.buses[bus].number, network.energised[bus] != 0);
+    if (row.energised) {
+      row.vm_pu = state.vm[bus];
+      row.va_deg = (state.va[bus] + rotation_rad) * 180 / std::numbers::pi;
+    } else {
+      report.lost_load_mw += network.buses[bus].load_mw;
+    }
+  }
+  const std::vector<Complex> outputs = unit_powers(network, state, voltages);
+  for (std::size_t index = 0; index < outputs.size(); ++index) {
+    report.generators.push_back({grid.generators[index].element, outputs[index] * grid.base_mva});
+    report.slack_mw += network.units[index].running ? network.units[index].move(state.slack) * grid.base_mva : 0;
+  }
+  for (int line = 0; line < std::ssize(network.lines); ++line) {
+    const auto [from, to] = line_flows(network.lines[line], voltages);
+    if (line < network.branch_count) {
+      report.branches.push_back({grid.branches[line].element, from * grid.base_mva, to * grid.base_mva});
+    } else {
+      report.ties.push_back({grid.ties[line - network.branch_count].id, from * grid.base_mva});
+    }
+  }
+  return report;
+}
+
+/// An area's stored base solution, by which findings are put into its operators' terms.
+class Baseline {
+ public:
+  Baseline(const AreaSolver& solver, const grid::Snapshot& snapshot, const center::AreaResults& results)
+      : grid(grid::with_snapshot(solver.model().grid, snapshot)), network(build_network(grid, solver.physics())) {
+    check(result.ParseFromString(results.base_result()), "stored results hold a base result");
+    limits_ = line_limits(grid, result);
+    confine(network, results.base().scope(), grid, solver.physics());
+    state = load_base(results.base(), network);
+    voltages_ = phasors(state);
+  }
+
+  void add_base_violations(AreaReport& report) const {
+    add_violations(find_violations(network, state, voltages_, base_thresholds(grid, limits_)), std::nullopt, report);
+  }
+
+  void add(const center::OutageFindings& findings, AreaReport& report) const {
+    add_violations(findings, OutageKey{findings.key()}, report);
+    if (findings.dark_buses() > 0) {
+      report.losses.push_back({OutageKey{findings.key()}, findings.lost_load_mw(), findings.dark_buses()});
+    }
+  }
+
+  [[nodiscard]] std::uint32_t unrated_branches() const {
+    std::uint32_t count = 0;
+    for (std::size_t line = 0; line < limits_.size(); ++line) {
+      count += network.lines[line].live && limits_[line].outage_mva == 0 ? 1 : 0;
+    }
+    return count;
+  }
+
+  grid::Grid grid;
+  Network network;
+  peer::BaseResult result;
+  State state;
+
+ private:
+  void add_violations(const center::OutageFindings& findings, std::optional<OutageKey> outage,
+                      AreaReport& report) const {
+    for (const center::Violation& violation : findings.violations()) {
+      const int index = static_cast<int>(violation.index());
+      ViolationReport& row = report.violations.emplace_back(outage, violation.kind());
+      if (violation.kind() == center::VIOLATION_KIND_FLOW) {
+        row.element = index < network.branch_count ? grid.branches[index].element
+                                                   : grid.ties[index - network.branch_count].element;
+        row.value = violation.value_pu() * grid.base_mva;
+        row.base_value = judged_flow_pu(network, index, voltages_) * grid.base_mva;
+        row.limit = outage ? limits_[index].outage_mva : limits_[index].base_mva;
+      } else {
+        const grid::Bus& bus = grid.buses[index];
+        row.element = bus.number;
+        row.value = violation.value_pu();
+        row.base_value = state.vm[index];
+        row.limit = violation.kind() == center::VIOLATION_KIND_LOW_VOLTAGE ? bus.vmin_pu : bus.vmax_pu;
+      }
+    }
+  }
+
+  std::vector<FlowLimits> limits_;
+  std::vector<Complex> voltages_;
+};
+
+}  // namespace
+
+AreaReport report_base(const AreaSolver& solver, const grid::Snapshot& snapshot, const center::AreaResults& results) {
+  const Baseline base(solver, snapshot, results);
+  AreaReport report = describe(base.grid, base.network, base.state, base.result.rotation_rad());
+  report.unrated_branches = base.unrated_branches();
+  base.add_base_violations(report);
+  for (const center::OutageFindings& findings : results.findings()) {
+    base.add(findings, report);
+  }
+  return report;
+}
+
+AreaReport report_outage(const AreaSolver& solver, const grid::Snapshot& snapshot, const center::AreaResults& results,
+                         const peer::OutageResult& outage, const center::OutageState& state) {
+  const auto& model = dynamic_cast<const ModelSolver&>(solver);
+  const Baseline base(solver, snapshot, results);
+  const Settled area(model.shared_from_this(), model.layout(), base.grid, build_network(base.grid, solver.physics()),
+                     base.result, results.base());
+  const Point point = area.rebuild(state);
+  const Problem& problem = point.problem();
+  // An area that is the whole island has no X-node to keep it in the gauge that it was solved in.
+  const double rotation_rad =
+      problem.anchor ? rotation_to_reference(*problem.network, point.state(), base.grid) : outage.rotation_rad();
+  AreaReport report = describe(base.grid, *problem.network, point.state(), rotation_rad);
+  report.unrated_branches = base.unrated_branches();
+  for (const center::OutageFindings& findings : results.findings()) {
+    if (findings.key() == outage.key()) {
+      base.add(findings, report);
+    }
+  }
+  return report;
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,275 @@
+#include "solver_support/federation.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <ctime>
+
+#include "base/check.hpp"
+#include "grid/split.hpp"
+#include "solver/area_solver.hpp"
+#include "solver/newton/outage_conductor.hpp"
+#include "solver_support/parallel.hpp"
+
+namespace tieline::solver::testing {
+namespace {
+
+/// The thread's own time, which a busy machine disturbs less than the clock's.
+double cpu_ms_of(const std::function<void()>& work) {
+  const auto now_ms = [] {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return 1e3 * static_cast<double>(time.tv_sec) + 1e-6 * static_cast<double>(time.tv_nsec);
+  };
+  const double start_ms = now_ms();
+  work();
+  return now_ms() - start_ms;
+}
+
+/// For work that all centers do side by side.
+void add_beside(Cost& cost, const std::function<void()>& work) {
+  const double ms = cpu_ms_of(work);
+  cost.cpu_ms += ms;
+  cost.critical_ms = std::max(cost.critical_ms, ms);
+}
+
+void append(AreaReport& whole, const AreaReport& part) {
+  const auto add = [](auto& to, const auto& from) { to.insert(to.end(), from.begin(), from.end()); };
+  add(whole.buses, part.buses);
+  add(whole.generators, part.generators);
+  add(whole.branches, part.branches);
+  add(whole.ties, part.ties);
+  add(whole.violations, part.violations);
+  add(whole.losses, part.losses);
+  whole.lost_load_mw += part.lost_load_mw;
+  whole.slack_mw += part.slack_mw;
+  whole.unrated_branches += part.unrated_branches;
+}
+
+void print_exchange(const PerCenter<peer::Question>& questions, const PerCenter<peer::Answer>& answers,
+                    const Cost& cost) {
+  const peer::NewtonQuestion& question = questions.begin()->second.newton();
+  if (question.path().empty()) {
+    return;
+  }
+  std::string marks;
+  for (const auto& [center, each] : answers) {
+    const peer::NewtonAnswer& answer = each.newton();
+    marks +=
+        fmt::format(" {}{}{}{}{}", "XOFNE"[answer.balance()], answer.has_jacobian() ? "j" : "",
+                    answer.wants_switching() ? "w" : "", answer.stalled() ? "s" : "", answer.doubtful() ? "d" : "");
+  }
+  const peer::Move& move = *question.path().rbegin();
+  fmt::print("  start {} move {} length {:.2f} ramp {:.3f} share {:.2f} slack {:.6f} excess {:.4f} {:.1f} ms{}\n",
+             static_cast<int>(question.start()), question.path_size(), move.length(), move.ramp(),
+             move.switching_share(), move.slack(), move.excess(), cost.critical_ms, marks);
+}
+
+}  // namespace
+
+Cost& Cost::operator+=(const Cost& more) {
+  exchanges += more.exchanges;
+  bytes += more.bytes;
+  cpu_ms += more.cpu_ms;
+  critical_ms += more.critical_ms;
+  return *this;
+}
+
+Run::Run(const PerCenter<std::vector<std::shared_ptr<const AreaSolver>>>& solvers, PerCenter<grid::Snapshot> snapshots,
+         Setup setup)
+    : setup_(setup) {
+  PerCenter<peer::Outline> outlines;
+  for (const auto& [id, replicas] : solvers) {
+    Center& center = centers_[id] = {replicas.front(), std::move(snapshots[id])};
+    for (const auto& solver : replicas) {
+      add_beside(opening, [&] { center.cases.push_back(solver->open(center.snapshot)); });
+    }
+    outlines[id] = center.cases.front()->outline();
+    for (std::size_t outage = 0; outage < center.solver->keys().size(); ++outage) {
+      const std::string& name = center.solver->model().outages[outage].id;
+      ids_[keys_[name] = center.solver->keys()[outage]] = name;
+    }
+  }
+  std::vector<std::shared_ptr<Conductor>> none;
+  base_ = drive(*conduct_base(std::move(outlines), setup.physics), base_case, none).base.value();
+  if (base_.refusal() == peer::REASON_NONE) {
+    settle();
+    seal();
+  }
+}
+
+void Run::keep(AnswerId id, std::optional<center::Detail> detail) {
+  if (detail) {
+    const std::scoped_lock lock(mutex_);
+    details_[id] = std::move(*detail);
+  }
+}
+
+PerCenter<peer::Answer> Run::ask(const PerCenter<peer::Question>& questions, Cost& cost) {
+  PerCenter<peer::Answer> answers;
+  Cost exchange{.exchanges = 1};
+  for (const auto& each : questions) {
+    const Center& center = centers_.at(each.first);
+    const int replica = cost.exchanges % setup_.replicas;
+    const AnswerId id{++last_id_};
+    Reply reply;
+    add_beside(exchange, [&] {
+      reply = center.bases.empty() ? center.cases[replica]->answer(each.second, id)
+                                   : center.bases[replica]->answer(each.second, id);
+    });
+    exchange.bytes += each.second.ByteSizeLong() + reply.answer.ByteSizeLong();
+    keep(id, std::move(reply.detail));
+    answers[each.first] = std::move(reply.answer);
+  }
+  if (setup_.verbose) {
+    print_exchange(questions, answers, exchange);
+  }
+  cost += exchange;
+  return answers;
+}
+
+Step Run::drive(Conductor& conductor, Cost& cost, std::vector<std::shared_ptr<Conductor>>& offshoots) {
+  constexpr int most_exchanges = 1000;
+  PerCenter<peer::Answer> answers;
+  for (;;) {
+    const AnswerId own_id{++last_id_};
+    Step step;
+    const double ms = cpu_ms_of([&] { step = conductor.advance(answers, own_id); });
+    cost += {.cpu_ms = ms, .critical_ms = ms};
+    keep(own_id, std::move(step.detail));
+    {
+      const std::scoped_lock lock(mutex_);
+      merge(manifest_, step.finished);
+      offshoots.insert(offshoots.end(), step.offshoots.begin(), step.offshoots.end());
+    }
+    if (step.questions.empty()) {
+      return step;
+    }
+    check(cost.exchanges < most_exchanges, "a conductor ends");
+    answers = ask(step.questions, cost);
+  }
+}
+
+void Run::settle() {
+  for (auto& [id, each] : centers_) {
+    Center& center = each;
+    const center::Detail& detail = details_.at(AnswerId{base_.answers().at(raw(id))});
+    for (const auto& open : center.cases) {
+      add_beside(settling, [&] { center.bases.push_back(open->settle(base_, detail)); });
+    }
+    settling.bytes += center.bases.front()->equivalent().ByteSizeLong() * (centers_.size() - 1);
+  }
+}
+
+std::vector<std::shared_ptr<Conductor>> Run::first_conductors() {
+  std::vector<std::shared_ptr<Conductor>> conductors;
+  for (const auto& [id, center] : centers_) {
+    PerCenter<peer::Equivalent> others;
+    for (const auto& [other_id, other] : centers_) {
+      if (other_id != id) {
+        others[other_id] = other.bases.front()->equivalent();
+      }
+    }
+    if (setup_.lanes) {
+      std::shared_ptr<const OutageOwner> owner;
+      add_beside(owning, [&, &base = center.bases.back()] { owner = base->own(others); });
+      for (std::size_t batch = 0; batch < center.solver->batch_count(); ++batch) {
+        conductors.push_back(owner->conduct(batch));
+      }
+      continue;
+    }
+    const auto& model = dynamic_cast<const ModelSolver&>(*center.solver);
+    const grid::Grid grid = grid::with_snapshot(model.model().grid, center.snapshot);
+    const auto view = view_interconnection(
+        std::make_shared<const Settled>(center.solver, model.layout(), grid, build_network(grid, setup_.physics), base_,
+                                        center.record.results.base()),
+        others);
+    for (int outage = 0; outage < std::ssize(model.keys()); ++outage) {
+      conductors.push_back(conduct_alone(view, outage));
+    }
+  }
+  return conductors;
+}
+
+void Run::solve_outages() {
+  if (base_.refusal() != peer::REASON_NONE) {
+    return;
+  }
+  std::vector<std::shared_ptr<Conductor>> conductors = first_conductors();
+  for (bool alone = !setup_.lanes; !conductors.empty(); alone = true) {
+    std::vector<std::shared_ptr<Conductor>> offshoots;
+    in_parallel(conductors.size(), setup_.threads, [&](std::size_t index) {
+      Cost cost;
+      const Step last = drive(*std::exchange(conductors[index], nullptr), cost, offshoots);
+      const std::scoped_lock lock(mutex_);
+      const bool is_one = alone && last.finished.outages_size() == 1;
+      (is_one ? hard_outages[ids_.at(OutageKey{last.finished.outages(0).key()})] : batches) += cost;
+    });
+    conductors = std::move(offshoots);
+  }
+  check(manifest_.outages_size() == std::ssize(keys_), "every outage ends, once");
+  for (const peer::OutageResult& result : manifest_.outages()) {
+    results_[OutageKey{result.key()}] = result;
+  }
+  seal();
+}
+
+void Run::seal() {
+  for (auto& [id, center] : centers_) {
+    center.record = collect(id, base_, {&manifest_, 1}, [this](AnswerId answer) { return details_.at(answer); });
+  }
+}
+
+AreaReport Run::report() const {
+  AreaReport whole;
+  for (const auto& [id, center] : centers_) {
+    append(whole, report_base(*center.solver, center.snapshot, center.record.results));
+  }
+  return whole;
+}
+
+AreaReport Run::report(const std::string& outage_id) const {
+  const peer::OutageResult& result = outage(outage_id);
+  AreaReport whole;
+  for (const auto& [id, center] : centers_) {
+    const auto& states = center.record.states.states();
+    const auto state = std::ranges::find(states, result.key(), &center::OutageState::key);
+    check(state != states.end(), "the outage was solved");
+    append(whole, report_outage(*center.solver, center.snapshot, center.record.results, result, *state));
+  }
+  return whole;
+}
+
+Federation::Federation(grid::Grid whole, std::span<const grid::Outage> outages, Setup setup)
+    : Federation(grid::split(whole, outages), setup) {
+  whole_ = std::move(whole);
+}
+
+Federation::Federation(const PerCenter<grid::Model>& models, Setup setup) : setup_(setup) {
+  std::uint64_t last_key = 0;
+  for (const auto& [center, model] : models) {
+    std::vector<OutageKey> keys(model.outages.size());
+    std::ranges::generate(keys, [&] { return OutageKey{++last_key}; });
+    for (int replica = 0; replica < setup.replicas; ++replica) {
+      solvers_[center].push_back(AreaSolver::create(center, model, keys, setup.physics));
+    }
+  }
+}
+
+std::unique_ptr<Run> Federation::solve_base(const grid::Snapshot& snapshot) const {
+  PerCenter<grid::Snapshot> snapshots;
+  for (const auto& [center, replicas] : solvers_) {
+    if (!snapshot.readings.empty()) {
+      snapshots[center] = grid::split_snapshot(whole_, snapshot, replicas.front()->model().grid);
+    }
+  }
+  return std::make_unique<Run>(solvers_, std::move(snapshots), setup_);
+}
+
+std::unique_ptr<Run> Federation::solve(const grid::Snapshot& snapshot) const {
+  std::unique_ptr<Run> run = solve_base(snapshot);
+  run->solve_outages();
+  return run;
+}
+
+}  // namespace tieline::solver::testing

@@ -1,0 +1,104 @@
+#pragma once
+
+// A whole federation in one process, with function calls for a network.
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "solver/report.hpp"
+#include "solver/results.hpp"
+
+namespace tieline::solver::testing {
+
+struct Setup {
+  Physics physics;
+  int replicas = 1;      ///< Successive questions go to each in turn.
+  int threads = 1;       ///< For the outages.
+  bool lanes = true;     ///< If not, every outage takes the general path.
+  bool verbose = false;  ///< Prints each exchange of the general path.
+};
+
+/// What one conductor took.
+struct Cost {
+  int exchanges = 0;
+  std::size_t bytes = 0;
+  double cpu_ms = 0;
+  double critical_ms = 0;  ///< If the areas of an exchange worked side by side, and messages took no time.
+
+  Cost& operator+=(const Cost& more);
+};
+
+/// One snapshot's solve.
+class Run {
+ public:
+  Run(const PerCenter<std::vector<std::shared_ptr<const AreaSolver>>>& solvers, PerCenter<grid::Snapshot> snapshots,
+      Setup setup);
+
+  [[nodiscard]] const peer::BaseResult& base() const { return base_; }
+  /// Does nothing after a refusal.
+  void solve_outages();
+
+  [[nodiscard]] const peer::OutageResult& outage(const std::string& id) const { return results_.at(keys_.at(id)); }
+  [[nodiscard]] OutageKey key(const std::string& id) const { return keys_.at(id); }
+  /// Every center's report, joined.
+  [[nodiscard]] AreaReport report() const;
+  [[nodiscard]] AreaReport report(const std::string& outage_id) const;
+
+  Cost opening;
+  Cost base_case;
+  Cost settling;
+  Cost owning;
+  Cost batches;
+  std::map<std::string, Cost> hard_outages;  ///< Those that took the general path.
+
+ private:
+  struct Center {
+    std::shared_ptr<const AreaSolver> solver;
+    grid::Snapshot snapshot;
+    std::vector<std::shared_ptr<const AreaCase>> cases;
+    std::vector<std::shared_ptr<const AreaBase>> bases;
+    AreaRecord record;
+  };
+
+  PerCenter<peer::Answer> ask(const PerCenter<peer::Question>& questions, Cost& cost);
+  Step drive(Conductor& conductor, Cost& cost, std::vector<std::shared_ptr<Conductor>>& offshoots);
+  void keep(AnswerId id, std::optional<center::Detail> detail);
+  void settle();
+  std::vector<std::shared_ptr<Conductor>> first_conductors();
+  void seal();
+
+  Setup setup_;
+  PerCenter<Center> centers_;
+  std::map<std::string, OutageKey> keys_;
+  std::map<OutageKey, std::string> ids_;
+  peer::BaseResult base_;
+  std::map<OutageKey, peer::OutageResult> results_;
+
+  std::atomic<std::uint64_t> last_id_ = 0;
+  std::mutex mutex_;
+  std::map<AnswerId, center::Detail> details_;
+  peer::Manifest manifest_;
+};
+
+class Federation {
+ public:
+  /// Cuts `whole` by its buses' areas.
+  Federation(grid::Grid whole, std::span<const grid::Outage> outages, Setup setup = {});
+  explicit Federation(const PerCenter<grid::Model>& models, Setup setup = {});
+
+  /// `snapshot` is stated against the whole grid.
+  [[nodiscard]] std::unique_ptr<Run> solve_base(const grid::Snapshot& snapshot = {}) const;
+  /// The base case and every outage.
+  [[nodiscard]] std::unique_ptr<Run> solve(const grid::Snapshot& snapshot = {}) const;
+
+ private:
+  grid::Grid whole_;
+  Setup setup_;
+  PerCenter<std::vector<std::shared_ptr<const AreaSolver>>> solvers_;
+};
+
+}  // namespace tieline::solver::testing

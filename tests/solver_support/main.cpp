@@ -1,0 +1,107 @@
+// Solves a study in one process, and prints what each phase cost.
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "grid/outages.hpp"
+#include "grid/split.hpp"
+#include "grid/study.hpp"
+#include "solver_support/federation.hpp"
+
+namespace tieline::solver::testing {
+namespace {
+
+struct Options {
+  std::filesystem::path study;
+  Setup setup;
+  int areas = 0;
+  int snapshots = 3;
+  std::size_t outages = 1'000'000;
+  std::string only;
+  bool flat = false;
+};
+
+void print(std::string_view phase, const Cost& cost) {
+  fmt::print("  {:<34} {:6} exchanges {:9.3f} MB {:10.1f} ms CPU {:9.1f} ms critical\n", phase, cost.exchanges,
+             static_cast<double>(cost.bytes) / 1e6, cost.cpu_ms, cost.critical_ms);
+}
+
+void print(const Run& run) {
+  print("open", run.opening);
+  print(fmt::format("base case, {:.1e} pu", run.base().max_tie_mismatch_pu()), run.base_case);
+  print("settle", run.settling);
+  print("own", run.owning);
+  print("batches", run.batches);
+  std::map<peer::Reason, std::pair<int, Cost>> hard;
+  for (const auto& [id, cost] : run.hard_outages) {
+    auto& [count, sum] = hard[run.outage(id).no_solution()];
+    ++count;
+    sum += cost;
+  }
+  for (const auto& [reason, each] : hard) {
+    print(fmt::format("{} alone, {}", each.first, peer::Reason_Name(reason)), each.second);
+  }
+}
+
+grid::Study load(const Options& options) {
+  grid::Study study = std::filesystem::is_directory(options.study) ? grid::read_study(options.study)
+                                                                   : grid::Study{grid::read_case_file(options.study)};
+  if (study.outages.empty()) {
+    study.outages = grid::all_single_outages(study.grid);
+  }
+  std::erase_if(study.outages, [&](const auto& outage) { return !options.only.empty() && outage.id != options.only; });
+  study.outages.resize(std::min(study.outages.size(), options.outages));
+  if (options.areas > 0) {
+    grid::partition(study.grid, options.areas);
+  }
+  return study;
+}
+
+int run(const Options& options) {
+  const grid::Study study = load(options);
+  grid::Grid start = study.grid;
+  for (grid::Bus& bus : start.buses) {
+    bus.vm_pu = options.flat ? 1 : bus.vm_pu;
+    bus.va_deg = options.flat && bus.type != grid::BusType::reference ? 0 : bus.va_deg;
+  }
+  const Federation federation(start, study.outages, options.setup);
+  std::vector<grid::Snapshot> snapshots;
+  for (const auto& [id, file] : study.snapshots) {
+    if (std::ssize(snapshots) < options.snapshots) {
+      snapshots.push_back(study.snapshot(id));
+    }
+  }
+  snapshots.resize(std::max<std::size_t>(snapshots.size(), 1));
+  int faults = 0;
+  for (const grid::Snapshot& snapshot : snapshots) {
+    const auto solved = federation.solve(snapshot);
+    fmt::print("snapshot {}: {}\n", &snapshot - snapshots.data() + 1, peer::Reason_Name(solved->base().refusal()));
+    print(*solved);
+  }
+  return faults == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace tieline::solver::testing
+
+int main(int argc, char** argv) try {
+  tieline::solver::testing::Options options;
+  CLI::App app("Solves a study in one process, and prints what each phase cost.");
+  app.add_option("study", options.study, "A study folder or a case file")->required();
+  app.add_option("--areas", options.areas, "Partition the case anew");
+  app.add_option("--snapshots", options.snapshots, "At most this many");
+  app.add_option("--outages", options.outages, "At most this many");
+  app.add_option("--only", options.only, "One outage, by its ID");
+  app.add_option("--threads", options.setup.threads);
+  app.add_flag("--flat", options.flat, "Forget the stored voltages");
+  app.add_flag("!--no-lanes", options.setup.lanes, "Send every outage down the general path");
+  app.add_flag("!--no-q-limits", options.setup.physics.q_limits);
+  app.add_flag_callback("--reference-slack", [&] { options.setup.physics.slack = tieline::SlackRule::reference; });
+  app.add_flag("--verbose", options.setup.verbose, "Print each exchange of the general path");
+  CLI11_PARSE(app, argc, argv);
+  return tieline::solver::testing::run(options);
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  return 2;
+}
