@@ -1,0 +1,38 @@
+# Who is missing at the deadline
+
+## The problem
+
+A refusal must list exactly the centers at fault. The obvious rule, that the proposer lists whom it cannot reach, fails
+on the commonest fault. A center that was cut off or paused reaches its deadline with every other center silent. If the
+link returns just then, its proposal can win, and the ledger blames thirteen healthy centers for good.
+
+## Options
+
+These were weighed against scripted cases on paper. Only the last was built.
+
+| Rule | Fails when |
+|---|---|
+| The proposer's own view | The proposer is the one that was cut off. |
+| The centers that did not seal | One absent center keeps all from sealing. |
+| The centers with stalled calls | Only the combiner has calls during the base case, so there is one witness. |
+| Wait until a quorum is overdue | Restarted replicas have fresh clocks, so a refusal could take a second deadline. |
+| A replica without a quorum blames itself | In a federation of two, the survivor of a crash takes the blame. |
+| Each replica surveys all others before its deadline, and most witnessing centers must agree | |
+
+The survey costs about 3,400 small messages every 0.7 s with 42 replicas, but only in the last 2 s of a snapshot that
+is about to be refused.
+
+A replica abstains if it has just woken from a pause, or has known of the snapshot for under a quarter of the deadline.
+Without that, a center restarted after the deadline would accuse the others of not announcing, since they stop
+announcing once overdue. With two centers, that one vote would decide.
+
+What is left: if a center alone hears of an ID while cut off, and returns just after the others have submitted it, they
+abstain and are listed as late. They were, by that center's clock.
+
+## Rival attempts
+
+The same wish for one answer shaped how attempts compete. Keeping every attempt alive until the ledger picks one doubles
+the work exactly when the federation is short of time. Instead bases have a total order, and each replica keeps only the
+best. Among equal generations the later rank wins, so a combiner that wakes from a pause cannot undo its successor's
+progress. A successor that finds a solved base adopts it: in the simulator, with a 40 ms round trip and a stand-in
+solver, killing the combiner cost 0 to 71 ms in any phase.
