@@ -40,18 +40,20 @@ TEST(VoltageGrid, TheRoundedVoltageIsTheQuestion) {
   for (int trial = 0; trial < 200; ++trial) {
     std::vector<double> admittances_pu(1 + random() % 30);
     std::vector<bool> fine;
+    std::string exponents;
     for (double& admittance : admittances_pu) {
       admittance = std::pow(10, 3.5 + 3.9 * draw(random));
       fine.push_back(random() % 2 == 0);
+      exponents += VoltageGrid::exponent_for(admittance, fine.back());
     }
     std::vector<double> exact(2 * admittances_pu.size() + 1);
     std::ranges::generate(exact, [&] { return std::pow(draw(random), 5); });
-    const VoltageGrid grid(admittances_pu, VoltageGrid::bitmap(fine));
+    const VoltageGrid grid(exponents);
     std::vector<double> rounded = exact;
     grid.round(rounded);
     EXPECT_EQ(grid.unpack(grid.pack(rounded)), rounded);
     for (std::size_t row = 0; row + 1 < exact.size(); ++row) {
-      EXPECT_LT(std::abs(rounded[row] - exact[row]) * admittances_pu[row / 2], fine[row / 2] ? 1e-6 : 1.3e-5);
+      EXPECT_LT(std::abs(rounded[row] - exact[row]) * admittances_pu[row / 2], fine[row / 2] ? 1e-6 : 1.51e-5);
     }
   }
 }

@@ -66,7 +66,8 @@ std::vector<LaneCase*> by_disturbance(std::span<LaneCase> cases, const Matrix& p
 }  // namespace
 
 Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, AnswerId id) {
-  const VoltageGrid grid(area.admittances_pu, question.fine());
+  check(question.exponents().size() == area.live_ties.size(), "the question covers the area's X-nodes");
+  const VoltageGrid grid(question.exponents());
   std::vector<LaneCase> cases = cases_of(area, grid, question);
   const Matrix predictions = predictions_for(area, cases);
   solve_in_lanes(area, area.held, grid, by_disturbance(cases, predictions));

@@ -166,7 +166,7 @@ class BatchConductor : public Conductor {
     predictions_.clear();
     for (const Owner::Party& party : attempts_.empty() ? std::span<const Owner::Party>() : owner_->others) {
       peer::BatchQuestion& question = *step.questions[party.center].mutable_batch();
-      question.set_fine(party.grid.fine());
+      question.set_exponents(party.grid.exponents());
       question.set_equivalent(party.fingerprint);
       Matrix asked(static_cast<int>(party.rows.size()), count());
       for (int index = 0; index < count(); ++index) {

@@ -9,10 +9,11 @@
 namespace tieline::solver {
 namespace {
 
-/// One step of the grid drives about this much power through a half tie.
-constexpr double voltage_step_pu = 2.5e-5;
+/// One step of the grid drives at most this much power through a half tie.
+constexpr double voltage_step_pu = 3e-5;
 constexpr double least_admittance_pu = 25;
-constexpr double fine_ratio = 16;
+constexpr int owners_extra_bits = 4;
+constexpr int most_bits = 46;
 
 /// Without SSE4, std::llrint is a library call.
 std::int64_t nearest(double value) {
@@ -21,22 +22,16 @@ std::int64_t nearest(double value) {
 
 }  // namespace
 
-VoltageGrid::VoltageGrid(std::span<const double> admittances_pu, std::string fine) : fine_(std::move(fine)) {
-  check(fine_.size() == (admittances_pu.size() + 7) / 8, "the grid covers the area's X-nodes");
-  for (std::size_t x_node = 0; x_node < admittances_pu.size(); ++x_node) {
-    const bool is_fine = (fine_[x_node / 8] >> (x_node % 8) & 1) != 0;
-    per_unit_.push_back(std::max(admittances_pu[x_node], least_admittance_pu) * (is_fine ? fine_ratio : 1) /
-                        voltage_step_pu);
+VoltageGrid::VoltageGrid(std::string exponents) : exponents_(std::move(exponents)) {
+  for (const char exponent : exponents_) {
+    per_unit_.push_back(std::ldexp(1, exponent));
     quanta_.push_back(1 / per_unit_.back());
   }
 }
 
-std::string VoltageGrid::bitmap(const std::vector<bool>& fine) {
-  std::string bytes((fine.size() + 7) / 8, 0);
-  for (std::size_t x_node = 0; x_node < fine.size(); ++x_node) {
-    bytes[x_node / 8] = static_cast<char>(bytes[x_node / 8] | static_cast<int>(fine[x_node]) << (x_node % 8));
-  }
-  return bytes;
+char VoltageGrid::exponent_for(double admittance_pu, bool is_owners) {
+  const int exponent = std::ilogb(std::max(admittance_pu, least_admittance_pu) / voltage_step_pu) + 1;
+  return static_cast<char>(std::min(exponent + (is_owners ? owners_extra_bits : 0), most_bits));
 }
 
 void VoltageGrid::round(std::span<double> boundary) const {

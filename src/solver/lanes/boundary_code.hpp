@@ -21,13 +21,14 @@ inline constexpr double flow_quantum_pu = 1e-5;
 class VoltageGrid {
  public:
   VoltageGrid() = default;
-  /// By X-node. A stiffer tie gets a finer grid. The owner's own X-nodes, whose bits are set in `fine`, get a finer
-  /// one still, because their rounding lands in its interior residuals.
-  VoltageGrid(std::span<const double> admittances_pu, std::string fine);
+  /// One byte e for each X-node: its angle and magnitude are multiples of 2^-e.
+  explicit VoltageGrid(std::string exponents);
 
-  static std::string bitmap(const std::vector<bool>& fine);
+  /// A stiffer tie gets a finer grid. The owner's own X-nodes get a finer one still, because their rounding lands in
+  /// its interior residuals.
+  static char exponent_for(double admittance_pu, bool is_owners);
 
-  [[nodiscard]] const std::string& fine() const { return fine_; }
+  [[nodiscard]] const std::string& exponents() const { return exponents_; }
   void round(std::span<double> boundary) const;
   /// `unpack` gives back the rounded boundary exactly.
   [[nodiscard]] std::string pack(std::span<const double> boundary) const;
@@ -36,7 +37,7 @@ class VoltageGrid {
  private:
   std::vector<double> quanta_;
   std::vector<double> per_unit_;
-  std::string fine_;
+  std::string exponents_;
 };
 
 /// Whether a boundary or some flows are finite, and small enough for their codes.

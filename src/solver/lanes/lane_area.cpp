@@ -39,7 +39,6 @@ LaneArea::LaneArea(std::shared_ptr<const BaseSolution> solution)
     const Complex flow = end_flow(line.y_tt, line.y_tf, tables.voltages[position_of(line.to)].base,
                                   tables.voltages[position_of(line.from)].base)
                              .power;
-    admittances_pu.push_back(base->admittance_pu[tie]);
     base_flows_pu.insert(base_flows_pu.end(), {flow.real(), flow.imag()});
   }
 }

@@ -20,11 +20,10 @@ class LaneArea {
 
   const std::shared_ptr<const BaseSolution> base;
   const Tables tables;
-  const std::vector<int> live_ties;    ///< A boundary has these half ties' X-nodes, in this order.
-  std::vector<double> admittances_pu;  ///< By live tie.
-  std::vector<double> base_flows_pu;   ///< P and Q into each, at its X-node.
-  const std::uint64_t fingerprint;     ///< Of `base->part`.
-  const LinearModel held;              ///< For other centers' outages.
+  const std::vector<int> live_ties;   ///< A boundary has these half ties' X-nodes, in this order.
+  std::vector<double> base_flows_pu;  ///< P and Q into each, at its X-node.
+  const std::uint64_t fingerprint;    ///< Of `base->part`.
+  const LinearModel held;             ///< For other centers' outages.
 };
 
 /// Tells apart two copies of an equivalent that differ in any bit.

@@ -71,7 +71,7 @@ void LaneCase::record(const LaneArea& area, const VoltageGrid& grid, std::string
   state.set_key(raw(key));
   center::BatchState& saved = *state.mutable_batch();
   saved.set_boundary(std::move(packed));
-  saved.set_fine(grid.fine());
+  saved.set_exponents(grid.exponents());
   for (const Correction::Switch& each : correction.switches()) {
     saved.add_switches(mode_count * area.tables.regulators[each.plant].bus + raw(each.mode));
   }
@@ -103,14 +103,12 @@ std::vector<TieId> overloaded_ties(const LaneArea& area, const LaneCase& solved)
 
 std::pair<Change, State> unpack(const center::BatchState& saved, const BaseSolution& base) {
   std::vector<Node> x_nodes;
-  std::vector<double> admittances_pu;
   for (int tie = 0; tie < base.network.tie_count(); ++tie) {
     if (base.x_node_of_tie[tie] >= 0) {
       x_nodes.push_back(base.network.bus_count() + tie);
-      admittances_pu.push_back(base.admittance_pu[tie]);
     }
   }
-  const std::vector<double> boundary = VoltageGrid(admittances_pu, saved.fine()).unpack(saved.boundary());
+  const std::vector<double> boundary = VoltageGrid(saved.exponents()).unpack(saved.boundary());
   State state = base.state;
   state.slack += boundary.back();
   for (std::size_t index = 0; index < x_nodes.size(); ++index) {

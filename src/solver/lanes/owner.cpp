@@ -11,15 +11,13 @@ namespace {
 Owner::Party party_of(CenterId center, const Interconnection& whole, const std::vector<bool>& is_own) {
   const BoundaryPart& part = whole.parts.at(center);
   std::vector<int> rows;
-  std::vector<double> admittances_pu;
-  std::vector<bool> fine;
+  std::string exponents;
   for (const int x_node : part.x_nodes) {
     rows.insert(rows.end(), {2 * x_node, 2 * x_node + 1});
-    admittances_pu.push_back(whole.x_nodes[x_node].admittance_pu);
-    fine.push_back(is_own[x_node]);
+    exponents += VoltageGrid::exponent_for(whole.x_nodes[x_node].admittance_pu, is_own[x_node]);
   }
   rows.push_back(2 * static_cast<int>(whole.x_nodes.size()));
-  return {center, &part, std::move(rows), VoltageGrid(admittances_pu, VoltageGrid::bitmap(fine)), fingerprint_of(part)};
+  return {center, &part, std::move(rows), VoltageGrid(exponents), fingerprint_of(part)};
 }
 
 Surroundings surroundings_of(const BoundaryPart& own, const BoundaryPart& outside) {
