@@ -19,15 +19,21 @@ CatchUp::CatchUp(const Context& context, Parts parts, Task done)
     : context_(context),
       parts_(parts),
       done_(std::move(done)),
-      began_bare_(parts.catalog.head().change() == 0 && parts.catalog.position() == 0) {}
+      began_bare_(parts.catalog.head().change() == 0 && parts.catalog.position() == 0),
+      silence_(context.center.replicas),
+      watched_at_(context.runtime.now()) {}
 
 void CatchUp::start() {
   poll(Stage::first_poll);
   watch();
 }
 
-/// Notices the end of the grace, which no message announces.
+/// Silence is counted in calls of this, not by the clock: while this replica is paused or busy, it hears nobody.
 void CatchUp::watch() {
+  for (const std::uint32_t sibling : context_.siblings) {
+    silence_[sibling] = heard_lately(sibling) ? Duration() : silence_[sibling] + watch_interval;
+  }
+  watched_at_ = context_.runtime.now();
   advance();
   if (!context_.healthy) {
     context_.runtime.after(watch_interval, [this] { watch(); });
@@ -70,12 +76,15 @@ void CatchUp::advance() {
   }
 }
 
+bool CatchUp::heard_lately(std::uint32_t sibling) const {
+  return parts_.calls.contact(sibling).heard >= watched_at_;
+}
+
 CatchUp::Witnesses CatchUp::witnesses() const {
   Witnesses present;
   for (const std::uint32_t sibling : context_.siblings) {
-    const Calls::Contact& contact = parts_.calls.contact(sibling);
-    if (context_.runtime.now() - contact.heard < context_.grace) {
-      present.emplace(sibling, contact.boot);
+    if (heard_lately(sibling) || silence_[sibling] < context_.grace) {
+      present.emplace(sibling, parts_.calls.contact(sibling).boot);
     }
   }
   return present;

@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <deque>
 #include <map>
-#include <memory>
 #include <string>
+#include <vector>
 
 #include "store/finder.hpp"
 #include "store/follower.hpp"
@@ -42,6 +42,7 @@ class CatchUp {
   void watch();
   void poll(Stage stage);
   void begin_again();
+  [[nodiscard]] bool heard_lately(std::uint32_t sibling) const;
   [[nodiscard]] Witnesses witnesses() const;
   [[nodiscard]] bool suffice(const Witnesses& witnesses) const;
   void survey(const std::string& after);
@@ -53,6 +54,8 @@ class CatchUp {
   Parts parts_;
   Task done_;
   bool began_bare_;
+  std::vector<Duration> silence_;  ///< By replica.
+  Instant watched_at_;
   Stage stage_ = Stage::idle;
   Witnesses witnesses_;
   bool warned_ = false;

@@ -101,7 +101,7 @@ bool Database::commit(std::span<const Disk::Write> writes) {
 }
 
 void Database::checkpoint() {
-  if (log_pages_ >= checkpoint_pages && execute("PRAGMA wal_checkpoint(RESTART)")) {
+  if (log_pages_ >= checkpoint_pages && execute("PRAGMA wal_checkpoint(PASSIVE)")) {
     log_pages_ = 0;
   }
 }

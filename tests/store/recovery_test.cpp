@@ -142,6 +142,19 @@ TEST_F(Recovery, APlainRestartReadsOnlyWhatItMissed) {
   EXPECT_EQ(center.holders(bundle_of(301).seal), 3);
 }
 
+// The newest snapshot is on replicas 0 and 1, and replica 0 returns without it. Its own pause is no silence of theirs.
+TEST_F(Recovery, APauseWhileStartingDoesNotUseUpTheGrace) {
+  const auto old_disk = center.disk(0).image();
+  publish_on_bare_majority(1);
+  center.restart_with(0, old_disk);
+  center.machine(0).pause();
+  center.world.run_for(2min);
+  center.world.heal();
+  center.isolate(1);
+  center.machine(0).resume();
+  EXPECT_FALSE(center.await_healthy(0, 30s));
+}
+
 TEST(FirstStart, AMajorityOfNewReplicasServesAfterTheGrace) {
   SimulatedCenter center({.grace = 5s});
   center.machine(0).start();
@@ -150,33 +163,6 @@ TEST(FirstStart, AMajorityOfNewReplicasServesAfterTheGrace) {
   center.machine(1).start();
   ASSERT_TRUE(center.await_healthy(1, 6s));
   EXPECT_EQ(center.submit(0, 1, submission_of(1)), Saved::yes);
-}
-
-// Replica 1 acknowledges `sealed`, loses its disk, and catches up while no other disk has that mark: the writer's own
-// disk is full. Counting the old acknowledgement would let both marks reach a majority.
-TEST_F(Recovery, AnAcknowledgementFromBeforeALostDiskDoesNotCount) {
-  center.disk(0).set_full(true);
-  ASSERT_EQ(center.submit(0, 1, submission_of(1)), Saved::yes);
-  center.network.drop_if([&](ReplicaId from, ReplicaId to, const auto& message) {
-    return from == center.id(0) && to == center.id(2) && message.request().has_write();
-  });
-  std::optional<Saved> sealed;
-  center.vault(0).seal(SnapshotId{2}, bundle_of(2), [&](Saved saved) { sealed = saved; });
-  center.world.run_for(20ms);
-  center.disk(0).set_full(false);
-  center.network.drop_if([&](ReplicaId from, ReplicaId, const auto& message) {
-    return from == center.id(0) && message.request().has_write();
-  });
-  center.restart_with(1, {});
-  ASSERT_TRUE(center.await_healthy(1));
-  center.network.drop_if([&](ReplicaId from, ReplicaId to, const auto& message) {
-    const bool crosses = message.request().has_write() && to == center.id(from == center.id(0) ? 1 : 2);
-    return crosses || message.request().has_pull();
-  });
-  center.world.run_for(300ms);
-  EXPECT_EQ(center.refuse(1, 2), Saved::yes);
-  center.world.run_for(10s);
-  EXPECT_NE(sealed.value(), Saved::yes);
 }
 
 }  // namespace

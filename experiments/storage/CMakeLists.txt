@@ -1,0 +1,2 @@
+add_executable(storage_cost EXCLUDE_FROM_ALL storage_cost.cpp)
+target_link_libraries(storage_cost PRIVATE tieline_store)

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <utility>  // Boost 1.74 uses std::exchange without including it.
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <filesystem>
+#include <future>
+#include <random>
+#include <shared_mutex>
+
+#include "store/file_disk.hpp"
+#include "store/vault.hpp"
+
+namespace tieline::store {
+
+using WrapDisk = std::function<std::unique_ptr<Disk>(std::unique_ptr<Disk>)>;
+
+/// Three vaults on real disks, each on a thread of its own. Messages pass in memory.
+class RealCenter {
+ public:
+  static constexpr std::uint32_t replicas = 3;
+
+  RealCenter(std::filesystem::path folder, WrapDisk wrap) : folder_(std::move(folder)), wrap_(std::move(wrap)) {
+    for (std::uint32_t index = 0; index < replicas; ++index) {
+      start(index);
+    }
+  }
+  ~RealCenter() {
+    for (std::uint32_t index = 0; index < replicas; ++index) {
+      stop(index);
+    }
+  }
+
+  [[nodiscard]] std::filesystem::path folder(std::uint32_t index) const { return folder_ / std::to_string(index); }
+  void start(std::uint32_t index) {
+    auto replica = std::make_unique<Replica>(*this, index);
+    const std::unique_lock guard(mutex_);
+    replicas_[index] = std::move(replica);
+  }
+  void stop(std::uint32_t index) {
+    std::unique_lock guard(mutex_);
+    const auto stopped = std::move(replicas_[index]);
+    guard.unlock();
+  }
+  void await_healthy(std::uint32_t index) { replicas_[index]->healthy.get_future().wait(); }
+  void run(std::uint32_t index, std::function<void(Vault&)> task) {
+    const std::shared_lock guard(mutex_);
+    if (Replica* replica = replicas_[index].get()) {
+      boost::asio::post(replica->thread, [replica, task = std::move(task)] { task(*replica->vault); });
+    }
+  }
+
+ private:
+  struct Replica final : Runtime, Link<center::VaultMessage> {
+    Replica(RealCenter& center, std::uint32_t index) : center(center), self{CenterId{1}, index} {
+      disk = center.wrap_(open_disk(center.folder(index), [this](Task task) { after({}, std::move(task)); }));
+      after({}, [this] {
+        vault = Vault::create(self, {self.center, "", replicas}, std::chrono::minutes(1), {}, *this, *disk, *this,
+                              {.healthy = [this] { healthy.set_value(); },
+                               .confirmed = [](SnapshotId, const Digest&) {},
+                               .model = [](const Digest&) {}});
+      });
+    }
+    ~Replica() override {
+      thread.stop();
+      thread.join();
+    }
+
+    [[nodiscard]] Instant now() const override { return std::chrono::steady_clock::now(); }
+    [[nodiscard]] WallTime wall_time() const override { return std::chrono::system_clock::now(); }
+    std::uint64_t random() override { return engine(); }
+    void after(Duration delay, Task task) override {
+      if (delay == Duration()) {
+        boost::asio::post(thread, std::move(task));
+        return;
+      }
+      const auto timer = std::make_shared<boost::asio::steady_timer>(thread, delay);
+      timer->async_wait([timer, task = std::move(task)](auto) { task(); });
+    }
+    void compute(Urgency, Task work, Task done) override {
+      after({}, std::move(work));
+      after({}, std::move(done));
+    }
+    void send(std::span<const ReplicaId> to, center::VaultMessage message) override {
+      const auto shared = std::make_shared<const center::VaultMessage>(std::move(message));
+      for (const ReplicaId target : to) {
+        center.run(target.index, [from = self, shared](Vault& other) { other.receive(from, *shared); });
+      }
+    }
+    [[nodiscard]] bool connected(ReplicaId) const override { return true; }
+
+    RealCenter& center;
+    ReplicaId self;
+    std::mt19937_64 engine{std::random_device()()};
+    std::promise<void> healthy;
+    boost::asio::thread_pool thread{1};
+    std::unique_ptr<Disk> disk;
+    std::unique_ptr<Vault> vault;
+  };
+
+  std::filesystem::path folder_;
+  WrapDisk wrap_;
+  std::shared_mutex mutex_;
+  std::array<std::unique_ptr<Replica>, replicas> replicas_;
+};
+
+}  // namespace tieline::store

@@ -1,0 +1,165 @@
+// Schedules that random faults are too unlikely to find. Each fails if one rule of the vault is removed.
+
+#include <gmock/gmock.h>
+
+#include "store/center.hpp"
+
+namespace tieline::store {
+namespace {
+
+using Message = center::VaultMessage;
+
+template <std::uint32_t replicas, int grace_s = 60>
+class Race : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(center.start_all());
+    ASSERT_EQ(center.add_model(0, blob_of("model", 1)), Saved::yes);
+    center.world.run_for(2s);
+  }
+
+  /// Only the messages that `passes` arrive.
+  void allow(std::function<bool(std::uint32_t from, std::uint32_t to, const Message&)> passes) {
+    center.network.drop_if([passes = std::move(passes)](ReplicaId from, ReplicaId to, const Message& message) {
+      return !passes(from.index, to.index, message);
+    });
+  }
+
+  /// Begins a refusal, whose answer `refused` will hold.
+  void begin_refusal(std::uint32_t at) {
+    center.vault(at).refuse(SnapshotId{1}, [this](Saved saved) { refused = saved; });
+  }
+
+  SimulatedCenter center{{.replicas = replicas, .grace = std::chrono::seconds(grace_s)}};
+  std::optional<Saved> refused;
+};
+
+using RaceOfThree = Race<3>;
+using RaceOfFive = Race<5>;
+using RaceWithShortGrace = Race<5, 2>;
+
+bool is_pull(const Message& message) {
+  return message.request().has_pull();
+}
+
+// Replica 1 acknowledges `sealed`, loses its disk, and catches up while no other disk has that mark: the writer's own
+// disk is full. Counting the old acknowledgement would let both marks reach a majority.
+TEST_F(RaceOfThree, AnAcknowledgementFromBeforeALostDiskDoesNotCount) {
+  center.disk(0).set_full(true);
+  ASSERT_EQ(center.submit(0, 1, submission_of(1)), Saved::yes);
+  center.network.drop_if([&](ReplicaId from, ReplicaId to, const auto& message) {
+    return from == center.id(0) && to == center.id(2) && message.request().has_write();
+  });
+  std::optional<Saved> sealed;
+  center.vault(0).seal(SnapshotId{2}, bundle_of(2), [&](Saved saved) { sealed = saved; });
+  center.world.run_for(20ms);
+  center.disk(0).set_full(false);
+  center.network.drop_if([&](ReplicaId from, ReplicaId, const auto& message) {
+    return from == center.id(0) && message.request().has_write();
+  });
+  center.restart_with(1, {});
+  ASSERT_TRUE(center.await_healthy(1));
+  center.network.drop_if([&](ReplicaId from, ReplicaId to, const auto& message) {
+    const bool crosses = message.request().has_write() && to == center.id(from == center.id(0) ? 1 : 2);
+    return crosses || message.request().has_pull();
+  });
+  center.world.run_for(300ms);
+  EXPECT_EQ(center.refuse(1, 2), Saved::yes);
+  center.world.run_for(10s);
+  EXPECT_NE(sealed.value(), Saved::yes);
+}
+
+// The writer, 4, casts no vote: its disk is full. Replica 0 acknowledges and loses its disk. It polls 1 and 2 before
+// the write reaches them, and the writer only after the write has finished.
+TEST_F(RaceOfFive, TheSecondPollFindsAWriteThatFinishedDuringTheFirst) {
+  center.disk(4).set_full(true);
+  ASSERT_THAT(center.read_position(4, 1), testing::Optional(1));
+  center.world.run_for(20ms);
+  allow([](auto, auto to, const Message& message) { return message.has_reply() || (to == 0 && !is_pull(message)); });
+  begin_refusal(4);
+  center.world.run_for(20ms);
+  allow([](auto from, auto to, const Message& message) { return message.has_reply() || (from == 0 && to != 4); });
+  center.restart_with(0, {});
+  center.world.run_for(20ms);
+  allow([](auto from, auto to, const Message& message) {
+    return message.has_reply() || (from == 4 && (to == 1 || to == 2) && !is_pull(message));
+  });
+  ASSERT_TRUE(center.world.run_until([&] { return refused == Saved::yes; }, 1s));
+  allow([](auto from, auto to, const Message& message) {
+    return message.has_reply() || (from == 0 && (!message.request().has_write() || to >= 3));
+  });
+  ASSERT_TRUE(center.await_healthy(0));
+  center.disk(4).set_full(false);
+  EXPECT_NE(center.seal(0, 1, bundle_of(1)), Saved::yes);
+}
+
+// Replica 0 has had its two answers from replica 1. If 1 then restarts, it may have been empty at the second.
+TEST_F(RaceOfFive, CatchingUpBeginsAgainWhenASiblingRestarts) {
+  bool model_arrives = false;
+  allow([&](auto, auto to, const Message& message) {
+    return to != 0 || model_arrives || !message.has_reply() || message.reply().content().empty();
+  });
+  center.restart_with(0, {});
+  center.world.run_for(50ms);
+  center.restart_with(1, {});
+  center.world.run_for(300ms);
+  ASSERT_FALSE(center.healthy(0));
+  model_arrives = true;
+  ASSERT_TRUE(center.await_healthy(0, 5s));
+  EXPECT_EQ(center.world.counted("catch_up_repeated"), 1);
+}
+
+// The writer is paused with the acknowledgements of 0 and 1 in its queue, for longer than 0 waits for it on a restart.
+TEST_F(RaceWithShortGrace, AWriterThatWasSilentForTheGraceCountsNoOldAcknowledgement) {
+  center.world.conditions().sync = {5ms, 5ms};
+  begin_refusal(4);
+  center.machine(4).pause();
+  center.world.run_for(20ms);
+  center.restart_with(0, {});
+  ASSERT_TRUE(center.await_healthy(0, 3s));
+  center.machine(4).resume();
+  center.world.run_for(1s);
+  EXPECT_EQ(refused, Saved::unavailable);
+}
+
+// Replica 2 knows the decision, but of the attempts only the unused one. It shares a blob with the named one.
+TEST_F(RaceOfThree, UnusedAttemptsStayUntilTheNamedOneIsKnown) {
+  ASSERT_EQ(center.seal(0, 1, bundle_of(1, 0)), Saved::yes);
+  center.world.run_for(20ms);
+  center.isolate(2);
+  ASSERT_EQ(center.seal(0, 1, bundle_of(1, 1)), Saved::yes);
+  center.settle(1, bundle_of(1, 1).seal.digest);
+  center.world.run_for(5s);
+  EXPECT_EQ(center.holders(bundle_of(1, 1).kept.back()), 3);
+}
+
+// Replica 2 holds a blob of snapshot 2 only because an attempt at snapshot 1, soon to be collected, shares it.
+TEST_F(RaceOfThree, ABlobHeldForAnotherSnapshotIsNoCopy) {
+  ASSERT_EQ(center.seal(0, 1, bundle_of(1)), Saved::yes);
+  center.world.run_for(20ms);
+  allow([](auto from, auto to, const Message& message) { return message.has_reply() || (from != 2 && to != 2); });
+  Bundle second = bundle_of(2);
+  second.kept = bundle_of(1).kept;
+  ASSERT_EQ(center.seal(0, 2, second), Saved::yes);
+  center.vault(1).settle(SnapshotId{2}, second.seal.digest);
+  center.vault(1).settle(SnapshotId{1}, std::nullopt);
+  allow([](auto from, auto, const Message& message) { return message.has_reply() || from != 2; });
+  center.restart_with(0, {});
+  ASSERT_TRUE(center.await_healthy(0));
+  EXPECT_TRUE(center.disk(0).holds(second.kept.front().digest));
+}
+
+TEST_F(RaceOfThree, ABlobIsErasedOnlyOnceNoSyncedRowCallsItHeld) {
+  ASSERT_EQ(center.seal(0, 1, bundle_of(1)), Saved::yes);
+  center.world.run_for(5s);
+  center.disk(2).set_full(true);
+  center.settle(1, std::nullopt);
+  center.world.run_for(5s);
+  EXPECT_EQ(center.holders(bundle_of(1).seal), 1);
+  center.disk(2).set_full(false);
+  center.world.run_for(5s);
+  EXPECT_EQ(center.holders(bundle_of(1).seal), 0);
+}
+
+}  // namespace
+}  // namespace tieline::store
