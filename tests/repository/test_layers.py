@@ -1,0 +1,38 @@
+"""The folders of src depend on each other only as docs/architecture.md says."""
+
+import re
+from pathlib import Path
+
+ROOT = Path(__file__).parents[2]
+FOLDERS = sorted(path.name for path in (ROOT / "src").iterdir())
+WITHOUT_IO = ("solver", "ledger", "round")
+
+
+def allowed():
+    rows = re.findall(r"^\| `(\w+)` \|[^|]*\|([^|\n]*)\|$", (ROOT / "docs/architecture.md").read_text(), re.M)
+    return {folder: set(re.findall(r"`(\w+)`", uses)) for folder, uses in rows if folder in FOLDERS}
+
+
+def sources(folder):
+    return sorted((ROOT / "src" / folder).rglob("*.[ch]pp"))
+
+
+def test_every_folder_has_a_row():
+    assert sorted(allowed()) == FOLDERS
+
+
+def test_folders_include_only_what_their_row_allows():
+    table = allowed()
+    stray = [
+        (str(path.relative_to(ROOT)), used)
+        for folder in FOLDERS
+        for path in sources(folder)
+        for used in re.findall(r'^#include "(\w+)/', path.read_text(), re.M)
+        if used not in table[folder] | {folder, "proto"}
+    ]
+    assert stray == []
+
+
+def test_protocol_and_solver_code_has_no_io_clock_or_thread():
+    world = re.compile(r"#include <(fstream|filesystem|thread|unistd\.h|sys/|boost/asio|grpc)|_clock::now\(")
+    assert [str(path) for folder in WITHOUT_IO for path in sources(folder) if world.search(path.read_text())] == []
