@@ -1,0 +1,1 @@
+tieline_tests(round tieline_node tieline_round tieline_synth tieline_simulation)

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "node/replica.hpp"
+#include "round/inputs.hpp"
+#include "simulation/network.hpp"
+
+namespace tieline::round::testing {
+
+using namespace std::chrono_literals;
+
+/// Production replicas in a simulated world. It fails the running test as soon as a promise is broken.
+class Federation {
+ public:
+  struct Shape {
+    int centers = 3;
+    std::uint32_t replicas = 3;
+    int buses = 150;
+    int outages = 30;
+    std::chrono::milliseconds deadline = 10s;
+  };
+  using Match = std::function<bool(ReplicaId from, ReplicaId to, const peer::RoundMessage&)>;
+
+  /// Returns with every replica ready and every model saved.
+  Federation(std::uint64_t seed, Shape shape);
+
+  simulation::World& world() { return world_; }
+  simulation::Machine& machine(ReplicaId id) { return world_.machine(id); }
+  simulation::Network<wire::PeerEnvelope>& peers() { return peers_; }
+  simulation::Network<wire::CenterEnvelope>& siblings() { return siblings_; }
+  [[nodiscard]] const Membership& membership() const { return membership_; }
+  [[nodiscard]] const Inputs& inputs() const { return inputs_; }
+  /// Null while it is down.
+  node::Replica* replica(ReplicaId id);
+  [[nodiscard]] std::uint64_t counted(std::string_view what) const { return world_.counted(what); }
+  [[nodiscard]] std::uint64_t messages_sent() const { return messages_sent_; }
+
+  /// As a client would: at one replica after another, until one confirms. Snapshot N has the readings numbered N.
+  void submit(int snapshot, CenterId center, Duration measured_ago = {});
+  void submit_everywhere(int snapshot);
+  void add_model(CenterId center, const grid::Model& model);
+  void each_replica_of(CenterId center, void (simulation::Machine::*action)());
+  void cut_off(CenterId center);
+  /// Runs `action` just after the first message between centers that `match` accepts has been sent.
+  void on_first(Match match, std::function<void(ReplicaId from, ReplicaId to, const peer::RoundMessage&)> action);
+  bool await_ready(Duration limit);
+
+  /// Runs until some replica has learnt the outcome. The record is empty if `limit` passes first.
+  peer::Record outcome(int snapshot, Duration limit = 60s);
+  /// Submits everywhere, expects a right solution, and gives the time that it took.
+  Duration publish(int snapshot);
+  /// Expects a solution from exactly this snapshot's inputs, which every running replica can read.
+  void audit(int snapshot);
+  [[nodiscard]] bool refused_alone(int snapshot, CenterId center) const;
+
+ private:
+  void install(ReplicaId id);
+  void offer(ReplicaId at, SnapshotId snapshot, const Blob& submission);
+  void decided(const ledger::Entry& entry, SnapshotId& latest);
+  void audit_area(ReplicaId id, const peer::Published& published, const peer::SealedArea& area);
+  template <typename Message>
+  Message fetch(ReplicaId at, const std::string& digest);
+
+  const Inputs& inputs_;
+  Membership membership_;
+  Settings settings_;
+  std::map<ReplicaId, std::weak_ptr<node::Replica>> replicas_;
+  std::map<CenterId, Digest> models_;
+  std::map<std::pair<SnapshotId, CenterId>, std::pair<Digest, Digest>> submitted_;  ///< Model and submission.
+  std::map<SnapshotId, peer::Record> outcomes_;
+  std::set<std::pair<SnapshotId, CenterId>> refused_;
+  std::vector<std::pair<Match, std::function<void(ReplicaId, ReplicaId, const peer::RoundMessage&)>>> triggers_;
+  std::uint64_t messages_sent_ = 0;
+  simulation::World world_;
+  simulation::Network<wire::PeerEnvelope> peers_{world_};
+  simulation::Network<wire::CenterEnvelope> siblings_{world_};
+};
+
+}  // namespace tieline::round::testing

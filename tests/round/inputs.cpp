@@ -1,0 +1,56 @@
+#include "round/inputs.hpp"
+
+#include <fmt/format.h>
+
+#include <tuple>
+
+#include "grid/split.hpp"
+
+namespace tieline::round::testing {
+
+std::string center_key(CenterId center) {
+  return fmt::format("the key of center {}", raw(center));
+}
+
+const Inputs& Inputs::of(int centers, int buses, int outages) {
+  static std::map<std::tuple<int, int, int>, Inputs> made;
+  const std::tuple size(centers, buses, outages);
+  if (!made.contains(size)) {
+    made.emplace(size, Inputs({.areas = centers, .buses = buses, .ties = 4 * centers, .contingencies = outages}));
+  }
+  return made.at(size);
+}
+
+Inputs::Inputs(const synth::Options& options)
+    : options_(options), study_(synth::make_study(options)), models_(grid::split(study_.grid, study_.outages)) {}
+
+grid::Snapshot Inputs::readings(CenterId center, int number) const {
+  return grid::split_snapshot(study_.grid, synth::make_snapshot(study_, options_, number), models_.at(center).grid);
+}
+
+const peer::BaseResult& Inputs::reference(int number) const {
+  if (const auto found = references_.find(number); found != references_.end()) {
+    return found->second;
+  }
+  solver::PerCenter<std::shared_ptr<const solver::AreaSolver>> solvers;
+  solver::PerCenter<std::shared_ptr<const solver::AreaCase>> cases;
+  solver::PerCenter<peer::Outline> outlines;
+  for (const auto& [center, model] : models_) {
+    solvers[center] = solver::AreaSolver::create(center, {.grid = model.grid}, {}, {});
+    cases[center] = solvers[center]->open(readings(center, number));
+    outlines[center] = cases[center]->outline();
+  }
+  const auto conductor = solver::conduct_base(outlines, {});
+  std::uint64_t ids = 0;
+  solver::Step step = conductor->advance({}, solver::AnswerId{++ids});
+  while (!step.questions.empty()) {
+    solver::PerCenter<peer::Answer> answers;
+    for (const auto& [center, question] : step.questions) {
+      answers[center] = cases.at(center)->answer(question, solver::AnswerId{++ids}).answer;
+    }
+    step = conductor->advance(answers, solver::AnswerId{++ids});
+  }
+  return references_[number] = *step.base;
+}
+
+}  // namespace tieline::round::testing

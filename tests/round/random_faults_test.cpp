@@ -1,0 +1,164 @@
+// Seeded faults under a steady stream of snapshots. TIELINE_SEEDS sets how many seeds run, and TIELINE_FIRST_SEED where
+// they begin, so that a failure replays alone.
+
+#include <cstdlib>
+#include <iostream>
+
+#include "round/federation.hpp"
+
+namespace tieline::round::testing {
+namespace {
+
+using simulation::Machine;
+
+constexpr int snapshots = 6;
+
+std::uint64_t setting(const char* name, std::uint64_t otherwise) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? otherwise : std::stoull(text);
+}
+
+void for_each_seed(const std::function<simulation::Counters(std::uint64_t)>& run,
+                   const std::vector<std::string>& paths) {
+  const std::uint64_t first = setting("TIELINE_FIRST_SEED", 1);
+  const std::uint64_t seeds = setting("TIELINE_SEEDS", 60);
+  simulation::Counters total;
+  for (std::uint64_t seed = first; seed < first + seeds && !::testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    for (const auto& [what, count] : run(seed)) {
+      total[what] += count;
+    }
+  }
+  for (const auto& [what, count] : total) {
+    std::cout << what << ": " << count << '\n';
+  }
+  for (const std::string& path : paths) {
+    EXPECT_TRUE(seeds == 1 || total.contains(path)) << path << " never ran";
+  }
+}
+
+/// Crashes, pauses or cuts off one replica, and gives what undoes that.
+Task strike_replica(Federation& federation, ReplicaId id) {
+  Machine& machine = federation.machine(id);
+  switch (federation.world().random().below(3)) {
+    case 0:
+      machine.crash();
+      return [&machine] { machine.start(); };
+    case 1:
+      machine.pause();
+      return [&machine] { machine.resume(); };
+    default:
+      federation.world().partition(std::span(&id, 1), federation.membership().replicas());
+      return [&federation] { federation.world().heal(); };
+  }
+}
+
+void strike_anything(Federation& federation) {
+  simulation::World& world = federation.world();
+  simulation::Random& random = world.random();
+  const std::vector<ReplicaId> all = federation.membership().replicas();
+  const ReplicaId id = random.pick(all);
+  const Duration span = random.chance(0.2) ? random.between(3s, 9s) : random.between(10ms, 1500ms);
+  const auto each = [&federation, id](void (Machine::*action)()) { federation.each_replica_of(id.center, action); };
+  switch (random.below(8)) {
+    case 0:
+      each(&Machine::crash);
+      return world.after(span, [each] { each(&Machine::start); });
+    case 1:
+      each(&Machine::pause);
+      return world.after(span, [each] { each(&Machine::resume); });
+    case 2:
+      federation.cut_off(id.center);
+      return world.after(span, [&world] { world.heal(); });
+    case 3:
+      for (const ReplicaId other : all) {
+        if (other != id && random.chance(0.5)) {
+          world.cut(id, other);
+        }
+      }
+      return world.after(span, [&world] { world.heal(); });
+    case 4:
+      federation.machine(id).disk().set_full(true);
+      federation.machine(id).jump_wall_clock(random.between(-1h, 1h));
+      return world.after(span, [&federation, id] { federation.machine(id).disk().set_full(false); });
+    default:
+      return world.after(span, strike_replica(federation, id));
+  }
+}
+
+simulation::Counters run_anything(std::uint64_t seed) {
+  constexpr std::array<std::uint32_t, 4> replicas{3, 1, 3, 5};
+  Federation federation(
+      seed, {.centers = 3 + static_cast<int>(seed % 3 == 0), .replicas = replicas[seed % 4], .deadline = 4s});
+  simulation::World& world = federation.world();
+  simulation::Random& random = world.random();
+  world.conditions() = {.loss = random.chance(0.5) ? 0.03 : 0,
+                        .duplication = 0.02,
+                        .late = random.chance(0.5) ? 0.01 : 0,
+                        .between_centers = {1ms, 30ms}};
+  Duration at{};
+  for (int snapshot = 1; snapshot <= snapshots; ++snapshot) {
+    at += random.between(0s, 3s);
+    for (const Center& center : federation.membership().centers) {
+      world.after(at + random.between(0s, 200ms), [&, snapshot] { federation.submit(snapshot, center.id); });
+    }
+    for (std::uint64_t faults = random.below(3); faults > 0; --faults) {
+      world.after(at + random.between(0s, 900ms), [&] { strike_anything(federation); });
+    }
+  }
+  world.run_for(at + 10s);
+
+  world.conditions() = {};
+  EXPECT_TRUE(federation.await_ready(120s));
+  for (int snapshot = 1; snapshot <= snapshots; ++snapshot) {
+    const peer::Record record = federation.outcome(snapshot);
+    EXPECT_NE(record.kind_case(), peer::Record::KIND_NOT_SET) << "P4: snapshot " << snapshot << " has no outcome";
+    if (record.has_published()) {
+      federation.audit(snapshot);
+    }
+  }
+  federation.publish(snapshots + 1);
+  world.run_for(10s);
+  for (const ReplicaId id : federation.membership().replicas()) {
+    EXPECT_TRUE(federation.replica(id)->rounds().all_pending().empty());
+  }
+  return world.counters();
+}
+
+simulation::Counters run_minorities(std::uint64_t seed) {
+  Federation federation(seed, {.replicas = seed % 4 == 0 ? 5U : 3U});
+  simulation::World& world = federation.world();
+  simulation::Random& random = world.random();
+  world.conditions() = {.loss = random.chance(0.5) ? 0.01 : 0, .between_centers = {19ms, 21ms}};
+  for (int snapshot = 1; snapshot <= snapshots; ++snapshot) {
+    std::vector<Task> repairs;
+    for (const Center& center : federation.membership().centers) {
+      for (std::uint32_t faults = random.below(center.majority()); faults > 0; --faults) {
+        const ReplicaId id{center.id, static_cast<std::uint32_t>(random.below(center.replicas))};
+        world.after(random.between(0s, 600ms), [&, id] { repairs.push_back(strike_replica(federation, id)); });
+      }
+    }
+    federation.submit_everywhere(snapshot);
+    world.run_for(600ms);
+    federation.outcome(snapshot);
+    for (const Task& repair : repairs) {
+      repair();
+    }
+    EXPECT_TRUE(federation.await_ready(30s));
+    federation.audit(snapshot);
+  }
+  return world.counters();
+}
+
+TEST(RandomFaults, BreakNoPromise) {
+  for_each_seed(run_anything,
+                {"published", "REASON_UNREACHABLE", "REASON_SUPERSEDED", "refused_alone", "fresh_attempt",
+                 "base_replaced", "base_resent", "details_fetched", "request_resent", "hedge_for_silence"});
+}
+
+TEST(RandomFaults, InMinoritiesRefuseNoSnapshot) {
+  for_each_seed(run_minorities, {"hedge_for_silence", "combined_in_place_of_another"});
+}
+
+}  // namespace
+}  // namespace tieline::round::testing

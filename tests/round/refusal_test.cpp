@@ -1,0 +1,215 @@
+// Snapshots that must be refused, with the right reason and exactly the right centers.
+
+#include <gmock/gmock.h>
+
+#include "round/blame.hpp"
+#include "round/phases.hpp"
+
+namespace tieline::round::testing {
+namespace {
+
+using simulation::Machine;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr CenterId absent{2};
+
+void expect_refusal(Federation& federation, int snapshot, peer::Reason reason,
+                    const std::vector<std::uint32_t>& missing) {
+  const peer::Record record = federation.outcome(snapshot);
+  ASSERT_TRUE(record.has_incomplete()) << record.ShortDebugString();
+  EXPECT_EQ(record.incomplete().reason(), reason);
+  EXPECT_THAT(record.incomplete().missing_centers(), ::testing::ElementsAreArray(missing));
+}
+
+class AbsentCenter : public ::testing::TestWithParam<Phase> {
+ protected:
+  AbsentCenter() {
+    spread_out(federation);
+    federation.publish(1);
+  }
+
+  void refuse_then_recover(const Task& leave, const Task& come_back) {
+    federation.on_first(GetParam().match(), [&](ReplicaId, ReplicaId, const auto&) { leave(); });
+    const Duration began = federation.world().elapsed();
+    federation.submit_everywhere(2);
+    expect_refusal(federation, 2, peer::REASON_UNREACHABLE, {raw(absent)});
+    EXPECT_GE(federation.world().elapsed() - began, 10s);
+    EXPECT_LT(federation.world().elapsed() - began, 11s);
+    come_back();
+    EXPECT_LT(federation.publish(3), 3s);
+    federation.audit(1);
+  }
+
+  Federation federation{1, {}};
+};
+
+INSTANTIATE_TEST_SUITE_P(Round, AbsentCenter, ::testing::Values(announcing, base_case, equivalents, outages),
+                         ::testing::PrintToStringParamName());
+
+TEST_P(AbsentCenter, Killed) {
+  refuse_then_recover([&] { federation.each_replica_of(absent, &Machine::crash); },
+                      [&] { federation.each_replica_of(absent, &Machine::start); });
+}
+
+TEST_P(AbsentCenter, Paused) {
+  refuse_then_recover([&] { federation.each_replica_of(absent, &Machine::pause); },
+                      [&] { federation.each_replica_of(absent, &Machine::resume); });
+}
+
+TEST_P(AbsentCenter, CutOff) {
+  refuse_then_recover([&] { federation.cut_off(absent); }, [&] { federation.world().heal(); });
+}
+
+TEST_P(AbsentCenter, Deaf) {
+  refuse_then_recover(
+      [&] {
+        federation.peers().drop_if(
+            [](ReplicaId from, ReplicaId to, const auto&) { return to.center == absent && from.center != absent; });
+      },
+      [&] { federation.peers().drop_if({}); });
+}
+
+TEST_P(AbsentCenter, LeftWithAMinority) {
+  const auto both = [&](void (Machine::*action)()) {
+    (federation.machine({absent, 0}).*action)();
+    (federation.machine({absent, 2}).*action)();
+  };
+  refuse_then_recover([&] { both(&Machine::crash); }, [&] { both(&Machine::start); });
+}
+
+TEST(Refusal, CenterThatSubmitsNothingIsLate) {
+  Federation federation(1, {});
+  federation.submit(1, CenterId{1});
+  federation.submit(1, CenterId{3});
+  federation.world().run_for(1s);
+  const auto pending = federation.replica({CenterId{3}, 1})->rounds().pending(SnapshotId{1});
+  ASSERT_TRUE(pending);
+  EXPECT_THAT(pending->missing, ElementsAre(absent));
+  EXPECT_FALSE(pending->overdue);
+  expect_refusal(federation, 1, peer::REASON_LATE, {2});
+}
+
+TEST(Refusal, MistypedIdCostsOnlyThatId) {
+  Federation federation(1, {});
+  federation.submit(900, absent);
+  federation.publish(1);
+  expect_refusal(federation, 900, peer::REASON_LATE, {1, 3});
+  federation.publish(2);
+}
+
+TEST(Refusal, MeasurementsMoreThanACycleApart) {
+  Federation federation(1, {});
+  federation.submit(1, CenterId{1});
+  federation.submit(1, CenterId{2}, 31s);
+  federation.submit(1, CenterId{3});
+  expect_refusal(federation, 1, peer::REASON_MEASUREMENTS_APART, {});
+}
+
+TEST(Refusal, TieDisagreementNamesTheTie) {
+  Federation federation(1, {});
+  grid::Model model = federation.inputs().models().at(absent);
+  model.grid.ties.front().base_kv *= 2;
+  federation.add_model(absent, model);
+  federation.submit_everywhere(1);
+  expect_refusal(federation, 1, peer::REASON_TIE_DISAGREEMENT, {});
+  EXPECT_THAT(federation.outcome(1).incomplete().disputed_ties(), ElementsAre(raw(model.grid.ties.front().id)));
+}
+
+TEST(Refusal, FullDisksNameTheirCenter) {
+  Federation federation(1, {});
+  federation.on_first(base_solved.match(), [&](ReplicaId, ReplicaId, const auto&) {
+    for (const ReplicaId id : federation.membership().replicas_of(absent)) {
+      federation.machine(id).disk().set_full(true);
+    }
+  });
+  federation.submit_everywhere(1);
+  expect_refusal(federation, 1, peer::REASON_LATE, {2});
+}
+
+TEST(Refusal, UnderOverloadTheNewestIsServedAndTheOvertakenAreSuperseded) {
+  Federation federation(1, {});
+  spread_out(federation);
+  federation.on_first(base_case.match(), [&](ReplicaId, ReplicaId, const auto&) {
+    for (const int snapshot : {4, 2, 6, 3, 5}) {
+      federation.submit_everywhere(snapshot);
+    }
+  });
+  federation.publish(1);
+  federation.audit(6);
+  for (const int snapshot : {2, 3, 4, 5}) {
+    expect_refusal(federation, snapshot, peer::REASON_SUPERSEDED, {});
+  }
+}
+
+TEST(Refusal, SnapshotBelowTheLatestSolutionIsSupersededAtOnce) {
+  Federation federation(1, {});
+  federation.publish(5);
+  federation.submit_everywhere(4);
+  EXPECT_EQ(federation.outcome(4, 2s).incomplete().reason(), peer::REASON_SUPERSEDED);
+}
+
+TEST(Refusal, CutOffCenterRefusesAloneAndBlamesNobodyWhenItReturns) {
+  Federation federation(1, {});
+  federation.cut_off(absent);
+  federation.submit(1, absent);
+  federation.world().run_for(6s);
+  federation.submit(1, CenterId{1});
+  federation.submit(1, CenterId{3});
+  federation.world().run_for(6s);
+  const auto pending = federation.replica({absent, 0})->rounds().pending(SnapshotId{1});
+  ASSERT_TRUE(pending);
+  EXPECT_TRUE(pending->refused);
+  EXPECT_THAT(pending->missing, ElementsAre(CenterId{1}, CenterId{3}));
+  federation.world().heal();
+  expect_refusal(federation, 1, peer::REASON_LATE, {2});
+}
+
+TEST(Refusal, CenterThatSealedStaysPendingWhileCutOff) {
+  Federation federation(1, {});
+  spread_out(federation);
+  CenterId sealer{};
+  federation.on_first(sealed.match(), [&](ReplicaId from, ReplicaId, const auto&) {
+    sealer = from.center;
+    federation.cut_off(sealer);
+  });
+  federation.submit_everywhere(1);
+  federation.world().run_for(20s);
+  const auto pending = federation.replica({sealer, 0})->rounds().pending(SnapshotId{1});
+  ASSERT_TRUE(pending);
+  EXPECT_TRUE(pending->overdue);
+  EXPECT_FALSE(federation.refused_alone(1, sealer));
+  federation.world().heal();
+  federation.world().run_for(5s);
+  EXPECT_FALSE(federation.replica({sealer, 0})->rounds().pending(SnapshotId{1}));
+}
+
+TEST(Refusal, SurvivorOfTwoCentersIsNotBlamedWhenTheOtherReturns) {
+  Federation federation(1, {.centers = 2});
+  federation.each_replica_of(absent, &Machine::crash);
+  federation.submit(1, CenterId{1});
+  federation.world().run_for(15s);
+  EXPECT_TRUE(federation.refused_alone(1, CenterId{1}));
+  federation.each_replica_of(absent, &Machine::start);
+  expect_refusal(federation, 1, peer::REASON_UNREACHABLE, {2});
+  federation.publish(2);
+}
+
+TEST(Blame, OneDissentingReplicaOrCenterAccusesNobody) {
+  const Membership membership{{{CenterId{1}, "a", 3}, {CenterId{2}, "b", 3}, {CenterId{3}, "c", 3}}};
+  Testimonies testimonies;
+  for (const ReplicaId id : membership.replicas()) {
+    testimonies[id].set_witness(true);
+    testimonies[id].set_submitted(true);
+    if (id.center == CenterId{1} || id == ReplicaId{CenterId{2}, 0}) {
+      testimonies[id].add_unreachable(3);
+    }
+  }
+  EXPECT_THAT(blame(testimonies, membership).missing_centers(), IsEmpty());
+  testimonies[{CenterId{2}, 1}].add_unreachable(3);
+  testimonies[{CenterId{2}, 2}].set_witness(false);
+  EXPECT_THAT(blame(testimonies, membership).missing_centers(), ElementsAre(3));
+}
+
+}  // namespace
+}  // namespace tieline::round::testing
