@@ -1,3 +1,5 @@
-add_executable(transport_cost EXCLUDE_FROM_ALL transport_cost.cpp)
-target_include_directories(transport_cost PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(transport_cost PRIVATE tieline_node OpenSSL::SSL)
+foreach(name IN ITEMS behind_bulk transport_cost)
+  add_executable(${name} EXCLUDE_FROM_ALL ${name}.cpp)
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name} PRIVATE tieline_node OpenSSL::SSL)
+endforeach()

@@ -3,7 +3,7 @@ find_package(CLI11 REQUIRED)
 find_package(CURL REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
-tieline_library(cli tieline_node $<TARGET_NAME_IF_EXISTS:tieline_api> $<TARGET_NAME_IF_EXISTS:tieline_synth>
+tieline_library(cli tieline_node tieline_api tieline_synth
   absl::strings absl::time CLI11::CLI11 CURL::libcurl nlohmann_json::nlohmann_json)
 
 add_executable(tieline main.cpp)

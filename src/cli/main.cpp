@@ -18,6 +18,7 @@ void add_commands(CLI::App& app) {
   add_check(app);
 
   // Running replicas.
+  add_node(app);
   add_up(app);
   add_down(app);
   add_demo(app);

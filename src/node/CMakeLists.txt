@@ -14,6 +14,6 @@ add_library(tieline_services STATIC ${services}.pb.cc ${services}.grpc.pb.cc)
 target_link_libraries(tieline_services PUBLIC tieline_proto PkgConfig::grpc)
 
 tieline_library(node tieline_base tieline_services
-  $<TARGET_NAME_IF_EXISTS:tieline_grid> $<TARGET_NAME_IF_EXISTS:tieline_solver> $<TARGET_NAME_IF_EXISTS:tieline_ledger>
-  $<TARGET_NAME_IF_EXISTS:tieline_store> $<TARGET_NAME_IF_EXISTS:tieline_round>
+  tieline_grid tieline_solver tieline_ledger
+  tieline_store tieline_round
   PkgConfig::prometheus tomlplusplus::tomlplusplus)

@@ -52,14 +52,16 @@ ledger::Ledger::Events Replica::ledger_events() {
               [this](const ledger::Entry& entry) {
                 rounds_->decided(entry);
                 tell(&Observer::decided, entry);
-              }};
+              },
+          .counted = [this](std::string_view what) { tell(&Observer::counted, what); }};
 }
 
 store::Vault::Events Replica::vault_events() {
   return {
       .healthy = [this] { start_when_caught_up(); },
       .confirmed = [this](SnapshotId snapshot, const Digest& submission) { rounds_->confirmed(snapshot, submission); },
-      .model = [this](const Digest& model) { rounds_->model(model); }};
+      .model = [this](const Digest& model) { rounds_->model(model); },
+      .counted = [this](std::string_view what) { tell(&Observer::counted, what); }};
 }
 
 round::Rounds::Events Replica::round_events() {

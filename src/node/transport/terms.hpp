@@ -28,7 +28,7 @@ std::string stated_version(const std::multimap<grpc::string_ref, grpc::string_re
 
 inline constexpr auto connection_options = std::to_array<std::pair<const char*, int>>({
     // A stream has no deadline. Pings stand in for one: they find a paused or vanished peer, whose socket stays open.
-    {GRPC_ARG_KEEPALIVE_TIME_MS, 5000},
+    {GRPC_ARG_KEEPALIVE_TIME_MS, 10000},
     {GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 10000},
     {GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, 1},
     {GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0},
