@@ -59,7 +59,8 @@ std::optional<fs::path> config_of(pid_t pid) {
     std::signal(SIGHUP, SIG_IGN);
     dup2(log, STDOUT_FILENO);
     dup2(log, STDERR_FILENO);
-    dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
+    close(STDIN_FILENO);
+    open("/dev/null", O_RDONLY);  // It takes the lowest free descriptor.
   }
   closefrom(STDERR_FILENO + 1);
   sigset_t none;

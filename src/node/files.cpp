@@ -12,10 +12,8 @@ void replace_file(const std::filesystem::path& file, std::string_view text, File
   const std::filesystem::path draft = file.string() + ".new";
   write_file(draft, text, mode);
   const int descriptor = ::open(draft.c_str(), O_RDONLY | O_CLOEXEC);
-  const int cause = ::fsync(descriptor) == 0 ? 0 : errno;
-  ::close(descriptor);
-  if (cause != 0) {
-    throw std::system_error(cause, std::generic_category(), file.string());
+  if (descriptor < 0 || ::fsync(descriptor) != 0 || ::close(descriptor) != 0) {
+    throw std::system_error(errno, std::generic_category(), file.string());
   }
   std::filesystem::rename(draft, file);
 }

@@ -25,11 +25,13 @@ constexpr unsigned first_ephemeral_port = 32768;
 bool ports_are_free(unsigned first, unsigned count) {
   using boost::asio::ip::tcp;
   boost::asio::io_context context;
-  boost::system::error_code taken;
-  for (unsigned port = first; port < first + count && !taken; ++port) {
-    tcp::acceptor(context, tcp::v4()).bind({tcp::v4(), static_cast<std::uint16_t>(port)}, taken);
+  for (unsigned port = first; port < first + count; ++port) {
+    if (boost::system::error_code taken;
+        tcp::acceptor(context, tcp::v4()).bind({tcp::v4(), static_cast<std::uint16_t>(port)}, taken)) {
+      return false;
+    }
   }
-  return !taken;
+  return true;
 }
 
 // At random, so that federations split before either runs are unlikely to meet.

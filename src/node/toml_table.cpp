@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/check.hpp"
 #include "node/files.hpp"
@@ -75,7 +76,7 @@ std::int64_t TomlTable::integer(std::string_view key, std::int64_t least, std::i
 
 double TomlTable::number(std::string_view key, double least, double most) const {
   const auto value = at(key, toml::node_type::floating_point, "a number").value<double>();
-  if (!(value >= least && value <= most)) {
+  if (!value || std::isnan(*value) || *value < least || *value > most) {
     refuse(key, fmt::format("must be from {} to {}", least, most));
   }
   return *value;

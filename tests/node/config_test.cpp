@@ -42,9 +42,11 @@ TEST(Config, SiblingsShareSecretsThatOtherCentersAndUsersDoNotHave) {
   EXPECT_NE(scratch.config(a0).center_key, scratch.config(b0).center_key);
   EXPECT_NE(scratch.config(a0).tokens.at(Role::read), scratch.config(a0).tokens.at(Role::submit));
   for (const fs::directory_entry& file : fs::directory_iterator(scratch.center(a0.center) / "keys")) {
-    EXPECT_TRUE(file.path().extension() == ".pem" || file.status().permissions() == fs::perms{0600}) << file;
+    EXPECT_TRUE(file.path().extension() == ".pem" ||
+                file.status().permissions() == (fs::perms::owner_read | fs::perms::owner_write))
+        << file;
   }
-  fs::permissions(scratch.center(a0.center) / "keys/center.key", fs::perms{0644});
+  fs::permissions(scratch.center(a0.center) / "keys/center.key", fs::perms::others_read, fs::perm_options::add);
   EXPECT_THAT([&] { return scratch.config(a0); }, ThrowsMessage<InputError>(HasSubstr("chmod 600")));
 }
 

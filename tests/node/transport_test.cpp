@@ -126,7 +126,8 @@ TEST_F(TransportTest, OnlyBytesToOtherCentersCountAsTheFederations) {
 TEST_F(TransportTest, AHundredMegabytesArriveWhole) {
   start(b0);
   ASSERT_TRUE(start(a0).reaches(b0));
-  std::string bulk(100'000'000, 0);
+  std::string bulk;
+  bulk.resize(100'000'000);
   for (std::size_t index = 0; index < bulk.size(); ++index) {
     bulk[index] = static_cast<char>(index % 251);
   }

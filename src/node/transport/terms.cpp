@@ -1,7 +1,5 @@
 #include "node/transport/terms.hpp"
 
-#include <grpcpp/support/string_ref.h>
-
 #include <algorithm>
 
 namespace tieline::node {

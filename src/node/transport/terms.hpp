@@ -3,6 +3,7 @@
 // What both ends of a connection agree on.
 
 #include <grpc/grpc.h>
+#include <grpcpp/support/string_ref.h>
 
 #include <array>
 #include <map>
@@ -10,10 +11,6 @@
 #include <utility>
 
 #include "node/transport/framing.hpp"
-
-namespace grpc {
-class string_ref;
-}
 
 namespace tieline::node {
 
