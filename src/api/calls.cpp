@@ -118,6 +118,7 @@ void Calls::snapshot(Request& request, const Respond& respond) {
                  }));
 }
 
+template <typename Render>
 void Calls::read(const Request& request, const Respond& respond, Render render) {
   const bool allow_stale = request.query.flag("allow_stale").value_or(false);
   auto answer = [self = shared_from_this(), respond, render = std::move(render)](const node::SolutionRead& read) {

@@ -29,9 +29,8 @@ class Calls : public std::enable_shared_from_this<Calls> {
   void metrics(Request& request, const Respond& respond);
 
  private:
-  /// Gives the members that follow the age in the answer, up to its closing brace.
-  using Render = std::function<void(const std::shared_ptr<const node::Solution>&, node::Answered<Text>)>;
-
+  /// `render(solution, done)` gives the members that follow the age in the answer, up to its closing brace.
+  template <typename Render>
   void read(const Request& request, const Respond& respond, Render render);
   Response event_piece(std::string text, ledger::Slot last);
 

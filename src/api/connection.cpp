@@ -11,6 +11,7 @@
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
 #include <limits>
+#include <tuple>
 
 namespace tieline::api {
 namespace {
@@ -262,7 +263,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
 
 void serve_connection(asio::ip::tcp::socket socket, const std::shared_ptr<Hub>& hub) {
   error_code ignored;
-  socket.set_option(asio::ip::tcp::no_delay(true), ignored);
+  std::ignore = socket.set_option(asio::ip::tcp::no_delay(true), ignored);
   beast::tcp_stream stream(std::move(socket));
   if (hub->tls) {
     using Secure = beast::ssl_stream<beast::tcp_stream>;

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cmath>
 #include <limits>
 
 #include "api/json_writer.hpp"
@@ -109,7 +110,7 @@ std::optional<Duration> Query::seconds(const std::string& name, std::chrono::sec
     return std::nullopt;
   }
   const double seconds = parse_number<double>(*value).value_or(-1);
-  if (!(seconds >= 0 && seconds <= static_cast<double>(most.count()))) {
+  if (std::isnan(seconds) || seconds < 0 || seconds > static_cast<double>(most.count())) {
     reject(name, *value, fmt::format("from 0 to {} seconds", most.count()));
   }
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));

@@ -23,7 +23,7 @@ function outageCell(row) {
 const outageColumn = { title: "Outage", value: label, cell: outageCell };
 const tables = {
   violations: new Table(byId("violations"), {
-    title: "Violations in this center", columns: [...violationColumns, outageColumn], sortBy: 0, pageSize: 16,
+    title: "Violations in this center", columns: [...violationColumns, outageColumn], sortBy: 0, pageSize: 14,
     text: (found) => `${elementName(found)} ${found.kind} ${searchText(found)} ${found.isNew ? "new" : ""}`,
     none: "None in the base case or after any solved outage.",
   }),

@@ -54,18 +54,19 @@ function corridorsOf(ties, names) {
 function drawCorridor(corridor, points, names, heaviestMw) {
   const ends = corridor.mw >= 0 ? corridor.ends : [...corridor.ends].reverse();
   const [from, to] = ends.map((index) => points[index]);
-  const along = (share) => ({ x: from.x + share * (to.x - from.x), y: from.y + share * (to.y - from.y) });
   const degrees = (Math.atan2(to.y - from.y, to.x - from.x) * 180) / Math.PI;
   const mw = count(Math.round(Math.abs(corridor.mw)));
   const level = levelOf(corridor.loading);
   const worst = corridor.loading < 0 ? "unrated" : `${fixed(corridor.loading, 0)}%`;
-  const [arrow, label] = [along(0.64), along(0.42)];
+  const arrow = { x: (from.x + to.x) / 2, y: (from.y + to.y) / 2 };
+  const label = { x: arrow.x, y: arrow.y - 14 };
   return {
     line: svg("g", { class: `corridor ${level}` },
       svg("title", {}, `${names[ends[0]]} to ${names[ends[1]]}: ${mw} MW over ${corridor.ties} ties, the most loaded ${worst}`),
       svg("line", { x1: from.x, y1: from.y, x2: to.x, y2: to.y, "stroke-width": 1 + (3.5 * Math.abs(corridor.mw)) / heaviestMw }),
       svg("polygon", { points: "7,0 -5,6 -5,-6", transform: `translate(${arrow.x} ${arrow.y}) rotate(${degrees})` })),
-    label: svg("g", { class: `corridor ${level}` }, svg("text", label, level ? `${mw} · ${worst}` : mw)),
+    label: svg("g", { class: `corridor ${level}` }, svg("text", label, mw),
+      svg("text", { x: arrow.x, y: arrow.y + 14 }, level ? worst : "")),
   };
 }
 
@@ -77,7 +78,7 @@ function drawCenter(center, point, own) {
   const listTies = (event) => {
     if (event.type === "click" || event.key === "Enter" || event.key === " ") {
       event.preventDefault();
-      table.find(`${center.center} `);
+      table.find(center.center);
       table.search.focus();
     }
   };

@@ -3,6 +3,12 @@ import { count, html, redraw } from "./dom.js";
 const collator = new Intl.Collator("en", { numeric: true });
 const compare = (a, b) => (typeof a === "string" ? collator.compare(a, b) : a - b);
 
+/** A number matches only as a whole, so that "area-1" does not find area-12, nor "12" a key with those digits. */
+function pattern(word) {
+  const literal = word.replace(/\W/g, "\\$&");
+  return new RegExp(`${/^\d/.test(word) ? "(?<![\\da-f])" : ""}${literal}${/\d$/.test(word) ? "(?![\\da-f])" : ""}`, "i");
+}
+
 /**
  * A table that sorts, searches and pages. Only one page is ever in the document, however long the list.
  *
@@ -54,11 +60,10 @@ export class Table {
     this.show(this.#rows, this.emptyText);
   }
 
-  /** Every word must occur. A word that ends in a space must end there, so "area-1 " does not find area-12. */
   #filter() {
-    const wanted = this.search.value.toLowerCase().match(/\S+ ?/g);
-    const fits = (text) => wanted.every((word) => text.includes(word));
-    this.#found = wanted ? this.#rows.filter((row) => fits(`${this.text(row)} `.toLowerCase())) : this.#rows;
+    const wanted = this.search.value.match(/\S+/g)?.map(pattern);
+    const fits = (text) => wanted.every((word) => word.test(text));
+    this.#found = wanted ? this.#rows.filter((row) => fits(this.text(row))) : this.#rows;
     this.#turn(0);
   }
 

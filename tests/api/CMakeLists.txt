@@ -1,0 +1,1 @@
+tieline_tests(api tieline_cli tieline_simulation)

@@ -1,0 +1,331 @@
+// The desk over real replicas in the simulator: three centers of three, round a ring of six buses and a spur.
+
+#include "node/desk.hpp"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "grid/matpower.hpp"
+#include "grid/outages.hpp"
+#include "grid/split.hpp"
+#include "node/replica.hpp"
+#include "simulation/network.hpp"
+
+namespace tieline::node {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using Stage = SnapshotState::Stage;
+
+constexpr ReplicaId first{CenterId{1}, 0};
+constexpr ReplicaId second{CenterId{1}, 1};
+constexpr ReplicaId third{CenterId{1}, 2};
+
+grid::Grid ring() {
+  grid::Grid whole;
+  for (int index = 0; index < 7; ++index) {
+    const bool plant = index % 2 == 0 && index < 6;
+    whole.buses.push_back({.number = index + 1,
+                           .type = plant ? grid::BusType::pv : grid::BusType::pq,
+                           .pd_mw = plant ? 0.0 : 40.0,
+                           .area = index / 2 % 3 + 1,
+                           .base_kv = 230});
+    whole.branches.push_back({.element = index + 1,
+                              .from = index,
+                              .to = index < 6 ? (index + 1) % 6 : 0,
+                              .circuit = {.r_pu = 0.01, .x_pu = 0.1}});
+    if (plant) {
+      whole.generators.push_back(
+          {.element = index / 2 + 1, .bus = index, .pg_mw = 54, .qmax_mvar = 200, .qmin_mvar = -200, .pmax_mw = 300});
+    }
+  }
+  whole.buses.front().type = grid::BusType::reference;
+  return whole;
+}
+
+template <typename Value>
+std::optional<Obstacle> obstacle(const Answer<Value>& answer) {
+  const auto* refusal = std::get_if<Refusal>(&answer);
+  return refusal != nullptr ? std::optional(refusal->obstacle) : std::nullopt;
+}
+
+template <typename Value>
+Value value(Answer<Value> answer) {
+  if (const auto* refusal = std::get_if<Refusal>(&answer)) {
+    throw std::runtime_error("refused: " + refusal->message);
+  }
+  return std::get<Value>(std::move(answer));
+}
+
+class DeskTest : public testing::Test {
+ protected:
+  struct Program {
+    Program(Replica::Setup setup, Replica::Ports ports)
+        : replica(std::move(setup), ports), desk(Desk::create(replica)) {}
+    Replica replica;
+    std::unique_ptr<Desk> desk;
+  };
+
+  void SetUp() override {
+    for (std::uint32_t id = 1; id <= 3; ++id) {
+      membership.centers.push_back({CenterId{id}, fmt::format("area-{}", id), 3});
+    }
+    for (const ReplicaId id : membership.replicas()) {
+      world.machine(id).install([this, id] { return boot(id); });
+      world.machine(id).start();
+    }
+    await_health();
+    for (const auto& [center, model] : models) {
+      versions[center] = value(register_model({center, 0}, model));
+    }
+    world.run_for(1min);
+  }
+
+  std::shared_ptr<void> boot(ReplicaId id) {
+    simulation::Machine& machine = world.machine(id);
+    auto program =
+        std::make_shared<Program>(Replica::Setup{.self = id,
+                                                 .membership = membership,
+                                                 .center_key = fmt::format("key {}", raw(id.center)),
+                                                 .retention = {.detail_age = 1h}},
+                                  Replica::Ports{machine, machine.disk(), peers.link(id), siblings.link(id)});
+    const auto receive = [replica = &program->replica](ReplicaId from, const auto& message) {
+      replica->receive(from, message);
+    };
+    peers.listen(id, receive);
+    siblings.listen(id, receive);
+    desks[id] = program->desk.get();
+    return program;
+  }
+
+  void await_health() {
+    const auto healthy = [](const auto& entry) { return entry.second->healthy(); };
+    ASSERT_TRUE(world.run_until([&] { return std::ranges::all_of(desks, healthy); }, 2min));
+  }
+
+  /// Runs the world until the desk has answered.
+  template <typename Value, typename... Parameters, typename... Arguments>
+  Answer<Value> ask(ReplicaId at, void (Desk::*call)(Parameters...), const Arguments&... arguments) {
+    auto answer = std::make_shared<std::optional<Answer<Value>>>();
+    (desks.at(at)->*call)(arguments..., [answer](Answer<Value> given) {
+      EXPECT_FALSE(answer->has_value()) << "answered twice";
+      *answer = std::move(given);
+    });
+    world.run_until([&] { return answer->has_value(); }, 5min);
+    return answer->value();
+  }
+
+  Answer<std::string> register_model(ReplicaId at, const grid::Model& model) {
+    return ask<std::string>(at, &Desk::register_model,
+                            ModelFiles{.case_text = grid::write_matpower(model.grid, ""),
+                                       .outages_text = grid::write_outages(model.outages, model.grid)});
+  }
+
+  SnapshotFile file(CenterId center, std::uint64_t id) {
+    const grid::Grid& part = models.at(center).grid;
+    return {.snapshot = SnapshotId{id},
+            .measured_at = world.machine({center, 0}).wall_time() - raw(center) * 2s,
+            .text = grid::write_snapshot(grid::split_snapshot(whole, {}, part), part, grid::Coverage::whole)};
+  }
+
+  Answer<std::string> submit(ReplicaId at, const SnapshotFile& file) {
+    return ask<std::string>(at, &Desk::submit, file);
+  }
+  Answer<SnapshotState> state(ReplicaId at, std::uint64_t id, Duration wait = 0s) {
+    return ask<SnapshotState>(at, &Desk::snapshot, SnapshotId{id}, wait);
+  }
+  Answer<SolutionRead> solution(ReplicaId at, std::uint64_t id) {
+    return ask<SolutionRead>(at, &Desk::solution, SnapshotId{id});
+  }
+  Answer<SolutionRead> latest(ReplicaId at, bool allow_stale = false) {
+    return ask<SolutionRead>(at, &Desk::latest, allow_stale);
+  }
+  Answer<AreaRead> area(ReplicaId at, std::uint64_t id, std::optional<solver::OutageKey> outage = {}) {
+    return ask<AreaRead>(at, &Desk::area, value(solution(at, id)).solution, outage);
+  }
+
+  void publish(std::uint64_t id) {
+    for (const Center& center : membership.centers) {
+      value(submit({center.id, 0}, file(center.id, id)));
+    }
+    ASSERT_EQ(value(state(first, id, 1min)).stage, Stage::published);
+  }
+
+  void keep_ledger_from(ReplicaId laggard) {
+    peers.drop_if([laggard](ReplicaId, ReplicaId to, const wire::PeerEnvelope& envelope) {
+      return to == laggard && envelope.has_ledger();
+    });
+  }
+
+  const grid::Grid whole = ring();
+  const std::map<CenterId, grid::Model> models = grid::split(whole, grid::all_single_outages(whole));
+  Membership membership;
+  std::map<CenterId, std::string> versions;
+  std::map<ReplicaId, Desk*> desks;
+  simulation::World world{7};
+  simulation::Network<wire::PeerEnvelope> peers{world};
+  simulation::Network<wire::CenterEnvelope> siblings{world};
+};
+
+TEST_F(DeskTest, EveryReplicaReadsTheSameSolutionAndItsOwnArea) {
+  EXPECT_EQ(obstacle(latest(first)), Obstacle::not_found);
+  publish(5);
+  const SolutionRead expected = value(latest(first));
+  EXPECT_EQ(expected.solution->assessment.outages_size(), 10);
+  for (const ReplicaId id : membership.replicas()) {
+    ASSERT_EQ(value(state(id, 5, 1min)).stage, Stage::published);
+    const SolutionRead read = value(solution(id, 5));
+    EXPECT_EQ(read.solution->digest, expected.solution->digest);
+    EXPECT_EQ(read.solution->assessment.SerializeAsString(), expected.solution->assessment.SerializeAsString());
+    EXPECT_EQ(value(area(id, 5)).report->buses.front().bus, 2 * raw(id.center) - 1);
+  }
+  EXPECT_EQ(obstacle(solution(first, 4)), Obstacle::not_found);
+}
+
+TEST_F(DeskTest, AgeCountsFromTheOldestAreaAndIsNeverNegative) {
+  publish(1);
+  EXPECT_NEAR(value(solution(first, 1)).age_s, 6.5, 0.5);
+  world.run_for(100s);
+  EXPECT_NEAR(value(latest(first)).age_s, 106.5, 0.5);
+  world.machine(first).jump_wall_clock(-1h);
+  EXPECT_EQ(value(latest(first)).age_s, 0);
+}
+
+TEST_F(DeskTest, ARetryAtASiblingIsTheSameSubmissionAndAnyChangeConflicts) {
+  const SnapshotFile original = file(first.center, 1);
+  EXPECT_EQ(value(submit(first, original)), versions[first.center]);
+  SnapshotFile named = original;
+  named.model_version = versions[first.center];
+  EXPECT_EQ(value(submit(second, named)), versions[first.center]);
+
+  std::vector<SnapshotFile> others(3, original);
+  others[0].measured_at -= 1ms;
+  others[1].partial = true;
+  others[2].text.insert(others[2].text.find("end,"), "bus,2,bs,1\n");
+  for (const SnapshotFile& other : others) {
+    EXPECT_EQ(obstacle(submit(third, other)), Obstacle::conflict);
+  }
+}
+
+TEST_F(DeskTest, BadInputStoresNothing) {
+  const SnapshotFile good = file(first.center, 1);
+  std::vector<SnapshotFile> bad(4, good);
+  bad[0].measured_at += 1min;
+  bad[1].text.resize(good.text.find("end,"));
+  bad[2].text = "table,element,field,value\nend,,,\n";
+  bad[3].model_version = "0123456789ab";
+  for (const SnapshotFile& each : bad) {
+    EXPECT_EQ(obstacle(submit(first, each)), Obstacle::bad_input);
+  }
+  EXPECT_EQ(obstacle(register_model(first, models.at(CenterId{2}))), Obstacle::bad_input);
+  EXPECT_EQ(obstacle(state(first, 1, 5s)), Obstacle::not_found);
+  EXPECT_EQ(value(submit(first, good)), versions[first.center]);
+}
+
+TEST_F(DeskTest, ASecondModelAtASiblingMakesTheVersionRequired) {
+  value(submit(first, file(first.center, 1)));
+  grid::Model changed = models.at(first.center);
+  EXPECT_EQ(value(register_model(second, changed)), versions[first.center]);
+  changed.grid.branches.front().circuit.x_pu *= 2;
+  const std::string version = value(register_model(second, changed));
+
+  SnapshotFile next = file(first.center, 2);
+  EXPECT_THAT(std::get<Refusal>(submit(first, next)).message, HasSubstr(version));
+  next.model_version = version;
+  EXPECT_EQ(value(submit(first, next)), version);
+}
+
+TEST_F(DeskTest, ALaggingReplicaNeverDeniesWhatASiblingHasShown) {
+  publish(1);
+  world.run_for(1s);
+  keep_ledger_from(third);
+  publish(2);
+  EXPECT_EQ(obstacle(solution(third, 2)), Obstacle::unavailable);
+  EXPECT_EQ(obstacle(latest(third)), Obstacle::unavailable);
+  const SolutionRead stale = value(latest(third, true));
+  EXPECT_TRUE(stale.possibly_stale);
+  EXPECT_EQ(stale.solution->record.snapshot(), 1);
+
+  peers.drop_if({});
+  const SolutionRead fresh = value(latest(third));
+  EXPECT_FALSE(fresh.possibly_stale);
+  EXPECT_EQ(fresh.solution->record.snapshot(), 2);
+}
+
+TEST_F(DeskTest, AReplicaWithoutItsSiblingsServesByIdButIsNotSureOfTheLatest) {
+  publish(1);
+  world.run_for(1s);
+  world.machine(first).pause();
+  world.machine(second).pause();
+  EXPECT_EQ(value(solution(third, 1)).solution->record.snapshot(), 1);
+  EXPECT_EQ(obstacle(latest(third)), Obstacle::unavailable);
+  EXPECT_EQ(obstacle(solution(third, 2)), Obstacle::unavailable);
+  EXPECT_TRUE(value(latest(third, true)).possibly_stale);
+  EXPECT_EQ(obstacle(submit(third, file(third.center, 2))), Obstacle::unavailable);
+}
+
+TEST_F(DeskTest, ACenterCutOffFromTheOthersIsStillSureOfItsLatest) {
+  publish(1);
+  world.run_for(1s);
+  world.partition(membership.replicas_of(CenterId{1}), membership.replicas_of(CenterId{2}));
+  world.partition(membership.replicas_of(CenterId{1}), membership.replicas_of(CenterId{3}));
+  value(submit(first, file(first.center, 2)));
+  const SnapshotState refused = value(state(first, 2, 2min));
+  EXPECT_EQ(refused.stage, Stage::incomplete);
+  EXPECT_THAT(refused.missing, ElementsAre(CenterId{2}, CenterId{3}));
+  EXPECT_EQ(value(latest(second)).solution->record.snapshot(), 1);
+}
+
+TEST_F(DeskTest, ARestartedReplicaRefusesUntilItHasCaughtUp) {
+  publish(1);
+  world.machine(first).restart();
+  EXPECT_EQ(obstacle(solution(first, 1)), Obstacle::unavailable);
+  await_health();
+  EXPECT_EQ(value(latest(first)).solution->record.snapshot(), 1);
+}
+
+TEST_F(DeskTest, OutcomesComeInOrderAndNameWhoIsMissing) {
+  publish(1);
+  value(submit(first, file(CenterId{1}, 2)));
+  value(submit({CenterId{3}, 1}, file(CenterId{3}, 2)));
+  const SnapshotState pending = value(state(first, 2, 1s));
+  EXPECT_EQ(pending.stage, Stage::pending);
+  EXPECT_THAT(pending.missing, ElementsAre(CenterId{2}));
+
+  using States = std::vector<SnapshotState>;
+  const States held = value(ask<States>(second, &Desk::outcomes, desks[second]->position(), Duration(2min)));
+  ASSERT_EQ(held.size(), 1);
+  EXPECT_EQ(held[0].stage, Stage::incomplete);
+  EXPECT_THAT(held[0].missing, ElementsAre(CenterId{2}));
+  EXPECT_EQ(obstacle(solution(second, 2)), Obstacle::not_found);
+
+  publish(3);
+  std::vector<std::uint64_t> ids;
+  for (const SnapshotState& each : value(ask<States>(first, &Desk::outcomes, ledger::Slot{0}, Duration(0)))) {
+    ids.push_back(raw(each.snapshot));
+  }
+  EXPECT_THAT(ids, ElementsAre(1, 2, 3));
+}
+
+TEST_F(DeskTest, TheStateAfterAnOutageExpiresAndTheBaseCaseStays) {
+  publish(1);
+  const AreaRead base = value(area(first, 1));
+  const auto& outages = base.solver->model().outages;
+  const solver::OutageKey spur =
+      base.solver->keys()[std::ranges::find(outages, "branch-7", &grid::Outage::id) - outages.begin()];
+  EXPECT_EQ(value(area(first, 1, spur)).report->lost_load_mw, 40);
+  EXPECT_EQ(obstacle(area(first, 1, solver::OutageKey{1})), Obstacle::not_found);
+
+  world.run_for(90min);
+  EXPECT_EQ(obstacle(area(first, 1, spur)), std::nullopt) << "the latest solution never expires";
+  publish(2);
+  world.run_for(1min);
+  EXPECT_EQ(obstacle(area(first, 1, spur)), Obstacle::expired);
+  EXPECT_EQ(value(area(first, 1)).report->lost_load_mw, 0);
+}
+
+}  // namespace
+}  // namespace tieline::node

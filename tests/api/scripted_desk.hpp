@@ -1,0 +1,32 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "node/desk.hpp"
+
+namespace tieline::api {
+
+class ScriptedDesk : public node::Desk {
+ public:
+  template <typename Value>
+  using Answered = node::Answered<Value>;
+
+  MOCK_METHOD(void, decided, (const ledger::Entry&), (override));
+  MOCK_METHOD(void, refused, (SnapshotId), (override));
+  MOCK_METHOD(void, finished, (const round::Timeline&), (override));
+  MOCK_METHOD(bool, healthy, (), (const, override));
+  MOCK_METHOD(void, overview, (std::function<void(node::Overview)>), (override));
+  MOCK_METHOD(void, register_model, (node::ModelFiles, Answered<std::string>), (override));
+  MOCK_METHOD(void, submit, (node::SnapshotFile, Answered<std::string>), (override));
+  MOCK_METHOD(void, snapshot, (SnapshotId, Duration, Answered<node::SnapshotState>), (override));
+  MOCK_METHOD(void, outcomes, (ledger::Slot, Duration, Answered<std::vector<node::SnapshotState>>), (override));
+  MOCK_METHOD(ledger::Slot, position, (), (const, override));
+  MOCK_METHOD(void, latest, (bool, Answered<node::SolutionRead>), (override));
+  MOCK_METHOD(void, solution, (SnapshotId, Answered<node::SolutionRead>), (override));
+  MOCK_METHOD(void, area,
+              (std::shared_ptr<const node::Solution>, std::optional<solver::OutageKey>, Answered<node::AreaRead>),
+              (override));
+  MOCK_METHOD(double, age_s, (const peer::Published&), (const, override));
+};
+
+}  // namespace tieline::api

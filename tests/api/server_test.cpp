@@ -1,0 +1,342 @@
+// The HTTP server and client on real sockets, in front of a scripted desk.
+
+#include "api/server.hpp"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <cmath>
+#include <future>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <thread>
+
+#include "api/assets.hpp"
+#include "api/connection.hpp"
+#include "api/router.hpp"
+#include "api/scripted_desk.hpp"
+#include "cli/client.hpp"
+#include "node/certificates.hpp"
+#include "node/threaded_runtime.hpp"
+
+namespace tieline::api {
+namespace {
+
+using namespace std::chrono_literals;
+using Json = nlohmann::json;
+using Socket = boost::asio::ip::tcp::iostream;
+using testing::_;
+using testing::HasSubstr;
+using testing::InvokeArgument;
+using testing::Return;
+
+constexpr const char* put_target = "/v1/snapshots/7?measured_at=2020-01-01T00:00:00Z";
+
+std::string line_of(Socket& socket) {
+  std::string line;
+  std::getline(socket, line);
+  return line;
+}
+
+class ServerTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    config.federation.membership.centers = {{CenterId{1}, "north", 3}, {CenterId{2}, "south", 3}};
+    config.self = {CenterId{1}, 0};
+    config.http.host = "127.0.0.1";
+    config.tokens = {{node::Role::read, "reader"}, {node::Role::submit, "submitter"}, {node::Role::admin, "keeper"}};
+    ON_CALL(desk, healthy).WillByDefault(Return(true));
+    ON_CALL(desk, submit).WillByDefault(InvokeArgument<1>(std::string("v1")));
+    start();
+    protocol = std::thread([this] { runtime.run(); });
+  }
+
+  void TearDown() override {
+    server.reset();
+    runtime.stop();
+    protocol.join();
+  }
+
+  void start() {
+    server = Server::start(
+        {config, desk, runtime, [this](Task task) { runtime.post(std::move(task)); }, [] { return "up 1\n"; }});
+  }
+
+  cli::Client client(const std::string& token) {
+    return cli::Client({fmt::format("http://127.0.0.1:{}", server->port()), token});
+  }
+  cli::Response get(const std::string& path) { return client("reader").get(path); }
+  cli::Response put(const std::string& token, const std::string& path) {
+    return client(token).send("PUT", path, "text/csv", "rows");
+  }
+
+  Socket connect(const std::string& text) {
+    Socket socket("127.0.0.1", std::to_string(server->port()));
+    socket.expires_after(1min);
+    socket << text << std::flush;
+    return socket;
+  }
+
+  static std::string head(std::string_view method, std::string_view target, std::string_view more) {
+    return fmt::format("{} {} HTTP/1.1\r\nAuthorization: Bearer submitter\r\n{}\r\n", method, target, more);
+  }
+
+  /// Four outages: plain, islanding, without a solution, and overloading tie 9.
+  void script_solution() {
+    auto solution = std::make_shared<node::Solution>();
+    solution->record.set_snapshot(7);
+    solution->record.add_areas()->set_center(1);
+    solution->assessment.add_ties()->set_p_from_mw(0.1 + 0.2);
+    solution->assessment.mutable_ties(0)->set_mismatch_pu(std::nan(""));
+    for (std::uint32_t key = 0; key < 4; ++key) {
+      peer::OutageResult& outage = *solution->assessment.add_outages();
+      outage.set_key(key + 10);
+      outage.set_center(1 + key / 2);
+      outage.set_islanding(key == 1);
+      outage.set_no_solution(key == 2 ? peer::REASON_SHORTFALL : peer::REASON_NONE);
+    }
+    solution->assessment.mutable_outages(3)->add_overloaded_ties(9);
+    ON_CALL(desk, solution).WillByDefault(InvokeArgument<1>(node::SolutionRead{solution}));
+  }
+
+  node::NodeConfig config;
+  node::ThreadedRuntime runtime{2};
+  testing::NiceMock<ScriptedDesk> desk;
+  std::unique_ptr<Server> server;
+  std::thread protocol;
+};
+
+TEST_F(ServerTest, EachCallNeedsItsRole) {
+  EXPECT_CALL(desk, submit).Times(2);
+  EXPECT_EQ(client("").get("/v1/health").status, 200);
+  for (const char* stranger : {"", "reade", "readers", "READER"}) {
+    EXPECT_EQ(client(stranger).get("/metrics").status, 401);
+    EXPECT_EQ(client(stranger).get("/v1/solutions/latest").status, 401);
+  }
+  EXPECT_EQ(get("/metrics").body, "up 1\n");
+  EXPECT_EQ(put("reader", put_target).status, 403);
+  EXPECT_EQ(put("submitter", put_target).status, 200);
+  EXPECT_EQ(put("keeper", put_target).status, 200);
+  EXPECT_THAT(client("submitter").send("POST", "/v1/models", "application/json", "{}").message(), HasSubstr("admin"));
+}
+
+TEST_F(ServerTest, AnUnhealthyReplicaAnswers503) {
+  ON_CALL(desk, healthy).WillByDefault(Return(false));
+  ON_CALL(desk, overview).WillByDefault(InvokeArgument<0>(node::Overview{}));
+  for (const char* path : {"/v1/health", "/v1/events", "/v1/status"}) {
+    const cli::Response response = get(path);
+    EXPECT_EQ(response.status, 503);
+    EXPECT_THAT(response.message(), HasSubstr("not caught up"));
+  }
+}
+
+TEST_F(ServerTest, EverySpellingOfOneTimeIsTheSameSubmission) {
+  const WallTime expected(1577836800s + 250ms);
+  EXPECT_CALL(desk, submit(testing::Field(&node::SnapshotFile::measured_at, expected), _)).Times(4);
+  for (const char* time : {"2020-01-01T00:00:00.25Z", "2020-01-01T01:00:00.250+01:00",
+                           "2020-01-01T01%3A00%3A00.25%2B01%3A00", "2019-12-31t19:00:00.2500001-05:00"}) {
+    EXPECT_EQ(put("submitter", fmt::format("/v1/snapshots/7?measured_at={}", time)).status, 200) << time;
+  }
+}
+
+TEST_F(ServerTest, ABadRequestIsRefusedByName) {
+  EXPECT_CALL(desk, submit).Times(0);
+  const std::map<std::string, std::string> puts = {{"/v1/snapshots/7", "measured_at is required"},
+                                                   {"/v1/snapshots/7?measured_at=2020-01-01T00:00:00", "zone"},
+                                                   {"/v1/snapshots/7?measured_at=2020-02-30T00:00:00Z", "RFC 3339"},
+                                                   {std::string(put_target) + "&partal=true", "partal"},
+                                                   {std::string(put_target) + "&partial=maybe", "true or false"},
+                                                   {"/v1/snapshots/0", "positive"},
+                                                   {"/v1/snapshots/99999999999999999999", "positive"}};
+  for (const auto& [path, cause] : puts) {
+    const cli::Response response = put("submitter", path);
+    EXPECT_EQ(response.status, 400) << path;
+    EXPECT_THAT(response.message(), HasSubstr(cause));
+  }
+  for (const char* path : {"/v1/snapshots/1?wait=nan", "/v1/snapshots/1?wait=601", "/v1/snapshots/1?wait=1&wait=2",
+                           "/v1/solutions/1/area?contingency=branch-1", "/v1/solutions/1/area?contingency=",
+                           "/v1/solutions/1/area?lists=%ff", "/v1/solutions/1/contingencies?center=east"}) {
+    const cli::Response response = get(path);
+    EXPECT_EQ(response.status, 400) << path;
+    EXPECT_EQ(Json::parse(response.body).at("error"), "bad_input");
+  }
+  for (const char* body : {"mpc.bus = [", "[[[[]]]]", R"({"case": 1})", R"({"case": "", "outages": ""})"}) {
+    EXPECT_EQ(client("keeper").send("POST", "/v1/models", "application/json", body).status, 400) << body;
+  }
+  EXPECT_EQ(get("/v1/solutions/1/areas").status, 404);
+  EXPECT_EQ(get("/v1/models").status, 405);
+  Socket garbage = connect("hello there\r\n\r\n");
+  EXPECT_THAT(line_of(garbage), HasSubstr("400"));
+}
+
+TEST_F(ServerTest, NumbersReadBackExactlyAndNaNIsNull) {
+  script_solution();
+  EXPECT_CALL(desk, age_s).WillOnce(Return(2.5)).WillOnce(Return(4));
+  const Json read = Json::parse(get("/v1/solutions/7").body);
+  EXPECT_EQ(read["age_s"], 2.5);
+  EXPECT_EQ(read["solution"]["ties"][0]["p_from_mw"], 0.1 + 0.2);
+  EXPECT_EQ(read["solution"]["ties"][0].at("mismatch_pu"), nullptr);
+  EXPECT_EQ(read["solution"]["contingencies"],
+            Json::parse(R"({"total":4,"solved":3,"no_solution":1,"islanding":1,"overloading":1})"));
+  EXPECT_EQ(Json::parse(get("/v1/solutions/7").body)["age_s"], 4) << "the age is not cached with the solution";
+}
+
+TEST_F(ServerTest, ContingenciesAreFilteredAndPaged) {
+  script_solution();
+  const auto list = [&](const std::string& query) {
+    return Json::parse(get("/v1/solutions/7/contingencies?" + query).body);
+  };
+  const std::map<std::string, std::string> last_digits = {{"", "abcd"},
+                                                          {"status=no_solution", "c"},
+                                                          {"center=south", "cd"},
+                                                          {"islanding=true", "b"},
+                                                          {"islanding=false", "ad"},
+                                                          {"tie=9", "d"},
+                                                          {"overloading=false", "ab"},
+                                                          {"key=000000000000000B", "b"},
+                                                          {"status=solved&offset=1&limit=1", "b"},
+                                                          {"offset=9", ""}};
+  for (const auto& [query, expected] : last_digits) {
+    std::string found;
+    const Json page = list(query);
+    for (const Json& outage : page.at("contingencies")) {
+      found += outage.at("key").get<std::string>().substr(15);
+    }
+    EXPECT_EQ(found, expected) << query;
+  }
+  EXPECT_EQ(list("status=solved&limit=0")["matching"], 3);
+  EXPECT_EQ(
+      list("status=no_solution")["contingencies"][0],
+      Json::parse(R"({"key": "000000000000000c", "center": "south", "status": "no_solution", "reason": "shortfall",
+                            "islanding": null, "max_tie_mismatch_pu": null, "overloaded_ties": []})"));
+}
+
+TEST_F(ServerTest, OneConnectionCarriesPipelinedAndContinuedRequests) {
+  EXPECT_CALL(desk, submit(testing::Field(&node::SnapshotFile::text, "rows"), _)).Times(2);
+  Socket socket = connect(head("PUT", put_target, "Expect: 100-continue\r\nContent-Length: 4\r\n"));
+  EXPECT_THAT(line_of(socket), HasSubstr("100 Continue"));
+  socket << "rows" << head("PUT", put_target, "Transfer-Encoding: chunked\r\n") << "2\r\nro\r\n2\r\nws\r\n0\r\n\r\n"
+         << head("HEAD", "/metrics", "") << head("GET", "/v1/health", "Connection: close\r\n") << std::flush;
+  const std::string answers(std::istreambuf_iterator<char>(socket), {});
+  EXPECT_THAT(answers, testing::ContainsRegex("\"v1\".*\"v1\".*Content-Length: 5\r\n\r\nHTTP.*healthy"));
+}
+
+TEST_F(ServerTest, ABodyThatIsTooLargeOrCutShortNeverReachesTheDesk) {
+  EXPECT_CALL(desk, submit).Times(0);
+  Socket announced = connect(head("PUT", put_target, "Expect: 100-continue\r\nContent-Length: 33554433\r\n"));
+  EXPECT_THAT(line_of(announced), HasSubstr("413"));
+  Socket chunked = connect(head("PUT", put_target, "Transfer-Encoding: chunked\r\n") + "2000001\r\n");
+  EXPECT_THAT(line_of(chunked), HasSubstr("413"));
+  Socket long_head = connect(head("GET", "/v1/health", "Cookie: " + std::string(20'000, 'x') + "\r\n"));
+  EXPECT_THAT(line_of(long_head), HasSubstr("431"));
+  Socket cut = connect(head("PUT", put_target, "Content-Length: 10\r\n") + "rows");
+  cut.socket().shutdown(boost::asio::socket_base::shutdown_send);
+  EXPECT_THAT(line_of(cut), HasSubstr("400"));
+}
+
+TEST_F(ServerTest, AClientThatSendsItsWholeBodyFirstStillReadsTheRefusal) {
+  Socket socket = connect(
+      fmt::format("PUT {} HTTP/1.1\r\nContent-Length: 8000000\r\n\r\n{}", put_target, std::string(8'000'000, 'x')));
+  EXPECT_THAT(line_of(socket), HasSubstr("401"));
+}
+
+TEST_F(ServerTest, ConnectionsAreLimitedAndThoseWhoHangUpFreeTheirPlace) {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &files), 0);
+  std::vector<node::Answered<node::SnapshotState>> held;
+  EXPECT_CALL(desk, snapshot).Times(most_connections).WillRepeatedly([&](SnapshotId, Duration, const auto& done) {
+    held.push_back(done);
+  });
+  std::vector<Socket> waiting;
+  waiting.reserve(most_connections);
+  for (std::size_t index = 0; index < most_connections; ++index) {
+    waiting.push_back(connect(head("GET", "/v1/snapshots/1?wait=600", "")));
+  }
+  EXPECT_THAT(get("/v1/health").message(), HasSubstr("limit of 512 connections"));
+  waiting.clear();
+  for (int tries = 0; tries < 600 && !get("/v1/health").ok(); ++tries) {
+    std::this_thread::sleep_for(100ms);
+  }
+  EXPECT_EQ(get("/v1/health").status, 200);
+
+  server.reset();
+  std::promise<void> answered;
+  runtime.post([&] {
+    held.back()(node::SnapshotState{});  // An answer may outlive its connection, and the server.
+    held.clear();
+    answered.set_value();
+  });
+  answered.get_future().wait();
+}
+
+TEST_F(ServerTest, EventsResumeKeepAliveAndBreakOffWhenTheDeskRefuses) {
+  using States = std::vector<node::SnapshotState>;
+  const node::SnapshotState refused{.snapshot = SnapshotId{3},
+                                    .stage = node::SnapshotState::Stage::incomplete,
+                                    .slot = 12,
+                                    .reason = peer::REASON_LATE,
+                                    .missing = {CenterId{2}}};
+  EXPECT_CALL(desk, outcomes(10, _, _))
+      .WillOnce(InvokeArgument<2>(States{}))
+      .WillOnce(InvokeArgument<2>(States{refused}));
+  EXPECT_CALL(desk, outcomes(12, _, _)).WillOnce(InvokeArgument<2>(node::Refusal{node::Obstacle::unavailable}));
+  std::string lines;
+  const cli::Response end = client("reader").follow("/v1/events", "10", [&](std::string_view line) {
+    lines += fmt::format("{}|", line);
+    return true;
+  });
+  EXPECT_THAT(lines,
+              testing::MatchesRegex(
+                  R"((:[^|]*\|\|){2}id: 12\|data: \{"snapshot":3,[^|]*"late","missing_areas":\["south"\][^|]*\|\|)"));
+  EXPECT_TRUE(end.transient());
+}
+
+TEST_F(ServerTest, OffLoopbackItSpeaksOnlyHttps) {
+  const node::Credential authority = node::make_authority(CenterId{1});
+  const node::Credential replica = node::issue_certificate(authority, config.self, "127.0.0.1");
+  config.http.host = "127.1";  // Not known as loopback, and yet it opens no port to the network.
+  config.certificate_pem = replica.certificate_pem;
+  config.private_key_pem = replica.private_key_pem;
+  start();
+  const std::string url = fmt::format("https://127.0.0.1:{}", server->port());
+  EXPECT_EQ(cli::Client({url, "submitter", authority.certificate_pem})
+                .send("PUT", put_target, "text/csv", std::string(1 << 20, 'x'))
+                .status,
+            200);
+  EXPECT_EQ(cli::Client({url, "reader", node::make_authority(CenterId{1}).certificate_pem}).get("/metrics").status, 0);
+  EXPECT_EQ(get("/metrics").status, 0);
+}
+
+TEST(OpenApiTest, NamesExactlyTheRoutesAndTheirParameters) {
+  using Names = std::set<std::string>;
+  const Json document = Json::parse(find_asset("/v1/openapi.json")->content);
+  std::map<std::string, Names> documented;
+  for (const auto& [path, methods] : document.at("paths").items()) {
+    for (const auto& [method, operation] : methods.items()) {
+      Names& names =
+          documented[fmt::format("{} {} {}", absl::AsciiStrToUpper(method), path, operation.contains("security"))];
+      for (const Json& given : operation.value("parameters", Json::array())) {
+        const Json& parameter = given.contains("$ref")
+                                    ? document.at(Json::json_pointer(given["$ref"].get<std::string>().substr(1)))
+                                    : given;
+        if (parameter.at("in") == "query") {
+          names.insert(parameter.at("name").get<std::string>());
+        }
+      }
+    }
+  }
+  std::map<std::string, Names> served;
+  for (const Route& route : routes()) {
+    served[fmt::format("{} {} {}", route.method, route.path, !route.role)] =
+        Names(route.parameters.begin(), route.parameters.end());
+  }
+  EXPECT_EQ(documented, served);
+}
+
+}  // namespace
+}  // namespace tieline::api
