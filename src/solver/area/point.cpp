@@ -227,10 +227,8 @@ bool Point::converge(bool switching) {
   switcher_ = {};
   int setbacks = 0;
   for (int steps = 0; steps < most_interior_steps && setbacks < 4 && is_sane(); ++steps) {
-    if (switching && residual_pu_ < switching_residual_pu && switch_modes(1)) {
-      continue;
-    }
-    if (residual_pu_ < tolerance_pu_) {
+    const bool switched = switching && residual_pu_ < switching_residual_pu && switch_modes(1);
+    if (!switched && residual_pu_ < tolerance_pu_) {
       return true;
     }
     const bool fresh = !tangent_.factors;
