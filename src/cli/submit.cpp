@@ -32,8 +32,10 @@ void submit_snapshot(SubmitOptions& options) {
   Contact contact = options.where.contact(node::Role::submit, Whereabouts::Default::only_center);
   options.submission.text = read_file(options.file);
   const Response response = submit(contact, options.submission, for_seconds(patience_s));
-  if (response.status == 400) {
-    throw InputError(fmt::format("{}: {}", options.file, printable(response.message())));
+  // The replica knows the file only by its ID.
+  const std::string remote_name = fmt::format("snapshot {}", options.submission.snapshot);
+  if (response.status == 400 && response.message().starts_with(remote_name)) {
+    throw InputError(options.file + printable(response.message().substr(remote_name.size())));
   }
   Json answer = expect(response);
   if (!options.json) {

@@ -44,19 +44,42 @@ function level(points) {
   return points.map(({ x, y }) => ({ x: x * Math.cos(angle) + y * Math.sin(angle), y: y * Math.cos(angle) - x * Math.sin(angle) }));
 }
 
-/** Points in the unit square, the same for the same `links`, which are pairs of indices. */
-export function layOut(size, links) {
-  const apart = hops(size, links);
-  const ring = apart.map((_, i) => ({ x: Math.cos((2 * Math.PI * i) / size), y: Math.sin((2 * Math.PI * i) / size) }));
-  for (let round = 0; round < rounds; round++) {
-    relax(ring, apart);
-  }
-  const points = level(ring);
-  const scale = (axis) => {
+/** Stretches the points to the edges of the frame. */
+function fit(points, frame) {
+  const scale = (axis, length) => {
     const values = points.map((point) => point[axis]);
     const [low, high] = [Math.min(...values), Math.max(...values)];
-    return values.map((value) => (high - low < 0.5 ? 0.5 : (value - low) / (high - low)));
+    return values.map((value) => length * (high - low < 0.5 ? 0.5 : (value - low) / (high - low)));
   };
-  const [xs, ys] = [scale("x"), scale("y")];
+  const [xs, ys] = [scale("x", frame.width), scale("y", frame.height)];
   return xs.map((x, i) => ({ x, y: ys[i] }));
+}
+
+/** Nudges each point out of the ellipse of `room` round every other. */
+function spread(points, room) {
+  for (const point of points) {
+    for (const other of points) {
+      const [dx, dy] = [point.x - other.x, point.y - other.y];
+      const distance = Math.hypot(dx / room.width, dy / room.height);
+      if (distance > 0 && distance < 1) {
+        point.x += (dx * (1 / distance - 1)) / 4;
+        point.y += (dy * (1 / distance - 1)) / 4;
+      }
+    }
+  }
+}
+
+/** Points within `frame`, with `room` between them where it fits. `links` are pairs of indices. */
+export function layOut(size, links, frame, room) {
+  const apart = hops(size, links);
+  let points = apart.map((_, i) => ({ x: Math.cos((2 * Math.PI * i) / size), y: Math.sin((2 * Math.PI * i) / size) }));
+  for (let round = 0; round < rounds; round++) {
+    relax(points, apart);
+  }
+  points = fit(level(points), frame);
+  for (let round = 0; round < rounds; round++) {
+    spread(points, room);
+    points = fit(points, frame);
+  }
+  return points;
 }

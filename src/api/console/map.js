@@ -7,6 +7,7 @@ import { Table } from "./table.js";
 const canvas = byId("map").querySelector("svg");
 const margin = { x: 50, y: 26 };
 const box = { width: 82, height: 36 };
+const room = { width: 150, height: 105 }; // Enough for a flow's arrow and label between two boxes.
 
 /** Percent of the base-case limit at the worse end, or -1 for an unrated tie. */
 function loading(tie) {
@@ -95,8 +96,9 @@ export function showMap(status, ties) {
   const names = status.centers.map((center) => center.center);
   const corridors = corridorsOf(ties, names);
   const { width, height } = canvas.viewBox.baseVal;
-  const points = layOut(names.length, corridors.map((corridor) => corridor.ends))
-    .map(({ x, y }) => ({ x: margin.x + x * (width - 2 * margin.x), y: margin.y + y * (height - 2 * margin.y) }));
+  const frame = { width: width - 2 * margin.x, height: height - 2 * margin.y };
+  const points = layOut(names.length, corridors.map((corridor) => corridor.ends), frame, room)
+    .map(({ x, y }) => ({ x: margin.x + x, y: margin.y + y }));
   const heaviestMw = Math.max(1, ...corridors.map((corridor) => Math.abs(corridor.mw)));
   const drawn = corridors.map((corridor) => drawCorridor(corridor, points, names, heaviestMw));
   redraw(canvas, [
