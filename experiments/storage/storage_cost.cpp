@@ -72,9 +72,9 @@ void publish(Centers& centers, SnapshotId snapshot, std::size_t bytes, Duration 
   const Blob submission = fresh_blob(std::min<std::size_t>(bytes / 10, 100'000));
   const Bundle bundle{fresh_blob(100), {fresh_blob(bytes / 5), fresh_blob(bytes / 5)}, {fresh_blob(bytes * 3 / 5)}};
   times.submit_ms.push_back(
-      at_all(centers, [&](Vault& vault, auto done) { vault.submit(snapshot, submission, done); }));
+      at_all(centers, [&](Vault& vault, const auto& done) { vault.submit(snapshot, submission, done); }));
   std::this_thread::sleep_for(solve);
-  times.seal_ms.push_back(at_all(centers, [&](Vault& vault, auto done) { vault.seal(snapshot, bundle, done); }));
+  times.seal_ms.push_back(at_all(centers, [&](Vault& vault, const auto& done) { vault.seal(snapshot, bundle, done); }));
   for (RealCenter& center : centers) {
     for (std::uint32_t index = 0; index < RealCenter::replicas; ++index) {
       center.run(index, [snapshot, seal = bundle.seal.digest](Vault& vault) { vault.settle(snapshot, seal); });

@@ -60,31 +60,31 @@ std::uint32_t SimulatedCenter::holders(const Blob& blob) {
 }
 
 Saved SimulatedCenter::submit(std::uint32_t at, std::uint64_t snapshot, const Blob& submission) {
-  return await<Saved>([&](auto done) { vault(at).submit(SnapshotId{snapshot}, submission, done); });
+  return await<Saved>([&](const auto& done) { vault(at).submit(SnapshotId{snapshot}, submission, done); });
 }
 
 Saved SimulatedCenter::seal(std::uint32_t at, std::uint64_t snapshot, const Bundle& bundle) {
-  return await<Saved>([&](auto done) { vault(at).seal(SnapshotId{snapshot}, bundle, done); });
+  return await<Saved>([&](const auto& done) { vault(at).seal(SnapshotId{snapshot}, bundle, done); });
 }
 
 Saved SimulatedCenter::refuse(std::uint32_t at, std::uint64_t snapshot) {
-  return await<Saved>([&](auto done) { vault(at).refuse(SnapshotId{snapshot}, done); });
+  return await<Saved>([&](const auto& done) { vault(at).refuse(SnapshotId{snapshot}, done); });
 }
 
 Saved SimulatedCenter::add_model(std::uint32_t at, const Blob& model) {
-  return await<Saved>([&](auto done) { vault(at).add_model(model, done); });
+  return await<Saved>([&](const auto& done) { vault(at).add_model(model, done); });
 }
 
 std::optional<std::vector<Digest>> SimulatedCenter::list_models(std::uint32_t at) {
-  return await<std::optional<std::vector<Digest>>>([&](auto done) { vault(at).list_models(done); });
+  return await<std::optional<std::vector<Digest>>>([&](const auto& done) { vault(at).list_models(done); });
 }
 
 Vault::Fetched SimulatedCenter::fetch(std::uint32_t at, const Blob& blob) {
-  return await<Vault::Fetched>([&](auto done) { vault(at).fetch(blob.digest, done); });
+  return await<Vault::Fetched>([&](const auto& done) { vault(at).fetch(blob.digest, done); });
 }
 
 std::optional<std::uint64_t> SimulatedCenter::read_position(std::uint32_t at, std::uint64_t known) {
-  return await<std::optional<std::uint64_t>>([&](auto done) { vault(at).read_position(known, done); });
+  return await<std::optional<std::uint64_t>>([&](const auto& done) { vault(at).read_position(known, done); });
 }
 
 void SimulatedCenter::publish(std::uint64_t snapshot) {

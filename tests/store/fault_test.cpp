@@ -119,12 +119,16 @@ class Faults {
 struct Trial {
   std::uint32_t replicas = 3;
   bool short_grace = false;
+  bool details_expire = false;
   std::size_t skipped_syncs = 0;
 };
 
 std::vector<std::string> violations_in(const Trial& trial, std::uint64_t seed, simulation::Counters& counters) {
   spdlog::set_level(spdlog::level::off);
-  SimulatedCenter center({.replicas = trial.replicas, .seed = seed, .grace = trial.short_grace ? 2s : 1h});
+  SimulatedCenter center({.replicas = trial.replicas,
+                          .seed = seed,
+                          .grace = trial.short_grace ? 2s : 1h,
+                          .retention = trial.details_expire ? Retention{.detail_bytes = 0} : Retention{}});
   if (!center.start_all() || center.add_model(0, blob_of("first model", 0)) != Saved::yes) {
     return {"a center without faults does not serve"};
   }
@@ -139,7 +143,7 @@ std::vector<std::string> violations_in(const Trial& trial, std::uint64_t seed, s
   for (std::uint32_t index = 0; index < center.size(); ++index) {
     center.disk(index).skip_syncs(trial.skipped_syncs);
   }
-  Workload workload(center);
+  Workload workload(center, trial.details_expire);
   Faults faults(center, !trial.short_grace);
   for (int step = 0; step < 400; ++step) {
     faults.tend();
@@ -214,6 +218,10 @@ TEST(SeededFaults, ThreeReplicasSilentPastTheGrace) {
 
 TEST(SeededFaults, FiveReplicasSilentPastTheGrace) {
   expect_no_violation({.replicas = 5, .short_grace = true}, {"grace_ran_out", "empty disk"});
+}
+
+TEST(SeededFaults, ThreeReplicasWhoseDetailsExpire) {
+  expect_no_violation({.details_expire = true}, {"details_expired", "old disk", "empty disk"});
 }
 
 TEST(SeededFaults, ASkippedSyncIsCaught) {

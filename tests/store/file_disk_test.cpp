@@ -8,6 +8,7 @@
 #include <fstream>
 #include <future>
 #include <random>
+#include <tuple>
 
 #include "base/check.hpp"
 
@@ -86,13 +87,13 @@ class RealDisk : public testing::Test {
     return promise->get_future().get();
   }
   bool commit(const std::vector<Disk::Write>& writes) {
-    return await<bool>([&](auto done) { disk->commit(writes, done); });
+    return await<bool>([&](const auto& done) { disk->commit(writes, done); });
   }
   bool put(const Blob& blob) {
-    return await<bool>([&](auto done) { disk->put_blob(blob, done); });
+    return await<bool>([&](const auto& done) { disk->put_blob(blob, done); });
   }
   std::optional<std::string> get(const Blob& blob) {
-    const auto found = await<std::optional<Blob>>([&](auto done) { disk->get_blob(blob.digest, done); });
+    const auto found = await<std::optional<Blob>>([&](const auto& done) { disk->get_blob(blob.digest, done); });
     return found ? std::optional(*found->content) : std::nullopt;
   }
   fs::path file_of(const Blob& blob) const {
@@ -205,7 +206,7 @@ TEST_F(RealDisk, DamageWhileRunningStopsTheProcess) {
   reopen();
   flip_bit(folder / "rows.db", content_of(folder / "rows.db").find("a promise"));
   // The dying process runs no TearDown.
-  EXPECT_DEATH((fs::remove_all(root), disk->get("key")), "");
+  EXPECT_DEATH((fs::remove_all(root), std::ignore = disk->get("key")), "");
 }
 
 TEST_F(RealDisk, AFullDiskRefusesWholeWritesUntilThereIsRoom) {

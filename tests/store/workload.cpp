@@ -86,6 +86,7 @@ void Workload::settle(std::uint32_t at, std::uint64_t snapshot) {
   Snapshot& known = snapshots_[snapshot];
   if (!std::exchange(known.decided, true) && !known.sealed.empty() && center_.world.random().chance(0.8)) {
     known.named = center_.world.random().pick(known.sealed);
+    latest_published_ = std::max(latest_published_, snapshot);
   }
   const auto seal = known.named ? std::optional(bundle_of(snapshot, *known.named).seal.digest) : std::nullopt;
   center_.vault(at).settle(SnapshotId{snapshot}, seal);
@@ -123,7 +124,8 @@ void Workload::fetch(std::uint32_t at) {
   if (const std::vector<Blob> blobs = needed(); !blobs.empty()) {
     const Blob blob = center_.world.random().pick(blobs);
     center_.vault(at).fetch(blob.digest, once(at, [this, blob](const Vault::Fetched& fetched) {
-                              require(!fetched.expired, "nothing expires early");
+                              require(!fetched.expired || std::ranges::count(needed(), blob.digest, &Blob::digest) == 0,
+                                      "nothing expires early");
                               require(!fetched.blob || *fetched.blob->content == *blob.content, "a blob reads back");
                             }));
   }
@@ -137,11 +139,33 @@ std::vector<Blob> Workload::needed() const {
     }
     for (const std::uint64_t attempt : known.sealed) {
       if (!known.decided || known.named == attempt) {
-        std::ranges::copy(blobs_in(overlapping_bundle(snapshot, attempt)), std::back_inserter(blobs));
+        Bundle bundle = overlapping_bundle(snapshot, attempt);
+        bundle.expiring.resize(may_expire(snapshot) ? 0 : 1);
+        std::ranges::copy(blobs_in(bundle), std::back_inserter(blobs));
       }
     }
   }
   return blobs;
+}
+
+bool Workload::may_expire(std::uint64_t snapshot) const {
+  return details_expire_ && snapshots_.at(snapshot).named && snapshot < latest_published_;
+}
+
+/// Tells one replica every decision, since a crash may have lost it, and expects all to drop the same details.
+void Workload::check_expiry() {
+  for (const auto& [snapshot, known] : snapshots_) {
+    if (known.decided) {
+      settle(0, snapshot);
+    }
+  }
+  center_.world.run_for(10s);
+  for (const auto& [snapshot, known] : snapshots_) {
+    if (may_expire(snapshot)) {
+      const Blob states = bundle_of(snapshot, *known.named).expiring.front();
+      require(center_.fetch(snapshot % center_.size(), states).expired, "old details expire", snapshot);
+    }
+  }
 }
 
 void Workload::check_kept(std::uint32_t copies) {
@@ -176,6 +200,8 @@ void Workload::check_at_rest() {
     }
   }
   require(center_.read_position(0, 0) >= position_, "the read position lasts", position_);
+  check_expiry();
+  check_kept(center_.size());
 }
 
 void Workload::require(bool holds, std::string_view what, std::uint64_t number) {

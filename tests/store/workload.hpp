@@ -14,7 +14,8 @@ namespace tieline::store {
 /// Clients and a ledger that use a center at random, and check every answer against all earlier ones.
 class Workload {
  public:
-  explicit Workload(SimulatedCenter& center) : center_(center) {}
+  /// With `details_expire`, the center keeps the details of its latest solution only.
+  Workload(SimulatedCenter& center, bool details_expire) : center_(center), details_expire_(details_expire) {}
 
   /// Starts one operation at a replica that is running.
   void step();
@@ -44,19 +45,23 @@ class Workload {
   void read_position(std::uint32_t at);
   void fetch(std::uint32_t at);
   [[nodiscard]] std::vector<Blob> needed() const;
+  [[nodiscard]] bool may_expire(std::uint64_t snapshot) const;
+  void check_expiry();
   void require(bool holds, std::string_view what, std::uint64_t number = 0);
 
   /// Wraps a callback, to check that it is called once unless its replica crashes.
   template <typename Callback>
-  auto once(std::uint32_t at, Callback callback) {
+  auto once(std::uint32_t at, const Callback& callback) {
     unanswered_[++calls_] = {at, center_.machine(at).life()};
-    return [this, call = calls_, callback](auto result) {
+    return [this, call = calls_, callback](const auto& result) {
       require(unanswered_.erase(call) == 1, "a call is answered once", call);
-      callback(std::move(result));
+      callback(result);
     };
   }
 
   SimulatedCenter& center_;
+  bool details_expire_;
+  std::uint64_t latest_published_ = 0;
   std::map<std::uint64_t, Snapshot> snapshots_;
   std::uint64_t newest_ = 1;
   std::vector<Blob> models_;
