@@ -1,6 +1,7 @@
 #include "ledger/attempt.hpp"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "base/check.hpp"
@@ -11,6 +12,8 @@ using namespace std::chrono_literals;
 
 Attempt::Attempt(Context& context, const Survey& survey, peer::Ballot ballot)
     : context_(context), survey_(survey), ballot_(std::move(ballot)), known_boots_(survey.answering_boots()) {
+  std::ranges::copy_if(context_.everyone, std::inserter(excused_, excused_.end()),
+                       [&survey](ReplicaId replica) { return survey.is_silent(replica); });
   begin(Phase::preparing);
 }
 
@@ -18,18 +21,28 @@ const peer::Record* Attempt::record() const {
   return proposal_ ? &proposal_->record() : nullptr;
 }
 
-bool Attempt::concerns(const peer::LedgerMessage::Vote& vote, Phase phase) const {
-  return phase_ == phase && vote.slot() == context_.log.open_slot() && rank(vote.ballot()) == rank(ballot_);
+bool Attempt::outdated() const {
+  const auto newly_silent = [this](ReplicaId replica) {
+    return survey_.is_silent(replica) && !excused_.contains(replica);
+  };
+  return met_new_boot_ || (ballot_.cold() && std::ranges::any_of(context_.everyone, newly_silent));
+}
+
+bool Attempt::counts(ReplicaId from, BootId boot, const peer::LedgerMessage::Vote& vote, Phase phase) {
+  if (phase_ != phase || vote.slot() != context_.log.open_slot() || rank(vote.ballot()) != rank(ballot_)) {
+    return false;
+  }
+  const auto known = known_boots_.find(from);
+  if (ballot_.cold() && (known == known_boots_.end() || known->second != boot)) {
+    context_.count("ledger_vote_from_new_boot");
+    met_new_boot_ = true;
+    return false;
+  }
+  return true;
 }
 
 void Attempt::promised(ReplicaId from, BootId boot, const peer::LedgerMessage::Vote& vote) {
-  if (!concerns(vote, Phase::preparing)) {
-    return;
-  }
-  if (const auto known = known_boots_.find(from);
-      ballot_.cold() && (known == known_boots_.end() || known->second != boot)) {
-    context_.count("ledger_promise_from_new_boot");
-    outdated_ = true;
+  if (!counts(from, boot, vote, Phase::preparing)) {
     return;
   }
   voters_[from] = vote.empty_disk() ? Witness::empty_disk : Witness::used_disk;
@@ -39,8 +52,8 @@ void Attempt::promised(ReplicaId from, BootId boot, const peer::LedgerMessage::V
   tally();
 }
 
-void Attempt::accepted(ReplicaId from, const peer::LedgerMessage::Vote& vote) {
-  if (concerns(vote, Phase::accepting)) {
+void Attempt::accepted(ReplicaId from, BootId boot, const peer::LedgerMessage::Vote& vote) {
+  if (counts(from, boot, vote, Phase::accepting)) {
     voters_[from] = Witness::used_disk;
     tally();
   }
@@ -50,13 +63,10 @@ Witness Attempt::witness(ReplicaId replica) const {
   if (const auto voter = voters_.find(replica); voter != voters_.end()) {
     return voter->second;
   }
-  return survey_.is_silent(replica) ? Witness::silent : Witness::awaited;
+  return excused_.contains(replica) && survey_.is_silent(replica) ? Witness::silent : Witness::awaited;
 }
 
 void Attempt::tally() {
-  if (phase_ != Phase::preparing && phase_ != Phase::accepting) {
-    return;
-  }
   const bool enough = phase_ == Phase::preparing && ballot_.cold()
                           ? is_cold_quorum(context_.membership, [this](ReplicaId id) { return witness(id); })
                           : is_quorum(context_.membership, [this](ReplicaId id) { return voters_.contains(id); });

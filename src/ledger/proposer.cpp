@@ -52,7 +52,7 @@ void Proposer::receive_vote(ReplicaId from, const peer::LedgerMessage& message) 
     slot_.attempt->promised(from, BootId{message.boot()}, message.promised());
     step();
   } else if (slot_.attempt && message.has_accepted()) {
-    slot_.attempt->accepted(from, message.accepted());
+    slot_.attempt->accepted(from, BootId{message.boot()}, message.accepted());
     step();
   }
 }
@@ -133,18 +133,19 @@ std::optional<Proposer::Kind> Proposer::possible_kind() const {
 
 void Proposer::step() {
   Attempt* attempt = slot_.attempt.get();
-  if (attempt != nullptr) {
-    attempt->tally();
-    if (attempt->phase() == Attempt::Phase::chosen) {
-      chosen_(*attempt->record());
-      return;
-    }
+  if (attempt != nullptr && attempt->phase() == Attempt::Phase::chosen) {
+    chosen_(*attempt->record());
+    return;
   }
   slot_.preparing_ahead = slot_.preparing_ahead && context_.runtime.now() < expecting_until_;
   const bool wishing = has_wish();
   survey_.set_polling(!context_.seated() || (wishing && slot_.cold.highest.cold()));
   const std::optional<Kind> kind = wishing || slot_.preparing_ahead ? possible_kind() : std::nullopt;
   if (!kind) {
+    // Phase 2 needs only majorities, so it goes on when a cold quorum has broken up.
+    if (wishing && attempt != nullptr && attempt->phase() != Attempt::Phase::preparing) {
+      drive(*attempt);
+    }
     return;
   }
   if (attempt != nullptr && is_worth_continuing(*attempt, *kind)) {
@@ -160,8 +161,7 @@ void Proposer::step() {
 }
 
 bool Proposer::is_worth_continuing(const Attempt& attempt, Kind kind) const {
-  const bool superseded = attempt.outdated() && attempt.phase() == Attempt::Phase::preparing &&
-                          context_.runtime.now() >= slot_.cold.not_before;
+  const bool superseded = attempt.outdated() && context_.runtime.now() >= slot_.cold.not_before;
   return kind_of(attempt.ballot()) == kind && !slot_.outranked && !superseded;
 }
 

@@ -35,7 +35,7 @@ TEST(Storm, KeepsEveryPromise) {
   for (const char* path : {"ledger_ballot_outranked",
                            "ledger_cold_ballot",
                            "ledger_fetch_timed_out",
-                           "ledger_promise_from_new_boot",
+                           "ledger_vote_from_new_boot",
                            "ledger_record_recovered",
                            "ledger_record_recovered_cold",
                            "ledger_request_overtook_entry",

@@ -1,0 +1,96 @@
+// The model check's counterexamples, played against the real code. The test acts as the two other replicas.
+
+#include <gtest/gtest.h>
+
+#include "ledger/cluster.hpp"
+#include "ledger/rows.hpp"
+#include "proto/ledger_rows.pb.h"
+
+namespace tieline::ledger {
+namespace {
+
+using namespace std::chrono_literals;
+using Message = peer::LedgerMessage;
+
+class ColdRace : public testing::Test {
+ protected:
+  ColdRace() {
+    cluster.network().tap([this](ReplicaId, ReplicaId, const Message& message) {
+      if (message.has_prepare()) {
+        ballot = message.prepare();
+      }
+      offered = offered || message.has_accept();
+    });
+    rows::Head used_disk;
+    used_disk.set_chain(Digest{}.bytes());
+    used_disk.set_has_served(true);
+    cluster.swap_disk(proposer, {.rows = {{std::string(head_key), encode_row(used_disk)}}});
+    cluster.machine(proposer).start();
+    cluster.world().run_for(10ms);
+    hello(first, 11);
+    hello(second, 21);
+    cluster.world().run_for(50ms);
+  }
+
+  void send(ReplicaId from, std::uint64_t boot, Message message) {
+    message.set_format(1);
+    message.set_boot(boot);
+    message.set_chain(Digest{}.bytes());
+    cluster.network().inject(from, proposer, std::move(message));
+  }
+
+  void hello(ReplicaId from, std::uint64_t boot) {
+    Message message;
+    message.mutable_hello()->set_answers(true);
+    send(from, boot, message);
+  }
+
+  void vote(ReplicaId from, std::uint64_t boot, Message::Vote* (Message::*kind)()) {
+    Message message;
+    (message.*kind)()->set_slot(1);
+    *(message.*kind)()->mutable_ballot() = ballot;
+    send(from, boot, message);
+    cluster.world().run_for(10ms);
+  }
+
+  void promise(ReplicaId from, std::uint64_t boot) { vote(from, boot, &Message::mutable_promised); }
+  void accept(ReplicaId from, std::uint64_t boot) { vote(from, boot, &Message::mutable_accepted); }
+
+  Cluster cluster{1, {3}};
+  ReplicaId proposer = replica(1, 0);
+  ReplicaId first = replica(1, 1);
+  ReplicaId second = replica(1, 2);
+  peer::Ballot ballot;
+  bool offered = false;
+};
+
+TEST_F(ColdRace, APromiseFromABootNewerThanTheBallotDoesNotCount) {
+  promise(first, 11);
+  promise(second, 22);
+  EXPECT_FALSE(offered);
+  promise(second, 21);
+  EXPECT_TRUE(offered);
+}
+
+TEST_F(ColdRace, AnAcceptanceFromABootNewerThanTheBallotDoesNotCount) {
+  promise(first, 11);
+  promise(second, 21);
+  accept(second, 22);
+  EXPECT_TRUE(cluster.history().empty());
+  accept(first, 11);
+  EXPECT_EQ(cluster.history().size(), 1);
+}
+
+TEST_F(ColdRace, SilenceThatBeginsAfterTheBallotCallsForANewBallot) {
+  const std::uint64_t round = ballot.round();
+  promise(first, 11);
+  for (Duration waited{}; waited < Cluster::grace + 3s; waited += 500ms) {
+    hello(first, 11);
+    cluster.world().run_for(500ms);
+  }
+  EXPECT_FALSE(offered);
+  EXPECT_GT(ballot.round(), round);
+}
+
+}  // namespace
+}  // namespace tieline::ledger
