@@ -16,6 +16,8 @@ from harness.case import ISOLATED, PQ, REFERENCE, Case, Complexes, Floats, Indic
 
 POWER_TOLERANCE_PU = 5e-4
 VOLTAGE_TOLERANCE_PU = 1e-4
+ANGLE_TOLERANCE_RAD = 1e-5
+"""An area's equations are solved to 1e-5 pu, which across 1 pu of reactance leaves an angle this uncertain."""
 
 
 class WrongAnswer(AssertionError):
@@ -128,7 +130,7 @@ def _check_topology(state: State) -> None:
     expect(load_mw[main] >= load_mw.max() - 1e-6, "the live island is not the one with the most load")
     for position in np.flatnonzero((bus["type"] == REFERENCE) & state.live)[:1]:
         turn = np.angle(state.voltage[position] * np.exp(-1j * np.radians(bus["va"][position])))
-        expect(abs(turn) < 1e-6, "the reference bus is not at its angle in the case")
+        expect(abs(turn) < ANGLE_TOLERANCE_RAD, "the reference bus is not at its angle in the case")
 
 
 def _check_balance(state: State) -> None:

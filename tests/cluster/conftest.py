@@ -1,0 +1,33 @@
+"""Tests of real processes, through the commands and HTTP calls alone."""
+
+from __future__ import annotations
+
+import os
+from pathlib import Path
+
+import pytest
+
+from harness.federation import Program
+
+ROOT = Path(__file__).resolve().parents[2]
+
+
+@pytest.fixture(scope="session")
+def program() -> Program:
+    return Program(Path(os.environ.get("TIELINE", ROOT / "build/bin/tieline")))
+
+
+@pytest.fixture(scope="session")
+def shared_cases() -> Path:
+    folder = Path(os.environ.get("TIELINE_SHARED", ROOT.parent / "shared")) / "cases"
+    if not folder.is_dir():
+        pytest.skip(f"the public cases are not in {folder}")
+    return folder
+
+
+@pytest.fixture(scope="session")
+def study(program: Program, tmp_path_factory: pytest.TempPathFactory) -> Path:
+    folder = tmp_path_factory.mktemp("study")
+    sizes = "--areas 3 --buses 450 --ties 14 --contingencies 60 --snapshots 4 --multi-element-share 0.1"
+    program.succeed("synth", folder, *sizes.split())
+    return folder

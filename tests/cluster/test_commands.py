@@ -1,0 +1,135 @@
+"""Every command, as a person types it."""
+
+import json
+import signal
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from harness.federation import now, split
+from harness.replica import PATIENCE_S, wait_until
+
+COMMANDS = ["synth", "split", "check", "node", "up", "down", "replay", "demo", "submit", "status", "show", "watch"]
+SMALL = ["--areas", "2", "--buses", "120", "--ties", "5", "--contingencies", "20", "--snapshots", "2"]
+BAD_INPUT, NOT_PUBLISHED = 2, 3
+
+
+@pytest.fixture(scope="module")
+def federation(program, study, tmp_path_factory):
+    with split(program, study, tmp_path_factory.mktemp("federation")).running() as started:
+        yield started
+
+
+@pytest.fixture(scope="module")
+def replayed(program, federation):
+    return [
+        json.loads(line) for line in program.succeed("replay", federation.folder, "--period", 0, "--json").splitlines()
+    ]
+
+
+def contents(folder):
+    return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def processes_naming(folder):
+    found = []
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        with suppress(OSError):
+            found += [path.parent.name] if str(folder).encode() in path.read_bytes() else []
+    return found
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+def test_each_command_has_help_and_refuses_an_unknown_option(program, command):
+    assert f"tieline {command}" in program.succeed(command, "--help")
+    assert program.run(command, "--no-such-option").returncode == BAD_INPUT
+
+
+def test_synth_gives_the_same_files_for_a_seed_and_replaces_only_its_own(program, tmp_path):
+    program.succeed("synth", tmp_path / "a", *SMALL)
+    program.succeed("synth", tmp_path / "b", *SMALL[:-1], 5, "--seed", 2)
+    assert contents(tmp_path / "a")[Path("case.m")] != contents(tmp_path / "b")[Path("case.m")]
+    program.succeed("synth", tmp_path / "b", *SMALL)
+    assert contents(tmp_path / "a") == contents(tmp_path / "b")
+
+    (tmp_path / "b/case.m").write_text("somebody's only copy")
+    assert program.run("synth", tmp_path / "b", *SMALL).returncode == BAD_INPUT
+    assert (tmp_path / "b/case.m").read_text() == "somebody's only copy"
+
+
+def test_split_names_the_file_and_line_of_bad_input_and_writes_nothing(program, tmp_path):
+    program.succeed("synth", tmp_path / "study", *SMALL)
+    (tmp_path / "study/snapshots/2.csv").write_text("table,element,field,value\nbus,4,pd,1\nbus,4,qd,much\n")
+    result = program.run("split", tmp_path / "study", tmp_path / "federation")
+    assert result.returncode == BAD_INPUT
+    assert "2.csv, line 3" in result.stderr
+    assert not (tmp_path / "federation").exists()
+
+
+def test_check_passes_a_center_and_fails_another_centers_snapshot(program, federation):
+    center = federation.folder / "centers/area-1"
+    program.succeed("check", center)
+    result = program.run("check", center / "model.m", "--snapshot", center.parent / "area-2/snapshots/1.csv")
+    assert result.returncode == BAD_INPUT
+    assert "line 2" in result.stderr
+
+
+def test_replay_publishes_every_snapshot(replayed):
+    assert [(line["snapshot"], line["state"]) for line in replayed] == [(n, "published") for n in (1, 2, 3, 4)]
+    assert all(line["contingencies"]["solved"] == 60 for line in replayed)
+
+
+def test_status_show_and_watch_tell_what_was_published(program, federation, replayed):
+    where = [federation.folder, "--center", "area-2"]
+    assert json.loads(program.succeed("status", *where, 2, "--json"))["state"] == "published"
+    assert "published" in program.succeed("status", *where)
+    assert json.loads(program.succeed("show", *where, 3, "--json"))["solution"]["digest"] == replayed[2]["digest"]
+    assert "60" in program.succeed("show", *where)
+    lines = program.succeed("watch", *where, "--from-start", "--count", 4, "--json").splitlines()
+    assert [json.loads(line)["snapshot"] for line in lines] == [1, 2, 3, 4]
+    assert program.run("show", *where, 999).returncode == 1
+
+
+def test_submit_saves_a_snapshot_and_can_wait_for_its_outcome(program, federation, replayed):
+    def submit(center, number, *more):
+        folder = federation.folder / "centers" / center
+        return program.run("submit", folder, 9, folder / f"snapshots/{number}.csv", "--measured-at", measured_at, *more)
+
+    measured_at = now()
+    assert submit("area-1", 1).returncode == 0
+    assert submit("area-1", 2).returncode == BAD_INPUT
+    assert submit("area-2", 1, "--wait", 0.1).returncode == NOT_PUBLISHED
+    assert json.loads(submit("area-3", 1, "--wait", 60, "--json").stdout)["state"] == "published"
+
+
+def test_up_on_a_running_federation_starts_nothing_twice(program, federation):
+    before = [replica.pid for replica in federation.replicas]
+    federation.up()
+    assert [replica.pid for replica in federation.replicas] == before
+
+
+def test_node_names_a_missing_settings_file(program, tmp_path):
+    result = program.run("node", "--config", tmp_path / "absent.toml")
+    assert result.returncode == BAD_INPUT
+    assert "absent.toml" in result.stderr
+
+
+def test_demo_publishes_and_leaves_no_process(program, tmp_path):
+    output = program.succeed("demo", "--folder", tmp_path, "--period", 0, *SMALL)
+    assert output.count("20 of 20") == 2
+    assert not processes_naming(tmp_path)
+
+
+def test_an_interrupted_demo_leaves_no_process(program, tmp_path):
+    command = [program.path, "demo", "--folder", tmp_path, "--period", "600", *SMALL]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as demo:
+        try:
+            assert any("20 of 20" in line for line in demo.stdout)
+            assert len(processes_naming(tmp_path)) > 6
+            demo.send_signal(signal.SIGINT)
+            demo.wait(PATIENCE_S)
+        finally:
+            demo.kill()
+    wait_until(lambda: not processes_naming(tmp_path), "the demo's processes are gone")

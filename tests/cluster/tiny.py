@@ -1,0 +1,73 @@
+"""Networks of a few buses, written out as studies."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from harness.case import PQ, REFERENCE
+
+
+@dataclass
+class Bus:
+    area: int
+    type: int = PQ
+    pd: float = 0
+    qd: float = 0
+    vm: float = 1
+    va: float = 0
+
+    def row(self, number: int) -> str:
+        return f"{number} {self.type} {self.pd} {self.qd} 0 0 {self.area} {self.vm!r} {self.va!r} 400 1 1.1 0.9"
+
+
+@dataclass
+class Unit:
+    bus: int
+    pg: float = 0
+    pmax: float = 2000
+    vg: float = 1
+    qmin: float = -2000
+    qmax: float = 2000
+    status: int = 1
+
+    def row(self) -> str:
+        return f"{self.bus} {self.pg} 0 {self.qmax} {self.qmin} {self.vg} 100 {self.status} {self.pmax} 0"
+
+
+@dataclass
+class Line:
+    start: int = 1
+    end: int = 2
+    x: float = 0.1
+    shift: float = 0
+    rate_c: float = 0
+
+    def row(self) -> str:
+        return f"{self.start} {self.end} 0 {self.x} 0 0 0 {self.rate_c} 0 {self.shift} 1 -360 360"
+
+
+@dataclass
+class Network:
+    """By default, a reference bus in one area that feeds 100 MW over one line to a bus in another."""
+
+    buses: list[Bus] = field(default_factory=lambda: [Bus(1, REFERENCE), Bus(2, pd=100)])
+    units: list[Unit] = field(default_factory=lambda: [Unit(1, 100)])
+    lines: list[Line] = field(default_factory=lambda: [Line()])
+    outages: list[str] = field(default_factory=list)
+    """Such as "branch-2"."""
+
+    def write(self, folder: Path) -> Path:
+        tables = {
+            "bus": [bus.row(number) for number, bus in enumerate(self.buses, 1)],
+            "gen": [unit.row() for unit in self.units],
+            "branch": [line.row() for line in self.lines],
+        }
+        text = "function mpc = tiny\nmpc.version = '2';\nmpc.baseMVA = 100;\n"
+        text += "".join(f"mpc.{name} = [\n" + ";\n".join(rows) + ";\n];\n" for name, rows in tables.items())
+        (folder / "snapshots").mkdir(parents=True)
+        (folder / "case.m").write_text(text)
+        (folder / "snapshots/1.csv").write_text("table,element,field,value\n")
+        rows = [f"{name},{name.replace('-', ',')}\n" for name in self.outages]
+        (folder / "contingencies.csv").write_text("id,kind,element\n" + "".join(rows))
+        return folder
