@@ -141,9 +141,12 @@ class OpenCase final : public AreaCase {
       release(*network, problem->start);
     } else if (how == Question::FLAT) {
       problem->start = flat_state(*network);
-      problem->ramped = [grid = grid_, scope, physics](double ramp) {
+      problem->ramped = [grid = grid_, network, scope, physics](double ramp) {
         Network part = build_network(ramped(*grid, ramp), physics);
         confine(part, scope, *grid, physics);
+        for (std::size_t unit = 0; unit < part.units.size(); ++unit) {
+          part.units[unit].spread = network->units[unit].spread;
+        }
         return part;
       };
     }

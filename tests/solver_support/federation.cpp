@@ -75,9 +75,9 @@ Cost& Cost::operator+=(const Cost& more) {
   return *this;
 }
 
-Run::Run(const PerCenter<std::vector<std::shared_ptr<const AreaSolver>>>& solvers, PerCenter<grid::Snapshot> snapshots,
-         Setup setup)
-    : setup_(setup) {
+Solve::Solve(const PerCenter<std::vector<std::shared_ptr<const AreaSolver>>>& solvers,
+             PerCenter<grid::Snapshot> snapshots, Conditions conditions)
+    : conditions_(conditions) {
   PerCenter<peer::Outline> outlines;
   for (const auto& [id, replicas] : solvers) {
     Center& center = centers_[id] = {replicas.front(), std::move(snapshots[id])};
@@ -91,26 +91,26 @@ Run::Run(const PerCenter<std::vector<std::shared_ptr<const AreaSolver>>>& solver
     }
   }
   std::vector<std::shared_ptr<Conductor>> none;
-  base_ = drive(*conduct_base(std::move(outlines), setup.physics), base_case, none).base.value();
+  base_ = drive(*conduct_base(std::move(outlines), conditions.physics), base_case, none).base.value();
   if (base_.refusal() == peer::REASON_NONE) {
     settle();
     seal();
   }
 }
 
-void Run::keep(AnswerId id, std::optional<center::Detail> detail) {
+void Solve::keep(AnswerId id, std::optional<center::Detail> detail) {
   if (detail) {
     const std::scoped_lock lock(mutex_);
     details_[id] = std::move(*detail);
   }
 }
 
-PerCenter<peer::Answer> Run::ask(const PerCenter<peer::Question>& questions, Cost& cost) {
+PerCenter<peer::Answer> Solve::ask(const PerCenter<peer::Question>& questions, Cost& cost) {
   PerCenter<peer::Answer> answers;
   Cost exchange{.exchanges = 1};
   for (const auto& each : questions) {
     const Center& center = centers_.at(each.first);
-    const int replica = cost.exchanges % setup_.replicas;
+    const int replica = cost.exchanges % conditions_.replicas;
     const AnswerId id{++last_id_};
     Reply reply;
     add_beside(exchange, [&] {
@@ -121,14 +121,14 @@ PerCenter<peer::Answer> Run::ask(const PerCenter<peer::Question>& questions, Cos
     keep(id, std::move(reply.detail));
     answers[each.first] = std::move(reply.answer);
   }
-  if (setup_.verbose) {
+  if (conditions_.verbose) {
     print_exchange(questions, answers, exchange);
   }
   cost += exchange;
   return answers;
 }
 
-Step Run::drive(Conductor& conductor, Cost& cost, std::vector<std::shared_ptr<Conductor>>& offshoots) {
+Step Solve::drive(Conductor& conductor, Cost& cost, std::vector<std::shared_ptr<Conductor>>& offshoots) {
   constexpr int most_exchanges = 1000;
   PerCenter<peer::Answer> answers;
   for (;;) {
@@ -150,7 +150,7 @@ Step Run::drive(Conductor& conductor, Cost& cost, std::vector<std::shared_ptr<Co
   }
 }
 
-void Run::settle() {
+void Solve::settle() {
   for (auto& [id, each] : centers_) {
     Center& center = each;
     const center::Detail& detail = details_.at(AnswerId{base_.answers().at(raw(id))});
@@ -161,7 +161,7 @@ void Run::settle() {
   }
 }
 
-std::vector<std::shared_ptr<Conductor>> Run::first_conductors() {
+std::vector<std::shared_ptr<Conductor>> Solve::first_conductors() {
   std::vector<std::shared_ptr<Conductor>> conductors;
   for (const auto& [id, center] : centers_) {
     PerCenter<peer::Equivalent> others;
@@ -170,7 +170,7 @@ std::vector<std::shared_ptr<Conductor>> Run::first_conductors() {
         others[other_id] = other.bases.front()->equivalent();
       }
     }
-    if (setup_.lanes) {
+    if (conditions_.lanes) {
       std::shared_ptr<const OutageOwner> owner;
       add_beside(owning, [&, &base = center.bases.back()] { owner = base->own(others); });
       for (std::size_t batch = 0; batch < center.solver->batch_count(); ++batch) {
@@ -181,8 +181,8 @@ std::vector<std::shared_ptr<Conductor>> Run::first_conductors() {
     const auto& model = dynamic_cast<const ModelSolver&>(*center.solver);
     const grid::Grid grid = grid::with_snapshot(model.model().grid, center.snapshot);
     const auto view = view_interconnection(
-        std::make_shared<const Settled>(center.solver, model.layout(), grid, build_network(grid, setup_.physics), base_,
-                                        center.record.results.base()),
+        std::make_shared<const Settled>(center.solver, model.layout(), grid, build_network(grid, conditions_.physics),
+                                        base_, center.record.results.base()),
         others);
     for (int outage = 0; outage < std::ssize(model.keys()); ++outage) {
       conductors.push_back(conduct_alone(view, outage));
@@ -191,14 +191,14 @@ std::vector<std::shared_ptr<Conductor>> Run::first_conductors() {
   return conductors;
 }
 
-void Run::solve_outages() {
+void Solve::solve_outages() {
   if (base_.refusal() != peer::REASON_NONE) {
     return;
   }
   std::vector<std::shared_ptr<Conductor>> conductors = first_conductors();
-  for (bool alone = !setup_.lanes; !conductors.empty(); alone = true) {
+  for (bool alone = !conditions_.lanes; !conductors.empty(); alone = true) {
     std::vector<std::shared_ptr<Conductor>> offshoots;
-    in_parallel(conductors.size(), setup_.threads, [&](std::size_t index) {
+    in_parallel(conductors.size(), conditions_.threads, [&](std::size_t index) {
       Cost cost;
       const Step last = drive(*std::exchange(conductors[index], nullptr), cost, offshoots);
       const std::scoped_lock lock(mutex_);
@@ -214,13 +214,13 @@ void Run::solve_outages() {
   seal();
 }
 
-void Run::seal() {
+void Solve::seal() {
   for (auto& [id, center] : centers_) {
     center.record = collect(id, base_, {&manifest_, 1}, [this](AnswerId answer) { return details_.at(answer); });
   }
 }
 
-AreaReport Run::report() const {
+AreaReport Solve::report() const {
   AreaReport whole;
   for (const auto& [id, center] : centers_) {
     append(whole, report_base(*center.solver, center.snapshot, center.record.results));
@@ -228,7 +228,7 @@ AreaReport Run::report() const {
   return whole;
 }
 
-AreaReport Run::report(const std::string& outage_id) const {
+AreaReport Solve::report(const std::string& outage_id) const {
   const peer::OutageResult& result = outage(outage_id);
   AreaReport whole;
   for (const auto& [id, center] : centers_) {
@@ -240,34 +240,34 @@ AreaReport Run::report(const std::string& outage_id) const {
   return whole;
 }
 
-Federation::Federation(grid::Grid whole, std::span<const grid::Outage> outages, Setup setup)
-    : Federation(grid::split(whole, outages), setup) {
+Federation::Federation(grid::Grid whole, std::span<const grid::Outage> outages, Conditions conditions)
+    : Federation(grid::split(whole, outages), conditions) {
   whole_ = std::move(whole);
 }
 
-Federation::Federation(const PerCenter<grid::Model>& models, Setup setup) : setup_(setup) {
+Federation::Federation(const PerCenter<grid::Model>& models, Conditions conditions) : conditions_(conditions) {
   std::uint64_t last_key = 0;
   for (const auto& [center, model] : models) {
     std::vector<OutageKey> keys(model.outages.size());
     std::ranges::generate(keys, [&] { return OutageKey{++last_key}; });
-    for (int replica = 0; replica < setup.replicas; ++replica) {
-      solvers_[center].push_back(AreaSolver::create(center, model, keys, setup.physics));
+    for (int replica = 0; replica < conditions.replicas; ++replica) {
+      solvers_[center].push_back(AreaSolver::create(center, model, keys, conditions.physics));
     }
   }
 }
 
-std::unique_ptr<Run> Federation::solve_base(const grid::Snapshot& snapshot) const {
+std::unique_ptr<Solve> Federation::solve_base(const grid::Snapshot& snapshot) const {
   PerCenter<grid::Snapshot> snapshots;
   for (const auto& [center, replicas] : solvers_) {
     if (!snapshot.readings.empty()) {
       snapshots[center] = grid::split_snapshot(whole_, snapshot, replicas.front()->model().grid);
     }
   }
-  return std::make_unique<Run>(solvers_, std::move(snapshots), setup_);
+  return std::make_unique<Solve>(solvers_, std::move(snapshots), conditions_);
 }
 
-std::unique_ptr<Run> Federation::solve(const grid::Snapshot& snapshot) const {
-  std::unique_ptr<Run> run = solve_base(snapshot);
+std::unique_ptr<Solve> Federation::solve(const grid::Snapshot& snapshot) const {
+  std::unique_ptr<Solve> run = solve_base(snapshot);
   run->solve_outages();
   return run;
 }

@@ -14,7 +14,7 @@
 
 namespace tieline::solver::testing {
 
-struct Setup {
+struct Conditions {
   Physics physics;
   int replicas = 1;      ///< Successive questions go to each in turn.
   int threads = 1;       ///< For the outages.
@@ -33,10 +33,10 @@ struct Cost {
 };
 
 /// One snapshot's solve.
-class Run {
+class Solve {
  public:
-  Run(const PerCenter<std::vector<std::shared_ptr<const AreaSolver>>>& solvers, PerCenter<grid::Snapshot> snapshots,
-      Setup setup);
+  Solve(const PerCenter<std::vector<std::shared_ptr<const AreaSolver>>>& solvers, PerCenter<grid::Snapshot> snapshots,
+        Conditions conditions);
 
   [[nodiscard]] const peer::BaseResult& base() const { return base_; }
   /// Does nothing after a refusal.
@@ -71,7 +71,7 @@ class Run {
   std::vector<std::shared_ptr<Conductor>> first_conductors();
   void seal();
 
-  Setup setup_;
+  Conditions conditions_;
   PerCenter<Center> centers_;
   std::map<std::string, OutageKey> keys_;
   std::map<OutageKey, std::string> ids_;
@@ -87,17 +87,17 @@ class Run {
 class Federation {
  public:
   /// Cuts `whole` by its buses' areas.
-  Federation(grid::Grid whole, std::span<const grid::Outage> outages, Setup setup = {});
-  explicit Federation(const PerCenter<grid::Model>& models, Setup setup = {});
+  Federation(grid::Grid whole, std::span<const grid::Outage> outages, Conditions conditions = {});
+  explicit Federation(const PerCenter<grid::Model>& models, Conditions conditions = {});
 
   /// `snapshot` is stated against the whole grid.
-  [[nodiscard]] std::unique_ptr<Run> solve_base(const grid::Snapshot& snapshot = {}) const;
+  [[nodiscard]] std::unique_ptr<Solve> solve_base(const grid::Snapshot& snapshot = {}) const;
   /// The base case and every outage.
-  [[nodiscard]] std::unique_ptr<Run> solve(const grid::Snapshot& snapshot = {}) const;
+  [[nodiscard]] std::unique_ptr<Solve> solve(const grid::Snapshot& snapshot = {}) const;
 
  private:
   grid::Grid whole_;
-  Setup setup_;
+  Conditions conditions_;
   PerCenter<std::vector<std::shared_ptr<const AreaSolver>>> solvers_;
 };
 

@@ -1,4 +1,4 @@
-// Solves a study in one process, and prints what each phase cost.
+// Solves a study in one process, prints what each phase cost, and can audit every result.
 
 #include <fmt/core.h>
 
@@ -7,19 +7,23 @@
 #include "grid/outages.hpp"
 #include "grid/split.hpp"
 #include "grid/study.hpp"
-#include "solver_support/federation.hpp"
+#include "solver_support/audit.hpp"
+#include "solver_support/random_grids.hpp"
 
 namespace tieline::solver::testing {
 namespace {
 
 struct Options {
   std::filesystem::path study;
-  Setup setup;
+  Conditions conditions;
   int areas = 0;
   int snapshots = 3;
   std::size_t outages = 1'000'000;
   std::string only;
   bool flat = false;
+  std::uint64_t cut_seed = 0;
+  std::string audit;
+  double load_factor = 1;
 };
 
 void print(std::string_view phase, const Cost& cost) {
@@ -27,7 +31,7 @@ void print(std::string_view phase, const Cost& cost) {
              static_cast<double>(cost.bytes) / 1e6, cost.cpu_ms, cost.critical_ms);
 }
 
-void print(const Run& run) {
+void print(const Solve& run) {
   print("open", run.opening);
   print(fmt::format("base case, {:.1e} pu", run.base().max_tie_mismatch_pu()), run.base_case);
   print("settle", run.settling);
@@ -52,10 +56,35 @@ grid::Study load(const Options& options) {
   }
   std::erase_if(study.outages, [&](const auto& outage) { return !options.only.empty() && outage.id != options.only; });
   study.outages.resize(std::min(study.outages.size(), options.outages));
-  if (options.areas > 0) {
+  for (grid::Bus& bus : study.grid.buses) {
+    bus.pd_mw *= options.load_factor;
+    bus.qd_mvar *= options.load_factor;
+  }
+  for (grid::Generator& unit : study.grid.generators) {
+    unit.pg_mw *= options.load_factor;
+    unit.pmax_mw *= options.load_factor;
+  }
+  if (options.cut_seed != 0) {
+    cut_at_random(study.grid, std::max(options.areas, 1), options.cut_seed);
+  } else if (options.areas > 0) {
     grid::partition(study.grid, options.areas);
   }
   return study;
+}
+
+std::size_t count_faults(const Solve& run, const grid::Grid& whole, std::vector<grid::Outage> outages,
+                         const Options& options) {
+  std::erase_if(outages,
+                [&](const auto& each) { return options.audit == "hard" && !run.hard_outages.contains(each.id); });
+  const Audit found = audit(run, whole, outages, options.conditions);
+  fmt::print(
+      "  solved by both {} (other limit states {}, else within {:.1e} pu), by neither {}, only here {}; faults {}\n",
+      found.both_solved, found.other_limit_states, found.largest_difference_pu, found.neither_solved,
+      found.only_federation_solved, found.faults.size());
+  for (const std::string& fault : found.faults) {
+    fmt::print("  FAULT {}\n", fault);
+  }
+  return found.faults.size();
 }
 
 int run(const Options& options) {
@@ -65,7 +94,7 @@ int run(const Options& options) {
     bus.vm_pu = options.flat ? 1 : bus.vm_pu;
     bus.va_deg = options.flat && bus.type != grid::BusType::reference ? 0 : bus.va_deg;
   }
-  const Federation federation(start, study.outages, options.setup);
+  const Federation federation(start, study.outages, options.conditions);
   std::vector<grid::Snapshot> snapshots;
   for (const auto& [id, file] : study.snapshots) {
     if (std::ssize(snapshots) < options.snapshots) {
@@ -73,11 +102,14 @@ int run(const Options& options) {
     }
   }
   snapshots.resize(std::max<std::size_t>(snapshots.size(), 1));
-  int faults = 0;
+  std::size_t faults = 0;
   for (const grid::Snapshot& snapshot : snapshots) {
     const auto solved = federation.solve(snapshot);
     fmt::print("snapshot {}: {}\n", &snapshot - snapshots.data() + 1, peer::Reason_Name(solved->base().refusal()));
     print(*solved);
+    if (!options.audit.empty()) {
+      faults += count_faults(*solved, grid::with_snapshot(study.grid, snapshot), study.outages, options);
+    }
   }
   return faults == 0 ? 0 : 1;
 }
@@ -93,12 +125,16 @@ int main(int argc, char** argv) try {
   app.add_option("--snapshots", options.snapshots, "At most this many");
   app.add_option("--outages", options.outages, "At most this many");
   app.add_option("--only", options.only, "One outage, by its ID");
-  app.add_option("--threads", options.setup.threads);
+  app.add_option("--cut-seed", options.cut_seed, "Cut the areas at random");
+  app.add_option("--load-factor", options.load_factor, "Scale the case's loads and generation");
+  app.add_option("--audit", options.audit, "Judge the outages by the rules and a central solver")
+      ->check(CLI::IsMember({"all", "hard"}));
+  app.add_option("--threads", options.conditions.threads);
   app.add_flag("--flat", options.flat, "Forget the stored voltages");
-  app.add_flag("!--no-lanes", options.setup.lanes, "Send every outage down the general path");
-  app.add_flag("!--no-q-limits", options.setup.physics.q_limits);
-  app.add_flag_callback("--reference-slack", [&] { options.setup.physics.slack = tieline::SlackRule::reference; });
-  app.add_flag("--verbose", options.setup.verbose, "Print each exchange of the general path");
+  app.add_flag("!--no-lanes", options.conditions.lanes, "Send every outage down the general path");
+  app.add_flag("!--no-q-limits", options.conditions.physics.q_limits);
+  app.add_flag_callback("--reference-slack", [&] { options.conditions.physics.slack = tieline::SlackRule::reference; });
+  app.add_flag("--verbose", options.conditions.verbose, "Print each exchange of the general path");
   CLI11_PARSE(app, argc, argv);
   return tieline::solver::testing::run(options);
 } catch (const std::exception& error) {

@@ -72,25 +72,21 @@ double given_reactive(const Plant& plant, Mode mode) {
   return mode == Mode::at_q_max ? plant.q_max : plant.q_min;
 }
 
-double spread_weight(const Unit& unit) {
-  // The second term keeps a case with no scheduled power solvable.
-  return std::max(unit.scheduled.real(), 0.0) + (unit.weight > 0 ? 1e-3 : 0);
-}
-
 std::vector<double> slack_slopes(const Network& network, double slack, bool spreading) {
   std::vector<double> slopes(network.bus_count());
   for (const Unit& unit : network.units) {
     const double wanted = unit.weight * slack;
     const bool free = (slack >= 0 && wanted < unit.room_up) || (slack <= 0 && -wanted < unit.room_down);
     if (unit.running && (spreading || free)) {
-      slopes[unit.bus] -= spreading ? spread_weight(unit) : unit.weight;
+      slopes[unit.bus] -= spreading ? unit.spread : unit.weight;
     }
   }
   return slopes;
 }
 
 BorderedLu factor_jacobian(const Layout& layout, const Network& network, const State& state,
-                           std::span<const Complex> voltages, std::optional<Node> anchor) {
+                           std::span<const Complex> voltages, std::optional<Node> anchor,
+                           std::span<const Pair> residuals) {
   BorderedLu factors(layout.pattern);
   const Pattern& pattern = *layout.pattern;
   const auto add_end = [&](Node here, Node there, Complex own_admittance, Complex mutual_admittance, int slot) {
@@ -113,6 +109,9 @@ BorderedLu factor_jacobian(const Layout& layout, const Network& network, const S
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
     Block& block = factors.at(pattern.diagonal_slot(bus));
     add(block, 0, 2 * state.vm[bus] * std::conj(network.buses[bus].shunt));
+    if (!residuals.empty()) {
+      add(block, 0, -Complex(residuals[bus].p, residuals[bus].q) / state.vm[bus]);
+    }
     if (network.energised[bus] == 0) {
       block = {1, 0, 0, 1};
     } else if (state.modes[bus] == Mode::holding) {

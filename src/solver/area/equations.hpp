@@ -38,16 +38,17 @@ std::vector<Complex> node_powers(const Network& network, std::span<const Complex
 /// What a plant that is not holding its voltage makes.
 double given_reactive(const Plant& plant, Mode mode);
 
-/// A unit's part of the slack that is spread whatever the limits.
-double spread_weight(const Unit& unit);
-
 /// By bus: dF_P by the slack or, when `spreading`, by the excess. At a slack of zero, a unit with headroom in either
 /// direction counts, so that Newton's method falls short of the next limit instead of leaping over it.
 std::vector<double> slack_slopes(const Network& network, double slack, bool spreading);
 
 /// Factors dF/d(va, vm). An area that is the whole island has no X-node to hold its angles, so a spring holds those of
 /// the `anchor` bus.
+///
+/// Given `residuals`, it is vm times the Jacobian of F / vm, which is the same at a solution. Elsewhere it gives better
+/// steps: those equations are linear in the magnitudes, however much reactive power circulates through a short line.
 BorderedLu factor_jacobian(const Layout& layout, const Network& network, const State& state,
-                           std::span<const Complex> voltages, std::optional<Node> anchor);
+                           std::span<const Complex> voltages, std::optional<Node> anchor,
+                           std::span<const Pair> residuals = {});
 
 }  // namespace tieline::solver

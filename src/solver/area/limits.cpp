@@ -4,26 +4,29 @@
 #include <functional>
 #include <string_view>
 
+#include "solver/area/equations.hpp"
+
 namespace tieline::solver {
 namespace {
 
 /// Half the tolerance, which leaves the other half to the residuals.
 constexpr double band_pu = set_point_tolerance_pu / 2;
 
-std::size_t hash_of(std::span<const Mode> modes) {
-  return std::hash<std::string_view>{}({reinterpret_cast<const char*>(modes.data()), modes.size()});
+Mode opposite_limit(const Plant& plant, Mode limit) {
+  const Mode opposite = limit == Mode::at_q_max ? Mode::at_q_min : Mode::at_q_max;
+  return std::isinf(given_reactive(plant, opposite)) ? Mode::holding : opposite;
 }
 
 Breach breach_at(Node bus, const Plant& plant, Mode mode, double vm, double reactive) {
   if (mode == Mode::holding) {
     const double over = reactive - plant.q_max;
     const double under = plant.q_min - reactive;
-    return {bus, over > under ? Mode::at_q_max : Mode::at_q_min, std::max(over, under)};
+    const Mode passed = over > under ? Mode::at_q_max : Mode::at_q_min;
+    return {bus, passed, opposite_limit(plant, passed), std::max(over, under)};
   }
-  const bool at_max = mode == Mode::at_q_max;
-  const Mode opposite = at_max ? Mode::at_q_min : Mode::at_q_max;
-  return {bus, plant.q_max > plant.q_min ? Mode::holding : opposite,
-          at_max ? vm - plant.set_point : plant.set_point - vm};
+  const Mode opposite = opposite_limit(plant, mode);
+  return {bus, plant.q_max > plant.q_min ? Mode::holding : opposite, opposite,
+          mode == Mode::at_q_max ? vm - plant.set_point : plant.set_point - vm};
 }
 
 }  // namespace
@@ -54,34 +57,21 @@ void fit_modes(const Network& network, std::vector<Mode>& modes) {
   }
 }
 
-void Switcher::mend(std::vector<Breach> breaches, double share, std::vector<Mode>& modes) {
-  tried_.push_back(hash_of(modes));
+void switch_worst(std::vector<Breach> breaches, double share, bool last_resort, std::vector<Mode>& modes) {
   std::ranges::stable_sort(breaches, std::greater{}, &Breach::size);
-  const auto try_switching = [&](std::span<const Breach> chosen) {
-    std::vector<Mode> next = modes;
-    for (const Breach& breach : chosen) {
-      next[breach.bus] = breach.wanted;
-    }
-    const bool fresh = std::ranges::find(tried_, hash_of(next)) == tried_.end();
-    if (fresh) {
-      modes = std::move(next);
-    }
-    return fresh;
-  };
-  for (auto count = static_cast<std::size_t>(std::ceil(share * static_cast<double>(breaches.size()))); count > 1;
-       count = (count + 3) / 4) {
-    if (try_switching(std::span(breaches).first(count))) {
-      return;
-    }
-  }
+  breaches.resize(static_cast<std::size_t>(std::ceil(share * static_cast<double>(breaches.size()))));
   for (const Breach& breach : breaches) {
-    if (try_switching({&breach, 1})) {
-      return;
-    }
+    modes[breach.bus] = last_resort ? breach.last_resort : breach.wanted;
   }
-  // The other areas have moved on since, so an earlier set may be the right one now.
-  ++repeats_;
-  modes[breaches.front().bus] = breaches.front().wanted;
+}
+
+std::uint32_t ModeLabels::label(std::span<const Mode> modes) {
+  const std::size_t hash = std::hash<std::string_view>{}({reinterpret_cast<const char*>(modes.data()), modes.size()});
+  const auto label = std::ranges::find(hashes_, hash) - hashes_.begin();
+  if (label == std::ssize(hashes_)) {
+    hashes_.push_back(hash);
+  }
+  return label;
 }
 
 }  // namespace tieline::solver

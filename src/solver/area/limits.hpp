@@ -13,6 +13,8 @@ namespace tieline::solver {
 struct Breach {
   Node bus = 0;
   Mode wanted{};
+  /// The other limit. Behind a series capacitor more reactive power lowers the voltage, and a bus can belong there.
+  Mode last_resort{};
   double size = 0;
 };
 
@@ -22,17 +24,16 @@ std::vector<Breach> find_breaches(const Network& network, const State& state, st
 /// Gives each bus a mode that its plant allows, keeping those that it does.
 void fit_modes(const Network& network, std::vector<Mode>& modes);
 
-/// Switches modes, and remembers where it has been so as not to go round in circles.
-class Switcher {
+/// Switches the worst `share` of the breaches, and at least one.
+void switch_worst(std::vector<Breach> breaches, double share, bool last_resort, std::vector<Mode>& modes);
+
+/// Numbers sets of modes in the order in which they first come up, which tells a cycle and nothing else.
+class ModeLabels {
  public:
-  /// Switches the worst `share` of the breaches, or fewer if that would repeat an earlier set of modes.
-  void mend(std::vector<Breach> breaches, double share, std::vector<Mode>& modes);
-  /// Even single switches keep leading back.
-  [[nodiscard]] bool is_cycling() const { return repeats_ > 4; }
+  std::uint32_t label(std::span<const Mode> modes);
 
  private:
-  std::vector<std::size_t> tried_;
-  int repeats_ = 0;
+  std::vector<std::size_t> hashes_;
 };
 
 }  // namespace tieline::solver

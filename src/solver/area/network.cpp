@@ -44,6 +44,8 @@ Unit unit_of(const grid::Generator& generator, double base_mva, Physics physics)
     unit.room_up = std::max(generator.pmax_mw - generator.pg_mw, 0.0) / base_mva;
     unit.room_down = std::max(generator.pg_mw - generator.pmin_mw, 0.0) / base_mva;
   }
+  // The least weight keeps a case with no scheduled power solvable.
+  unit.spread = std::max(unit.scheduled.real(), 1e-3);
   return unit;
 }
 

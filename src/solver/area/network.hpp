@@ -42,6 +42,7 @@ struct Unit {
   double room_down = 0;
   double room_up = 0;
   double p_max = 0;
+  double spread = 0;  ///< Its weight in the excess: slack that is spread whatever the limits.
 
   /// How far the unit moves from its schedule at a value of the slack scalar.
   [[nodiscard]] double move(double slack) const { return std::clamp(weight * slack, -room_down, room_up); }

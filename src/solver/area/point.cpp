@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <numeric>
+#include <set>
 
 #include "base/check.hpp"
 #include "solver/area/jacobian.hpp"
@@ -53,6 +54,7 @@ Point::Point(std::shared_ptr<const Problem> problem, Tangent tangent, std::share
       tangent_(std::move(tangent)),
       jacobian_(std::move(jacobian)),
       total_slope_(total(slack_slopes(*network_, state_.slack, false))) {
+  labels_.label(state_.modes);
   evaluate();
 }
 
@@ -69,14 +71,14 @@ Point Point::after(const peer::Move& move) const {
   if (move.ramp() != ramp_) {
     disturbed = true;
     next.ramp_ = move.ramp();
-    next.switcher_ = {};
+
     if (problem_->ramped) {
       next.network_ = std::make_shared<const Network>(problem_->ramped(move.ramp()));
       next.tangent_ = {};
     }
   }
   next.evaluate();
-  if (move.switching_share() > 0 && next.switch_modes(move.switching_share())) {
+  if (move.switching_share() > 0 && next.switch_modes(move.switching_share(), move.last_resort())) {
     disturbed = true;
   }
   if (!next.is_sane() || (move.solve_interior() && !next.converge(true))) {
@@ -102,8 +104,7 @@ void Point::follow(const peer::Move& move) {
     std::vector<Pair> step = newton_side(move.length());
     for (const Unit& unit : network_->units) {
       if (unit.running) {
-        step[unit.bus].p +=
-            unit.move(move.slack()) - unit.move(state_.slack) + spread_weight(unit) * (move.excess() - excess_);
+        step[unit.bus].p += unit.move(move.slack()) - unit.move(state_.slack) + unit.spread * (move.excess() - excess_);
       }
     }
     tangent_.factors->forward(step);
@@ -172,7 +173,7 @@ void Point::find_residuals() {
   residuals_.assign(network.node_count(), {});
   for (const Unit& unit : network.units) {
     if (unit.running) {
-      residuals_[unit.bus].p -= unit.scheduled.real() + unit.move(state_.slack) + spread_weight(unit) * excess_;
+      residuals_[unit.bus].p -= unit.scheduled.real() + unit.move(state_.slack) + unit.spread * excess_;
     }
   }
   residual_pu_ = 0;
@@ -192,25 +193,27 @@ void Point::find_residuals() {
   }
 }
 
-bool Point::switch_modes(double share) {
+bool Point::switch_modes(double share, bool last_resort) {
   std::vector<Breach> breaches = find_breaches(*network_, state_, powers_);
   if (breaches.empty()) {
     return false;
   }
-  const auto keeps_equations = [&](const Breach& breach) {
-    return breach.wanted != Mode::holding && state_.modes[breach.bus] != Mode::holding;
+  const std::vector<Mode> before = state_.modes;
+  switch_worst(breaches, share, last_resort, state_.modes);
+  label_ = labels_.label(state_.modes);
+  const auto keeps_jacobian = [&](const Breach& breach) {
+    return (before[breach.bus] == Mode::holding) == (state_.modes[breach.bus] == Mode::holding);
   };
-  if (!std::ranges::all_of(breaches, keeps_equations)) {
+  if (!std::ranges::all_of(breaches, keeps_jacobian)) {
     tangent_ = {};
   }
-  switcher_.mend(std::move(breaches), share, state_.modes);
   find_residuals();
   return true;
 }
 
 void Point::refactor() {
   tangent_ = {std::make_shared<const BorderedLu>(
-                  factor_jacobian(*problem_->layout, *network_, state_, voltages_, problem_->anchor)),
+                  factor_jacobian(*problem_->layout, *network_, state_, voltages_, problem_->anchor, residuals_)),
               std::make_shared<const State>(state_)};
 }
 
@@ -224,10 +227,15 @@ bool Point::solve_interior(const peer::Move& move) {
 }
 
 bool Point::converge(bool switching) {
-  switcher_ = {};
+  std::set<std::uint32_t> tried{label_};
+  double share = 1;
   int setbacks = 0;
   for (int steps = 0; steps < most_interior_steps && setbacks < 4 && is_sane(); ++steps) {
-    const bool switched = switching && residual_pu_ < switching_residual_pu && switch_modes(1);
+    const bool switched = switching && residual_pu_ < switching_residual_pu && switch_modes(share, false);
+    if (switched && !tried.insert(label_).second) {
+      share /= 16;
+      ++setbacks;
+    }
     if (!switched && residual_pu_ < tolerance_pu_) {
       return true;
     }
@@ -293,6 +301,7 @@ peer::NewtonAnswer Point::answer(std::uint64_t known_jacobian) const {
     return answer;
   }
   answer.set_stalled(stalled_);
+  answer.set_mode_label(label_);
   answer.set_wants_switching(!find_breaches(*network_, state_, powers_).empty());
   answer.set_has_headroom(total(slack_slopes(*network_, state_.slack, false)) != 0);
   answer.set_overdrawn(is_overdrawn());
@@ -325,8 +334,7 @@ bool Point::is_solution() const {
 }
 
 bool Point::is_sane() const {
-  return std::isfinite(residual_pu_) && !switcher_.is_cycling() &&
-         std::ranges::all_of(state_.vm, [](double vm) { return vm > least_vm_pu; });
+  return std::isfinite(residual_pu_) && std::ranges::all_of(state_.vm, [](double vm) { return vm > least_vm_pu; });
 }
 
 bool Point::is_overdrawn() const {
@@ -335,7 +343,7 @@ bool Point::is_overdrawn() const {
 
 bool Point::is_doubtful() const {
   for (Node bus = 0; bus < network_->bus_count(); ++bus) {
-    if (network_->energised[bus] != 0 && state_.vm[bus] < std::clamp(problem_->start.vm[bus] - 0.1, 0.45, 0.75)) {
+    if (network_->energised[bus] != 0 && state_.vm[bus] < std::clamp(problem_->start.vm[bus] - 0.08, 0.45, 0.92)) {
       return true;
     }
   }

@@ -68,7 +68,7 @@ class Point {
   void take(std::span<const Pair> step, double length);
   void evaluate();
   void find_residuals();
-  bool switch_modes(double share);
+  bool switch_modes(double share, bool last_resort);
   void refactor();
   void update_jacobian(const peer::Move& move, const Point& parent);
   [[nodiscard]] double anchor_turn(std::vector<Pair> side) const;
@@ -83,7 +83,8 @@ class Point {
   State state_;
   double excess_ = 0;
   double ramp_ = 1;
-  Switcher switcher_;
+  ModeLabels labels_;
+  std::uint32_t label_ = 0;
 
   std::vector<Complex> voltages_;
   std::vector<Complex> powers_;  ///< By node: S, less the relief.

@@ -24,11 +24,11 @@ Step refusal(peer::Reason reason, const TieSet& disputed = {}) {
 
 /// From nothing injected to the whole case. Losses grow with the square of the ramp, so on the way every running unit
 /// takes a part of the imbalance: one reference bus could not.
-Task<bool> solve_from_flat(Walk& walk) {
+Task<bool> solve_from_flat(Walk& walk, bool limits) {
   walk.position().slack.spread(false);
   bool solved = co_await walk.hold({.ramp = 0});
   if (solved) {
-    solved = co_await climb(walk, {.limits = false, .patience = 1}, 0.25, 1.0 / 256);
+    solved = co_await climb(walk, {.limits = limits, .patience = 1, .retries = 1}, 0.25, 1.0 / 256);
   }
   if (!solved) {
     co_return false;
@@ -41,7 +41,7 @@ Task<bool> solve_from_flat(Walk& walk) {
       walk.position().slack.stop_spreading(spread.slack.excess() * left / stages);
       solved = co_await walk.hold({});
       if (solved) {
-        solved = co_await solve_in_lockstep(walk, {.limits = false});
+        solved = co_await solve_in_lockstep(walk, {.limits = limits});
       }
     }
     if (solved) {
@@ -60,6 +60,7 @@ class BaseConductor final : public ScriptedConductor {
   struct Rung {
     Start start{};
     bool by_areas = false;
+    bool early_limits = false;  ///< From a flat start, the reactive limits hold all the way up.
   };
 
   Task<Step> script(Channel& channel) override {
@@ -81,10 +82,11 @@ class BaseConductor final : public ScriptedConductor {
     std::optional<Position> found;
     for (const Rung rung : ladder()) {
       const bool solved = co_await attempt(walk, rung);
-      if (solved && (!found || !walk.verdict().doubtful || rung.start == Question::FLAT)) {
+      const bool trusted = solved && (rung.start == Question::FLAT || !walk.verdict().doubtful);
+      if (solved && (trusted || !rung.by_areas || !found)) {
         found = walk.position();
       }
-      if (solved && !walk.verdict().doubtful) {
+      if (trusted) {
         break;
       }
     }
@@ -112,14 +114,18 @@ class BaseConductor final : public ScriptedConductor {
     if (!x_nodes_.empty()) {
       rungs.push_back({Question::SEEDED, true});
     }
-    rungs.insert(rungs.end(), {{Question::SEEDED}, {Question::STORED}, {Question::FLAT}, {Question::RELEASED}});
+    rungs.insert(rungs.end(), {{Question::SEEDED},
+                               {Question::STORED},
+                               {Question::FLAT},
+                               {Question::FLAT, false, true},
+                               {Question::RELEASED}});
     return rungs;
   }
 
   Task<bool> attempt(Walk& walk, Rung rung) {
     walk.position() = starting_position(rung.start);
     if (rung.start == Question::FLAT) {
-      co_return co_await solve_from_flat(walk);
+      co_return co_await solve_from_flat(walk, rung.early_limits);
     }
     const bool held = co_await walk.hold({.solve_interior = rung.by_areas});
     if (!held) {

@@ -11,8 +11,8 @@ namespace {
 using Question = peer::NewtonQuestion;
 
 constexpr Goal exact{.tolerance_pu = tie_tolerance_pu / 10};
-constexpr Goal rough{.patience = 2, .retries = 1};
-constexpr Goal stage{.patience = 0, .retries = 0};
+constexpr Goal rough{.patience = 2, .repeats = 4, .retries = 1};
+constexpr Goal stage{.patience = 0, .repeats = 1, .retries = 0};
 constexpr double least_rise = 1.0 / 20;
 /// An outage that the ramp takes this far is close enough to a solution to deserve the dear rungs.
 constexpr double close_ramp = 0.9;

@@ -1,6 +1,7 @@
 #include "solver/newton/rungs.hpp"
 
 #include <algorithm>
+#include <map>
 
 namespace tieline::solver {
 namespace {
@@ -10,8 +11,6 @@ using Answer = peer::NewtonAnswer;
 constexpr int most_exchanges_by_areas = 14;
 constexpr int most_newton_steps = 15;
 constexpr int most_rounds = 60;
-/// After this many rounds the areas switch in turn, since two of them can undo each other's work for ever.
-constexpr int most_simultaneous_rounds = 12;
 constexpr double near_mismatch_pu = 0.1;
 
 bool is_near(const Verdict& verdict) {
@@ -33,6 +32,39 @@ Task<bool> approach(Walk& walk, int patience) {
   }
   co_return false;
 }
+
+/// Chooses who switches. All do at first. Each time that leads back to earlier modes, or to no solution, fewer do.
+class Switching {
+ public:
+  Stride next(const Verdict& verdict) {
+    const int visits = retreated_ ? 0 : visits_[verdict.mode_labels]++;
+    failures_ = std::exchange(retreated_, false) ? failures_ : 0;
+    repeats_ += visits > 0 ? 1 : 0;
+    const int caution = repeats_ + failures_;
+    if (caution < 2) {
+      return {.switching_share = caution == 0 ? 1 : 0.25};
+    }
+    const int turn = std::max(visits - 1, 0) + failures_;
+    return {.switching_share = one_bus,
+            .only_switcher = verdict.switchers[turn % verdict.switchers.size()],
+            .last_resort = visits > std::ssize(verdict.switchers) || failures_ > 2};
+  }
+
+  void retreat() {
+    ++failures_;
+    retreated_ = true;
+  }
+
+  [[nodiscard]] int repeats() const { return repeats_; }
+
+ private:
+  static constexpr double one_bus = 1e-9;
+
+  std::map<std::vector<std::uint32_t>, int> visits_;
+  int repeats_ = 0;
+  int failures_ = 0;  ///< From the present modes.
+  bool retreated_ = false;
+};
 
 }  // namespace
 
@@ -60,10 +92,9 @@ Task<bool> solve_by_areas(Walk& walk, double tolerance_pu) {
 
 Task<bool> solve_in_lockstep(Walk& walk, Goal goal) {
   bool near = co_await approach(walk, goal.patience);
-  double share = 1;
-  int switchings = 0;
+  Switching switching;
   int polishings = 0;
-  for (int round = 0; near && round < most_rounds; ++round) {
+  for (int round = 0; near && round < most_rounds && polishings < most_newton_steps; ++round) {
     Verdict verdict = walk.verdict();
     if (!goal.limits) {
       verdict.switchers.clear();
@@ -71,24 +102,22 @@ Task<bool> solve_in_lockstep(Walk& walk, Goal goal) {
     if (goal.tolerance_pu ? is_solved(verdict, *goal.tolerance_pu) : verdict.switchers.empty()) {
       co_return true;
     }
-    const bool switching = !verdict.switchers.empty();
-    polishings = switching ? 0 : polishings + 1;
-    Stride stride{.switching_share = goal.limits ? share : 0, .renew_quiet = polishings > 3};
-    if (switching && ++switchings > most_simultaneous_rounds) {
-      stride.only_switcher = verdict.switchers[switchings % verdict.switchers.size()];
+    const bool polishing = verdict.switchers.empty();
+    polishings = polishing ? polishings + 1 : 0;
+    const Stride stride = polishing ? Stride{.renew_quiet = polishings > 3} : switching.next(verdict);
+    if (switching.repeats() > goal.repeats) {
+      co_return false;
     }
-
     const Position before = walk.position();
     near = co_await walk.step(stride);
     if (near) {
       near = co_await approach(walk, goal.patience);
     }
-    share = near ? 1 : share / 4;
-    if (!near && switching && goal.retries-- > 0) {
+    if (!near && !polishing && goal.retries-- > 0) {
       walk.position() = before;
+      switching.retreat();
       near = true;
     }
-    near = near && polishings < most_newton_steps;
   }
   co_return false;
 }

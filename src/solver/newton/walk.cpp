@@ -68,6 +68,7 @@ Verdict Walk::verdict() const {
   for (int party = 0; party < std::ssize(parties_); ++party) {
     const Answer& answer = *position_.standings[party].answer;
     verdict.has_headroom = verdict.has_headroom || answer.has_headroom();
+    verdict.mode_labels.push_back(answer.mode_label());
     if (is_asked(party)) {
       verdict.balance = std::min(verdict.balance, answer.balance());
       verdict.stalled = verdict.stalled || answer.stalled();
@@ -154,6 +155,7 @@ peer::Move Walk::move_for(int party, const Stride& stride, double length) const 
   if (stride.only_switcher.value_or(party) == party) {
     move.set_switching_share(static_cast<float>(stride.switching_share));
   }
+  move.set_last_resort(stride.last_resort);
   move.set_solve_interior(stride.solve_interior);
   move.set_renew(parties_[party].quiet ? stride.renew_quiet : !stride.solve_interior);
   return move;

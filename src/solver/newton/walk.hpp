@@ -68,6 +68,7 @@ struct Verdict {
   peer::NewtonAnswer::Balance balance = peer::NewtonAnswer::EXACT;
   bool stalled = false;
   std::vector<int> switchers;  ///< The parties that want to switch modes.
+  std::vector<std::uint32_t> mode_labels;
   bool has_headroom = false;
   bool overdrawn = false;
   bool doubtful = false;
@@ -78,6 +79,7 @@ struct Stride {
   std::optional<double> ramp;
   double switching_share = 0;
   std::optional<int> only_switcher;
+  bool last_resort = false;
   bool solve_interior = false;
   bool renew_quiet = false;
 };

@@ -1,0 +1,1 @@
+tieline_tests(solver tieline_solver_support)

@@ -1,0 +1,282 @@
+#include "solver_support/audit.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <numeric>
+#include <set>
+#include <stdexcept>
+#include <unordered_map>
+
+#include "solver_support/parallel.hpp"
+
+namespace tieline::solver::testing {
+namespace {
+
+constexpr double power_pu = 2e-4;
+constexpr double voltage_pu = 2e-5;
+constexpr double same_root_pu = 0.03;
+/// A flow or a voltage this close to its threshold may be listed or not.
+constexpr double flow_band_pu = 2e-3;
+constexpr double voltage_band_pu = 2e-4;
+
+template <typename... Values>
+void require(bool holds, fmt::format_string<Values...> what, Values&&... values) {
+  if (!holds) {
+    throw std::runtime_error(fmt::format(what, std::forward<Values>(values)...));
+  }
+}
+
+enum class Duty { must_not, may, must };
+
+/// `now` and `before` are how far past its limit a value is, and was in the base case.
+Duty duty_to_list(double now, double before, double worse, double band) {
+  if (now > band && (before < -band || now - before > worse + band)) {
+    return Duty::must;
+  }
+  return now > -band && (before < band || now - before > worse - band) ? Duty::may : Duty::must_not;
+}
+
+/// A report, in the order of the whole grid. Making one checks it against the equations and the rules.
+class Reported {
+ public:
+  Reported(const AreaReport& report, const grid::Grid& grid, Physics physics, const Reported* base)
+      : network_(grid, physics, base != nullptr ? base->state.energised : std::vector<bool>()) {
+    read_buses(report, grid);
+    check_units(report, grid, physics);
+    check_flows(report, grid);
+    check_violations(report, grid, base);
+  }
+
+  CentralState state;
+
+ private:
+  void read_buses(const AreaReport& report, const grid::Grid& grid) {
+    require(report.buses.size() == grid.buses.size(), "not every bus is reported once");
+    std::unordered_map<std::int64_t, const BusReport*> rows;
+    for (const BusReport& row : report.buses) {
+      rows[row.bus] = &row;
+    }
+    double lost_mw = 0;
+    for (std::size_t bus = 0; bus < grid.buses.size(); ++bus) {
+      const BusReport& row = *rows.at(grid.buses[bus].number);
+      require(row.energised == network_.sites[bus].energised, "bus {} is wrongly lit or dark", row.bus);
+      state.energised.push_back(row.energised);
+      state.vm.push_back(row.vm_pu);
+      state.va.push_back(row.va_deg / 180 * std::numbers::pi);
+      voltages_.push_back(std::polar(state.vm.back(), state.va.back()));
+      lost_mw += row.energised ? 0 : grid.buses[bus].pd_mw;
+    }
+    require(std::abs(lost_mw - report.lost_load_mw) < 1e-6, "the lost load is wrong");
+    const grid::Bus& reference = grid.buses[network_.reference];
+    require(std::abs(rows[reference.number]->va_deg - reference.va_deg) < 5e-4, "the reference bus has turned");
+  }
+
+  void check_units(const AreaReport& report, const grid::Grid& grid, Physics physics) {
+    std::vector<Phasor> made(grid.buses.size());
+    std::vector<double> moves(grid.generators.size());
+    double slack = 0;
+    for (const auto& [element, power_mva] : report.generators) {
+      const grid::Generator& unit = grid.generators.at(element - 1);
+      const bool runs = unit.in_service && state.energised[unit.bus];
+      require(runs || power_mva == 0.0, "unit {} is off, yet produces", element);
+      made[unit.bus] += power_mva / grid.base_mva;
+      slack += moves[element - 1] = runs ? (power_mva.real() - unit.pg_mw) / grid.base_mva : 0;
+      const bool within = power_mva.imag() < unit.qmax_mvar + 1e-6 && power_mva.imag() > unit.qmin_mvar - 1e-6;
+      require(within || !runs || !physics.q_limits || !network_.sites[unit.bus].set_point,
+              "unit {} is past its own limit", element);
+    }
+    require(std::abs(slack) < network_.headroom(slack) + power_pu, "units are past their headroom");
+    require(std::abs(slack - report.slack_mw / grid.base_mva) < power_pu, "the slack is wrongly summed");
+    const auto shares = network_.shares(slack);
+    for (std::size_t index = 0; index < shares.size(); ++index) {
+      moves[network_.sharers[index].generator] -= shares[index].move;
+    }
+    require(std::ranges::all_of(moves, [](double move) { return std::abs(move) < power_pu; }),
+            "the slack is misshared");
+
+    const std::vector<Phasor> needed = network_.generation(voltages_);
+    for (std::size_t bus = 0; bus < made.size(); ++bus) {
+      const std::int64_t number = grid.buses[bus].number;
+      const double error = std::abs(needed[bus] - made[bus]);
+      require(error < power_pu * std::max(1, ties_at(grid, bus, error)), "bus {} is {:.1e} pu out", number, error);
+      const auto& site = network_.sites[bus];
+      const double offset = site.set_point ? state.vm[bus] - *site.set_point : 0;
+      const double q = made[bus].imag();
+      require(site.set_point || std::abs(q - site.scheduled.imag()) < power_pu, "bus {} changed its Q", number);
+      require(offset > -voltage_pu || q > site.q_max - power_pu, "bus {} is low, but not at QMAX", number);
+      require(offset < voltage_pu || q < site.q_min + power_pu, "bus {} is high, but not at QMIN", number);
+      state.limit.push_back(int{offset < -1e-7} - int{offset > 1e-7});
+    }
+  }
+
+  /// Each tie's mismatch shows at its buses. They are counted only where that could matter.
+  static int ties_at(const grid::Grid& grid, std::size_t bus, double error) {
+    return error < power_pu ? 0
+                            : static_cast<int>(std::ranges::count_if(
+                                  grid.branches,
+                                  [&](const grid::Branch& each) {
+                                    return (each.from == bus || each.to == bus) &&
+                                           grid.buses[each.from].area != grid.buses[each.to].area;
+                                  }));
+  }
+
+  void check_flows(const AreaReport& report, const grid::Grid& grid) {
+    for (int branch = 0; branch < std::ssize(grid.branches); ++branch) {
+      const auto [from, to] = network_.flows(branch, voltages_);
+      flows_.emplace_back(std::abs(from), std::abs(to));
+    }
+    const auto fits = [&](Phasor said_mva, Phasor flow) {
+      return std::abs(said_mva / grid.base_mva - flow) < power_pu;
+    };
+    for (const BranchReport& row : report.branches) {
+      const auto [from, to] = network_.flows(row.element - 1, voltages_);
+      require(fits(row.from_mva, from) && fits(row.to_mva, to), "branch {} has the wrong flow", row.element);
+    }
+    for (const TieReport& row : report.ties) {
+      const auto [from, to] = network_.flows(static_cast<int>(raw(row.id)) - 1, voltages_);
+      require(fits(row.power_mva, from) || fits(row.power_mva, to), "tie {} has the wrong flow", raw(row.id));
+    }
+  }
+
+  void check_violations(const AreaReport& report, const grid::Grid& grid, const Reported* base) const {
+    std::set<std::pair<center::ViolationKind, std::int64_t>> listed;
+    for (const ViolationReport& row : report.violations) {
+      if (row.outage.has_value() == (base != nullptr)) {
+        listed.emplace(row.kind, row.element);
+      }
+    }
+    const auto judge = [&](center::ViolationKind kind, std::int64_t element, Duty duty) {
+      require(listed.erase({kind, element}) > 0 ? duty != Duty::must_not : duty != Duty::must,
+              "{} of {} is wrongly listed or missed", center::ViolationKind_Name(kind), element);
+    };
+    for (std::size_t branch = 0; branch < flows_.size(); ++branch) {
+      judge(center::VIOLATION_KIND_FLOW, grid.branches[branch].element, flow_duty(grid, branch, base));
+    }
+    for (std::size_t index = 0; index < grid.buses.size(); ++index) {
+      if (const grid::Bus& bus = grid.buses[index]; state.energised[index]) {
+        const double now = state.vm[index];
+        const double before = base != nullptr ? base->state.vm[index] : (bus.vmin_pu + bus.vmax_pu) / 2;
+        judge(center::VIOLATION_KIND_LOW_VOLTAGE, bus.number,
+              duty_to_list(bus.vmin_pu - now, bus.vmin_pu - before, 0.005, voltage_band_pu));
+        judge(center::VIOLATION_KIND_HIGH_VOLTAGE, bus.number,
+              duty_to_list(now - bus.vmax_pu, before - bus.vmax_pu, 0.005, voltage_band_pu));
+      }
+    }
+    require(listed.empty(), "a violation is listed at a dark bus");
+  }
+
+  /// A branch is judged at its worse end, and a tie at each end by that end's center.
+  [[nodiscard]] Duty flow_duty(const grid::Grid& grid, std::size_t index, const Reported* base) const {
+    const grid::Branch& branch = grid.branches[index];
+    const auto [a, b, c] = branch.circuit.ratings;
+    const double emergency = c > 0 ? c : (b > 0 ? b : a);
+    const double limit = (base == nullptr && a > 0 ? std::min(a, emergency) : emergency) / grid.base_mva;
+    const auto duty = [&](double now, double before) {
+      return limit > 0 ? duty_to_list(now - limit, before - limit, 0.02 * limit, flow_band_pu) : Duty::must_not;
+    };
+    const auto [from, to] = flows_[index];
+    const auto [from_before, to_before] = base != nullptr ? base->flows_[index] : std::pair(0.0, 0.0);
+    return grid.buses[branch.from].area == grid.buses[branch.to].area
+               ? duty(std::max(from, to), std::max(from_before, to_before))
+               : std::max(duty(from, from_before), duty(to, to_before));
+  }
+
+  WholeNetwork network_;
+  std::vector<Phasor> voltages_;
+  std::vector<std::pair<double, double>> flows_;
+};
+
+void compare(const CentralState* ours, const std::optional<CentralState>& central, double tolerance_pu, Audit& audit) {
+  require(ours != nullptr || !central, "only the central solver solves it, with {:.3f} pu at its lowest",
+          central ? std::ranges::min(central->vm) : 0);
+  if (!central) {
+    ++(ours != nullptr ? audit.only_federation_solved : audit.neither_solved);
+    return;
+  }
+  ++audit.both_solved;
+  double below_pu = 0;
+  double difference_pu = 0;
+  for (std::size_t bus = 0; bus < ours->vm.size(); ++bus) {
+    if (ours->energised[bus]) {
+      below_pu = std::max(below_pu, central->vm[bus] - ours->vm[bus]);
+      difference_pu = std::max(difference_pu, std::abs(std::polar(ours->vm[bus], ours->va[bus]) -
+                                                       std::polar(central->vm[bus], central->va[bus])));
+    }
+  }
+  require(below_pu < same_root_pu, "it is {:.3f} pu below the central solver", below_pu);
+  if (difference_pu < tolerance_pu) {
+    audit.largest_difference_pu = difference_pu;
+    return;
+  }
+  const bool higher_root = difference_pu > same_root_pu &&
+                           std::reduce(ours->vm.begin(), ours->vm.end()) >
+                               std::inner_product(central->vm.begin(), central->vm.end(), ours->energised.begin(), 0.0);
+  require(higher_root || ours->limit != central->limit, "it differs by {:.1e} pu from the central solver",
+          difference_pu);
+  ++audit.other_limit_states;
+}
+
+void check_public_part(const peer::OutageResult& result, const AreaReport& report, const grid::Grid& grid) {
+  require(result.max_tie_mismatch_pu() < 1e-4, "a tie mismatch is open");
+  require(result.islanding() == !report.losses.empty(), "`islanding` is wrong");
+  std::set<std::uint32_t> overloaded;
+  for (const ViolationReport& row : report.violations) {
+    if (row.kind == center::VIOLATION_KIND_FLOW) {
+      const grid::Branch& branch = grid.branches.at(row.element - 1);
+      if (grid.buses[branch.from].area != grid.buses[branch.to].area) {
+        overloaded.insert(row.element);
+      }
+    }
+  }
+  require(std::ranges::is_permutation(overloaded, result.overloaded_ties()), "the overloaded ties are wrong");
+}
+
+}  // namespace
+
+Audit audit(const Solve& run, const grid::Grid& whole, std::span<const grid::Outage> outages, Conditions conditions) {
+  Audit total;
+  std::mutex mutex;
+  const auto record = [&](const std::string& name, const std::function<void(Audit&)>& judge) {
+    Audit one;
+    try {
+      judge(one);
+    } catch (const std::runtime_error& fault) {
+      one.faults.push_back(name + ": " + fault.what());
+    }
+    const std::scoped_lock lock(mutex);
+    total.faults.insert(total.faults.end(), one.faults.begin(), one.faults.end());
+    total.both_solved += one.both_solved;
+    total.neither_solved += one.neither_solved;
+    total.only_federation_solved += one.only_federation_solved;
+    total.other_limit_states += one.other_limit_states;
+    total.largest_difference_pu = std::max(total.largest_difference_pu, one.largest_difference_pu);
+  };
+
+  std::optional<Reported> base;
+  record("base case", [&](Audit& one) {
+    if (run.base().refusal() == peer::REASON_NONE) {
+      base.emplace(run.report(), whole, conditions.physics, nullptr);
+    }
+    compare(base ? &base->state : nullptr, solve_centrally(whole, conditions.physics), 1e-5, one);
+  });
+  in_parallel(base ? outages.size() : 0, conditions.threads, [&](std::size_t index) {
+    const std::string& id = outages[index].id;
+    record(id, [&](Audit& one) {
+      const grid::Grid grid = without(whole, outages[index]);
+      std::optional<Reported> after;
+      if (run.outage(id).no_solution() == peer::REASON_NONE) {
+        const AreaReport report = run.report(id);
+        after.emplace(report, grid, conditions.physics, &*base);
+        check_public_part(run.outage(id), report, grid);
+        require(run.outage(id).islanding() == (after->state.energised != base->state.energised), "a loss is unlisted");
+      }
+      compare(after ? &after->state : nullptr, solve_centrally(grid, conditions.physics, &base->state), 1e-4, one);
+    });
+  });
+  return total;
+}
+
+}  // namespace tieline::solver::testing

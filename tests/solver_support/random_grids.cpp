@@ -1,0 +1,152 @@
+#include "solver_support/random_grids.hpp"
+
+#include <algorithm>
+#include <random>
+#include <string>
+
+#include "grid/outages.hpp"
+
+namespace tieline::solver::testing {
+namespace {
+
+/// The standard fixes the engine's output, but not that of the distributions.
+class Dice {
+ public:
+  explicit Dice(std::uint64_t seed) : engine_(seed) {}
+
+  int below(std::size_t bound) { return static_cast<int>(engine_() % bound); }
+  double between(double low, double high) {
+    return low + (high - low) * static_cast<double>(engine_() >> 11) * 0x1p-53;
+  }
+  bool chance(double probability) { return between(0, 1) < probability; }
+
+ private:
+  std::mt19937_64 engine_;
+};
+
+grid::Circuit random_circuit(Dice& dice) {
+  grid::Circuit circuit{.x_pu = dice.between(0.02, 0.15), .b_pu = dice.between(0, 0.06)};
+  circuit.r_pu = circuit.x_pu * dice.between(0.02, 0.3);
+  circuit.ratings = {dice.chance(0.8) ? dice.between(40, 150) : 0, 0, dice.chance(0.5) ? dice.between(60, 180) : 0};
+  const int kind = dice.below(25);
+  if (kind < 4) {
+    circuit.tap = dice.between(0.95, 1.05);
+  } else if (kind == 4) {
+    circuit.shift_deg = dice.between(-6, 6);
+  } else if (kind == 5) {
+    circuit = {.x_pu = dice.between(-0.012, -0.004)};
+  } else if (kind == 6) {
+    circuit = {.x_pu = dice.chance(0.5) ? 0 : 1e-4};
+  }
+  return circuit;
+}
+
+void add_units(grid::Grid& grid, Dice& dice) {
+  double load_mw = 0;
+  double scheduled_mw = 0;
+  for (int bus = 0; bus < std::ssize(grid.buses); ++bus) {
+    load_mw += grid.buses[bus].pd_mw;
+    const bool has_plant = grid.buses[bus].type != grid::BusType::pq || dice.chance(0.05);
+    for (int count = has_plant ? 1 + dice.below(2) : 0; count > 0; --count) {
+      const grid::Generator unit{.element = static_cast<int>(grid.generators.size()) + 1,
+                                 .bus = bus,
+                                 .pg_mw = dice.between(10, 100),
+                                 .qg_mvar = dice.between(-2, 5),
+                                 .qmax_mvar = dice.between(8, 80),
+                                 .qmin_mvar = dice.between(-40, -3),
+                                 .vg_pu = dice.between(1, 1.04),
+                                 .in_service = grid.buses[bus].type == grid::BusType::reference || dice.chance(0.9)};
+      grid.generators.push_back(unit);
+      scheduled_mw += unit.in_service ? unit.pg_mw : 0;
+    }
+  }
+  const double scale = dice.between(0.95, 1.08) * load_mw / scheduled_mw;
+  for (grid::Generator& unit : grid.generators) {
+    unit.pg_mw *= scale;
+    unit.pmax_mw = unit.pg_mw * (dice.chance(0.3) ? 1 : dice.between(1, 1.8));
+    unit.pmin_mw = unit.pg_mw * (dice.chance(0.2) ? 1 : dice.between(0, 0.8));
+  }
+}
+
+}  // namespace
+
+void cut_at_random(grid::Grid& grid, int areas, std::uint64_t seed) {
+  Dice dice(seed);
+  std::vector<std::vector<int>> neighbours(grid.buses.size());
+  for (const grid::Branch& branch : grid.branches) {
+    neighbours[branch.from].push_back(branch.to);
+    neighbours[branch.to].push_back(branch.from);
+  }
+  std::vector<std::pair<int, int>> frontier;
+  for (int area = 1; area <= areas; ++area) {
+    frontier.emplace_back(dice.below(grid.buses.size()), area);
+  }
+  for (grid::Bus& bus : grid.buses) {
+    bus.area = 0;
+  }
+  while (!frontier.empty()) {
+    std::swap(frontier[dice.below(frontier.size())], frontier.back());
+    const auto [bus, area] = frontier.back();
+    frontier.pop_back();
+    if (grid.buses[bus].area == 0) {
+      grid.buses[bus].area = area;
+      for (const int other : neighbours[bus]) {
+        frontier.emplace_back(other, area);
+      }
+    }
+  }
+  for (grid::Bus& bus : grid.buses) {
+    if (bus.area == 0 || dice.below(grid.buses.size()) < areas) {
+      bus.area = 1 + dice.below(areas);
+    }
+  }
+}
+
+grid::Grid random_grid(int bus_count, std::uint64_t seed) {
+  Dice dice(seed);
+  grid::Grid grid;
+  const double loading = dice.between(0.4, 1.6);
+  for (int bus = 0; bus < bus_count; ++bus) {
+    grid.buses.push_back({.number = 3 * bus + 1 + dice.below(3),
+                          .type = dice.chance(0.35) ? grid::BusType::pv : grid::BusType::pq,
+                          .pd_mw = loading * dice.between(1, 40),
+                          .qd_mvar = loading * dice.between(-2, 12),
+                          .bs_mvar = dice.chance(0.1) ? dice.between(-10, 20) : 0,
+                          .base_kv = 220,
+                          .vmax_pu = 1.05,
+                          .vmin_pu = 0.96});
+  }
+  grid.buses[dice.below(bus_count)].type = grid::BusType::reference;
+  if (grid::Bus& bus = grid.buses[dice.below(bus_count)]; bus.type == grid::BusType::pq && dice.chance(0.3)) {
+    bus.type = grid::BusType::isolated;
+  }
+  for (int bus = 1; bus < bus_count; ++bus) {
+    for (int count = dice.chance(0.6) ? 2 : 1; count > 0; --count) {
+      grid::Branch branch{static_cast<int>(grid.branches.size()) + 1, bus, bus - 1 - dice.below(std::min(bus, 8)),
+                          random_circuit(dice)};
+      branch.circuit.in_service = dice.chance(0.98);
+      if (dice.chance(0.5)) {
+        std::swap(branch.from, branch.to);
+      }
+      grid.branches.push_back(branch);
+    }
+  }
+  add_units(grid, dice);
+  return grid;
+}
+
+std::vector<grid::Outage> single_and_busbar_outages(const grid::Grid& grid) {
+  std::vector<grid::Outage> outages = grid::all_single_outages(grid);
+  for (int bus = 0; bus < std::ssize(grid.buses); bus += 3) {
+    grid::Outage outage{.id = "busbar-" + std::to_string(grid.buses[bus].number)};
+    for (int branch = 0; branch < std::ssize(grid.branches); ++branch) {
+      if (grid.branches[branch].from == bus || grid.branches[branch].to == bus) {
+        outage.branches.push_back(branch);
+      }
+    }
+    outages.push_back(std::move(outage));
+  }
+  return outages;
+}
+
+}  // namespace tieline::solver::testing

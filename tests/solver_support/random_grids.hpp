@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "grid/model.hpp"
+
+namespace tieline::solver::testing {
+
+/// Grows areas from random buses, so that any branch may land on a border. A few buses join an area that they do not
+/// touch, which leaves it in pieces.
+void cut_at_random(grid::Grid& grid, int areas, std::uint64_t seed);
+
+/// A small, unkind network: spurs, parallel circuits, transformers, shifters, series capacitors, links of almost no
+/// impedance, tight limits, several units on a bus, and elements out of service. Its stored voltages are flat.
+grid::Grid random_grid(int bus_count, std::uint64_t seed);
+
+/// Every single outage, and for some buses the loss of all their branches at once.
+std::vector<grid::Outage> single_and_busbar_outages(const grid::Grid& grid);
+
+}  // namespace tieline::solver::testing
