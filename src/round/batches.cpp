@@ -73,7 +73,7 @@ void Batches::finish(std::uint32_t batch, std::shared_ptr<const peer::Manifest> 
   *message.mutable_finished()->mutable_stamp() = solve_.stamp();
   message.mutable_finished()->set_batch(batch);
   *message.mutable_finished()->mutable_manifest() = *manifest;
-  solve_.site.post.tell_siblings(std::move(message));
+  solve_.site.post.tell(solve_.site.post.siblings(), std::move(message));
   keep(batch, std::move(manifest));
 }
 

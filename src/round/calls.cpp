@@ -179,7 +179,7 @@ bool Calls::probe_due(const Running& call, const Leg& leg) {
   const Duration period = std::max(
       {liveness_.patience(call.center) / 2, latencies_[{call.center, Errand::question}].mean, (now - leg.sent_at) / 3});
   const bool quiet = liveness_.heard_at(leg.to) < now - period;
-  return now - leg.checked_at > (quiet ? period : 2 * period);
+  return now - leg.checked_at > (quiet ? period : 4 * period);
 }
 
 void Calls::send_probes() {

@@ -1,5 +1,7 @@
 #include "round/details.hpp"
 
+#include <algorithm>
+
 #include "base/check.hpp"
 
 namespace tieline::round {
@@ -19,15 +21,28 @@ center::Detail Details::unpack(const Held& held, solver::AnswerId answer) {
   return detail;
 }
 
-void Details::publish(solver::AnswerId answer, std::optional<std::string> detail) {
+std::vector<ReplicaId> Details::keepers(const peer::Stamp& stamp) const {
+  std::vector<ReplicaId> siblings(site_.post.siblings().begin(), site_.post.siblings().end());
+  if (stamp.base().empty()) {  // Every replica settles from the base case's detail.
+    return siblings;
+  }
+  const Center& home = site_.center();
+  std::ranges::sort(siblings, {}, [&](ReplicaId sibling) {
+    return std::pair(!site_.liveness.trusted(sibling), (sibling.index + home.replicas - lead_) % home.replicas);
+  });
+  siblings.resize(home.majority() - 1);
+  return siblings;
+}
+
+void Details::publish(const peer::Stamp& stamp, solver::AnswerId answer, std::optional<std::string> detail) {
   if (!detail) {
     return;
   }
   center::CrewMessage message;
-  message.set_snapshot(raw(snapshot_));
+  message.set_snapshot(stamp.snapshot());
   message.mutable_detail()->set_answer(raw(answer));
   message.mutable_detail()->set_detail(*detail);
-  site_.post.tell_siblings(std::move(message));
+  site_.post.tell(keepers(stamp), std::move(message));
   held_.emplace(answer, share(std::move(*detail)));
 }
 

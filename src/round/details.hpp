@@ -10,14 +10,14 @@
 
 namespace tieline::round {
 
-/// The private sides of this center's answers for one snapshot. Each goes to the siblings before its answer leaves,
-/// so that any of them can seal.
+/// The private sides of this center's answers for one snapshot. Each goes to a majority of the center before its
+/// answer leaves, so that a seal outlasts the loss of any minority.
 class Details {
  public:
   /// Serialised, by answer.
   using Held = std::map<solver::AnswerId, std::shared_ptr<const std::string>>;
 
-  Details(Site& site, SnapshotId snapshot) : site_(site), snapshot_(snapshot) {}
+  explicit Details(Site& site) : site_(site) {}
   Details(const Details&) = delete;
   Details& operator=(const Details&) = delete;
   ~Details() { site_.discard(std::move(held_)); }
@@ -26,7 +26,9 @@ class Details {
   static std::optional<std::string> pack(const std::optional<center::Detail>& detail);
   static center::Detail unpack(const Held& held, solver::AnswerId answer);
 
-  void publish(solver::AnswerId answer, std::optional<std::string> detail);
+  /// From now on that majority includes `lead`, which will seal.
+  void favour(std::uint32_t lead) { lead_ = lead; }
+  void publish(const peer::Stamp& stamp, solver::AnswerId answer, std::optional<std::string> detail);
   void keep(center::SharedDetail shared);
   void serve(const Duty& duty);
 
@@ -45,7 +47,7 @@ class Details {
           return std::pair(std::move(reply.answer), pack(reply.detail));
         },
         [this, duty, id](auto reply) {
-          publish(id, std::move(reply.second));
+          publish(duty->common().stamp(), id, std::move(reply.second));
           center::Response response;
           *response.mutable_common()->mutable_answer() = std::move(reply.first);
           site_.post.respond(duty, std::move(response));
@@ -53,8 +55,10 @@ class Details {
   }
 
  private:
+  [[nodiscard]] std::vector<ReplicaId> keepers(const peer::Stamp& stamp) const;
+
   Site& site_;
-  SnapshotId snapshot_;
+  std::uint32_t lead_ = 0;
   Held held_;
 };
 

@@ -37,7 +37,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
 
   void take(solver::AnswerId id, Advanced advanced) {
     exchange_.conductor = std::move(advanced.conductor);
-    details_.publish(id, std::move(advanced.detail));
+    details_.publish(exchange_.stamp, id, std::move(advanced.detail));
     asked_ = advanced.step.questions.size();
     for (auto& [center, question] : advanced.step.questions) {
       ask(center, std::move(question));

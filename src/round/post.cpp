@@ -71,9 +71,9 @@ void Post::send_far(std::span<const ReplicaId> to, peer::RoundMessage message) {
   context_.peers.send(to, std::move(message));
 }
 
-void Post::tell_siblings(center::CrewMessage message) {
-  if (!siblings_.empty()) {
-    context_.crew.send(siblings_, std::move(message));
+void Post::tell(std::span<const ReplicaId> siblings, center::CrewMessage message) {
+  if (!siblings.empty()) {
+    context_.crew.send(siblings, std::move(message));
   }
 }
 

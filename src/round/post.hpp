@@ -30,7 +30,7 @@ class Post {
   void send(std::span<const ReplicaId> to, peer::RoundMessage message);
   void send(ReplicaId to, peer::RoundMessage message) { send(std::span(&to, 1), std::move(message)); }
   void send(ReplicaId to, center::Request request);
-  void tell_siblings(center::CrewMessage message);
+  void tell(std::span<const ReplicaId> siblings, center::CrewMessage message);
 
   /// Null for a copy of a request that is being served.
   Asked take(ReplicaId from, center::Request request);

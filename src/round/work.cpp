@@ -17,11 +17,7 @@ constexpr Duration watcher_joins_after = 300ms;
 }  // namespace
 
 Work::Work(Context context)
-    : context_(std::move(context)),
-      site_(context_.site),
-      area_(site_),
-      details_(site_, context_.snapshot),
-      scope_(site_.runtime) {}
+    : context_(std::move(context)), site_(context_.site), area_(site_), details_(site_), scope_(site_.runtime) {}
 
 ReplicaId Work::first_trusted() const {
   return *std::ranges::find_if(context_.order, [this](ReplicaId replica) { return site_.liveness.trusted(replica); });
@@ -157,6 +153,7 @@ void Work::adopt(std::shared_ptr<const peer::Base> base, bool relay) {
   }
   under_way_ = true;
   base_ = std::move(base);
+  details_.favour(base_->leads().at(raw(site_.self.center)));
   context_.reached("base");
   if (relay) {
     peer::RoundMessage message = about(context_.snapshot);
@@ -219,7 +216,7 @@ void Work::tick() {
   review_held();
   watch_combiner();
   if (begun_at_) {
-    site_.liveness.watch_siblings((site_.runtime.now() - *begun_at_) / 6);
+    site_.liveness.watch_siblings((site_.runtime.now() - *begun_at_) / 3);
   }
 }
 
