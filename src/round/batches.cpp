@@ -15,11 +15,12 @@ peer::Manifest merged(const std::vector<std::shared_ptr<const peer::Manifest>>& 
 void Batches::serve(const Duty& duty) {
   const std::uint32_t batch = duty->batch();
   if (batches_[batch].manifest.claim()) {
-    owner_.when([this, batch](const auto& owner) {
-      solve_.scope.compute(
+    const Scope& scope = *(batches_[batch].scope = std::make_unique<Scope>(solve_.site.runtime));
+    owner_.when(scope.guard([this, batch, &scope](const auto& owner) {
+      scope.compute(
           Urgency::batch, [owner, batch] { return owner->conduct(batch); },
           [this, batch](auto conductor) { conduct(batch, std::move(conductor), Urgency::batch); });
-    });
+    }));
   }
   batches_[batch].manifest.when([this, duty](const auto& manifest) {
     center::Response response;
@@ -29,6 +30,7 @@ void Batches::serve(const Duty& duty) {
 }
 
 void Batches::keep(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest) {
+  batches_[batch].scope.reset();
   batches_[batch].manifest.set(std::move(manifest));
 }
 
@@ -39,7 +41,7 @@ std::shared_ptr<const peer::Manifest> Batches::finished(std::uint32_t batch) con
 
 void Batches::conduct(std::uint32_t batch, std::shared_ptr<solver::Conductor> conductor, Urgency urgency) {
   ++batches_[batch].conductors;
-  run(solve_.site, solve_.scope, solve_.details,
+  run(solve_.site, *batches_[batch].scope, solve_.details,
       {.stamp = solve_.stamp(),
        .conductor = std::move(conductor),
        .urgency = urgency,
@@ -58,16 +60,13 @@ void Batches::stepped(std::uint32_t batch, solver::Step& step) {
     conduct(batch, std::move(offshoot), Urgency::critical);
   }
   if (step.questions.empty() && --running.conductors == 0) {
-    solve_.scope.compute(
+    running.scope->compute(
         Urgency::critical, [parts = std::move(running.parts)] { return share(merged(parts)); },
         [this, batch](auto manifest) { finish(batch, std::move(manifest)); });
   }
 }
 
 void Batches::finish(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest) {
-  if (finished(batch)) {
-    return;
-  }
   center::CrewMessage message;
   message.set_snapshot(raw(solve_.snapshot()));
   *message.mutable_finished()->mutable_stamp() = solve_.stamp();

@@ -28,6 +28,7 @@ class Batches {
     Later<peer::Manifest> manifest;
     std::vector<std::shared_ptr<const peer::Manifest>> parts;
     int conductors = 0;
+    std::unique_ptr<Scope> scope;  ///< Ends as soon as any replica has finished the batch.
   };
 
   void conduct(std::uint32_t batch, std::shared_ptr<solver::Conductor> conductor, Urgency urgency);

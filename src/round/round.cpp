@@ -29,6 +29,12 @@ std::optional<SnapshotId> subject(const peer::Record& record) {
   return record.has_incomplete() ? std::optional(SnapshotId{record.incomplete().snapshot()}) : std::nullopt;
 }
 
+std::optional<Digest> seal_of(CenterId center, const peer::Record& record) {
+  const auto& areas = record.published().areas();
+  const auto area = std::ranges::find(areas, raw(center), &peer::SealedArea::center);
+  return area == areas.end() ? std::nullopt : Digest::from_bytes(area->seal());
+}
+
 /// The sender of these waits for the snapshot's outcome, and would go on asking.
 bool awaits_outcome(const peer::RoundMessage& message) {
   return message.has_want_announcement() || message.has_combine() || message.has_inquiry();
@@ -109,7 +115,7 @@ class ReplicaRounds final : public Rounds {
         round->prepare();
       }
     } else if (const auto outcome = site_.ledger.outcome(snapshot)) {
-      settle(snapshot, outcome->record);
+      site_.vault.settle(snapshot, seal_of(site_.self.center, outcome->record));
     }
   }
 
@@ -132,11 +138,14 @@ class ReplicaRounds final : public Rounds {
     if (!snapshot) {
       return;
     }
+    const Task settle = [this, snapshot, seal = seal_of(site_.self.center, entry.record)] {
+      site_.vault.settle(*snapshot, seal);
+    };
     if (!started_) {
-      before_start_.emplace_back([this, snapshot] { settle(*snapshot, site_.ledger.outcome(*snapshot)->record); });
+      before_start_.push_back(settle);
       return;
     }
-    settle(*snapshot, entry.record);
+    settle();
     if (const auto round = rounds_.extract(*snapshot); round && site_.events.finished) {
       site_.events.finished(round.mapped().decided());
     }
@@ -239,16 +248,6 @@ class ReplicaRounds final : public Rounds {
       caught_up_at_ = site_.runtime.now();
       site_.ledger.catch_up();
     }
-  }
-
-  void settle(SnapshotId snapshot, const peer::Record& record) {
-    std::optional<Digest> seal;
-    for (const peer::SealedArea& area : record.published().areas()) {
-      if (CenterId{area.center()} == site_.self.center) {
-        seal = Digest::from_bytes(area.seal());
-      }
-    }
-    site_.vault.settle(snapshot, seal);
   }
 
   void schedule_tick() {

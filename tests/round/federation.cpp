@@ -84,6 +84,13 @@ void Federation::decided(const ledger::Entry& entry, SnapshotId& latest) {
   if (!record.has_published()) {
     return;
   }
+  for (const peer::SealedArea& area : record.published().areas()) {
+    const Center& center = membership_.at(CenterId{area.center()});
+    const auto holders = std::ranges::count_if(membership_.replicas_of(center.id), [&](ReplicaId id) {
+      return machine(id).disk().holds(*Digest::from_bytes(area.seal())) || emptied_.contains(id);
+    });
+    EXPECT_GE(holders, center.majority()) << "P2: published before it was saved";
+  }
   EXPECT_GT(snapshot, latest) << "P3: solutions out of order";
   latest = snapshot;
   for (const Center& center : membership_.centers) {
@@ -144,6 +151,13 @@ void Federation::each_replica_of(CenterId center, void (simulation::Machine::*ac
   for (const ReplicaId id : membership_.replicas_of(center)) {
     (machine(id).*action)();
   }
+}
+
+void Federation::lose_disk(ReplicaId id) {
+  machine(id).crash();
+  machine(id).disk().restore({});
+  emptied_.insert(id);
+  world_.count("disk lost");
 }
 
 void Federation::cut_off(CenterId center) {

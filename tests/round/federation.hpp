@@ -47,6 +47,7 @@ class Federation {
   void submit_everywhere(int snapshot);
   void add_model(CenterId center, const grid::Model& model);
   void each_replica_of(CenterId center, void (simulation::Machine::*action)());
+  void lose_disk(ReplicaId id);
   void cut_off(CenterId center);
   /// Runs `action` just after the first message between centers that `match` accepts has been sent.
   void on_first(Match match, std::function<void(ReplicaId from, ReplicaId to, const peer::RoundMessage&)> action);
@@ -77,6 +78,7 @@ class Federation {
   std::map<SnapshotId, peer::Record> outcomes_;
   std::set<std::pair<SnapshotId, CenterId>> refused_;
   std::vector<std::pair<Match, std::function<void(ReplicaId, ReplicaId, const peer::RoundMessage&)>>> triggers_;
+  std::set<ReplicaId> emptied_;
   std::uint64_t messages_sent_ = 0;
   simulation::World world_;
   simulation::Network<wire::PeerEnvelope> peers_{world_};

@@ -150,6 +150,33 @@ simulation::Counters run_minorities(std::uint64_t seed) {
   return world.counters();
 }
 
+/// In each snapshot, at any moment, every center loses the disk of one replica: a different one each time.
+simulation::Counters run_lost_disks(std::uint64_t seed) {
+  Federation federation(seed, {});
+  simulation::World& world = federation.world();
+  world.conditions() = {.loss = 0.01, .between_centers = {19ms, 21ms}};
+  for (int snapshot = 1; snapshot <= snapshots; ++snapshot) {
+    for (const Center& center : federation.membership().centers) {
+      const ReplicaId id{center.id, (snapshot + raw(center.id)) % center.replicas};
+      const Duration at = world.random().between(0s, 800ms);
+      world.after(at, [&, id] { federation.lose_disk(id); });
+      world.after(at + world.random().between(1ms, 200ms), [&, id] { federation.machine(id).start(); });
+    }
+    federation.submit_everywhere(snapshot);
+    world.run_for(1s);
+    federation.outcome(snapshot);
+    EXPECT_TRUE(federation.await_ready(30s));
+  }
+  for (int snapshot = 1; snapshot <= snapshots; ++snapshot) {
+    federation.audit(snapshot);
+  }
+  return world.counters();
+}
+
+TEST(RandomFaults, LostDisksLoseNoSolution) {
+  for_each_seed(run_lost_disks, {"disk lost"});
+}
+
 TEST(RandomFaults, BreakNoPromise) {
   for_each_seed(run_anything,
                 {"published", "REASON_UNREACHABLE", "REASON_SUPERSEDED", "refused_alone", "fresh_attempt",
