@@ -72,8 +72,8 @@ Response Contact::insist(const std::function<Response(Client&)>& call, const std
   return response;
 }
 
-Response Contact::get(const std::string& path) {
-  return ask([&](Client& client) { return client.get(path, 10s); });
+Response Contact::get(const std::string& path, Client::Timeout timeout) {
+  return ask([&](Client& client) { return client.get(path, timeout); });
 }
 
 Response Contact::await_outcome(std::uint64_t snapshot, const std::function<bool()>& keep_trying) {
@@ -83,7 +83,7 @@ Response Contact::await_outcome(std::uint64_t snapshot, const std::function<bool
   };
   Response response;
   do {
-    response = insist([&](Client& client) { return client.get(path, 3s); }, keep_trying);
+    response = insist([&](Client& client) { return client.get(path, 4s); }, keep_trying);
   } while (undecided(response) && keep_trying());
   return response;
 }

@@ -28,7 +28,8 @@ class Contact {
   /// The same, round after round for as long as `keep_trying` says.
   Response insist(const std::function<Response(Client&)>& call, const std::function<bool()>& keep_trying);
 
-  Response get(const std::string& path);
+  /// The usual timeout is a little over the longest that a replica waits for its siblings.
+  Response get(const std::string& path, Client::Timeout timeout = std::chrono::seconds(5));
   /// Waits for a short while, so that a paused replica is soon left for another.
   Response await_outcome(std::uint64_t snapshot, const std::function<bool()>& keep_trying);
 

@@ -203,8 +203,8 @@ void show(const ShowOptions& options) {
   Contact contact = options.where.contact(node::Role::read, Whereabouts::Default::first_center);
   const Json read = read_solution(contact, options);
   const auto get = [&](const std::string& part) {
-    Json answer =
-        expect(contact.get(fmt::format("/v1/solutions/{}/{}", text_of(read.at("solution").at("snapshot")), part)));
+    Json answer = expect(contact.get(
+        fmt::format("/v1/solutions/{}/{}", text_of(read.at("solution").at("snapshot")), part), Client::usual_timeout));
     answer["possibly_stale"] = read.at("possibly_stale");
     return answer;
   };

@@ -23,10 +23,7 @@ constexpr std::size_t entries_per_read = 256;
 class ReplicaDesk final : public Desk {
  public:
   explicit ReplicaDesk(Context context)
-      : context_(std::move(context)),
-        intake_(context_),
-        archive_(context_),
-        horizon_(context_.runtime, context_.ledger, context_.vault) {}
+      : context_(std::move(context)), intake_(context_), archive_(context_), horizon_(context_) {}
 
   void decided(const ledger::Entry& /*entry*/) override { horizon_.wake(); }
   void refused(SnapshotId /*snapshot*/) override { horizon_.wake(); }
@@ -49,7 +46,7 @@ class ReplicaDesk final : public Desk {
       done(Overview{.position = position(), .centers = reachability()});
       return;
     }
-    context_.vault.list_models([this, done = std::move(done)](const std::optional<std::vector<Digest>>& models) {
+    auto answer = [this, done = std::move(done)](const std::optional<std::vector<Digest>>& models) {
       Overview overview = healthy_overview();
       if (!models) {
         done(std::move(overview));
@@ -58,7 +55,9 @@ class ReplicaDesk final : public Desk {
       std::ranges::transform(*models, std::back_inserter(overview.model_versions.emplace()), round::model_version);
       const ledger::Slot newest = overview.latest ? *overview.latest->slot : 0;
       horizon_.before_showing(newest, [done, overview = std::move(overview)] { done(overview); });
-    });
+    };
+    context_.vault.list_models(
+        or_nothing_after<std::vector<Digest>>(context_.runtime, horizon_.patience(), std::move(answer)));
   }
 
   void register_model(ModelFiles files, Answered<std::string> done) override {

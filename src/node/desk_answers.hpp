@@ -27,6 +27,19 @@ Answered<Value> then(Done done, Next next) {
   };
 }
 
+/// A callback that passes its value on to `done`, unless `limit` passes first and `done` has got nothing instead.
+template <typename Value>
+std::function<void(std::optional<Value>)> or_nothing_after(Runtime& runtime, Duration limit,
+                                                           std::function<void(std::optional<Value>)> done) {
+  auto once = [unanswered = std::make_shared<decltype(done)>(std::move(done))](std::optional<Value> value) {
+    if (*unanswered) {
+      std::exchange(*unanswered, nullptr)(std::move(value));
+    }
+  };
+  runtime.after(limit, [once] { once(std::nullopt); });
+  return once;
+}
+
 /// What `work` gives, or the refusal for what it throws.
 template <typename Value, typename Work>
 Answer<Value> attempt(const Work& work) {

@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <vector>
 
+#include "node/desk_answers.hpp"
+
 namespace tieline::node {
 namespace {
 
+constexpr Duration majority_limit = std::chrono::seconds(2);
 constexpr Duration catch_up_limit = std::chrono::seconds(2);
 
 /// Past this, a caller gets the present answer at once. The HTTP server's limit on connections is lower.
@@ -20,7 +23,7 @@ void Horizon::hold(Duration limit, std::function<bool()> ready, Task done) {
   }
   const std::uint64_t ticket = next_ticket_++;
   held_.emplace(ticket, Held{std::move(ready), std::move(done)});
-  runtime_.after(limit, [this, ticket] { release(ticket); });
+  context_.runtime.after(limit, [this, ticket] { release(ticket); });
 }
 
 void Horizon::wake() {
@@ -41,39 +44,50 @@ void Horizon::release(std::uint64_t ticket) {
   }
 }
 
+Duration Horizon::patience() const {
+  const auto in_reach = [this](ReplicaId replica) { return replica == context_.self || context_.connected(replica); };
+  const Center& center = context_.membership.at(context_.self.center);
+  return std::ranges::count_if(context_.membership.replicas_of(center.id), in_reach) >= center.majority()
+             ? majority_limit
+             : Duration::zero();
+}
+
+void Horizon::offer(ledger::Slot slot, std::function<void(std::optional<ledger::Slot>)> done) {
+  auto note = [this, slot, done = std::move(done)](std::optional<ledger::Slot> position) {
+    offered_ = std::max({offered_, slot, position.value_or(0)});
+    done(position);
+  };
+  context_.vault.read_position(slot, or_nothing_after<ledger::Slot>(context_.runtime, patience(), std::move(note)));
+}
+
 void Horizon::before_showing(ledger::Slot slot, Task done) {
   if (slot <= offered_) {
     done();
-    return;
+  } else {
+    offer(slot, [done = std::move(done)](std::optional<ledger::Slot> /*position*/) { done(); });
   }
-  vault_.read_position(slot, [this, slot, done = std::move(done)](std::optional<std::uint64_t> position) {
-    offered_ = std::max({offered_, slot, position.value_or(0)});
-    done();
-  });
 }
 
 void Horizon::reach(Answered<ledger::Slot> done) {
-  const std::optional<ledger::Entry> newest = ledger_.latest_published();
-  vault_.read_position(
-      newest ? newest->slot : 0, [this, done = std::move(done)](std::optional<std::uint64_t> position) {
-        if (!position) {
-          done(Refusal{Obstacle::unavailable,
-                       "no majority of this center's replicas answered, so this one may be behind the others"});
-          return;
-        }
-        offered_ = std::max(offered_, *position);
-        const auto reached = [this, position] { return ledger_.position() >= *position; };
-        if (!reached()) {
-          ledger_.catch_up();
-        }
-        hold(catch_up_limit, reached, [reached, position, done] {
-          if (reached()) {
-            done(*position);
-          } else {
-            done(Refusal{Obstacle::unavailable, "this replica is behind its siblings, and is catching up"});
-          }
-        });
-      });
+  const std::optional<ledger::Entry> newest = context_.ledger.latest_published();
+  offer(newest ? newest->slot : 0, [this, done = std::move(done)](std::optional<ledger::Slot> position) {
+    if (!position) {
+      done(Refusal{Obstacle::unavailable,
+                   "no majority of this center's replicas answered, so this one may be behind the others"});
+      return;
+    }
+    const auto reached = [this, position] { return context_.ledger.position() >= *position; };
+    if (!reached()) {
+      context_.ledger.catch_up();
+    }
+    hold(catch_up_limit, reached, [reached, position, done] {
+      if (reached()) {
+        done(*position);
+      } else {
+        done(Refusal{Obstacle::unavailable, "this replica is behind its siblings, and is catching up"});
+      }
+    });
+  });
 }
 
 }  // namespace tieline::node

@@ -14,8 +14,7 @@ namespace tieline::node {
 /// before it shows a newer one, and reads it from a majority before it says "the latest" or "there is none".
 class Horizon {
  public:
-  Horizon(Runtime& runtime, ledger::Ledger& ledger, store::Vault& vault)
-      : runtime_(runtime), ledger_(ledger), vault_(vault) {}
+  explicit Horizon(const Desk::Context& context) : context_(context) {}
 
   /// Calls `done` once `ready` holds or `limit` has passed. `ready` is tried now and at every `wake`.
   void hold(Duration limit, std::function<bool()> ready, Task done);
@@ -26,6 +25,9 @@ class Horizon {
   /// Raises the read position to this replica's newest solution, and gives it once this replica has reached it.
   void reach(Answered<ledger::Slot> done);
 
+  /// How long a read waits for a majority. It is shorter than a write's wait, since the reader can ask a sibling.
+  [[nodiscard]] Duration patience() const;
+
  private:
   struct Held {
     std::function<bool()> ready;
@@ -33,10 +35,9 @@ class Horizon {
   };
 
   void release(std::uint64_t ticket);
+  void offer(ledger::Slot slot, std::function<void(std::optional<ledger::Slot>)> done);
 
-  Runtime& runtime_;
-  ledger::Ledger& ledger_;
-  store::Vault& vault_;
+  const Desk::Context& context_;
   std::map<std::uint64_t, Held> held_;
   std::uint64_t next_ticket_ = 0;
   ledger::Slot offered_ = 0;  ///< The highest slot that a finished call has offered to the siblings.

@@ -92,8 +92,9 @@ void Intake::submit(SnapshotFile file, Answered<std::string> done) {
     return;
   }
   if (const WallTime now = context_.runtime.wall_time(); file.measured_at > now + clock_tolerance) {
-    done(Refusal{Obstacle::bad_input, fmt::format("measured_at is in the future by this replica's clock, by {:.0f} s or more",
-                                                  std::chrono::duration<double>(file.measured_at - now).count())});
+    done(Refusal{Obstacle::bad_input,
+                 fmt::format("measured_at is in the future by this replica's clock, by {:.0f} s or more",
+                             std::chrono::duration<double>(file.measured_at - now).count())});
     return;
   }
   auto shared = std::make_shared<const SnapshotFile>(std::move(file));

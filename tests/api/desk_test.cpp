@@ -260,11 +260,19 @@ TEST_F(DeskTest, AReplicaWithoutItsSiblingsServesByIdButIsNotSureOfTheLatest) {
   world.run_for(1s);
   world.machine(first).pause();
   world.machine(second).pause();
+  const Duration paused_at = world.elapsed();
   EXPECT_EQ(value(solution(third, 1)).solution->record.snapshot(), 1);
   EXPECT_EQ(obstacle(latest(third)), Obstacle::unavailable);
+  EXPECT_LT(world.elapsed() - paused_at, 5s) << "a reader's timeout must not pass before the refusal comes";
   EXPECT_EQ(obstacle(solution(third, 2)), Obstacle::unavailable);
   EXPECT_TRUE(value(latest(third, true)).possibly_stale);
   EXPECT_EQ(obstacle(submit(third, file(third.center, 2))), Obstacle::unavailable);
+
+  world.machine(first).crash();
+  world.machine(second).crash();
+  const Duration crashed_at = world.elapsed();
+  EXPECT_EQ(obstacle(latest(third)), Obstacle::unavailable);
+  EXPECT_LT(world.elapsed() - crashed_at, 100ms) << "siblings that are known to be down are not waited for";
 }
 
 TEST_F(DeskTest, ACenterCutOffFromTheOthersIsStillSureOfItsLatest) {
