@@ -23,6 +23,10 @@ void Shelf::relink(const std::string& record, const References& before, const Re
       auto blob = state(digest);
       blob.set_expired(true);
       save(digest, blob);
+      // Its file may be here even if it was never referred to: a crash can keep a blob and lose its record.
+      if (blob.references() == 0) {
+        rows_.put(Table::trash, digest.bytes());
+      }
     }
   }
 }

@@ -68,6 +68,16 @@ TEST(Retention, ABlobStaysWhileANewerSnapshotSharesIt) {
   EXPECT_EQ(center.holders(states_of(1)), 3);
 }
 
+TEST(Retention, AFileThatOutlivedItsRecordExpiresToo) {
+  SimulatedCenter center({.retention = {.detail_age = 1min}});
+  publish_five(center);
+  const auto files = center.disk(1).image().blobs;
+  center.world.run_for(1min);
+  center.restart_with(1, {.blobs = files});
+  center.world.run_for(5s);
+  EXPECT_EQ(center.holders(states_of(1)), 0);
+}
+
 TEST(Retention, OldAndEmptyDisksLearnWhatHasExpired) {
   SimulatedCenter center({.retention = {.detail_age = 1min}});
   publish_five(center);
