@@ -1,0 +1,118 @@
+"""The console, in Chromium."""
+
+import csv
+import shutil
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from selenium import webdriver
+from selenium.common.exceptions import StaleElementReferenceException
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
+from selenium.webdriver.support.wait import WebDriverWait
+from steps import publish
+
+from harness.federation import now, split
+from harness.replica import PATIENCE_S
+
+MARKUP = "<img src=x onerror=alert(1)>"
+
+
+@pytest.fixture
+def federation(program, study, tmp_path):
+    """Every outage's name starts with markup."""
+    marked = shutil.copytree(study, tmp_path / "study")
+    header, *rows = csv.reader((study / "contingencies.csv").read_text().splitlines())
+    with (marked / "contingencies.csv").open("w", newline="") as file:
+        csv.writer(file).writerows([header, *([MARKUP + name, *rest] for name, *rest in rows)])
+    with split(program, marked, tmp_path / "federation").running() as started:
+        yield started
+
+
+@pytest.fixture
+def browser():
+    options = webdriver.ChromeOptions()
+    for argument in ("--headless=new", "--no-sandbox", "--disable-dev-shm-usage", "--window-size=1500,1200"):
+        options.add_argument(argument)
+    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
+    with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as driver:
+        yield driver
+        assert [entry for entry in driver.get_log("browser") if entry["source"] != "network"] == []
+
+
+def text(browser, selector):
+    return browser.find_element(By.CSS_SELECTOR, selector).text
+
+
+def until(browser, holds):
+    WebDriverWait(browser, PATIENCE_S, 0.05, [StaleElementReferenceException]).until(lambda _: holds())
+
+
+def see(browser, selector, wanted):
+    until(browser, lambda: wanted in text(browser, selector))
+
+
+def search(browser, section, words):
+    box = browser.find_element(By.CSS_SELECTOR, f"{section} input")
+    box.send_keys(Keys.CONTROL, "a")
+    box.send_keys(words)
+
+
+def identities(area):
+    return {(found["contingency"], found["kind"], found["element"]) for found in area["violations"]}
+
+
+def test_an_operator_signs_in_follows_solutions_and_opens_an_outage_by_keyboard(federation, browser):
+    before = publish(federation, 1, 1).areas
+    index = max(range(len(before)), key=lambda each: len(before[each]["violations"]))
+    replica = federation.one_per_center()[index]
+    browser.get(replica.url)
+    browser.switch_to.active_element.send_keys("guess", Keys.ENTER)
+    see(browser, "#sign-in", "not one of this center's")
+    browser.switch_to.active_element.send_keys(replica.token, Keys.ENTER)
+    see(browser, "#solution", "Solution 1,")
+    assert len(browser.find_elements(By.CSS_SELECTOR, "#map .center")) == 3
+
+    area = publish(federation, 2, 4).areas[index]
+    see(browser, "#solution", "Solution 2,")
+    assert f"of {len(area['violations'])}" in text(browser, "#violations .panel-head")
+    fresh = [each for each in identities(area) - identities(before[index]) if each[0] is not None]
+    assert f"{len(fresh)} new since solution 1" in text(browser, "#tiles")
+
+    names = {own["key"]: own["id"] for own in area["contingencies"]}
+    found = next(each for each in area["violations"] if each["contingency"] in names and each["kind"] == "flow")
+    search(browser, "#own", found["contingency"])
+    assert text(browser, "#own tbody") == f"{names[found['contingency']]} {found['contingency']}"
+    search(browser, "#violations", f"{found['contingency']} branch {found['element']}")
+    browser.find_element(By.CSS_SELECTOR, "#violations tbody button").send_keys(Keys.ENTER)
+    see(browser, "#outage-violations", f"{found['base_value']:.1f} MVA {found['value']:.1f} MVA")
+    assert MARKUP in text(browser, "#outage-title")
+    assert f"of {len(area['ties'])}" in text(browser, "#outage-ties")
+    assert browser.find_elements(By.CSS_SELECTOR, "main img, dialog img") == []
+    browser.switch_to.active_element.send_keys(Keys.ESCAPE)
+    assert browser.switch_to.active_element.text == names[found["contingency"]]
+
+
+def test_it_says_when_it_is_not_to_be_trusted(federation, browser):
+    replica = federation.replicas[0]
+    browser.get(f"{replica.url}/#token={replica.token}")
+    see(browser, "#alarms", "NO SOLUTION")
+    assert replica.token not in browser.current_url
+
+    files, old = federation.snapshot_files(1), f"{datetime.now(UTC) - timedelta(minutes=10):%Y-%m-%dT%H:%M:%SZ}"
+    for each in federation.one_per_center():
+        each.submit(1, old, files[each.center])
+    see(browser, "#alarms", "STALE: solution 1")
+    for each in federation.one_per_center():
+        each.submit(2, old if each.center == "area-2" else now(), files[each.center])
+    see(browser, "#alarms", "SNAPSHOT 2 WAS REFUSED: measurements apart")
+    publish(federation, 3)
+    until(browser, lambda: not browser.find_elements(By.CSS_SELECTOR, "#alarms .alarm"))
+
+    for each in federation.centers["area-3"]:
+        federation.kill(each)
+    see(browser, "#map .center.alarm", "area-3")
+    federation.kill(replica)
+    see(browser, "#alarms", "NOT UPDATING")
+    assert "Solution 3," in text(browser, "#solution")

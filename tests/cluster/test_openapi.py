@@ -1,0 +1,50 @@
+"""A running replica's answers fit the OpenAPI document that it serves, with no member left out of it."""
+
+import json
+
+from jsonschema import Draft202012Validator
+from steps import publish
+
+from harness.federation import now, split
+
+
+def closed(schema):
+    if isinstance(schema, list):
+        return [closed(each) for each in schema]
+    if not isinstance(schema, dict):
+        return schema
+    return {name: closed(each) for name, each in schema.items()} | (
+        {"additionalProperties": False} if "properties" in schema else {}
+    )
+
+
+def test_every_answer_fits_the_document(program, study, tmp_path):
+    with split(program, study, tmp_path).running() as federation:
+        replica, files = federation.replicas[0], federation.snapshot_files(1)
+        folder = tmp_path / "centers" / replica.center
+        admin = {"Authorization": f"Bearer {(folder / 'keys/admin.token').read_text().strip()}"}
+        document = closed(replica.call("GET", "/v1/openapi.json", headers={}).json())
+        unchecked = {(path, method) for path, methods in document["paths"].items() for method in methods}
+
+        def check(method, path, snapshot=2, query="", body=None, status=200):
+            answer = replica.call(method.upper(), f"{path.format(id=snapshot)}?{query}", body, admin)
+            assert answer.status == status, answer
+            responses = document["paths"][path][method]["responses"]
+            response = responses["200"] if status == 200 else document["components"]["responses"]["Refusal"]
+            schema = response["content"]["application/json"]["schema"] | {"components": document["components"]}
+            Draft202012Validator(schema).validate(answer.json())
+            unchecked.discard((path, method))
+
+        check("put", "/v1/snapshots/{id}", 1, f"measured_at={now()}", files[replica.center])
+        check("get", "/v1/snapshots/{id}", 1)
+        check("get", "/v1/status")
+        outages = publish(federation, 2).outages.values()
+        for path in ("health", "status", "snapshots/{id}", "solutions/{id}", "solutions/{id}/contingencies"):
+            check("get", f"/v1/{path}")
+        check("get", "/v1/snapshots/{id}", 1, "wait=60")
+        check("get", "/v1/solutions/{id}", 1, status=404)
+        check("get", "/v1/solutions/{id}/area", "latest")
+        islanding = next(outage for outage in outages if outage["islanding"])
+        check("get", "/v1/solutions/{id}/area", query=f"contingency={islanding['key']}")
+        check("post", "/v1/models", body=json.dumps({"case": (folder / "model.m").read_text()}).encode())
+    assert unchecked == {("/v1/events", "get"), ("/metrics", "get")}, "only these two are not JSON"
