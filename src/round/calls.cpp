@@ -105,6 +105,10 @@ void Calls::receive(ReplicaId from, center::Response response) {
     review(nonce);
     return;
   }
+  post_.note_progress();
+  if (call.errand == Errand::question) {
+    any_question_.add(context_.runtime.now() - leg->sent_at);
+  }
   if (call.errand != Errand::waiting) {
     latencies_[{call.center, call.errand}].add(context_.runtime.now() - leg->sent_at);
     std::for_each(call.legs.begin(), leg, [this](const Leg& loser) { liveness_.mark_lagging(loser.to); });
@@ -141,6 +145,10 @@ bool Calls::late(const Running& call) {
   if (call.errand == Errand::waiting || call.legs.size() > 1 || hedge_credit_ < 1) {
     return false;
   }
+  // A batch is dear, so it is doubled only when there is nothing else to do.
+  if (call.errand == Errand::batch && post_.idle_since(call.started_at) < 2 * any_question_.mean) {
+    return false;
+  }
   const Usual& usual = latencies_[{call.center, call.errand}];
   return usual.samples >= samples_before_hedging &&
          context_.runtime.now() - call.started_at > liveness_.patience(call.center) + 3 * usual.mean + 4 * usual.spread;
@@ -159,7 +167,7 @@ void Calls::review(std::uint64_t nonce) {
   const bool attended = std::ranges::any_of(
       call.legs, [this](const Leg& leg) { return leg.excuse == peer::EXCUSE_NONE && liveness_.trusted(leg.to); });
   // A replica may answer probes and yet be stuck, as when it alone cannot reach some center.
-  const bool stuck = context_.runtime.now() - call.legs.back().sent_at > context_.settings.deadline / 3;
+  const bool stuck = post_.idle_since(call.legs.back().sent_at) > context_.settings.deadline / 5;
   const bool slow = attended && !stuck;
   if (slow && !late(call)) {
     return;
@@ -167,7 +175,7 @@ void Calls::review(std::uint64_t nonce) {
   if (const auto next = next_choice(call)) {
     hedge_credit_ -= slow ? 1 : 0;
     if (std::ranges::count(call.legs, peer::EXCUSE_NONE, &Leg::excuse) > 0) {
-      post_.count(attended ? "hedge_for_lateness" : "hedge_for_silence");
+      post_.count(slow ? "hedge_for_lateness" : (attended ? "hedge_for_stall" : "hedge_for_silence"));
     }
     send(call, *next);
   }

@@ -76,6 +76,7 @@ class Calls {
   std::map<std::uint64_t, Running> running_;  ///< By nonce.
   std::map<CenterId, std::uint32_t> turns_;
   std::map<std::pair<CenterId, Errand>, Usual> latencies_;
+  Usual any_question_;
   double hedge_credit_ = 0;
 };
 

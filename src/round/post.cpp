@@ -96,6 +96,11 @@ bool Post::serving(ReplicaId from, std::uint64_t nonce) const {
   return found != serving_.end() && active(found->second);
 }
 
+void Post::respond(const Duty& duty, center::Response response) {
+  note_progress();
+  respond(duty.received(), std::move(response));
+}
+
 void Post::decline(const Received<center::Request>& asked, peer::Excuse excuse) {
   center::Response response;
   response.mutable_common()->set_excuse(excuse);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <span>
@@ -35,9 +36,16 @@ class Post {
   /// Null for a copy of a request that is being served.
   Asked take(ReplicaId from, center::Request request);
   [[nodiscard]] bool serving(ReplicaId from, std::uint64_t nonce) const;
-  void respond(const Duty& duty, center::Response response) { respond(duty.received(), std::move(response)); }
+  void respond(const Duty& duty, center::Response response);
   void decline(const Received<center::Request>& asked, peer::Excuse excuse);
   void forget_abandoned();
+
+  void note_progress() { progressed_at_ = context_.runtime.now(); }
+  /// The time since this replica last gave or got a result, but at most the time since `start`. Every replica answers
+  /// every center's outages, so a replica that is idle knows that waiting longer is unlikely to help.
+  [[nodiscard]] Duration idle_since(Instant start) const {
+    return context_.runtime.now() - std::max(start, progressed_at_);
+  }
 
  private:
   struct Service {
@@ -54,6 +62,7 @@ class Post {
   const Rounds::Events& events_;
   std::vector<ReplicaId> siblings_;
   std::vector<std::uint32_t> silent_siblings_;
+  Instant progressed_at_ = Instant::min();
   std::map<std::pair<ReplicaId, std::uint64_t>, Service> serving_;
 };
 

@@ -249,7 +249,7 @@ void Work::watch_combiner() {
   const auto ahead = std::count_if(context_.order.begin(), std::ranges::find(context_.order, site_.self),
                                    [this](ReplicaId replica) { return site_.liveness.trusted(replica); });
   // Those ahead may answer probes and still get nowhere, as when they cannot reach some center that we can.
-  if (age >= ahead * Duration(site_.settings.deadline) / 4) {
+  if (site_.post.idle_since(*begun_at_) >= ahead * Duration(site_.settings.deadline) / 4) {
     combine();
     return;
   }

@@ -131,6 +131,33 @@ TEST(Round, SlowComputationsBreedNoSecondAttempt) {
   EXPECT_EQ(federation.counted("base_replaced"), 0);
 }
 
+TEST(Round, SolveThatTakesMostOfTheDeadlineIsDoneOnce) {
+  Federation federation(1, {.buses = 480, .outages = 700, .deadline = 30s});
+  federation.on_first(outages.match(), [&](ReplicaId, ReplicaId, const auto&) {
+    federation.world().conditions().compute = {900ms, 1100ms};
+  });
+  EXPECT_GT(federation.publish(1), 12s);
+  EXPECT_EQ(federation.counted("hedge_for_stall"), 0);
+  EXPECT_EQ(federation.counted("combined_in_place_of_another"), 0);
+}
+
+TEST(Round, ReplicaThatAloneCannotReachACenterIsRelieved) {
+  Federation federation(1, busy);
+  spread_out(federation);
+  for (int snapshot = 1; snapshot <= 4; ++snapshot) {
+    const ReplicaId victim = rendezvous_order(SnapshotId(snapshot), federation.membership()).front();
+    const Phase phase = snapshot % 2 == 0 ? base_case : outages;
+    federation.on_first(phase.match(), [&](ReplicaId, ReplicaId, const auto&) {
+      federation.world().partition(std::span(&victim, 1),
+                                   federation.membership().replicas_of(CenterId{raw(victim.center) % 3 + 1}));
+    });
+    federation.publish(snapshot);
+    federation.world().heal();
+    federation.world().run_for(1s);
+  }
+  EXPECT_GT(federation.counted("hedge_for_stall"), 0);
+}
+
 TEST(Round, TwoCombinersAtOnceGiveOneSolution) {
   Federation federation(1, {});
   spread_out(federation);
