@@ -152,7 +152,10 @@ void Proposer::step() {
     drive(*attempt);
     return;
   }
-  wait_turn_among_newcomers();
+  if (!context_.seated() && !std::exchange(slot_.gathered, true)) {
+    hold_back(Kind::ordinary, gathering);
+    hold_back(Kind::cold, gathering);
+  }
   if (context_.runtime.now() < contest(*kind).not_before) {
     wake_at(contest(*kind).not_before);
   } else {
@@ -163,18 +166,6 @@ void Proposer::step() {
 bool Proposer::is_worth_continuing(const Attempt& attempt, Kind kind) const {
   const bool superseded = attempt.outdated() && context_.runtime.now() >= slot_.cold.not_before;
   return kind_of(attempt.ballot()) == kind && !slot_.outranked && !superseded;
-}
-
-void Proposer::wait_turn_among_newcomers() {
-  if (context_.seated() || std::exchange(slot_.waited_turn, true)) {
-    return;
-  }
-  // The first newcomer's record will most likely seat the others too.
-  const auto earlier = std::ranges::count_if(
-      survey_.newcomers().boots(), [this](const peer::Boot& boot) { return replica_of(boot) < context_.self; });
-  for (const Kind kind : {Kind::ordinary, Kind::cold}) {
-    hold_back(kind, gathering + earlier * (gathering + context_.round_trip));
-  }
 }
 
 void Proposer::begin(Kind kind) {

@@ -46,7 +46,7 @@ class Proposer {
     bool outranked = false;
     Contest ordinary;
     Contest cold;
-    bool waited_turn = false;
+    bool gathered = false;
     bool finishing = false;
     bool preparing_ahead = false;
   };
@@ -58,7 +58,6 @@ class Proposer {
   [[nodiscard]] bool has_wish();
   [[nodiscard]] peer::Record wish();
   [[nodiscard]] std::optional<Kind> possible_kind() const;
-  void wait_turn_among_newcomers();
   void begin(Kind kind);
   void drive(Attempt& attempt);
   [[nodiscard]] bool is_worth_continuing(const Attempt& attempt, Kind kind) const;

@@ -81,6 +81,21 @@ TEST_F(ColdRace, AnAcceptanceFromABootNewerThanTheBallotDoesNotCount) {
   EXPECT_EQ(cluster.history().size(), 1);
 }
 
+TEST_F(ColdRace, APromiseIsOnDiskBeforeItIsSent) {
+  rows::Head synced;
+  cluster.network().tap([&](ReplicaId, ReplicaId to, const Message& message) {
+    if (to == first && message.has_promised()) {
+      ASSERT_TRUE(decode_row(cluster.machine(proposer).disk().image().rows.at(std::string(head_key)), synced));
+    }
+  });
+  Message prepare;
+  prepare.mutable_prepare()->set_cold(true);
+  prepare.mutable_prepare()->set_round(7);
+  send(first, 11, prepare);
+  cluster.world().run_for(10ms);
+  EXPECT_EQ(synced.votes().promised().round(), 7);
+}
+
 TEST_F(ColdRace, SilenceThatBeginsAfterTheBallotCallsForANewBallot) {
   const std::uint64_t round = ballot.round();
   promise(first, 11);

@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <algorithm>
 
@@ -103,6 +104,17 @@ TEST(Cost, AnIdleReplicaSendsOneSmallMessageASecond) {
   });
   cluster.world().run_for(100s);
   EXPECT_EQ(messages, 9 * 100);
+}
+
+TEST(Cost, MemoryDoesNotGrowWithTheLog) {
+  Running cluster({1});
+  for (std::uint64_t snapshot = 1; snapshot <= 10'000; ++snapshot) {
+    ASSERT_TRUE(cluster.publish(replica(1, 0), snapshot));
+  }
+  cluster.world().run_for(2s);
+  const std::size_t while_running = mallinfo2().uordblks;
+  cluster.crash_all();
+  EXPECT_LT(while_running, mallinfo2().uordblks + 100'000);
 }
 
 TEST(Cost, FortyTwoProposersAcrossAContinentTakeTurns) {

@@ -41,7 +41,8 @@ class Storm {
       check_recovery();
     }
     const auto& history = cluster_.history();
-    return {cluster_.violation(), world_.counters(), history.empty() ? Digest{} : history.back().chain};
+    return {cluster_.violation(), cluster_.everyone().size(), world_.counters(),
+            history.empty() ? Digest{} : history.back().chain};
   }
 
  private:

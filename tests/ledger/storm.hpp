@@ -12,6 +12,7 @@ enum class Planted { nothing, skipped_sync, reused_boot_id, majority_of_old_disk
 
 struct StormResult {
   std::string violation;  ///< Empty if every promise held.
+  std::size_t replicas = 0;
   simulation::Counters counters;
   Digest chain;  ///< At the end of the history.
 };

@@ -66,18 +66,21 @@ TEST(Storm, ReplaysFromItsSeed) {
   }
 }
 
+/// A lone replica does not count: it shows any of these bugs at its first restart.
+bool breaks_safety(const StormResult& result) {
+  return result.replicas >= 3 && (result.violation.find("caught up") != std::string::npos ||
+                                  result.violation.find("decided twice") != std::string::npos);
+}
+
 TEST(Storm, CatchesPlantedBugs) {
+  constexpr std::uint64_t seeds = 3000;
   spdlog::set_level(spdlog::level::off);
   for (const Planted planted : {Planted::skipped_sync, Planted::reused_boot_id, Planted::majority_of_old_disks}) {
     std::uint64_t seed = 0;
-    std::string violation;
-    for (; seed < 3000 && violation.find("caught up") == std::string::npos &&
-           violation.find("twice") == std::string::npos;
-         ++seed) {
-      violation = run_storm(seed, planted).violation;
+    while (seed < seeds && !breaks_safety(run_storm(seed, planted))) {
+      ++seed;
     }
-    EXPECT_LT(seed, 3000) << "planted bug " << static_cast<int>(planted) << " went unnoticed";
-    fmt::print("seed {}: {}\n", seed - 1, violation.substr(0, 60));
+    EXPECT_LT(seed, seeds) << "planted bug " << raw(planted) << " went unnoticed";
   }
   spdlog::set_level(spdlog::level::info);
 }
