@@ -16,8 +16,8 @@ inline constexpr std::uint32_t wire_format = 1;
 struct Context {
   ReplicaId self;
   BootId boot{};
-  Membership membership;
   std::vector<ReplicaId> everyone;  ///< This replica too.
+  Membership membership;
   Runtime& runtime;
   Link<peer::LedgerMessage>& link;
   Log log;

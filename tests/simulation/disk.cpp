@@ -97,7 +97,9 @@ void SimulatedDisk::finish(Duration delay, Task sync, bool accepted, Synced done
     }
     if (accepted) {
       sync();
-      if (writes_to_crash_ > 0 && --writes_to_crash_ == 0) {
+      const bool last = writes_to_crash_ == 1;
+      writes_to_crash_ -= writes_to_crash_ > 0 ? 1 : 0;
+      if (last) {
         world_.count("crash between writes");
         machine_.crash();
       }
