@@ -55,7 +55,44 @@ solver with 4 base exchanges and 2 per batch, 432 ms without faults):
 | Siblings probe when a snapshot opens | 602 | 741 | 220 | 337 | 343 | 116 |
 | Siblings probe throughout the solve | 105 | 527 | 257 | 322 | 323 | 166 |
 
+**A slow solve was taken for a stuck one.** As a backstop for a replica that answers probes but gets nowhere, a call
+went to a sibling after a third of the deadline. A script in which an honest solve takes over 12 s of 30, as it does on
+two cores, showed 13 such hedges and 2 needless combiners. The backstop now counts only time in which the caller has
+neither given nor got a result. Every replica answers every center's outages, so its own idleness is a fair sign of
+everyone's, and needs no message.
+
+**A lost request to a talkative replica was never noticed.** To save probes I let a replica that replies to other
+things go four times as long unprobed. But the period grows as a third of the call's age, and four thirds of the age
+never elapses. Two of 2,000 seeds with lost disks ended `late` with no center missing. The period for such a replica is
+now half the age. The same traces showed a lost attempt reaching the combiner only through probes, so a replica that
+gives up now declines all that it holds at once.
+
 **Two of my scripts did not produce their race**, which their own counters showed. Nine combiners started at once
 never replaced a base, because the first in order had been offered the outlines and finished a round trip ahead. A
 replica killed after its first outage answer lost nothing, because that answer was not a final one. Both scripts now
 force the race, with the same assertions.
+
+## Where the messages went
+
+One snapshot of a 62,000-bus study with 3,000 outages on 42 processes, on a machine loaded four times over, which
+stretched it to 5 s and so inflated the probes. The network threads took 21% of all CPU time, and the protocol threads 8%.
+
+| | Messages | MB |
+|---|---|---|
+| Batch questions and answers between centers | 7,860 | 19.5 |
+| Details to siblings | 8,760 | 55.7 |
+| Probes and replies | 8,350 | 0.1 |
+| Announcements | 1,180 | 0.1 |
+| Equivalents, with their requests, between centers | 364 | 17.5 |
+| Manifests, with their requests, between centers | 370 | 1.2 |
+
+Details now go to a majority that includes the lead, not to every sibling, which halves them with three replicas and
+still survives any minority. Bundling them every few milliseconds would save more, but a replica killed mid-solve would
+then nearly always take a used detail with it, and cost a whole new attempt. That was not built.
+
+## Planted bugs
+
+Each was caught by `tests/round`: no check of a response's stamp; no check of a request's pin; blame from the
+proposer's view alone; showing `incomplete` after the center had sealed; a seal reported though the vault refused it.
+One was not: a combiner that skips the comparison of manifests. The comparison of assessments behind it catches any
+difference in the public results, and the simulator's two leads happened to give none.

@@ -51,6 +51,7 @@ void Attempt::serve(const Duty& duty) {
   } else if (duty->has_equivalent_of()) {
     equivalents_.serve(duty);
   } else if (common.has_question()) {
+    solve_.reached("outages");
     settled_.when([this, duty](const auto& settled) { solve_.details.answer(solve_.scope, duty, settled); });
   } else if (common.has_equivalent()) {
     serve_equivalent(duty);

@@ -184,10 +184,13 @@ void Calls::review(std::uint64_t nonce) {
 // Probes thin out as a wait grows and as the center's answers slow down, so a saturated machine sees few of them.
 bool Calls::probe_due(const Running& call, const Leg& leg) {
   const Instant now = context_.runtime.now();
-  const Duration period = std::max(
-      {liveness_.patience(call.center) / 2, latencies_[{call.center, Errand::question}].mean, (now - leg.sent_at) / 3});
+  const Duration least =
+      std::max(liveness_.patience(call.center) / 2, latencies_[{call.center, Errand::question}].mean);
+  const Duration age = now - leg.sent_at;
+  const Duration period = std::max(least, age / 3);
+  // A replica that replies to other things is alive, but may still have lost this request.
   const bool quiet = liveness_.heard_at(leg.to) < now - period;
-  return now - leg.checked_at > (quiet ? period : 4 * period);
+  return now - leg.checked_at > (quiet ? period : std::max(3 * least, age / 2));
 }
 
 void Calls::send_probes() {

@@ -107,6 +107,14 @@ void Post::decline(const Received<center::Request>& asked, peer::Excuse excuse) 
   respond(asked, std::move(response));
 }
 
+void Post::decline_all(const peer::Stamp& stamp, peer::Excuse excuse) {
+  for (const auto& [key, service] : serving_) {
+    if (const Asked asked = service.request.lock(); asked && same(asked->message.common().stamp(), stamp)) {
+      decline(*asked, excuse);
+    }
+  }
+}
+
 void Post::forget_abandoned() {
   std::erase_if(serving_, [this](const auto& entry) { return !active(entry.second); });
 }

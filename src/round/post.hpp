@@ -38,6 +38,7 @@ class Post {
   [[nodiscard]] bool serving(ReplicaId from, std::uint64_t nonce) const;
   void respond(const Duty& duty, center::Response response);
   void decline(const Received<center::Request>& asked, peer::Excuse excuse);
+  void decline_all(const peer::Stamp& stamp, peer::Excuse excuse);
   void forget_abandoned();
 
   void note_progress() { progressed_at_ = context_.runtime.now(); }

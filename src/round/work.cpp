@@ -161,9 +161,9 @@ void Work::adopt(std::shared_ptr<const peer::Base> base, bool relay) {
     site_.post.send(site_.post.siblings(), std::move(message));
   }
   attempt_scope_ = std::make_unique<Scope>(site_.runtime);
-  // Requests that the attempt held are sent again when their callers probe, and are then declined.
   const Task give_up = [this] {
     site_.post.count("attempt_lost");
+    site_.post.decline_all(base_->stamp(), peer::EXCUSE_LOST);
     attempt_scope_.reset();
     attempt_.reset();
   };

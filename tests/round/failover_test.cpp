@@ -158,6 +158,18 @@ TEST(Round, ReplicaThatAloneCannotReachACenterIsRelieved) {
   EXPECT_GT(federation.counted("hedge_for_stall"), 0);
 }
 
+TEST(Round, RequestLostOnTheWayToATalkativeReplicaIsSentAgain) {
+  Federation federation(1, busy);
+  spread_out(federation);
+  bool dropped = false;
+  federation.siblings().drop_if([&](ReplicaId from, ReplicaId to, const auto& envelope) {
+    return from != to && envelope.crew().request().has_batch() && !std::exchange(dropped, true);
+  });
+  EXPECT_LT(federation.publish(1), 2s);
+  EXPECT_TRUE(dropped);
+  EXPECT_EQ(federation.counted("hedge_for_stall"), 0);
+}
+
 TEST(Round, TwoCombinersAtOnceGiveOneSolution) {
   Federation federation(1, {});
   spread_out(federation);
