@@ -33,8 +33,8 @@ Reply reply_at(const Point& point, const Question& question, AnswerId id) {
 
 class SettledBase final : public AreaBase {
  public:
-  SettledBase(std::shared_ptr<const Settled> area, std::vector<std::vector<int>> batches)
-      : area_(std::move(area)), lanes_(prepare_lanes(area_->base())), batches_(std::move(batches)) {}
+  SettledBase(std::shared_ptr<const Settled> area, const ModelSolver& solver)
+      : area_(std::move(area)), lanes_(prepare_lanes(area_->base())), solver_(solver) {}
 
   [[nodiscard]] const peer::Equivalent& equivalent() const override { return area_->equivalent(); }
 
@@ -57,15 +57,16 @@ class SettledBase final : public AreaBase {
   [[nodiscard]] std::shared_ptr<const OutageOwner> own(const PerCenter<peer::Equivalent>& others) const override {
     const auto view = view_interconnection(area_, others);
     const auto bridges = std::make_shared<const Bridges>(area_, view->equivalents);
-    return own_outages(lanes_, view->interconnection, batches_,
+    return own_outages(lanes_, view->interconnection, solver_.batches(),
                        {[bridges](int outage) { return bridges->local_change(outage); },
-                        [view](int outage) { return conduct_alone(view, outage); }});
+                        [view](int outage) { return conduct_alone(view, outage); }},
+                       solver_.outage_memory());
   }
 
  private:
   std::shared_ptr<const Settled> area_;
   std::shared_ptr<const LaneArea> lanes_;
-  std::vector<std::vector<int>> batches_;
+  const ModelSolver& solver_;  ///< The base solution keeps it alive.
   mutable Trail trail_;
 };
 
@@ -106,7 +107,7 @@ class OpenCase final : public AreaCase {
     auto area = std::make_shared<const Settled>(solver_, solver_->layout(), *grid_, network_, base, detail.base());
     solver_->sow(*area->base());
     trail_.clear();
-    return std::make_shared<const SettledBase>(std::move(area), solver_->batches());
+    return std::make_shared<const SettledBase>(std::move(area), *solver_);
   }
 
  private:
@@ -182,7 +183,8 @@ ModelSolver::ModelSolver(CenterId center, grid::Model model, std::vector<OutageK
       keys_(std::move(keys)),
       physics_(physics),
       layout_(std::make_shared<const Layout>(model_.grid)),
-      batches_(plan_batches(model_, *layout_->pattern)) {
+      batches_(plan_batches(model_, *layout_->pattern)),
+      outage_memory_(model_.outages.size()) {
   check(keys_.size() == model_.outages.size(), "every outage has a key");
 }
 

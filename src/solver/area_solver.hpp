@@ -7,6 +7,7 @@
 #include "solver/area/base_solution.hpp"
 #include "solver/area/equations.hpp"
 #include "solver/area/starts.hpp"
+#include "solver/lanes/memory.hpp"
 #include "solver/solver.hpp"
 
 namespace tieline::solver {
@@ -26,6 +27,7 @@ class ModelSolver final : public AreaSolver, public std::enable_shared_from_this
   [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
   [[nodiscard]] const std::vector<std::vector<int>>& batches() const { return batches_; }
 
+  [[nodiscard]] OutageMemory& outage_memory() const { return outage_memory_; }
   /// The last base solution, if there was one. It is only ever a place to start from.
   [[nodiscard]] std::shared_ptr<const Seed> seed() const;
   void sow(const BaseSolution& base) const;
@@ -38,6 +40,7 @@ class ModelSolver final : public AreaSolver, public std::enable_shared_from_this
   std::shared_ptr<const Layout> layout_;
   std::vector<std::vector<int>> batches_;
 
+  mutable OutageMemory outage_memory_;
   mutable std::mutex mutex_;
   mutable std::shared_ptr<const Seed> seed_;
 };

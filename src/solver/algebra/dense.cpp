@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "base/check.hpp"
 
@@ -14,6 +15,13 @@ namespace {
 int half_of(int size) {
   constexpr int strip = 16;
   return size > 2 * strip ? size / 2 / strip * strip : size / 2;
+}
+
+/// Below this size a product costs more to call than to do.
+constexpr int small = 8;
+
+double dot(const double* a, const double* b, int count) {
+  return std::transform_reduce(a, a + count, b, 0.0);
 }
 
 /// sides = L^-1 sides, where L has a unit diagonal.
@@ -54,18 +62,28 @@ void swap_rows(View<double> matrix, int first, int second) {
   }
 }
 
+/// Pivots on one column, and updates the others before `end`.
+void eliminate(View<double> matrix, int column, int end, std::vector<int>& pivots) {
+  int best = column;
+  for (int row = column + 1; row < matrix.rows; ++row) {
+    best = std::abs(matrix[row][column]) > std::abs(matrix[best][column]) ? row : best;
+  }
+  pivots[column] = best;
+  swap_rows(matrix, column, best);
+  const double scale = 1 / matrix[column][column];
+  for (int row = column + 1; row < matrix.rows; ++row) {
+    const double multiplier = matrix[row][column] *= scale;
+    for (int later = column + 1; later < end; ++later) {
+      matrix[row][later] -= multiplier * matrix[column][later];
+    }
+  }
+}
+
 /// Factors `count` columns from `first` on, which have had the updates of all earlier columns.
 void factor_columns(View<double> matrix, int first, int count, std::vector<int>& pivots) {
-  if (count == 1) {
-    int best = first;
-    for (int row = first + 1; row < matrix.rows; ++row) {
-      best = std::abs(matrix[row][first]) > std::abs(matrix[best][first]) ? row : best;
-    }
-    pivots[first] = best;
-    swap_rows(matrix, first, best);
-    const double scale = 1 / matrix[first][first];
-    for (int row = first + 1; row < matrix.rows; ++row) {
-      matrix[row][first] *= scale;
+  if (count <= small) {
+    for (int column = first; column < first + count; ++column) {
+      eliminate(matrix, column, first + count, pivots);
     }
     return;
   }
@@ -93,8 +111,18 @@ void DenseLu::solve(View<double> sides) const {
   for (int row = 0; row < sides.rows; ++row) {
     swap_rows(sides, row, pivots_[row]);
   }
-  solve_lower(factors_.view(), sides);
-  solve_upper(factors_.view(), sides);
+  if (sides.stride > 1) {
+    solve_lower(factors_.view(), sides);
+    solve_upper(factors_.view(), sides);
+    return;
+  }
+  for (int row = 1; row < sides.rows; ++row) {
+    sides.data[row] -= dot(factors_[row], sides.data, row);
+  }
+  for (int row = sides.rows - 1; row >= 0; --row) {
+    const double known = dot(factors_[row] + row + 1, sides.data + row + 1, sides.rows - row - 1);
+    sides.data[row] = (sides.data[row] - known) / factors_[row][row];
+  }
 }
 
 }  // namespace tieline::solver

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numbers>
 #include <numeric>
+#include <utility>
 
 #include "base/check.hpp"
 #include "solver/lanes/anderson.hpp"
@@ -24,7 +25,7 @@ struct Attempt {
   peer::OutageResult result;
 };
 
-class BatchConductor : public Conductor {
+class BatchConductor : public Conductor, public std::enable_shared_from_this<BatchConductor> {
  public:
   BatchConductor(std::shared_ptr<const Owner> owner, std::span<const int> outages)
       : owner_(std::move(owner)),
@@ -34,9 +35,14 @@ class BatchConductor : public Conductor {
 
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override {
     Step step;
-    if (exchanges_ == 0) {
+    if (!std::exchange(admitted_, true)) {
       admit(step);
-    } else {
+      if (!step.offshoots.empty()) {
+        // They take longest, so they must not wait for this batch's first solve.
+        step.offshoots.push_back(shared_from_this());
+        return step;
+      }
+    } else if (exchanges_ > 0) {
       judge(answers, own_id, step);
     }
     while (!attempts_.empty() && step.questions.empty()) {
@@ -73,7 +79,7 @@ class BatchConductor : public Conductor {
     double size = 0;
     for (const int index : change.lines) {
       const Line& line = network.lines[index];
-      const auto voltage = [&](Node node) { return area_.tables.voltages[area_.position_of(node)].base; };
+      const auto voltage = [&](Node node) { return area_.tables.vertices[area_.position_of(node)].voltage; };
       size += line.live ? std::abs(line.y_ff * voltage(line.from) + line.y_ft * voltage(line.to)) : 0;
     }
     for (const int unit : change.units) {
@@ -86,7 +92,8 @@ class BatchConductor : public Conductor {
     std::vector<std::pair<int, Change>> admitted;
     std::vector<int> lines;
     for (const int outage : outages_) {
-      std::optional<Change> change = owner_->surroundings ? owner_->general.local_change(outage) : std::nullopt;
+      const bool may_try = owner_->surroundings && !owner_->memory.take_skip(outage);
+      std::optional<Change> change = may_try ? owner_->general.local_change(outage) : std::nullopt;
       if (change) {
         lines.insert(lines.end(), change->lines.begin(), change->lines.end());
         admitted.emplace_back(outage, std::move(*change));
@@ -103,7 +110,7 @@ class BatchConductor : public Conductor {
       const std::vector<int> dead = dead_ties(change);
       attempts_.push_back(std::make_unique<Attempt>(
           outage, LaneCase(area_, *model_, area_.base->solver->keys()[outage], std::move(change), dead),
-          std::vector<double>(rows_)));
+          owner_->memory.recall(outage, owner_->ties)));
     }
   }
 
@@ -116,9 +123,7 @@ class BatchConductor : public Conductor {
         boundaries_[row][index] = -attempts_[index]->corrections[row];
       }
     }
-    if (exchanges_ > 0) {
-      owner_->reduction->reduce(boundaries_);
-    }
+    owner_->reduction->reduce(boundaries_);
     std::vector<LaneCase*> cases;
     for (int index = 0; index < count(); ++index) {
       cases.push_back(&attempts_[index]->own);
@@ -156,6 +161,7 @@ class BatchConductor : public Conductor {
   void hand_on_failures(Step& step) {
     std::erase_if(attempts_, [&](const auto& attempt) {
       if (attempt->failed) {
+        owner_->memory.note_failure(attempt->outage);
         step.offshoots.push_back(owner_->general.conduct_alone(attempt->outage));
       }
       return attempt->failed;
@@ -256,6 +262,7 @@ class BatchConductor : public Conductor {
       if (!attempt.failed && mismatch < tie_tolerance_pu && *attempt.own.residual_pu < interior_tolerance_pu) {
         finished.push_back(step.finished.outages_size());
         finish(attempt, mismatch, step);
+        owner_->memory.keep(attempt.outage, owner_->ties, {corrections[index], corrections[index] + rows_});
         attempts_[index].reset();
       } else {
         attempt.failed |= exchanges_ == most_exchanges;
@@ -306,6 +313,7 @@ class BatchConductor : public Conductor {
   std::vector<std::unique_ptr<Attempt>> attempts_;
   Matrix boundaries_;                ///< z, a column for each attempt.
   std::vector<Matrix> predictions_;  ///< J_a z, for each of the other areas.
+  bool admitted_ = false;
   int exchanges_ = 0;
 };
 

@@ -5,8 +5,8 @@
 //   J_a z + c_a
 //
 // where J_a is its equivalent and the correction c_a is all that the equivalent misses: curvature, limits, headroom.
-// The owner solves its own nonlinear area against that model, starting from c = 0. It then asks each area for its true
-// flows at z, which gives the mismatches and a better c, and repeats until the mismatches close.
+// The owner solves its own nonlinear area against that model, starting from the c of the last snapshot. It then asks
+// each area for its true flows at z, which gives the mismatches and a better c, and repeats until the mismatches close.
 
 #include <memory>
 #include <span>

@@ -13,6 +13,7 @@
 namespace tieline::solver {
 
 class LaneArea;
+class OutageMemory;
 
 /// Each batch's positions in the outage list.
 std::vector<std::vector<int>> plan_batches(const grid::Model& model, const Pattern& pattern);
@@ -29,9 +30,11 @@ struct GeneralPath {
   std::function<std::shared_ptr<Conductor>(int outage)> conduct_alone;
 };
 
+/// `memory` lives as long as the area's solver.
 std::shared_ptr<const OutageOwner> own_outages(std::shared_ptr<const LaneArea> area,
                                                std::shared_ptr<const Interconnection> interconnection,
-                                               std::vector<std::vector<int>> batches, GeneralPath general);
+                                               std::vector<std::vector<int>> batches, GeneralPath general,
+                                               OutageMemory& memory);
 
 /// What a saved BatchState says: the change, and a state whose X-node voltages, modes and slack are those after the
 /// outage. Its bus voltages are still the base case's.

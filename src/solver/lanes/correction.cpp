@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace tieline::solver {
 namespace {
@@ -40,14 +41,16 @@ void Correction::cut(int near, int far, const EndFlow& flow) {
        far,
        near_place,
        far_place,
-       {flow.by_near.p_by_angle, flow.by_near.p_by_magnitude, flow.by_far.p_by_angle, flow.by_far.p_by_magnitude}});
+       {flow.by_near.p_by_angle, flow.by_near.p_by_magnitude, flow.by_far.p_by_angle, flow.by_far.p_by_magnitude},
+       flow.power.real()});
   cuts_.push_back(
       {row_at(near, 1),
        far,
        near_place,
        far_place,
-       {flow.by_near.q_by_angle, flow.by_near.q_by_magnitude, flow.by_far.q_by_angle, flow.by_far.q_by_magnitude}});
-  const int plant = tables_.equations[near].plant;
+       {flow.by_near.q_by_angle, flow.by_near.q_by_magnitude, flow.by_far.q_by_angle, flow.by_far.q_by_magnitude},
+       flow.power.imag()});
+  const int plant = tables_.vertices[near].plant;
   if (plant >= 0 && tables_.regulators[plant].mode == Mode::holding) {
     std::vector<float>& response = direct_responses_.emplace_back(model_.response_size());
     response[plant] = -1;
@@ -78,12 +81,12 @@ void Correction::ignore(int plant) {
   ignored_.push_back(plant);
 }
 
-void Correction::mark(StateLanes& state, int lane, double in_base_mode) const {
+void Correction::mark(EquationLanes& equations, int lane, double in_base_mode) const {
   for (const Switch& change : switches_) {
-    state.in_base_mode(change.plant, 0, lane) = in_base_mode;
+    equations.in_base_mode(change.plant, 0, lane) = in_base_mode;
   }
   for (const int plant : ignored_) {
-    state.in_base_mode(plant, 0, lane) = 0;
+    equations.in_base_mode(plant, 0, lane) = 0;
   }
 }
 
@@ -102,7 +105,7 @@ double Correction::target(const Switch& change) {
   return change.mode == Mode::at_q_max ? change.q_max : change.q_min;
 }
 
-double Correction::worst_error(const StateLanes& state, int lane) const {
+double Correction::worst_error(const Voltages& state, int lane) const {
   double worst = 0;
   for (const Switch& change : switches_) {
     const double input = state.regulators(change.plant, 0, lane);
@@ -114,7 +117,7 @@ double Correction::worst_error(const StateLanes& state, int lane) const {
   return worst;
 }
 
-void Correction::begin(const StateLanes& state, const LinearLanes& linear, int lane) {
+void Correction::begin(const Voltages& state, const LinearLanes& linear, int lane) {
   start_.resize(tables_.lowest.size());
   outputs_.resize(start_.size());
   for (int plant = 0; plant < std::ssize(tables_.regulators); ++plant) {
@@ -122,8 +125,9 @@ void Correction::begin(const StateLanes& state, const LinearLanes& linear, int l
   }
   for (Cut& cut : cuts_) {
     const int near = raw(cut.row) / 2;
-    cut.start = cut.by_step[0] * linear.steps(near, 0, lane) + cut.by_step[1] * linear.steps(near, 1, lane) +
-                cut.by_step[2] * linear.steps(cut.far, 0, lane) + cut.by_step[3] * linear.steps(cut.far, 1, lane);
+    cut.start = std::exchange(cut.base_flow, 0) + cut.by_step[0] * linear.steps(near, 0, lane) +
+                cut.by_step[1] * linear.steps(near, 1, lane) + cut.by_step[2] * linear.steps(cut.far, 0, lane) +
+                cut.by_step[3] * linear.steps(cut.far, 1, lane);
   }
   for (Switch& change : switches_) {
     change.input = state.regulators(change.plant, 0, lane);
@@ -245,15 +249,16 @@ bool Correction::switch_modes(std::span<const int> outside) {
   return changed;
 }
 
-void Correction::finish(LinearLanes& linear, int lane) {
+void Correction::finish(int lane, std::vector<Side>& sides) {
   const float* weight = weights_.data();
   for (const Cut& cut : cuts_) {
-    linear.sides(raw(cut.row) / 2, raw(cut.row) % 2, lane) += cut.holding_plant < 0 ? *weight : 0;
+    if (cut.holding_plant < 0) {
+      sides.push_back(model_.side_of(cut.row, lane, *weight));
+    }
     ++weight;
   }
   for (const Switch& change : switches_) {
-    const int position = tables_.regulators[change.plant].position;
-    linear.sides(position, 1, lane) += *weight++ * model_.unit_side(row_at(position, 1));
+    sides.push_back(model_.side_of(row_at(tables_.regulators[change.plant].position, 1), lane, *weight++));
   }
   const auto is_back = [this](const Switch& change) {
     return !change.altered && change.mode == tables_.regulators[change.plant].mode;

@@ -48,18 +48,18 @@ class Correction {
   [[nodiscard]] bool empty() const { return cuts_.empty() && switches_.empty(); }
   [[nodiscard]] const std::vector<Switch>& switches() const { return switches_; }
   /// Writes this lane of `in_base_mode`, for the regulators that it answers for.
-  void mark(StateLanes& state, int lane, double in_base_mode) const;
+  void mark(EquationLanes& equations, int lane, double in_base_mode) const;
   /// The worst error of those regulators at the evaluated state.
-  [[nodiscard]] double worst_error(const StateLanes& state, int lane) const;
+  [[nodiscard]] double worst_error(const Voltages& state, int lane) const;
 
   /// Reads d0. Then, until `solve` says that the modes have settled: `list_wanted`, `take` the responses, `solve`.
-  void begin(const StateLanes& state, const LinearLanes& linear, int lane);
+  void begin(const Voltages& state, const LinearLanes& linear, int lane);
   void list_wanted(std::vector<Row>& rows) const;
   /// Takes from the front of `responses`, in the order of `list_wanted`.
   void take(std::span<const float* const>& responses);
   bool solve();
   /// Adds w to the sides.
-  void finish(LinearLanes& linear, int lane);
+  void finish(int lane, std::vector<Side>& sides);
 
  private:
   /// One equation of a lost line.
@@ -69,6 +69,7 @@ class Correction {
     int near_place = 0;
     int far_place = 0;
     std::array<double, 4> by_step{};  ///< Angle and magnitude at the near end, then at the far one.
+    double base_flow = 0;             ///< The first step takes this out too.
     int holding_plant = -1;           ///< Set where the row is not in the factors, and only that output changes.
     double start = 0;                 ///< J_line d0.
     const float* response = nullptr;

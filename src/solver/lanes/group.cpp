@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <map>
+#include <utility>
 
 namespace tieline::solver {
 namespace {
@@ -10,22 +12,47 @@ namespace {
 constexpr int most_iterations = 40;
 /// A case has failed when its residual has not fallen for this many iterations.
 constexpr int patience = 6;
-/// Below this share of a base voltage, the root found could be the low one. The general path decides.
-constexpr double deepest_sag = 0.7;
 
-/// The nodes whose equations some case changes.
-std::vector<int> patched_nodes(const LaneArea& area, std::span<LaneCase* const> cases) {
-  std::vector<int> nodes;
+/// The buses whose generation or load some case changes.
+std::vector<int> patched_buses(const LaneArea& area, std::span<LaneCase* const> cases) {
+  std::vector<int> buses;
   for (const LaneCase* each : cases) {
-    std::ranges::copy(area.ends_of(each->cut_lines), std::back_inserter(nodes));
-    std::ranges::copy(each->dark, std::back_inserter(nodes));
+    for (const Node bus : each->change.dark) {
+      buses.push_back(area.position_of(bus));
+    }
     for (const int unit : each->change.units) {
-      nodes.push_back(area.position_of(area.base->network.units[unit].bus));
+      buses.push_back(area.position_of(area.base->network.units[unit].bus));
     }
   }
-  std::ranges::sort(nodes);
-  nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
-  return nodes;
+  std::ranges::sort(buses);
+  buses.erase(std::unique(buses.begin(), buses.end()), buses.end());
+  return buses;
+}
+
+std::vector<EquationLanes::Breaker> breakers_of(const LaneArea& area, std::span<LaneCase* const> cases) {
+  PerLane<double> closed{};
+  closed.fill(1);
+  std::map<int, PerLane<double>, std::greater<>> by_link{{-1, closed}};
+  for (std::size_t lane = 0; lane < cases.size(); ++lane) {
+    for (const int line : cases[lane]->cut_lines) {
+      const auto links = area.tables.links[std::ranges::min(area.ends_of({&line, 1}))];
+      const auto link = &*std::ranges::find(links, line, &Tables::Link::line) - area.tables.links.entries.data();
+      by_link.try_emplace(static_cast<int>(link), closed).first->second[lane] = 0;
+    }
+  }
+  std::vector<EquationLanes::Breaker> breakers;
+  breakers.reserve(by_link.size());
+  for (const auto& [link, lanes] : by_link) {
+    breakers.push_back({link, lanes});
+  }
+  return breakers;
+}
+
+/// The generation that a lost unit takes with it. A regulating plant's Q is the correction's concern.
+Complex output_of(const Network& network, int index, double slack) {
+  const Unit& unit = network.units[index];
+  const double q = network.buses[unit.bus].plant.regulates ? 0 : unit.scheduled.imag();
+  return unit.running ? Complex(unit.scheduled.real() + unit.move(slack), q) : 0;
 }
 
 class Group {
@@ -39,31 +66,32 @@ class Group {
         width_(width_for(cases.size())),
         kernels_(kernels_for(width_)),
         rows_(static_cast<int>(area.base_flows_pu.size())),
-        patched_(patched_nodes(area, cases)),
-        state_(tables_, width_, static_cast<int>(patched_.size())),
+        patched_(patched_buses(area, cases)),
+        voltages_(std::make_shared<Voltages>(tables_, width_)),
+        equations_(tables_, width_, static_cast<int>(patched_.size())),
         linear_(tables_, width_),
-        history_{{tables_.node_count, width_}, {tables_.node_count, width_}},
         boundary_(rows_ + 1, width_) {
     for (int patch = 0; patch < std::ssize(patched_); ++patch) {
-      state_.patch_of[patched_[patch]] = patch;
+      equations_.patch_of[patched_[patch]] = patch;
     }
-    state_.in_base_mode.fill(1);
+    equations_.breakers = breakers_of(area, cases);
+    equations_.in_base_mode.fill(1);
     for (int lane = 0; lane < count(); ++lane) {
       cases_[lane]->residual_pu.reset();
-      cases_[lane]->correction.mark(state_, lane, 0);
-      running_[lane] = 1;
+      cases_[lane]->correction.mark(equations_, lane, 0);
+      moving_[lane] = 1;
     }
     best_.fill(std::numeric_limits<double>::infinity());
   }
 
   void solve() {
-    if (is_owner()) {
-      resume();
-    } else {
-      move_to_question();
-    }
-    for (iteration_ = 0; evaluate(); ++iteration_) {
-      step();
+    const bool from_base = cases_.front()->last_group == nullptr;
+    std::vector<Side> sides = from_base ? start_at_base() : resume();
+    for (; std::ranges::count(moving_, 1.0F) > 0; ++iteration_) {
+      choose_step(std::exchange(sides, {}));
+      write_patches();
+      found_.clear();
+      judge(kernels_.sweep(tables_, moving_, from_base && iteration_ == 0, *voltages_, equations_, linear_, found_));
     }
     conclude();
   }
@@ -71,169 +99,193 @@ class Group {
  private:
   [[nodiscard]] int count() const { return static_cast<int>(cases_.size()); }
   [[nodiscard]] bool is_owner() const { return model_.surroundings() != nullptr; }
-  [[nodiscard]] int x_position(int row) const { return tables_.bus_count + area_.live_ties[row / 2]; }
-  [[nodiscard]] Complex voltage(int position, int lane) const {
-    return {state_.voltages(position, 0, lane), state_.voltages(position, 1, lane)};
+  [[nodiscard]] int tie_of(int row) const { return area_.live_ties[row / 2]; }
+  float& border_step(int row, int lane) {
+    return row < rows_ ? linear_.halfway(tables_.bus_count + tie_of(row), row % 2, lane) : linear_.slack_steps[lane];
   }
 
-  void set_voltage(int position, int lane, Complex value) {
-    state_.voltages(position, 0, lane) = value.real();
-    state_.voltages(position, 1, lane) = value.imag();
-  }
-
-  void start_at_base(int first_position) {
-    for (int position = first_position; position < tables_.node_count; ++position) {
-      std::fill_n(&state_.voltages(position, 0, 0), width_, tables_.voltages[position].base.real());
-      std::fill_n(&state_.voltages(position, 1, 0), width_, tables_.voltages[position].base.imag());
+  /// Where a solve starts, the interior is in balance but for the outage, so the first step needs no sweep. Gives its
+  /// sides.
+  std::vector<Side> start_at_base() {
+    for (int plant = 0; plant < std::ssize(tables_.regulators); ++plant) {
+      std::fill_n(&voltages_->regulators(plant, 0, 0), width_, 0.0);
+      std::fill_n(&voltages_->regulators(plant, 1, 0), width_, tables_.regulators[plant].base_output);
     }
-    state_.slacks.fill(area_.base->state.slack);
+    start_boundary();
+    std::vector<Side> sides;
+    for (int lane = 0; lane < count(); ++lane) {
+      for (const int unit : cases_[lane]->change.units) {
+        const Complex lost = output_of(area_.base->network, unit, area_.base->state.slack);
+        if (const int bus = area_.position_of(area_.base->network.units[unit].bus); !cases_[lane]->is_dark(bus)) {
+          sides.push_back({bus, 0, lane, static_cast<float>(-lost.real())});
+          sides.push_back({bus, 1, lane, static_cast<float>(-lost.imag())});
+        }
+      }
+    }
+    return sides;
   }
 
-  /// Puts a lane's X-nodes and slack at its column of `boundary_`.
+  std::vector<Side> resume() {
+    PerLane<const LaneCase*> sources{};
+    for (int lane = 0; lane < width_; ++lane) {
+      sources[lane] = cases_[std::min(lane, count() - 1)];
+    }
+    for (const auto member : {&Voltages::buses, &Voltages::regulators}) {
+      PerLane<std::pair<const LaneArray<double, 2>*, int>> columns{};
+      for (int lane = 0; lane < width_; ++lane) {
+        columns[lane] = {&(*sources[lane]->last_group.*member), sources[lane]->last_lane};
+      }
+      (*voltages_.*member).gather(columns);
+    }
+    start_boundary();
+    return {};
+  }
+
+  void start_boundary() {
+    linear_.halfway.fill(0);
+    equations_.slacks.fill(area_.base->state.slack);
+    for (int tie = 0; tie < tables_.tie_count(); ++tie) {
+      const Complex voltage = tables_.vertices[tables_.bus_count + tie].voltage;
+      std::fill_n(&equations_.stacked_voltages(tie, 0, 0), width_, voltage.real());
+      std::fill_n(&equations_.stacked_voltages(tie, 1, 0), width_, voltage.imag());
+    }
+    for (int lane = 0; lane < count(); ++lane) {
+      // A common turn of a held area's X-nodes changes no flow. Leaving it out keeps the single-precision step small.
+      for (int row = 0; !is_owner() && row < rows_; row += 2) {
+        turns_[lane] += cases_[lane]->boundary[row] * 2 / rows_;
+      }
+      place_boundary(lane);
+      for (int row = 0; !is_owner() && row <= rows_; ++row) {
+        border_step(row, lane) = static_cast<float>(boundary_[row][lane]);
+      }
+    }
+    if (is_owner()) {
+      PerLane<double> unused{};
+      add_border_sides(unused);
+    }
+  }
+
+  /// Puts a lane's X-nodes and slack where its case says.
   void place_boundary(int lane) {
     const State& base = area_.base->state;
+    const std::vector<double>& boundary = cases_[lane]->boundary;
     for (int row = 0; row < rows_; row += 2) {
-      const int node = x_position(row);
-      set_voltage(node, lane,
-                  std::polar(base.vm[node] + boundary_[row + 1][lane], base.va[node] + boundary_[row][lane]));
+      const Node node = tables_.bus_count + tie_of(row);
+      boundary_[row][lane] = boundary[row] - turns_[lane];
+      boundary_[row + 1][lane] = boundary[row + 1];
+      const Complex voltage = std::polar(base.vm[node] + boundary[row + 1], base.va[node] + boundary_[row][lane]);
+      equations_.stacked_voltages(tie_of(row), 0, lane) = voltage.real();
+      equations_.stacked_voltages(tie_of(row), 1, lane) = voltage.imag();
     }
-    state_.slacks[lane] = base.slack + boundary_[rows_][lane];
+    boundary_[rows_][lane] = boundary.back();
+    equations_.slacks[lane] = base.slack + boundary.back();
   }
 
-  void resume() {
-    start_at_base(0);
-    for (int lane = 0; lane < count(); ++lane) {
-      for (int row = 0; row <= rows_; ++row) {
-        boundary_[row][lane] = cases_[lane]->boundary[row];
-      }
-      place_boundary(lane);
-    }
-    for (int bus = 0; bus < std::ssize(cases_.front()->resume); ++bus) {
-      for (int lane = 0; lane < count(); ++lane) {
-        set_voltage(bus, lane, tables_.voltages[bus].base + Complex(cases_[lane]->resume[bus]));
-      }
-    }
-  }
-
-  /// The first step of a held area. A common turn of its X-nodes changes no flow, so it is left out, which keeps the
-  /// single-precision step small.
-  void move_to_question() {
-    for (int lane = 0; lane < count(); ++lane) {
-      const LaneCase& each = *cases_[lane];
-      for (int row = 0; row < rows_; row += 2) {
-        turns_[lane] += each.boundary[row] * 2 / rows_;
-      }
-      for (int row = 0; row <= rows_; ++row) {
-        boundary_[row][lane] = each.boundary[row] - (row % 2 == 0 && row < rows_ ? turns_[lane] : 0);
-      }
-    }
-    const bool unchanged = patched_.empty();
-    start_at_base(unchanged ? tables_.bus_count : 0);
-    if (unchanged) {
-      for (int plant = 0; plant < std::ssize(tables_.regulators); ++plant) {
-        std::fill_n(&state_.regulators(plant, 0, 0), width_, 0.0);
-        std::fill_n(&state_.regulators(plant, 1, 0), width_, tables_.regulators[plant].base_output);
-      }
-    } else {
-      evaluate_equations();
-    }
-    solve_step(boundary_, unchanged);
-    kernels_.advance(tables_, linear_, running_, true, state_);
-    for (int lane = 0; lane < count(); ++lane) {
-      place_boundary(lane);
-    }
-  }
-
-  /// Takes each lane's lost lines and units back out of the base equations.
   void write_patches() {
     const Network& network = area_.base->network;
-    const auto add = [this](int position, int lane, Complex power) {
-      state_.patches(state_.patch_of[position], 0, lane) += power.real();
-      state_.patches(state_.patch_of[position], 1, lane) += power.imag();
-    };
-    state_.patches.fill(0);
+    equations_.patches.fill(0);
     for (int patch = 0; patch < std::ssize(patched_); ++patch) {
-      std::fill_n(&state_.patches(patch, 2, 0), width_, 1.0);
+      std::fill_n(&equations_.patches(patch, 2, 0), width_, 1.0);
     }
     for (int lane = 0; lane < count(); ++lane) {
-      for (const int index : cases_[lane]->cut_lines) {
-        const Line& line = network.lines[index];
-        const int from = area_.position_of(line.from);
-        const int to = area_.position_of(line.to);
-        add(from, lane, -end_flow(line.y_ff, line.y_ft, voltage(from, lane), voltage(to, lane)).power);
-        add(to, lane, -end_flow(line.y_tt, line.y_tf, voltage(to, lane), voltage(from, lane)).power);
+      for (const int unit : cases_[lane]->change.units) {
+        const int patch = equations_.patch_of[area_.position_of(network.units[unit].bus)];
+        const Complex lost = output_of(network, unit, equations_.slacks[lane]);
+        equations_.patches(patch, 0, lane) += lost.real();
+        equations_.patches(patch, 1, lane) += lost.imag();
       }
-      for (const int index : cases_[lane]->change.units) {
-        if (const Unit& unit = network.units[index]; unit.running) {
-          const double q = network.buses[unit.bus].plant.regulates ? 0 : unit.scheduled.imag();
-          add(area_.position_of(unit.bus), lane, {unit.scheduled.real() + unit.move(state_.slacks[lane]), q});
-        }
-      }
-      for (const int position : cases_[lane]->dark) {
-        state_.patches(state_.patch_of[position], 2, lane) = 0;
+      for (const Node bus : cases_[lane]->change.dark) {
+        equations_.patches(equations_.patch_of[area_.position_of(bus)], 2, lane) = 0;
       }
     }
   }
 
-  [[nodiscard]] double flow_change(int row, int lane) const {
-    return state_.flows(area_.live_ties[row / 2], row % 2, lane) - area_.base_flows_pu[row];
+  void read_flows(int lane) {
+    LaneCase& each = *cases_[lane];
+    const auto phasor = [lane](const LaneArray<double, 2>& array, int tie) {
+      return Complex(array(tie, 0, lane), array(tie, 1, lane));
+    };
+    for (int row = 0; row < rows_; row += 2) {
+      const Complex flow = each.is_dark(tables_.bus_count + tie_of(row))
+                               ? 0
+                               : phasor(equations_.stacked_voltages, tie_of(row)) *
+                                     std::conj(phasor(equations_.stacked_currents, tie_of(row)));
+      each.flow_changes_pu[row] = flow.real() - area_.base_flows_pu[row];
+      each.flow_changes_pu[row + 1] = flow.imag() - area_.base_flows_pu[row + 1];
+    }
   }
 
-  PerLane<double> evaluate_equations() {
-    write_patches();
-    PerLane<double> worst = kernels_.evaluate(tables_, state_, linear_);
-    std::fill_n(&linear_.sides(tables_.bus_count, 0, 0), (tables_.node_count - tables_.bus_count) * 2 * width_, 0.0F);
+  /// An owner's X-nodes have equations too: its flows must cancel those of its surroundings.
+  void add_border_sides(PerLane<double>& worst) {
+    Matrix outside(rows_, width_);
+    multiply_add(outside.view(), 1, model_.surroundings()->jacobian.view(), boundary_.view());
+    for (int lane = 0; lane < count(); ++lane) {
+      const LaneCase& each = *cases_[lane];
+      for (int row = 0; moving_[lane] != 0 && row < rows_; ++row) {
+        if (!each.is_dark(tables_.bus_count + tie_of(row))) {
+          const double side = each.surroundings_side[row] - outside[row][lane] - each.flow_changes_pu[row];
+          linear_.stacked_sides(tie_of(row), row % 2, lane) += static_cast<float>(side);
+          worst[lane] = std::max(worst[lane], std::abs(side));
+        }
+      }
+    }
+  }
+
+  void judge(PerLane<double> worst) {
+    for (int lane = 0; lane < count(); ++lane) {
+      if (moving_[lane] != 0) {
+        read_flows(lane);
+      }
+    }
     if (is_owner()) {
-      Matrix outside(rows_, width_);
-      multiply_add(outside.view(), 1, model_.surroundings()->jacobian.view(), boundary_.view());
-      for (int lane = 0; lane < count(); ++lane) {
-        const LaneCase& each = *cases_[lane];
-        const bool has_dead_ties = !each.dark.empty() && each.dark.back() >= tables_.bus_count;
-        for (int row = 0; row < rows_; ++row) {
-          if (!has_dead_ties || !each.is_dark(x_position(row))) {
-            const double side = each.surroundings_side[row] - outside[row][lane] - flow_change(row, lane);
-            linear_.sides(x_position(row), row % 2, lane) = static_cast<float>(side);
-            worst[lane] = std::max(worst[lane], std::abs(side));
-          }
-        }
-      }
+      add_border_sides(worst);
     }
-    return worst;
-  }
-
-  /// Whether any lane goes on.
-  bool evaluate() {
-    const PerLane<double> worst = evaluate_equations();
     for (int lane = 0; lane < count(); ++lane) {
-      if (running_[lane] == 0) {
+      if (moving_[lane] == 0) {
         continue;
       }
       LaneCase& each = *cases_[lane];
-      const double residual = std::max(worst[lane], each.correction.worst_error(state_, lane));
+      const double residual = std::max(worst[lane], each.correction.worst_error(*voltages_, lane));
       if (residual < best_[lane]) {
         best_[lane] = residual;
         best_at_[lane] = iteration_;
       }
-      if (residual < each.tolerance_pu) {
+      if (residual < each.tolerance_pu && encodable(each.flow_changes_pu)) {
         each.residual_pu = residual;
       }
       if (each.residual_pu || !std::isfinite(residual) || iteration_ == most_iterations ||
           iteration_ - best_at_[lane] == patience) {
-        running_[lane] = 0;
+        moving_[lane] = 0;
       }
     }
-    return std::ranges::count(running_, 1.0) > 0;
+    std::fill_n(&linear_.halfway(tables_.bus_count, 0, 0), tables_.tie_count() * 2 * width_, 0.0F);
+    linear_.slack_steps = {};
   }
 
-  void solve_step(const Matrix& boundary_step, bool no_sides) {
-    model_.solve(linear_, boundary_step, no_sides);
-    const PerLane<float> beyond = kernels_.predict(tables_, &state_, linear_);
+  void choose_step(std::vector<Side> sides) {
+    model_.add_step(std::move(sides), linear_);
+    correct_step();
+    // The first steps carry the outage itself, and say little about the slow error that is left after them.
+    const int first_mixed = is_owner() ? 2 : 4;
+    if (iteration_ >= first_mixed - 1) {
+      accelerate();
+    }
+    for (int lane = 0; is_owner() && lane < count(); ++lane) {
+      if (moving_[lane] != 0) {
+        move_boundary(lane);
+      }
+    }
+  }
+
+  void correct_step() {
+    model_.probe(voltages_.get(), linear_);
+    const PerLane<double> beyond = kernels_.overreach(tables_, equations_, linear_);
     std::vector<int> corrected;
     for (int lane = 0; lane < count(); ++lane) {
       Correction& correction = cases_[lane]->correction;
-      if (running_[lane] != 0 && (!correction.empty() || beyond[lane] > Correction::switch_margin_pu)) {
-        correction.mark(state_, lane, 1);
-        correction.begin(state_, linear_, lane);
+      if (moving_[lane] != 0 && (!correction.empty() || beyond[lane] > Correction::switch_margin_pu)) {
+        correction.mark(equations_, lane, 1);
+        correction.begin(*voltages_, linear_, lane);
         corrected.push_back(lane);
       }
     }
@@ -254,97 +306,75 @@ class Group {
       }
       std::erase_if(unsettled, [this](int lane) { return cases_[lane]->correction.solve(); });
     }
-    if (no_sides) {
-      linear_.sides.fill(0);
-    }
+    std::vector<Side> sides;
     for (const int lane : corrected) {
-      cases_[lane]->correction.finish(linear_, lane);
-      cases_[lane]->correction.mark(state_, lane, 0);
+      cases_[lane]->correction.finish(lane, sides);
+      cases_[lane]->correction.mark(equations_, lane, 0);
     }
-    model_.solve(linear_, boundary_step);
+    model_.add_step(std::move(sides), linear_);
   }
 
-  void step() {
-    solve_step(Matrix(rows_ + 1, width_), false);
-    // The first steps carry the outage itself, and say little about the slow error that is left after them.
-    const int first_mixed = is_owner() ? 2 : 3;
-    if (iteration_ >= first_mixed - 1) {
-      PerLane<float> mixing{};
-      std::ranges::copy(running_, mixing.begin());
-      const PerLane<float> factors = kernels_.accelerate(tables_, linear_, history_, mixing, iteration_ < first_mixed);
-      for (int lane = 0; lane < count(); ++lane) {
-        const float proposed = linear_.slack_steps[lane];
-        linear_.slack_steps[lane] -= factors[lane] * (slack_taken_[lane] + proposed - slack_proposed_[lane]);
-        slack_proposed_[lane] = proposed;
-        slack_taken_[lane] = linear_.slack_steps[lane];
-      }
+  void accelerate() {
+    const bool first = !history_;
+    if (first) {
+      history_.emplace(LaneArray<float, 2>(tables_.node_count, width_),
+                       LaneArray<float, 2>(tables_.node_count, width_));
     }
-    kernels_.advance(tables_, linear_, running_, false, state_);
-    for (int lane = 0; is_owner() && lane < count(); ++lane) {
-      if (running_[lane] != 0) {
-        move_boundary(lane);
-      }
+    const PerLane<float> factors = kernels_.accelerate(tables_, linear_, *history_, moving_, first);
+    for (int lane = 0; lane < count(); ++lane) {
+      const float proposed = linear_.slack_steps[lane];
+      linear_.slack_steps[lane] -= factors[lane] * (slack_taken_[lane] + proposed - slack_proposed_[lane]);
+      slack_proposed_[lane] = proposed;
+      slack_taken_[lane] = linear_.slack_steps[lane];
     }
   }
 
   void move_boundary(int lane) {
     std::vector<double>& boundary = cases_[lane]->boundary;
-    for (int row = 0; row < rows_; ++row) {
-      boundary[row] += linear_.steps(x_position(row), row % 2, lane);
-    }
-    boundary.back() += linear_.slack_steps[lane];
-    if (!encodable(boundary)) {
-      running_[lane] = 0;
-      return;
-    }
-    grid_.round(boundary);
     for (int row = 0; row <= rows_; ++row) {
-      boundary_[row][lane] = boundary[row];
+      boundary[row] += border_step(row, lane);
     }
-    place_boundary(lane);
+    if (encodable(boundary)) {
+      grid_.round(boundary);
+      place_boundary(lane);
+    } else {
+      moving_[lane] = 0;
+    }
   }
 
+  /// A lane that has stopped keeps its voltages, so the last sweep's findings hold for all.
   void conclude() {
-    std::vector<Excess> found;
-    const PerLane<double> lowest = kernels_.scan(tables_, state_, found);
     for (int lane = 0; lane < count(); ++lane) {
       LaneCase& each = *cases_[lane];
       each.violations.clear();
-      each.flow_changes_pu.resize(rows_);
-      for (int row = 0; row < rows_; ++row) {
-        each.flow_changes_pu[row] = flow_change(row, lane);
-      }
-      if (!(lowest[lane] > deepest_sag * deepest_sag) || !encodable(each.flow_changes_pu)) {
-        each.residual_pu.reset();
-      }
       if (const auto reference = area_.base->reference) {
-        const int position = area_.position_of(*reference);
-        each.reference_turn_rad = turns_[lane] + std::arg(voltage(position, lane) / tables_.voltages[position].base);
+        const int bus = area_.position_of(*reference);
+        const Complex voltage(voltages_->buses(bus, 0, lane), voltages_->buses(bus, 1, lane));
+        each.reference_turn_rad = turns_[lane] + std::arg(voltage / tables_.vertices[bus].voltage);
       }
-      each.resume.resize(is_owner() ? tables_.bus_count : 0);
+      each.last_group = is_owner() ? voltages_ : nullptr;
+      each.last_lane = lane;
     }
-    for (const Excess& excess : found) {
+    for (const Excess& excess : found_) {
       if (excess.lane < count() && cases_[excess.lane]->residual_pu) {
         add_violation(excess, *cases_[excess.lane]);
-      }
-    }
-    for (int bus = 0; is_owner() && bus < tables_.bus_count; ++bus) {
-      for (int lane = 0; lane < count(); ++lane) {
-        cases_[lane]->resume[bus] = voltage(bus, lane) - tables_.voltages[bus].base;
       }
     }
   }
 
   void add_violation(const Excess& excess, LaneCase& each) const {
+    const BaseSolution& base = *area_.base;
     const bool is_flow = excess.kind == center::VIOLATION_KIND_FLOW;
-    const int position = is_flow ? area_.position_of(area_.base->network.lines[excess.index].from) : excess.index;
-    if (each.is_dark(position) || (is_flow && std::ranges::count(each.cut_lines, excess.index) > 0)) {
+    const Node bus = is_flow ? base.network.lines[excess.index].from : base.factors.pattern().node_at(excess.index);
+    const double value = std::sqrt(excess.squared);
+    if (each.is_dark(area_.position_of(bus))) {
       return;
     }
-    center::Violation& violation = each.violations.emplace_back();
-    violation.set_kind(excess.kind);
-    violation.set_index(is_flow ? excess.index : area_.base->factors.pattern().node_at(position));
-    violation.set_value_pu(std::sqrt(excess.squared));
+    if (excess.kind == center::VIOLATION_KIND_LOW_VOLTAGE &&
+        !(value > deepest_sag * base.state.vm[bus] && value < base.thresholds.vm_low[bus])) {
+      each.residual_pu.reset();
+    }
+    each.violations.push_back({excess.kind, is_flow ? excess.index : bus, value});
   }
 
   const LaneArea& area_;
@@ -356,12 +386,14 @@ class Group {
   const Kernels& kernels_;
   int rows_;  ///< Of a boundary, without the slack's.
   std::vector<int> patched_;
-  StateLanes state_;
+  std::shared_ptr<Voltages> voltages_;
+  EquationLanes equations_;
   LinearLanes linear_;
-  History history_;
+  std::optional<History> history_;
+  std::vector<Excess> found_;
   Matrix boundary_;  ///< A column for each lane, less its turn.
   PerLane<double> turns_{};
-  PerLane<double> running_{};  ///< 1 or 0.
+  PerLane<float> moving_{};  ///< 1 or 0.
   PerLane<double> best_{};
   PerLane<int> best_at_{};
   PerLane<float> slack_proposed_{};

@@ -1,7 +1,9 @@
 #include "solver/lanes/kernels.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+#include <ranges>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "solver/lanes/kernels.cpp"
@@ -13,12 +15,101 @@
 HWY_BEFORE_NAMESPACE();
 namespace tieline::solver::HWY_NAMESPACE {
 
+template <typename Value, int Width>
+HWY_INLINE PerLane<Value> lanes_of(const Pack<Value, Width>& pack) {
+  PerLane<Value> values{};
+  pack.store(values.data());
+  return values;
+}
+
+/// The triangular solves, one bus at a time.
 template <int Width>
-struct Loops {
+struct Solves {
+  using Single = Pack<float, Width>;
+  using Step = Twin<float, Width>;
+
+  HWY_INLINE static Step less(const Step& rest, const Tables::SingleBlock& block, const Step& known) {
+    return {rest.x - known.x * block.p_by_angle - known.y * block.p_by_magnitude,
+            rest.y - known.x * block.q_by_angle - known.y * block.q_by_magnitude};
+  }
+
+  static void stack_border(const Tables& tables, LinearLanes& linear) {
+    std::copy_n(&linear.halfway(tables.bus_count, 0, 0), tables.tie_count() * 2 * Width, linear.stacked_steps.data());
+  }
+
+  HWY_INLINE static Step backward(const Tables& tables, int bus, const float* halfway, const Single& slack,
+                                  float* stack) {
+    const Tables::Vertex& vertex = tables.vertices[bus];
+    Step by_angles = Step::load(halfway, bus);
+    Step by_magnitudes{slack * vertex.slack_angle, slack * vertex.slack_magnitude};
+    // The nearest ancestor was stored last, so it is read last. Two sums halve the wait for each term.
+    for (const Tables::Coupling& coupling : tables.couplings[bus] | std::views::reverse) {
+      const Step known = Step::load(stack, coupling.level);
+      const Tables::SingleBlock& block = coupling.upper;
+      by_angles = {by_angles.x - known.x * block.p_by_angle, by_angles.y - known.x * block.q_by_angle};
+      by_magnitudes = {by_magnitudes.x + known.y * block.p_by_magnitude,
+                       by_magnitudes.y + known.y * block.q_by_magnitude};
+    }
+    const Step step = by_angles - by_magnitudes;
+    step.store(stack, vertex.level);
+    return step;
+  }
+
+  /// `side` is the bus's own. What its descendants have left for it is on the stack.
+  HWY_INLINE static Step forward(const Tables& tables, int bus, Step side, float* stack) {
+    const Tables::Vertex& vertex = tables.vertices[bus];
+    const Tables::SingleBlock& inverse = vertex.inverse_pivot;
+    side = side + Step::load(stack, vertex.level);
+    Step{Single::all(0), Single::all(0)}.store(stack, vertex.level);
+    const Step solved{side.x * inverse.p_by_angle + side.y * inverse.p_by_magnitude,
+                      side.x * inverse.q_by_angle + side.y * inverse.q_by_magnitude};
+    for (const Tables::Coupling& coupling : tables.couplings[bus]) {
+      less(Step::load(stack, coupling.level), coupling.lower, solved).store(stack, coupling.level);
+    }
+    return solved;
+  }
+};
+
+/// See Kernels::sweep.
+template <int Width>
+class Sweep {
   using Real = Pack<double, Width>;
   using Single = Pack<float, Width>;
   using Phasor = Twin<double, Width>;
   using Step = Twin<float, Width>;
+
+ public:
+  static PerLane<double> run(const Tables& tables, const PerLane<float>& moving, bool from_base, Voltages& voltages,
+                             EquationLanes& equations, LinearLanes& linear, std::vector<Excess>& found) {
+    Solves<Width>::stack_border(tables, linear);
+    std::fill_n(equations.stacked_currents.data(), tables.tie_count() * 2 * Width, 0.0);
+    Sweep sweep(tables, voltages, equations, linear, found);
+    const Single slack = Single::load(linear.slack_steps.data());
+    for (int bus = tables.bus_count - 1; bus >= 0; --bus) {
+      const Step step = Solves<Width>::backward(tables, bus, sweep.halfway_, slack, sweep.steps_);
+      sweep.add_currents(bus, sweep.move(bus, step * Single::load(moving.data()), from_base));
+      const int next_parent = bus == 0 ? -1 : tables.vertices[bus - 1].parent;
+      for (int done = bus; done != next_parent; done = tables.vertices[done].parent) {
+        sweep.balance(done);
+      }
+    }
+    return lanes_of(sweep.worst_ + sweep.poison_ * 0.0);
+  }
+
+ private:
+  Sweep(const Tables& tables, Voltages& voltages, EquationLanes& equations, LinearLanes& linear,
+        std::vector<Excess>& found)
+      : tables_(tables),
+        equations_(equations),
+        found_(found),
+        breaker_(equations.breakers.data()),
+        buses_(voltages.buses.data()),
+        regulators_(voltages.regulators.data()),
+        voltages_(equations.stacked_voltages.data()),
+        currents_(equations.stacked_currents.data()),
+        halfway_(linear.halfway.data()),
+        steps_(linear.stacked_steps.data()),
+        sides_(linear.stacked_sides.data()) {}
 
   HWY_INLINE static Phasor times(const Complex& y, const Phasor& v) {
     return {v.x * y.real() - v.y * y.imag(), v.y * y.real() + v.x * y.imag()};
@@ -28,131 +119,191 @@ struct Loops {
     return {sum.x + v.x * y.real() - v.y * y.imag(), sum.y + v.y * y.real() + v.x * y.imag()};
   }
 
-  HWY_INLINE static Step less_row(Step rest, std::span<const Tables::Coupling> row, const float* steps) {
-    for (const Tables::Coupling& entry : row) {
-      const Step known = Step::load(steps, entry.column);
-      rest = {rest.x - known.x * entry.p_by_angle - known.y * entry.p_by_magnitude,
-              rest.y - known.x * entry.q_by_angle - known.y * entry.q_by_magnitude};
+  /// V *= (1 + step of magnitude / base magnitude) exp(j step of angle). An error in the series is just part of the
+  /// next residual.
+  HWY_INLINE Phasor move(int bus, const Step& step, bool from_base) {
+    const Tables::Vertex& vertex = tables_.vertices[bus];
+    const Single square = step.x * step.x;
+    const Single cosine_less_one = ((square * (-1.0F / 720) + 1.0F / 24) * square - 0.5F) * square;
+    const Single sine = (square * (1.0F / 120) - 1.0F / 6) * square * step.x + step.x;
+    const Single growth = step.y * vertex.inverse_magnitude;
+    const Phasor change{Real::widen(cosine_less_one * growth + cosine_less_one + growth),
+                        Real::widen(sine * growth + sine)};
+    const Phasor old = from_base ? Phasor{Real::all(vertex.voltage.real()), Real::all(vertex.voltage.imag())}
+                                 : Phasor::load(buses_, bus);
+    const Phasor voltage{old.x + old.x * change.x - old.y * change.y, old.y + old.x * change.y + old.y * change.x};
+    voltage.store(buses_, bus);
+    return voltage;
+  }
+
+  HWY_INLINE void add_currents(int bus, const Phasor& voltage) {
+    const Tables::Vertex& vertex = tables_.vertices[bus];
+    const Real squared = voltage.norm();
+    voltage.store(voltages_, vertex.level);
+    if ((squared - vertex.high_squared).max(Real::all(vertex.low_squared) - squared).passes(Real::all(0)))
+        [[unlikely]] {
+      list(lanes_of(squared), vertex.low_squared, vertex.high_squared, center::VIOLATION_KIND_HIGH_VOLTAGE, bus,
+           found_);
     }
-    return rest;
-  }
-
-  template <typename Value>
-  HWY_INLINE static PerLane<Value> lanes_of(const Pack<Value, Width>& pack) {
-    PerLane<Value> values{};
-    pack.store(values.data());
-    return values;
-  }
-
-  /// F = V conj(Y V) + load - scheduled generation, before any slack.
-  HWY_INLINE static Phasor balance(const Tables& tables, const double* voltages, int node, const Phasor& voltage) {
-    const Tables::Equation& equation = tables.equations[node];
-    Phasor current = times(equation.self_admittance, voltage);
-    for (const Tables::Admittance& entry : tables.admittances[node]) {
-      current = plus_product(current, entry.value, Phasor::load(voltages, entry.column));
-    }
-    return {Real::all(equation.fixed.real()) + voltage.x * current.x + voltage.y * current.y,
-            Real::all(equation.fixed.imag()) + voltage.y * current.x - voltage.x * current.y};
-  }
-
-  HWY_INLINE static Phasor patched(const StateLanes& state, int node, const Phasor& power) {
-    if (state.patch_of[node] < 0) [[likely]] {
-      return power;
-    }
-    const double* patch = state.patches.data() + state.patch_of[node] * 3 * Width;
-    return (power + Phasor::load(patch, 0)) * Real::load(patch + 2 * Width);
-  }
-
-  static PerLane<double> evaluate(const Tables& tables, StateLanes& state, LinearLanes& linear) {
-    const double* voltages = state.voltages.data();
-    const Tables::Share* share = tables.shares.data();
-    Real worst = Real::all(0);
-    Real poison = Real::all(0);  // Unlike a maximum, a sum keeps a NaN.
-    for (int bus = 0; bus < tables.bus_count; ++bus) {
-      const Tables::Equation& equation = tables.equations[bus];
-      const Phasor voltage = Phasor::load(voltages, bus);
-      Phasor residual = balance(tables, voltages, bus, voltage);
-      for (const Tables::Share* end = share + equation.share_count; share != end; ++share) {
-        const Real wanted = Real::load(state.slacks.data()) * share->weight;
-        residual.x = residual.x - wanted.max(Real::all(share->lowest)).min(Real::all(share->highest));
+    Phasor current = times(vertex.shunt, voltage);
+    for (int index = tables_.links.starts[bus + 1] - 1; index >= tables_.links.starts[bus]; --index) {
+      const Tables::Link& link = tables_.links.entries[index];
+      const Phasor far = Phasor::load(voltages_, link.level);
+      Phasor at_near = plus_product(times(link.near_by_near, voltage), link.near_by_far, far);
+      Phasor at_far = plus_product(times(link.far_by_near, voltage), link.far_by_far, far);
+      if (index == breaker_->link) [[unlikely]] {
+        at_near = at_near * Real::load(breaker_->closed.data());
+        at_far = at_far * Real::load(breaker_->closed.data());
+        ++breaker_;
       }
-      residual = patched(state, bus, residual);
-      poison = poison + residual.x + residual.y;
-
-      if (const int plant = equation.plant; plant >= 0) {
-        const Tables::Regulator& regulator = tables.regulators[plant];
-        const Real q = residual.y - regulator.base_q;
-        const Real v = (voltage.norm().sqrt() - regulator.set_point) * regulator.stiffness;
-        const bool holding = regulator.mode == Mode::holding;
-        const Phasor both = holding ? Phasor{v, q} : Phasor{q, v};
-        const Real counts = Real::load(state.in_base_mode.data() + plant * Width);
-        const Real beyond = (both.y - tables.highest[plant]).max(Real::all(tables.lowest[plant]) - both.y);
-        both.store(state.regulators.data(), plant);
-        worst = worst.max(both.x.abs().max(beyond) * counts).max(residual.x.abs());
-        residual.y = both.x * counts * (holding ? 1 / regulator.stiffness : 1);
-      } else {
-        worst = worst.max(residual.x.abs().max(residual.y.abs()));
+      current = current + at_near;
+      (Phasor::load(currents_, link.level) + at_far).store(currents_, link.level);
+      const Real near_flow = at_near.norm() * squared;
+      const Real flow = near_flow.max(at_far.norm() * far.norm());
+      if (flow.passes(Real::all(link.threshold_squared))) [[unlikely]] {
+        list(lanes_of(link.level < tables_.tie_count() ? near_flow : flow), 0, link.threshold_squared,
+             center::VIOLATION_KIND_FLOW, link.line, found_);
       }
-      Phasor{-residual.x, -residual.y}.store(linear.sides.data(), bus);
     }
-    for (int node = tables.bus_count; node < tables.node_count; ++node) {
-      const Phasor flow = patched(state, node, balance(tables, voltages, node, Phasor::load(voltages, node)));
-      flow.store(state.flows.data(), node - tables.bus_count);
-      poison = poison + flow.x + flow.y;
-    }
-    return lanes_of(worst + poison * 0.0);
+    current.store(currents_, vertex.level);
   }
 
-  static void forward(const Tables& tables, LinearLanes& linear) {
-    const float* sides = linear.sides.data();
-    float* steps = linear.steps.data();
-    for (int bus = 0; bus < tables.bus_count; ++bus) {
-      const Step rest = less_row(Step::load(sides, bus), tables.lower[bus], steps);
-      const Tables::Coupling& inverse = tables.pivots[bus].inverse;
-      Step{rest.x * inverse.p_by_angle + rest.y * inverse.p_by_magnitude,
-           rest.x * inverse.q_by_angle + rest.y * inverse.q_by_magnitude}
-          .store(steps, bus);
+  /// F = V conj(I) + load - generation, once every line at the bus has been seen.
+  HWY_INLINE void balance(int bus) {
+    const Tables::Vertex& vertex = tables_.vertices[bus];
+    const Phasor voltage = Phasor::load(voltages_, vertex.level);
+    const Phasor current = Phasor::load(currents_, vertex.level);
+    Phasor residual{voltage.x * current.x + vertex.fixed.real() + voltage.y * current.y,
+                    voltage.y * current.x + vertex.fixed.imag() - voltage.x * current.y};
+    for (const Tables::Share& share : tables_.shares[bus]) {
+      const Real wanted = Real::load(equations_.slacks.data()) * share.weight;
+      residual.x = residual.x - wanted.max(Real::all(share.lowest)).min(Real::all(share.highest));
     }
-    for (int node = tables.bus_count; node < tables.node_count; ++node) {
-      less_row(Step::load(sides, node), tables.lower[node], steps).store(steps, node);
+    if (equations_.patch_of[bus] >= 0) [[unlikely]] {
+      const double* patch = equations_.patches.data() + equations_.patch_of[bus] * 3 * Width;
+      residual = (residual + Phasor::load(patch, 0)) * Real::load(patch + 2 * Width);
+    }
+    poison_ = poison_ + (residual.x + residual.y);
+    if (vertex.plant >= 0) {
+      residual.y = regulate(vertex.plant, voltage, residual.y);
+    }
+    worst_ = worst_.max(residual.x.abs().max(residual.y.abs()));
+    const Step side{-Single::narrow(residual.x), -Single::narrow(residual.y)};
+    Solves<Width>::forward(tables_, bus, side, sides_).store(halfway_, bus);
+  }
+
+  /// Gives the residual of the plant's second equation.
+  HWY_INLINE Real regulate(int plant, const Phasor& voltage, const Real& generation) {
+    const Tables::Regulator& regulator = tables_.regulators[plant];
+    const Real q = generation - regulator.base_q;
+    const Real v = (voltage.norm().sqrt() - regulator.set_point) * regulator.stiffness;
+    const bool holding = regulator.mode == Mode::holding;
+    const Phasor both = holding ? Phasor{v, q} : Phasor{q, v};
+    const Real counts = Real::load(equations_.in_base_mode.data() + plant * Width);
+    const Real beyond = (both.y - tables_.highest[plant]).max(Real::all(tables_.lowest[plant]) - both.y);
+    both.store(regulators_, plant);
+    worst_ = worst_.max(both.x.abs().max(beyond) * counts);
+    return both.x * counts * (holding ? 1 / regulator.stiffness : 1);
+  }
+
+  HWY_NOINLINE static void list(const PerLane<double>& values, double low, double high,
+                                center::ViolationKind kind_above, int index, std::vector<Excess>& found) {
+    for (int lane = 0; lane < Width; ++lane) {
+      if (values[lane] > high || values[lane] < low) {
+        found.push_back(
+            {lane, values[lane] > high ? kind_above : center::VIOLATION_KIND_LOW_VOLTAGE, index, values[lane]});
+      }
     }
   }
 
-  static void backward(const Tables& tables, LinearLanes& linear) {
+  const Tables& tables_;
+  const EquationLanes& equations_;
+  std::vector<Excess>& found_;
+  const EquationLanes::Breaker* breaker_;
+  double* buses_;
+  double* regulators_;
+  double* voltages_;  ///< By level, as are the currents, steps and sides.
+  double* currents_;
+  float* halfway_;
+  float* steps_;
+  float* sides_;
+  Real worst_ = Real::all(0);
+  Real poison_ = Real::all(0);  ///< Unlike a maximum, a sum keeps a NaN.
+};
+
+template <int Width>
+struct Loops {
+  using Real = Pack<double, Width>;
+  using Single = Pack<float, Width>;
+  using Step = Twin<float, Width>;
+
+  static void spread(const Tables& tables, std::span<const Side> sides, LinearLanes& linear) {
+    constexpr int word_bits = 64;
+    std::vector<std::uint64_t> due(tables.bus_count / word_bits + 1);
+    const auto visit = [&](int bus) {
+      if (bus >= 0 && bus < tables.bus_count) {
+        due[bus / word_bits] |= std::uint64_t{1} << (bus % word_bits);
+      }
+    };
+    auto side = sides.begin();
+    const auto take_up_to = [&](int position) {
+      for (; side != sides.end() && side->position <= position; ++side) {
+        linear.stacked_sides(tables.vertices[side->position].level, side->part, side->lane) += side->value;
+      }
+    };
+    for (const Side& each : sides) {
+      visit(each.position);
+    }
+    for (int word = 0; word < std::ssize(due); ++word) {
+      for (; due[word] != 0; due[word] &= due[word] - 1) {
+        const int bus = word * word_bits + std::countr_zero(due[word]);
+        take_up_to(bus);
+        const Step solved =
+            Solves<Width>::forward(tables, bus, {Single::all(0), Single::all(0)}, linear.stacked_sides.data());
+        (Step::load(linear.halfway.data(), bus) + solved).store(linear.halfway.data(), bus);
+        visit(tables.vertices[bus].parent);
+      }
+    }
+    take_up_to(tables.node_count);
+  }
+
+  static void probe(const Tables& tables, std::span<const int> positions, const Voltages* from, LinearLanes& linear) {
     float* steps = linear.steps.data();
+    float* stack = linear.stacked_steps.data();
+    const float* halfway = linear.halfway.data();
     const Single slack = Single::load(linear.slack_steps.data());
-    for (int bus = tables.bus_count - 1; bus >= 0; --bus) {
-      const Tables::Pivot& pivot = tables.pivots[bus];
-      const Step start = Step::load(steps, bus) - Step{slack * pivot.slack_angle, slack * pivot.slack_magnitude};
-      less_row(start, tables.upper[bus], steps).store(steps, bus);
+    Solves<Width>::stack_border(tables, linear);
+    std::copy_n(stack, tables.tie_count() * 2 * Width, &linear.steps(tables.bus_count, 0, 0));
+    for (const int bus : positions) {
+      Solves<Width>::backward(tables, bus, halfway, slack, stack).store(steps, bus);
     }
-  }
-
-  static PerLane<float> predict(const Tables& tables, const StateLanes* state, LinearLanes& linear) {
-    Real worst = Real::all(0);
     for (int plant = 0; plant < std::ssize(tables.regulators); ++plant) {
       Single change = Single::all(0);
       for (const Tables::Sensitivity& entry : tables.outputs[plant]) {
-        const Step step = Step::load(linear.steps.data(), entry.column);
+        const Step step = Step::load(steps, entry.position);
         change = change + step.x * entry.by_angle + step.y * entry.by_magnitude;
       }
-      float* output = linear.outputs.data() + plant * Width;
-      change.store(output);
-      if (state != nullptr) {
-        const Real after = Real::load(output) + Real::load(state->regulators.data() + (2 * plant + 1) * Width);
-        const Real beyond = (after - tables.highest[plant]).max(Real::all(tables.lowest[plant]) - after);
-        worst = worst.max(beyond.max(Real::all(0)) * Real::load(state->in_base_mode.data() + plant * Width));
-        after.store(output);
+      if (from != nullptr) {
+        change = change + Single::narrow(Real::load(from->regulators.data() + (2 * plant + 1) * Width));
       }
+      change.store(linear.outputs.data() + plant * Width);
     }
-    PerLane<float> result{};
-    worst.store(result.data());
-    return result;
+  }
+
+  static PerLane<double> overreach(const Tables& tables, const EquationLanes& equations, const LinearLanes& linear) {
+    Real worst = Real::all(0);
+    for (int plant = 0; plant < std::ssize(tables.regulators); ++plant) {
+      const Single output = Single::load(linear.outputs.data() + plant * Width);
+      const Single beyond = (output - tables.highest[plant]).max(Single::all(tables.lowest[plant]) - output);
+      worst = worst.max(Real::widen(beyond.max(Single::all(0))) *
+                        Real::load(equations.in_base_mode.data() + plant * Width));
+    }
+    return lanes_of(worst);
   }
 
   static PerLane<float> accelerate(const Tables& tables, LinearLanes& linear, History& history,
-                                   const PerLane<float>& mixing, bool first) {
-    float* steps = linear.steps.data();
+                                   const PerLane<float>& moving, bool first) {
+    float* steps = linear.halfway.data();
     if (first) {
       std::copy_n(steps, tables.node_count * 2 * Width, history.proposed.data());
       std::copy_n(steps, tables.node_count * 2 * Width, history.taken.data());
@@ -171,7 +322,7 @@ struct Loops {
     PerLane<float> factors{};
     for (int lane = 0; lane < Width; ++lane) {
       constexpr float largest = 5;
-      factors[lane] = sizes[lane] > 0 ? mixing[lane] * std::clamp(alongs[lane] / sizes[lane], -largest, largest) : 0;
+      factors[lane] = sizes[lane] > 0 ? moving[lane] * std::clamp(alongs[lane] / sizes[lane], -largest, largest) : 0;
     }
     const Single factor = Single::load(factors.data());
     for (int node = 0; node < tables.node_count; ++node) {
@@ -185,62 +336,8 @@ struct Loops {
     return factors;
   }
 
-  /// V *= (1 + step of magnitude / base magnitude) exp(j step of angle). An error in the series is just part of the
-  /// next residual.
-  static void advance(const Tables& tables, const LinearLanes& linear, const PerLane<double>& scales, bool from_base,
-                      StateLanes& state) {
-    const Real scale = Real::load(scales.data());
-    for (int bus = 0; bus < tables.bus_count; ++bus) {
-      const Tables::Voltage& base = tables.voltages[bus];
-      const Phasor step = Phasor::load(linear.steps.data(), bus) * scale;
-      const Real square = step.x * step.x;
-      const Real cosine = (((square * (1.0 / 40320) - 1.0 / 720) * square + 1.0 / 24) * square - 0.5) * square + 1.0;
-      const Real sine = (((square * (-1.0 / 5040) + 1.0 / 120) * square - 1.0 / 6) * square + 1.0) * step.x;
-      const Phasor turn = Phasor{cosine, sine} * (step.y * base.inverse_magnitude + 1.0);
-      const Phasor old = from_base ? Phasor{Real::all(base.base.real()), Real::all(base.base.imag())}
-                                   : Phasor::load(state.voltages.data(), bus);
-      Phasor{old.x * turn.x - old.y * turn.y, old.x * turn.y + old.y * turn.x}.store(state.voltages.data(), bus);
-    }
-  }
-
-  static void list_lanes(const PerLane<double>& values, double low, double high, center::ViolationKind kind_above,
-                         int index, std::vector<Excess>& found) {
-    for (int lane = 0; lane < Width; ++lane) {
-      if (values[lane] > high || values[lane] < low) {
-        found.push_back(
-            {lane, values[lane] > high ? kind_above : center::VIOLATION_KIND_LOW_VOLTAGE, index, values[lane]});
-      }
-    }
-  }
-
-  static PerLane<double> scan(const Tables& tables, const StateLanes& state, std::vector<Excess>& found) {
-    const double* voltages = state.voltages.data();
-    auto line = tables.rated_lines.begin();
-    Real lowest = Real::all(1);
-    for (int bus = 0; bus < tables.bus_count; ++bus) {
-      const Real squared = Phasor::load(voltages, bus).norm();
-      const Tables::Band& band = tables.bands[bus];
-      const double inverse = tables.voltages[bus].inverse_magnitude;
-      lowest = lowest.min(squared * (inverse * inverse));
-      if (squared.passes(Real::all(band.high_squared)) || Real::all(band.low_squared).passes(squared)) [[unlikely]] {
-        list_lanes(lanes_of(squared), band.low_squared, band.high_squared, center::VIOLATION_KIND_HIGH_VOLTAGE, bus,
-                   found);
-      }
-      for (; line != tables.rated_lines.end() && std::min(line->from, line->to) == bus; ++line) {
-        const Phasor from = Phasor::load(voltages, line->from);
-        const Phasor to = Phasor::load(voltages, line->to);
-        const Real at_from = plus_product(times(line->y_ff, from), line->y_ft, to).norm() * from.norm();
-        const Real flow = at_from.max(plus_product(times(line->y_tf, from), line->y_tt, to).norm() * to.norm());
-        if (flow.passes(Real::all(line->threshold_squared))) [[unlikely]] {
-          list_lanes(lanes_of(flow), 0, line->threshold_squared, center::VIOLATION_KIND_FLOW, line->line, found);
-        }
-      }
-    }
-    return lanes_of(lowest);
-  }
-
   static constexpr Kernels table(decltype(Kernels::superpose) superpose) {
-    return {evaluate, forward, backward, predict, accelerate, advance, scan, superpose};
+    return {Sweep<Width>::run, spread, probe, overreach, accelerate, superpose};
   }
 };
 
@@ -255,7 +352,7 @@ void superpose(const Tables& tables, const float* start, std::span<const float* 
     sum.store(outputs + first);
     const Run beyond = (sum - Run::load(&tables.highest[first])).max(Run::load(&tables.lowest[first]) - sum);
     if (beyond.passes(Run::all(margin))) {
-      const PerLane<float> lanes = Loops<most_lanes>::lanes_of(beyond);
+      const PerLane<float> lanes = lanes_of(beyond);
       for (int lane = 0; lane < most_lanes; ++lane) {
         if (lanes[lane] > margin) {
           outside.push_back(first + lane);

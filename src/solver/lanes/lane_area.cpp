@@ -36,8 +36,8 @@ LaneArea::LaneArea(std::shared_ptr<const BaseSolution> solution)
       held(tables, live_ties, nullptr, ends_of(half_ties_of(base->network))) {
   for (const int tie : live_ties) {
     const Line& line = base->network.lines[base->network.branch_count + tie];
-    const Complex flow = end_flow(line.y_tt, line.y_tf, tables.voltages[position_of(line.to)].base,
-                                  tables.voltages[position_of(line.from)].base)
+    const Complex flow = end_flow(line.y_tt, line.y_tf, tables.vertices[position_of(line.to)].voltage,
+                                  tables.vertices[position_of(line.from)].voltage)
                              .power;
     base_flows_pu.insert(base_flows_pu.end(), {flow.real(), flow.imag()});
   }

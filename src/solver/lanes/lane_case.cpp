@@ -15,8 +15,8 @@ void cut_lines_out(const LaneArea& area, LaneCase& outage) {
     const int far = area.position_of(far_node);
     // A dark end keeps its line in the factors: the island then follows the rest without acting on it.
     if (!outage.is_dark(near)) {
-      outage.correction.cut(near, far,
-                            end_flow(y_near, y_far, area.tables.voltages[near].base, area.tables.voltages[far].base));
+      outage.correction.cut(
+          near, far, end_flow(y_near, y_far, area.tables.vertices[near].voltage, area.tables.vertices[far].voltage));
     }
   };
   for (const int index : outage.change.lines) {
@@ -34,14 +34,14 @@ void alter_plants(const LaneArea& area, LaneCase& outage) {
   for (const int unit : outage.change.units) {
     const Node bus = network.units[unit].bus;
     const int position = area.position_of(bus);
-    const int plant = area.tables.equations[position].plant;
+    const int plant = area.tables.vertices[position].plant;
     if (plant >= 0 && !outage.is_dark(position) && std::ranges::count(done, bus) == 0) {
       outage.correction.alter(plant, plant_without(network, bus, outage.change.units));
       done.push_back(bus);
     }
   }
   for (const int position : outage.dark) {
-    if (const int plant = area.tables.equations[position].plant; plant >= 0) {
+    if (const int plant = area.tables.vertices[position].plant; plant >= 0) {
       outage.correction.ignore(plant);
     }
   }
@@ -54,7 +54,8 @@ LaneCase::LaneCase(const LaneArea& area, const LinearModel& model, OutageKey out
     : key(outage_key),
       change(std::move(outage)),
       correction(*area.base, model),
-      boundary(area.base_flows_pu.size() + 1) {
+      boundary(area.base_flows_pu.size() + 1),
+      flow_changes_pu(area.base_flows_pu.size()) {
   for (const Node bus : change.dark) {
     dark.push_back(area.position_of(bus));
   }
@@ -82,7 +83,12 @@ void LaneCase::record(const LaneArea& area, const VoltageGrid& grid, std::string
   if (!violations.empty() || !change.dark.empty()) {
     center::OutageFindings& findings = *detail.add_findings();
     findings.set_key(raw(key));
-    findings.mutable_violations()->Assign(violations.begin(), violations.end());
+    for (const Violation& found : violations) {
+      center::Violation& violation = *findings.add_violations();
+      violation.set_kind(found.kind);
+      violation.set_index(found.index);
+      violation.set_value_pu(found.value_pu);
+    }
     findings.set_dark_buses(change.dark.size());
     for (const Node bus : change.dark) {
       findings.set_lost_load_mw(findings.lost_load_mw() + area.base->network.buses[bus].load_mw);
@@ -91,11 +97,11 @@ void LaneCase::record(const LaneArea& area, const VoltageGrid& grid, std::string
 }
 
 std::vector<TieId> overloaded_ties(const LaneArea& area, const LaneCase& solved) {
-  const auto first_tie = static_cast<std::uint32_t>(area.base->network.branch_count);
+  const int first_tie = area.base->network.branch_count;
   std::vector<TieId> ties;
-  for (const center::Violation& found : solved.violations) {
-    if (found.kind() == center::VIOLATION_KIND_FLOW && found.index() >= first_tie) {
-      ties.push_back(area.base->solver->model().grid.ties[found.index() - first_tie].id);
+  for (const LaneCase::Violation& found : solved.violations) {
+    if (found.kind == center::VIOLATION_KIND_FLOW && found.index >= first_tie) {
+      ties.push_back(area.base->solver->model().grid.ties[found.index - first_tie].id);
     }
   }
   return ties;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <complex>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -12,11 +12,17 @@ namespace tieline::solver {
 
 /// One outage as one area solves it.
 struct LaneCase {
+  struct Violation {
+    center::ViolationKind kind{};
+    int index = 0;
+    double value_pu = 0;
+  };
+
   /// `dead_ties` are half ties whose X-nodes have no live half left.
   LaneCase(const LaneArea& area, const LinearModel& model, OutageKey outage_key, Change outage,
            std::span<const int> dead_ties);
 
-  [[nodiscard]] bool is_dark(int position) const { return std::ranges::binary_search(dark, position); }
+  [[nodiscard]] bool is_dark(int position) const { return !dark.empty() && std::ranges::binary_search(dark, position); }
 
   /// Adds the private side of a solved case to `detail`, given its packed boundary.
   void record(const LaneArea& area, const VoltageGrid& grid, std::string packed, center::Detail& detail) const;
@@ -31,15 +37,16 @@ struct LaneCase {
   std::vector<double> boundary;
   /// For an owner: its flows' change plus the surroundings' J times the boundary must equal this.
   std::vector<double> surroundings_side;
-  /// For an owner: where its last solve ended, as differences from the base voltages.
-  std::vector<std::complex<float>> resume;
+  /// For an owner: the group, and the lane in it, where its last solve ended.
+  std::shared_ptr<const Voltages> last_group;
+  int last_lane = 0;
   /// An owner may stop early on an exchange that cannot be the last.
   double tolerance_pu = interior_tolerance_pu;
 
   /// The worst residual at the end, unless the solve failed. The fields below go with it.
   std::optional<double> residual_pu;
   std::vector<double> flow_changes_pu;
-  std::vector<center::Violation> violations;
+  std::vector<Violation> violations;
   double reference_turn_rad = 0;
 };
 

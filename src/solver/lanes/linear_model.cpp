@@ -19,32 +19,44 @@ LinearModel::LinearModel(const Tables& tables, std::span<const int> live_ties, c
                          std::vector<int> watched)
     : tables_(tables), live_ties_(live_ties), surroundings_(surroundings), watched_(std::move(watched)) {
   sort_unique(watched_);
+  std::vector<char> needed(tables.node_count);
+  for (const int position : watched_) {
+    needed[position] = 1;
+  }
+  for (const Tables::Sensitivity& entry : tables.outputs.entries) {
+    needed[entry.position] = 1;
+  }
+  for (int bus = 0; bus < tables.bus_count; ++bus) {
+    if (needed[bus] != 0) {
+      probed_.push_back(bus);
+      needed[std::max(tables.vertices[bus].parent, bus)] = 1;
+    }
+  }
+  std::ranges::reverse(probed_);
 }
 
-void LinearModel::solve(LinearLanes& linear, const Matrix& boundary, bool no_sides) const {
-  const Kernels& kernels = kernels_for(linear.width);
-  const int rows = 2 * static_cast<int>(live_ties_.size());
-  const auto lanes_at = [&](int row) { return &linear.steps(tables_.bus_count + live_ties_[row / 2], row % 2, 0); };
-  if (no_sides) {
-    linear.steps.fill(0);
-  } else {
-    kernels.forward(tables_, linear);
-  }
-
-  Matrix solved;
+void LinearModel::add_step(std::vector<Side> sides, LinearLanes& linear) const {
+  std::ranges::stable_sort(sides, {}, &Side::position);
+  kernels_for(linear.width).spread(tables_, sides, linear);
   if (surroundings_ != nullptr) {
-    solved = Matrix(rows + 1, linear.width);
+    const int rows = 2 * static_cast<int>(live_ties_.size());
+    Matrix reduced(rows, linear.width);
+    Matrix steps(rows + 1, linear.width);
     for (int row = 0; row < rows; ++row) {
-      std::copy_n(lanes_at(row), linear.width, solved[row]);
+      std::copy_n(&linear.stacked_sides(live_ties_[row / 2], row % 2, 0), linear.width, reduced[row]);
     }
-    surroundings_->closed.solve(solved);
+    multiply_add(steps.view(), 1, surroundings_->closed.view(), reduced.view());
+    for (int row = 0; row <= rows; ++row) {
+      float* sum =
+          row < rows ? &linear.halfway(tables_.bus_count + live_ties_[row / 2], row % 2, 0) : linear.slack_steps.data();
+      std::transform(sum, sum + linear.width, steps[row], sum, std::plus{});
+    }
   }
-  const Matrix& steps = surroundings_ != nullptr ? solved : boundary;
-  for (int row = 0; row < rows; ++row) {
-    std::copy_n(steps[row], linear.width, lanes_at(row));
-  }
-  std::copy_n(steps[rows], linear.width, linear.slack_steps.begin());
-  kernels.backward(tables_, linear);
+  std::fill_n(linear.stacked_sides.data(), tables_.tie_count() * 2 * linear.width, 0.0F);
+}
+
+void LinearModel::probe(const Voltages* from, LinearLanes& linear) const {
+  kernels_for(linear.width).probe(tables_, probed_, from, linear);
 }
 
 std::vector<const float*> LinearModel::responses(std::span<const Row> rows) const {
@@ -69,12 +81,14 @@ std::vector<const float*> LinearModel::responses(std::span<const Row> rows) cons
 
 void LinearModel::compute(std::span<const Row> rows) const {
   LinearLanes linear(tables_, width_for(rows.size()));
-  linear.sides.fill(0);
+  linear.halfway.fill(0);
+  std::vector<Side> sides;
+  sides.reserve(rows.size());
   for (int lane = 0; lane < std::ssize(rows); ++lane) {
-    linear.sides(raw(rows[lane]) / 2, raw(rows[lane]) % 2, lane) = unit_side(rows[lane]);
+    sides.push_back(side_of(rows[lane], lane, 1));
   }
-  solve(linear, Matrix(2 * static_cast<int>(live_ties_.size()) + 1, linear.width));
-  kernels_for(linear.width).predict(tables_, nullptr, linear);
+  add_step(std::move(sides), linear);
+  probe(nullptr, linear);
 
   const std::size_t first_watched = tables_.lowest.size();
   for (int lane = 0; lane < std::ssize(rows); ++lane) {
@@ -96,10 +110,11 @@ int LinearModel::place_of(int position) const {
   return static_cast<int>(tables_.lowest.size() + 2 * (found - watched_.begin()));
 }
 
-float LinearModel::unit_side(Row row) const {
-  const int plant = tables_.equations[raw(row) / 2].plant;
+Side LinearModel::side_of(Row row, int lane, float units) const {
+  const int plant = tables_.vertices[raw(row) / 2].plant;
   const bool holds = raw(row) % 2 == 1 && plant >= 0 && tables_.regulators[plant].mode == Mode::holding;
-  return holds ? static_cast<float>(1 / tables_.regulators[plant].stiffness) : 1;
+  return {raw(row) / 2, raw(row) % 2, lane,
+          holds ? static_cast<float>(units / tables_.regulators[plant].stiffness) : units};
 }
 
 }  // namespace tieline::solver

@@ -21,7 +21,7 @@ inline Row row_at(int position, int part) {
 /// The rest of the interconnection as an owner sees it, over the owner's live halves in their order.
 struct Surroundings {
   Matrix jacobian;
-  GaugedLu closed;  ///< Of that and the owner's own J together.
+  Matrix closed;  ///< From sides to steps, for that and the owner's own J together.
 };
 
 /// An area linearised at the base solution: held at its X-nodes, or joined to its surroundings if it has any.
@@ -34,9 +34,10 @@ class LinearModel {
   [[nodiscard]] const Tables& tables() const { return tables_; }
   [[nodiscard]] const Surroundings* surroundings() const { return surroundings_; }
 
-  /// Fills in the steps for the sides of `linear`, or for none. A held area's X-nodes and slack move by `boundary`,
-  /// which has a column for each lane.
-  void solve(LinearLanes& linear, const Matrix& boundary, bool no_sides = false) const;
+  /// Adds the step that answers `sides`, and any that a sweep has left at the X-nodes, to the step in `linear`.
+  void add_step(std::vector<Side> sides, LinearLanes& linear) const;
+  /// Finds what that step does to the watched positions and the outputs.
+  void probe(const Voltages* from, LinearLanes& linear) const;
 
   /// What one unit on the side of `row` does: to every regulator's output, then to the watched positions. Each is
   /// computed when first asked for, and kept. A holding bus's Q row counts in units of its input.
@@ -44,8 +45,8 @@ class LinearModel {
   [[nodiscard]] std::size_t response_size() const { return tables_.lowest.size() + 2 * watched_.size(); }
   /// Where a response has the steps of a watched position.
   [[nodiscard]] int place_of(int position) const;
-  /// The side that stands for one unit on `row`.
-  [[nodiscard]] float unit_side(Row row) const;
+  /// The side that stands for some units on `row`.
+  [[nodiscard]] Side side_of(Row row, int lane, float units) const;
 
  private:
   void compute(std::span<const Row> rows) const;
@@ -54,6 +55,7 @@ class LinearModel {
   std::span<const int> live_ties_;
   const Surroundings* surroundings_;
   std::vector<int> watched_;
+  std::vector<int> probed_;
   mutable std::mutex mutex_;
   mutable std::unordered_map<Row, std::vector<float>> responses_;
 };

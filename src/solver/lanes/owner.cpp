@@ -25,16 +25,22 @@ Surroundings surroundings_of(const BoundaryPart& own, const BoundaryPart& outsid
   std::iota(closed.x_nodes.begin(), closed.x_nodes.end(), 0);
   const int size = own.jacobian.rows() * own.jacobian.columns();
   std::transform(closed.jacobian[0], closed.jacobian[0] + size, outside.jacobian[0], closed.jacobian[0], std::plus{});
-  return {outside.jacobian, GaugedLu(closed)};
+  Matrix inverse(own.jacobian.columns(), own.jacobian.rows());
+  for (int row = 0; row < inverse.columns(); ++row) {
+    inverse[row][row] = 1;
+  }
+  GaugedLu(closed).solve(inverse);
+  return {outside.jacobian, std::move(inverse)};
 }
 
 }  // namespace
 
 Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Interconnection> whole,
-             std::vector<std::vector<int>> batches, GeneralPath general_path)
+             std::vector<std::vector<int>> batches, GeneralPath general_path, OutageMemory& outage_memory)
     : area(std::move(own_area)),
       interconnection(std::move(whole)),
       general(std::move(general_path)),
+      memory(outage_memory),
       halves(interconnection->x_nodes.size()),
       batches_(std::move(batches)) {
   const CenterId center = area->base->solver->center();
@@ -46,6 +52,9 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
   for (const int x_node : own.x_nodes) {
     is_own[x_node] = true;
   }
+  std::vector<TieId> ids(halves.size());
+  std::ranges::transform(interconnection->x_nodes, ids.begin(), &Interconnection::XNode::id);
+  ties = std::make_shared<const std::vector<TieId>>(std::move(ids));
   self = party_of(center, *interconnection, is_own);
   std::vector<const BoundaryPart*> parts;
   for (const auto& [other, part] : interconnection->parts) {
@@ -67,8 +76,10 @@ std::shared_ptr<Conductor> Owner::conduct(std::size_t batch) const {
 
 std::shared_ptr<const OutageOwner> own_outages(std::shared_ptr<const LaneArea> area,
                                                std::shared_ptr<const Interconnection> interconnection,
-                                               std::vector<std::vector<int>> batches, GeneralPath general) {
-  return std::make_shared<Owner>(std::move(area), std::move(interconnection), std::move(batches), std::move(general));
+                                               std::vector<std::vector<int>> batches, GeneralPath general,
+                                               OutageMemory& memory) {
+  return std::make_shared<Owner>(std::move(area), std::move(interconnection), std::move(batches), std::move(general),
+                                 memory);
 }
 
 std::vector<std::vector<int>> plan_batches(const grid::Model& model, const Pattern& pattern) {

@@ -7,6 +7,7 @@
 #include "solver/lanes/batches.hpp"
 #include "solver/lanes/boundary_code.hpp"
 #include "solver/lanes/lane_area.hpp"
+#include "solver/lanes/memory.hpp"
 
 namespace tieline::solver {
 
@@ -23,13 +24,15 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
   };
 
   Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Interconnection> whole,
-        std::vector<std::vector<int>> batches, GeneralPath general_path);
+        std::vector<std::vector<int>> batches, GeneralPath general_path, OutageMemory& outage_memory);
 
   [[nodiscard]] std::shared_ptr<Conductor> conduct(std::size_t batch) const override;
 
   const std::shared_ptr<const LaneArea> area;
   const std::shared_ptr<const Interconnection> interconnection;
   const GeneralPath general;
+  OutageMemory& memory;
+  OutageMemory::Ties ties;  ///< By X-node.
   Party self;
   std::vector<Party> others;
   std::vector<int> halves;  ///< By X-node: how many live halves it has.

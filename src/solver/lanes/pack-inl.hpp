@@ -10,8 +10,6 @@
 
 #include <hwy/highway.h>
 
-#include <type_traits>
-
 #define TIELINE_EACH_VECTOR(i) _Pragma("GCC unroll 16") for (int i = 0; (i) < count; ++(i))
 #define TIELINE_PACK_OF(expression) \
   Pack result;                      \
@@ -26,6 +24,7 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 template <typename Value, int Width>
 class Pack {
+  friend class Pack<float, Width>;
   using Tag = hn::CappedTag<Value, Width>;
   using Single = hn::Rebind<float, Tag>;
   static constexpr int lanes = hn::MaxLanes(Tag{});
@@ -34,24 +33,29 @@ class Pack {
  public:
   HWY_INLINE static Pack all(Value value) { TIELINE_PACK_OF(hn::Set(Tag{}, value)); }
 
-  /// Converts between precisions, as does `store`.
-  template <typename Stored>
-  HWY_INLINE static Pack load(const Stored* from) {
-    if constexpr (std::is_same_v<Stored, Value>) {
-      TIELINE_PACK_OF(hn::LoadU(Tag{}, from + i * lanes));
-    } else {
-      TIELINE_PACK_OF(hn::PromoteTo(Tag{}, hn::LoadU(Single{}, from + i * lanes)));
+  HWY_INLINE static Pack load(const Value* from) { TIELINE_PACK_OF(hn::LoadU(Tag{}, from + i * lanes)); }
+
+  HWY_INLINE void store(Value* to) const {
+    TIELINE_EACH_VECTOR(i) {
+      hn::StoreU(parts_[i], Tag{}, to + i * lanes);
     }
   }
 
-  template <typename Stored>
-  HWY_INLINE void store(Stored* to) const {
-    TIELINE_EACH_VECTOR(i) {
-      if constexpr (std::is_same_v<Stored, Value>) {
-        hn::StoreU(parts_[i], Tag{}, to + i * lanes);
-      } else {
-        hn::StoreU(hn::DemoteTo(Single{}, parts_[i]), Single{}, to + i * lanes);
-      }
+  HWY_INLINE static Pack widen(const Pack<float, Width>& single) {
+    HWY_ALIGN float values[Width];
+    single.store(values);
+    TIELINE_PACK_OF(hn::PromoteTo(Tag{}, hn::LoadU(Single{}, values + i * lanes)));
+  }
+
+  HWY_INLINE static Pack narrow(const Pack<double, Width>& real) {
+    using Wide = Pack<double, Width>;
+    const auto part = [&real](int i) HWY_ATTR { return hn::DemoteTo(typename Wide::Single{}, real.parts_[i]); };
+    if constexpr (Wide::lanes == lanes) {
+      TIELINE_PACK_OF(part(i));
+    } else {
+#if HWY_TARGET != HWY_SCALAR
+      TIELINE_PACK_OF(hn::Combine(Tag{}, part(2 * i + 1), part(2 * i)));
+#endif
     }
   }
 
@@ -71,7 +75,7 @@ class Pack {
   [[nodiscard]] HWY_INLINE bool passes(const Pack& other) const {
     auto any = hn::Gt(parts_[0], other.parts_[0]);
     TIELINE_EACH_VECTOR(i) {
-      any = hn::Or(any, hn::Gt(parts_[i], other.parts_[i]));
+      any = i == 0 ? any : hn::Or(any, hn::Gt(parts_[i], other.parts_[i]));
     }
     return !hn::AllFalse(Tag{}, any);
   }
@@ -87,15 +91,13 @@ struct Twin {
   Half x;
   Half y;
 
-  template <typename Stored>
-  HWY_INLINE static Twin load(const Stored* rows, int row) {
-    return {Half::load(rows + row * 2 * Width), Half::load(rows + (row * 2 + 1) * Width)};
+  HWY_INLINE static Twin load(const Value* rows, std::ptrdiff_t row) {
+    return {Half::load(rows + row * 2 * Width), Half::load(rows + row * 2 * Width + Width)};
   }
 
-  template <typename Stored>
-  HWY_INLINE void store(Stored* rows, int row) const {
+  HWY_INLINE void store(Value* rows, std::ptrdiff_t row) const {
     x.store(rows + row * 2 * Width);
-    y.store(rows + (row * 2 + 1) * Width);
+    y.store(rows + row * 2 * Width + Width);
   }
 
   HWY_INLINE Twin operator+(const Twin& other) const { return {x + other.x, y + other.y}; }

@@ -1,6 +1,7 @@
 #include "solver/lanes/tables.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <limits>
 #include <numeric>
@@ -16,9 +17,13 @@ constexpr float unbounded = std::numeric_limits<float>::infinity();
 constexpr double least_stiffness_pu = interior_tolerance_pu / set_point_tolerance_pu;
 constexpr double most_stiffness_pu = 1e4;
 
-Tables::Coupling coupling(const Block& block, int column) {
+Tables::SingleBlock single(const Block& block) {
   return {static_cast<float>(block.p_by_angle), static_cast<float>(block.p_by_magnitude),
-          static_cast<float>(block.q_by_angle), static_cast<float>(block.q_by_magnitude), column};
+          static_cast<float>(block.q_by_angle), static_cast<float>(block.q_by_magnitude)};
+}
+
+double squared(double value) {
+  return std::copysign(value * value, value);
 }
 
 /// Groups `items`, each a row and an entry, by row.
@@ -48,56 +53,103 @@ EndFlow end_flow(Complex y_near, Complex y_far, Complex v_near, Complex v_far) {
           {across.imag(), by_far.real(), -across.real(), by_far.imag()}};
 }
 
-Tables::Tables(const BaseSolution& base) : bus_count(base.network.bus_count()), node_count(base.network.node_count()) {
-  voltages.reserve(node_count);
-  for (int position = 0; position < node_count; ++position) {
-    const Node node = base.factors.pattern().node_at(position);
-    voltages.push_back(base.network.energised[node] != 0
-                           ? Voltage{std::polar(base.state.vm[node], base.state.va[node]), 1 / base.state.vm[node]}
-                           : Voltage{1, 1});
-  }
-  add_equations(base);
-  add_factors(base);
-  add_limits(base);
+Tables::Tables(const BaseSolution& base)
+    : bus_count(base.network.bus_count()), node_count(base.network.node_count()), vertices(node_count) {
+  add_vertices(base);
+  add_couplings(base);
+  add_lines_and_plants(base);
 }
 
-void Tables::add_equations(const BaseSolution& base) {
+void Tables::add_vertices(const BaseSolution& base) {
+  const Pattern& pattern = base.factors.pattern();
+  std::vector<Pair> by_slack(node_count);
+  for (Node bus = 0; bus < bus_count; ++bus) {
+    by_slack[bus].p = base.p_by_slack[bus];
+  }
+  base.factors.forward(by_slack);
+
+  for (int position = node_count - 1; position >= 0; --position) {
+    const Node node = pattern.node_at(position);
+    const bool energised = base.network.energised[node] != 0;
+    Vertex& vertex = vertices[position];
+    vertex.level = position - bus_count;
+    vertex.high_squared = unbounded;
+    if (energised) {
+      vertex.voltage = std::polar(base.state.vm[node], base.state.va[node]);
+      vertex.inverse_magnitude = static_cast<float>(1 / base.state.vm[node]);
+    }
+    if (position < bus_count) {
+      const int diagonal = pattern.lower_ends()[position];
+      if (diagonal + 1 < pattern.row_starts()[position + 1] && pattern.columns()[diagonal + 1] < bus_count) {
+        vertex.parent = pattern.columns()[diagonal + 1];
+      }
+      vertex.level = vertex.parent < 0 ? tie_count() : vertices[vertex.parent].level + 1;
+      vertex.inverse_pivot = single(base.factors.blocks()[diagonal]);
+      vertex.slack_angle = static_cast<float>(by_slack[node].p);
+      vertex.slack_magnitude = static_cast<float>(by_slack[node].q);
+    }
+    if (position < bus_count && energised) {
+      const Bus& bus = base.network.buses[node];
+      vertex.shunt = bus.shunt;
+      vertex.fixed = bus.load - (bus.plant.regulates ? bus.plant.scheduled.real() : bus.plant.scheduled);
+      vertex.low_squared = squared(std::max(base.thresholds.vm_low[node], deepest_sag * base.state.vm[node]));
+      vertex.high_squared = squared(base.thresholds.vm_high[node]);
+    }
+    level_count = std::max(level_count, vertex.level + 1);
+  }
+}
+
+void Tables::add_couplings(const BaseSolution& base) {
+  const Pattern& pattern = base.factors.pattern();
+  const auto blocks = base.factors.blocks();
+  couplings.entries.reserve(blocks.size() / 2);
+  std::vector<int> next_lower(pattern.row_starts().begin(), pattern.row_starts().end());
+  for (int position = 0; position < bus_count; ++position) {
+    for (int slot = pattern.lower_ends()[position] + 1; slot < pattern.row_starts()[position + 1]; ++slot) {
+      const int above = pattern.columns()[slot];
+      couplings.entries.push_back({single(blocks[slot]), single(blocks[next_lower[above]++]), vertices[above].level});
+    }
+    couplings.close_row();
+  }
+}
+
+void Tables::add_lines_and_plants(const BaseSolution& base) {
   const Network& network = base.network;
   const Pattern& pattern = base.factors.pattern();
-  equations.resize(node_count);
-
-  std::vector<std::pair<int, Admittance>> mutual;
-  mutual.reserve(2 * network.lines.size());
-  for (const Line& line : network.lines) {
-    if (line.live) {
-      const int from = pattern.position_of(line.from);
-      const int to = pattern.position_of(line.to);
-      equations[from].self_admittance += line.y_ff;
-      equations[to].self_admittance += line.y_tt;
-      mutual.push_back({from, {line.y_ft, to}});
-      mutual.push_back({to, {line.y_tf, from}});
+  std::vector<std::pair<int, Link>> listed;
+  std::vector<std::pair<int, Reach>> at_plants;
+  listed.reserve(network.lines.size());
+  const auto add_end = [&](int index, Node node, int far, const std::array<Complex, 4>& y) {
+    const int near = pattern.position_of(node);
+    if (near < far) {
+      listed.push_back(
+          {near, {y[0], y[1], y[2], y[3], squared(base.thresholds.flow_pu[index]), vertices[far].level, index}});
+    }
+    if (node < bus_count && network.buses[node].plant.regulates) {
+      at_plants.push_back({near, {y[0], y[1], far}});
+    }
+  };
+  for (int index = 0; index < std::ssize(network.lines); ++index) {
+    if (const Line& line = network.lines[index]; line.live) {
+      add_end(index, line.from, pattern.position_of(line.to), {line.y_ff, line.y_ft, line.y_tf, line.y_tt});
+      add_end(index, line.to, pattern.position_of(line.from), {line.y_tt, line.y_tf, line.y_ft, line.y_ff});
     }
   }
-  admittances = by_row(node_count, mutual);
+  links = by_row(bus_count, listed);
 
   std::vector<std::pair<int, Share>> sharing;
   for (const Unit& unit : network.units) {
     if (unit.running && unit.weight > 0) {
       sharing.push_back({pattern.position_of(unit.bus), {unit.weight, -unit.room_down, unit.room_up}});
-      ++equations[sharing.back().first].share_count;
     }
   }
-  shares = by_row(bus_count, sharing).entries;
+  shares = by_row(bus_count, sharing);
 
+  const Rows<Reach> reaches = by_row(bus_count, at_plants);
   for (int position = 0; position < bus_count; ++position) {
-    const Node node = pattern.node_at(position);
-    if (network.energised[node] != 0) {
-      const Bus& bus = network.buses[node];
-      equations[position].self_admittance += bus.shunt;
-      equations[position].fixed = bus.load - (bus.plant.regulates ? bus.plant.scheduled.real() : bus.plant.scheduled);
-      if (bus.plant.regulates) {
-        add_regulator(base, node);
-      }
+    const Node bus = pattern.node_at(position);
+    if (network.energised[bus] != 0 && network.buses[bus].plant.regulates) {
+      add_regulator(base, position, reaches[position]);
     }
   }
   const std::size_t padded = (regulators.size() + most_lanes - 1) / most_lanes * most_lanes;
@@ -105,24 +157,27 @@ void Tables::add_equations(const BaseSolution& base) {
   highest.resize(padded, unbounded);
 }
 
-void Tables::add_regulator(const BaseSolution& base, Node bus) {
+void Tables::add_regulator(const BaseSolution& base, int position, std::span<const Reach> lines) {
+  const Node bus = base.factors.pattern().node_at(position);
   const Plant& plant = base.network.buses[bus].plant;
-  const int position = base.factors.pattern().position_of(bus);
-  Equation& equation = equations[position];
-  const double stiffness = std::clamp(std::abs(equation.self_admittance), least_stiffness_pu, most_stiffness_pu);
+  Vertex& vertex = vertices[position];
+  Complex self_admittance = vertex.shunt;
+  for (const Reach& line : lines) {
+    self_admittance += line.near_by_near;
+  }
+  const double stiffness = std::clamp(std::sqrt(std::norm(self_admittance)), least_stiffness_pu, most_stiffness_pu);
   Regulator regulator{bus, position, base.state.modes[bus], stiffness, plant.set_point};
 
   if (regulator.mode == Mode::holding) {
-    const Complex voltage = voltages[position].base;
-    const EndFlow own = end_flow(equation.self_admittance, 0, voltage, voltage);
-    regulator.base_q = own.power.imag() + equation.fixed.imag();
+    const EndFlow own = end_flow(self_admittance, 0, vertex.voltage, vertex.voltage);
+    regulator.base_q = own.power.imag() + vertex.fixed.imag();
     Pair by_own{0, own.by_near.q_by_magnitude};
-    for (const Admittance& entry : admittances[position]) {
-      const EndFlow flow = end_flow(0, entry.value, voltage, voltages[entry.column].base);
+    for (const Reach& line : lines) {
+      const EndFlow flow = end_flow(0, line.near_by_far, vertex.voltage, vertices[line.far].voltage);
       regulator.base_q += flow.power.imag();
       by_own = {by_own.p + flow.by_near.q_by_angle, by_own.q + flow.by_near.q_by_magnitude};
       outputs.entries.push_back(
-          {static_cast<float>(flow.by_far.q_by_angle), static_cast<float>(flow.by_far.q_by_magnitude), entry.column});
+          {static_cast<float>(flow.by_far.q_by_angle), static_cast<float>(flow.by_far.q_by_magnitude), line.far});
     }
     outputs.entries.push_back({static_cast<float>(by_own.p), static_cast<float>(by_own.q), position});
     lowest.push_back(static_cast<float>(plant.q_min - regulator.base_q));
@@ -137,65 +192,8 @@ void Tables::add_regulator(const BaseSolution& base, Node bus) {
     highest.push_back(at_max && !no_range ? 0 : unbounded);
   }
   outputs.close_row();
-  equation.plant = static_cast<int>(regulators.size());
+  vertex.plant = static_cast<int>(regulators.size());
   regulators.push_back(regulator);
-}
-
-void Tables::add_factors(const BaseSolution& base) {
-  const Pattern& pattern = base.factors.pattern();
-  const auto blocks = base.factors.blocks();
-  std::vector<Pair> by_slack(node_count);
-  for (Node bus = 0; bus < bus_count; ++bus) {
-    by_slack[bus].p = base.p_by_slack[bus];
-  }
-  base.factors.forward(by_slack);
-
-  lower.entries.reserve(blocks.size() / 2);
-  upper.entries.reserve(blocks.size() / 2);
-  pivots.reserve(bus_count);
-  for (int position = 0; position < node_count; ++position) {
-    const int diagonal = pattern.lower_ends()[position];
-    for (int slot = pattern.row_starts()[position]; slot < diagonal; ++slot) {
-      lower.entries.push_back(coupling(blocks[slot], pattern.columns()[slot]));
-    }
-    lower.close_row();
-    if (position < bus_count) {
-      const Pair& slack = by_slack[pattern.node_at(position)];
-      pivots.push_back(
-          {coupling(blocks[diagonal], position), static_cast<float>(slack.p), static_cast<float>(slack.q)});
-      for (int slot = diagonal + 1; slot < pattern.row_starts()[position + 1]; ++slot) {
-        upper.entries.push_back(coupling(blocks[slot], pattern.columns()[slot]));
-      }
-      upper.close_row();
-    }
-  }
-}
-
-void Tables::add_limits(const BaseSolution& base) {
-  const Pattern& pattern = base.factors.pattern();
-  const auto squared = [](double value) { return std::copysign(value * value, value); };
-  std::vector<std::pair<int, RatedLine>> rated;
-  rated.reserve(base.network.lines.size());
-  for (int index = 0; index < std::ssize(base.network.lines); ++index) {
-    const Line& line = base.network.lines[index];
-    if (line.live && std::isfinite(base.thresholds.flow_pu[index])) {
-      const int from = pattern.position_of(line.from);
-      const int to = pattern.position_of(line.to);
-      const double far_end = index < base.network.branch_count ? 1 : 0;
-      rated.push_back({std::min(from, to),
-                       {index, from, to, line.y_ff, line.y_ft, far_end * line.y_tf, far_end * line.y_tt,
-                        squared(base.thresholds.flow_pu[index])}});
-    }
-  }
-  rated_lines = by_row(bus_count, rated).entries;
-
-  bands.reserve(bus_count);
-  for (int position = 0; position < bus_count; ++position) {
-    const Node bus = pattern.node_at(position);
-    bands.push_back(base.network.energised[bus] != 0
-                        ? Band{squared(base.thresholds.vm_low[bus]), squared(base.thresholds.vm_high[bus])}
-                        : Band{0, unbounded});
-  }
 }
 
 }  // namespace tieline::solver

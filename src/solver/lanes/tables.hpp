@@ -1,6 +1,10 @@
 #pragma once
 
-// A base solution laid out for the kernels: everything by pivot position, in the order in which it is read.
+// A base solution laid out for the kernels, by pivot position.
+//
+// The positions are a postorder of the elimination tree, in which a bus's lines and factors lead only to its
+// ancestors and to X-nodes. A walk down the tree therefore needs only the nodes on its present path. Each gets a
+// *level* on a small stack: the X-nodes first, then the buses by depth.
 
 #include <cstdint>
 #include <span>
@@ -23,30 +27,26 @@ struct Rows {
 };
 
 struct Tables {
-  struct Admittance {
-    Complex value;
-    int column = 0;
-  };
-
-  struct Coupling {
+  struct SingleBlock {
     float p_by_angle = 0;
     float p_by_magnitude = 0;
     float q_by_angle = 0;
     float q_by_magnitude = 0;
-    int column = 0;
   };
 
-  struct Sensitivity {
-    float by_angle = 0;
-    float by_magnitude = 0;
-    int column = 0;
+  /// The factors' two blocks between a bus and a node above it.
+  struct Coupling {
+    SingleBlock upper;
+    SingleBlock lower;
+    int level = 0;
   };
 
-  struct Equation {
-    Complex self_admittance;
-    Complex fixed;  ///< Load less scheduled generation, of which a regulating plant has only P.
-    int plant = -1;
-    int share_count = 0;
+  /// A live line, listed at its lower end.
+  struct Link {
+    Complex near_by_near, near_by_far, far_by_near, far_by_far;
+    double threshold_squared = 0;
+    int level = 0;
+    int line = 0;
   };
 
   struct Share {
@@ -55,15 +55,25 @@ struct Tables {
     double highest = 0;
   };
 
-  struct Voltage {
-    Complex base;
-    double inverse_magnitude = 0;
+  struct Vertex {
+    Complex voltage = 1;
+    Complex shunt;
+    Complex fixed;  ///< Load less scheduled generation, of which a regulating plant has only P.
+    double low_squared = 0;
+    double high_squared = 0;
+    SingleBlock inverse_pivot;
+    float inverse_magnitude = 1;
+    float slack_angle = 0;  ///< The slack's column, after the forward solve.
+    float slack_magnitude = 0;
+    int level = 0;
+    int parent = -1;
+    int plant = -1;
   };
 
-  struct Pivot {
-    Coupling inverse;
-    float slack_angle = 0;  ///< The slack column, after the forward solve.
-    float slack_magnitude = 0;
+  struct Sensitivity {
+    float by_angle = 0;
+    float by_magnitude = 0;
+    int position = 0;
   };
 
   /// A regulating plant. Its base mode gives one of two quantities, its *input*, and bounds the other, its *output*:
@@ -78,46 +88,37 @@ struct Tables {
     double base_output = 0;
   };
 
-  struct RatedLine {
-    int line = 0;
-    int from = 0;
-    int to = 0;
-    Complex y_ff, y_ft, y_tf, y_tt;
-    double threshold_squared = 0;
-  };
-
-  struct Band {
-    double low_squared = 0;
-    double high_squared = 0;
-  };
-
   explicit Tables(const BaseSolution& base);
+
+  [[nodiscard]] int tie_count() const { return node_count - bus_count; }
 
   int bus_count = 0;
   int node_count = 0;
-  std::vector<Equation> equations;
-  Rows<Admittance> admittances;
-  std::vector<Share> shares;
-  std::vector<Voltage> voltages;
-
-  Rows<Coupling> lower;
-  Rows<Coupling> upper;
-  std::vector<Pivot> pivots;
+  int level_count = 0;
+  std::vector<Vertex> vertices;
+  Rows<Coupling> couplings;
+  Rows<Link> links;
+  Rows<Share> shares;
 
   std::vector<Regulator> regulators;
   Rows<Sensitivity> outputs;  ///< By regulator: how its output follows a step.
   std::vector<float> lowest;  ///< Bounds on the outputs, padded to whole vectors.
   std::vector<float> highest;
 
-  std::vector<RatedLine> rated_lines;
-  std::vector<Band> bands;
-
  private:
-  void add_equations(const BaseSolution& base);
-  void add_regulator(const BaseSolution& base, Node bus);
-  void add_factors(const BaseSolution& base);
-  void add_limits(const BaseSolution& base);
+  struct Reach {
+    Complex near_by_near, near_by_far;
+    int far = 0;
+  };
+
+  void add_vertices(const BaseSolution& base);
+  void add_couplings(const BaseSolution& base);
+  void add_lines_and_plants(const BaseSolution& base);
+  void add_regulator(const BaseSolution& base, int position, std::span<const Reach> lines);
 };
+
+/// Below this share of a base voltage, the root that the lanes found could be the low one.
+inline constexpr double deepest_sag = 0.7;
 
 /// Power into a line at one end, and its derivatives by the voltage at that end and at the far one.
 struct EndFlow {
