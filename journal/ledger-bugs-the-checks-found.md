@@ -78,3 +78,11 @@ channels: a request is a step that any replica may take at any time. Three ballo
 | 2 x 3 | 1 | 1 + 1 | no | stopped after 70 s |
 
 All 24 searches in `ctest` took about 40 s, two at a time, on a busy machine.
+
+## A million seeds
+
+Seeds 0 to 999,999 pass with all three fixes, in about 4 minutes on 8 busy cores.
+
+An earlier run, of seeds 1,000,000 to 2,019,999, had one failure, which stands. Seed 1826036 drew a storm that came
+within 2 s of the simulated 20 s grace. The test refuses to judge such a run, because a long cut could then break the
+assumption. No promise had been broken by that point. The storm's length is random and has no cap; it needs one.
