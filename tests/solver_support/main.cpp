@@ -31,7 +31,7 @@ void print(std::string_view phase, const Cost& cost) {
              static_cast<double>(cost.bytes) / 1e6, cost.cpu_ms, cost.critical_ms);
 }
 
-void print(const Solve& run) {
+void print(const Solve& run, bool verbose) {
   print("open", run.opening);
   print(fmt::format("base case, {:.1e} pu", run.base().max_tie_mismatch_pu()), run.base_case);
   print("settle", run.settling);
@@ -41,6 +41,9 @@ void print(const Solve& run) {
   for (const auto& [id, cost] : run.hard_outages) {
     auto& [count, sum] = hard[run.outage(id).no_solution()];
     ++count;
+    if (verbose) {
+      print(id, cost);
+    }
     sum += cost;
   }
   for (const auto& [reason, each] : hard) {
@@ -106,7 +109,7 @@ int run(const Options& options) {
   for (const grid::Snapshot& snapshot : snapshots) {
     const auto solved = federation.solve(snapshot);
     fmt::print("snapshot {}: {}\n", &snapshot - snapshots.data() + 1, peer::Reason_Name(solved->base().refusal()));
-    print(*solved);
+    print(*solved, options.conditions.verbose);
     if (!options.audit.empty()) {
       faults += count_faults(*solved, grid::with_snapshot(study.grid, snapshot), study.outages, options);
     }

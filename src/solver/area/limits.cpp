@@ -57,11 +57,14 @@ void fit_modes(const Network& network, std::vector<Mode>& modes) {
   }
 }
 
-void switch_worst(std::vector<Breach> breaches, double share, bool last_resort, std::vector<Mode>& modes) {
+void switch_worst(std::vector<Breach> breaches, double share, peer::Move::Resort resort, std::vector<Mode>& modes) {
+  if (resort == peer::Move::RELEASE_OTHERS) {
+    std::ranges::replace_if(modes, [](Mode mode) { return mode != Mode::scheduled; }, Mode::holding);
+  }
   std::ranges::stable_sort(breaches, std::greater{}, &Breach::size);
   breaches.resize(static_cast<std::size_t>(std::ceil(share * static_cast<double>(breaches.size()))));
   for (const Breach& breach : breaches) {
-    modes[breach.bus] = last_resort ? breach.last_resort : breach.wanted;
+    modes[breach.bus] = resort == peer::Move::OTHER_LIMIT ? breach.other_limit : breach.wanted;
   }
 }
 

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <vector>
 
+#include "proto/newton.pb.h"
 #include "solver/area/network.hpp"
 
 namespace tieline::solver {
@@ -13,8 +14,7 @@ namespace tieline::solver {
 struct Breach {
   Node bus = 0;
   Mode wanted{};
-  /// The other limit. Behind a series capacitor more reactive power lowers the voltage, and a bus can belong there.
-  Mode last_resort{};
+  Mode other_limit{};
   double size = 0;
 };
 
@@ -24,8 +24,8 @@ std::vector<Breach> find_breaches(const Network& network, const State& state, st
 /// Gives each bus a mode that its plant allows, keeping those that it does.
 void fit_modes(const Network& network, std::vector<Mode>& modes);
 
-/// Switches the worst `share` of the breaches, and at least one.
-void switch_worst(std::vector<Breach> breaches, double share, bool last_resort, std::vector<Mode>& modes);
+/// Switches the worst `share` of the breaches, rounded up.
+void switch_worst(std::vector<Breach> breaches, double share, peer::Move::Resort resort, std::vector<Mode>& modes);
 
 /// Numbers sets of modes in the order in which they first come up, which tells a cycle and nothing else.
 class ModeLabels {

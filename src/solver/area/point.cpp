@@ -19,9 +19,13 @@ constexpr double near_stride = 0.03;
 constexpr double near_residual_pu = 0.1;
 constexpr double switching_residual_pu = 1e-3;
 /// Factors are kept until the state is this far from where they were taken.
-constexpr double exact_tangent_distance = 1e-4;
+constexpr double renewed_tangent_distance = 3e-3;
 constexpr double lazy_tangent_distance = 0.02;
 constexpr int most_interior_steps = 80;
+/// A bus that has moved this far, to an unusual voltage, may have gone to another root.
+constexpr double doubtful_change_pu = 0.08;
+/// Rounding in the flow of the stiffest line sets a floor under the residuals.
+constexpr double rounding_share = 2e-14;
 
 /// Unlike std::max, it keeps a NaN.
 void raise(double& largest, double value) {
@@ -30,13 +34,12 @@ void raise(double& largest, double value) {
   }
 }
 
-/// Rounding in the flow of the stiffest line sets a floor under the residuals.
-double rounding_floor_pu(const Network& network) {
-  double largest = 0;
+double largest_admittance_pu(const Network& network) {
+  double largest = 1;
   for (const Line& line : network.lines) {
     largest = std::max(largest, line.live ? std::norm(line.y_tt) : 0);
   }
-  return 2e-14 * std::sqrt(largest);
+  return std::sqrt(largest);
 }
 
 double total(std::span<const double> values) {
@@ -49,7 +52,8 @@ Point::Point(std::shared_ptr<const Problem> problem, Tangent tangent, std::share
     : problem_(std::move(problem)),
       network_(problem_->network),
       ties_(live_ties(*network_)),
-      tolerance_pu_(problem_->tolerance_pu + rounding_floor_pu(*network_)),
+      stiffness_pu_(largest_admittance_pu(*network_)),
+      tolerance_pu_(problem_->tolerance_pu + rounding_share * stiffness_pu_),
       state_(problem_->start),
       tangent_(std::move(tangent)),
       jacobian_(std::move(jacobian)),
@@ -78,7 +82,7 @@ Point Point::after(const peer::Move& move) const {
     }
   }
   next.evaluate();
-  if (move.switching_share() > 0 && next.switch_modes(move.switching_share(), move.last_resort())) {
+  if (next.switch_modes(move.switching_share(), move.resort())) {
     disturbed = true;
   }
   if (!next.is_sane() || (move.solve_interior() && !next.converge(true))) {
@@ -185,7 +189,9 @@ void Point::find_residuals() {
       residual.p += needed.real();
       residual.q = state_.modes[bus] == Mode::holding ? state_.vm[bus] - plant.set_point
                                                       : needed.imag() - given_reactive(plant, state_.modes[bus]);
-      raise(residual_pu_, std::abs(residual.p) + std::abs(residual.q));
+      // A voltage off its setpoint counts as the flow that it could drive.
+      raise(residual_pu_,
+            std::abs(residual.p) + std::abs(residual.q) * (state_.modes[bus] == Mode::holding ? stiffness_pu_ : 1));
     }
   }
   for (Node node = network.bus_count(); node < network.node_count(); ++node) {
@@ -193,20 +199,17 @@ void Point::find_residuals() {
   }
 }
 
-bool Point::switch_modes(double share, bool last_resort) {
-  std::vector<Breach> breaches = find_breaches(*network_, state_, powers_);
-  if (breaches.empty()) {
+bool Point::switch_modes(double share, peer::Move::Resort resort) {
+  if (share == 0 && resort == peer::Move::NONE) {
     return false;
   }
   const std::vector<Mode> before = state_.modes;
-  switch_worst(breaches, share, last_resort, state_.modes);
-  label_ = labels_.label(state_.modes);
-  const auto keeps_jacobian = [&](const Breach& breach) {
-    return (before[breach.bus] == Mode::holding) == (state_.modes[breach.bus] == Mode::holding);
-  };
-  if (!std::ranges::all_of(breaches, keeps_jacobian)) {
-    tangent_ = {};
+  switch_worst(find_breaches(*network_, state_, powers_), share, resort, state_.modes);
+  if (state_.modes == before) {
+    return false;
   }
+  label_ = labels_.label(state_.modes);
+  tangent_ = {};
   find_residuals();
   return true;
 }
@@ -231,7 +234,7 @@ bool Point::converge(bool switching) {
   double share = 1;
   int setbacks = 0;
   for (int steps = 0; steps < most_interior_steps && setbacks < 4 && is_sane(); ++steps) {
-    const bool switched = switching && residual_pu_ < switching_residual_pu && switch_modes(share, false);
+    const bool switched = switching && residual_pu_ < switching_residual_pu && switch_modes(share, peer::Move::NONE);
     if (switched && !tried.insert(label_).second) {
       share /= 16;
       ++setbacks;
@@ -269,7 +272,7 @@ double Point::anchor_turn(std::vector<Pair> side) const {
 
 void Point::update_jacobian(const peer::Move& move, const Point& parent) {
   if (!tangent_.factors ||
-      distance_from(*tangent_.state) > (move.renew() ? exact_tangent_distance : lazy_tangent_distance)) {
+      distance_from(*tangent_.state) > (move.renew() ? renewed_tangent_distance : lazy_tangent_distance)) {
     refactor();
   }
   const std::vector<double> slopes = slack_slopes(*network_, state_.slack, move.spreading());
@@ -343,7 +346,9 @@ bool Point::is_overdrawn() const {
 
 bool Point::is_doubtful() const {
   for (Node bus = 0; bus < network_->bus_count(); ++bus) {
-    if (network_->energised[bus] != 0 && state_.vm[bus] < std::clamp(problem_->start.vm[bus] - 0.08, 0.45, 0.92)) {
+    const double start = problem_->start.vm[bus];
+    if (network_->energised[bus] != 0 && (state_.vm[bus] < std::clamp(start - doubtful_change_pu, 0.45, 0.92) ||
+                                          state_.vm[bus] > std::clamp(start + doubtful_change_pu, 1.2, 1.5))) {
       return true;
     }
   }

@@ -68,7 +68,7 @@ class Point {
   void take(std::span<const Pair> step, double length);
   void evaluate();
   void find_residuals();
-  bool switch_modes(double share, bool last_resort);
+  bool switch_modes(double share, peer::Move::Resort resort);
   void refactor();
   void update_jacobian(const peer::Move& move, const Point& parent);
   [[nodiscard]] double anchor_turn(std::vector<Pair> side) const;
@@ -79,6 +79,7 @@ class Point {
   std::shared_ptr<const Problem> problem_;
   std::shared_ptr<const Network> network_;
   std::vector<int> ties_;  ///< The live ones.
+  double stiffness_pu_ = 0;
   double tolerance_pu_ = 0;
   State state_;
   double excess_ = 0;

@@ -3,6 +3,8 @@
 
 #include "solver/newton/outage_ladder.hpp"
 
+#include <numeric>
+
 #include "solver/newton/rungs.hpp"
 
 namespace tieline::solver {
@@ -11,7 +13,7 @@ namespace {
 using Question = peer::NewtonQuestion;
 
 constexpr Goal exact{.tolerance_pu = tie_tolerance_pu / 10};
-constexpr Goal rough{.patience = 2, .repeats = 4, .retries = 1};
+constexpr Goal rough{.patience = 1, .repeats = 1, .retries = 0};
 constexpr Goal stage{.patience = 0, .repeats = 1, .retries = 0};
 constexpr double least_rise = 1.0 / 20;
 /// An outage that the ramp takes this far is close enough to a solution to deserve the dear rungs.
@@ -21,7 +23,7 @@ constexpr double close_ramp = 0.9;
 Task<bool> solve_directly(Walk& walk, const Position& base, Start start, bool frozen) {
   Position& position = walk.position() = base;
   for (std::size_t party = 0; party < position.standings.size(); ++party) {
-    position.standings[party].start = frozen && walk.parties()[party].quiet ? Question::SEEDED : start;
+    position.standings[party].start = start;
   }
   if (frozen) {
     position.freeze();
@@ -29,10 +31,7 @@ Task<bool> solve_directly(Walk& walk, const Position& base, Start start, bool fr
   bool solved = co_await walk.hold({.ramp = 1});
   if (solved && frozen) {
     solved = co_await solve_in_lockstep(walk, rough);
-    if (solved) {
-      position.thaw();
-      solved = co_await walk.step({});
-    }
+    position.thaw();
   }
   if (solved) {
     solved = co_await solve_in_lockstep(walk, exact);
@@ -55,16 +54,13 @@ Task<bool> solve_by_ramp(Walk& walk, const Position& base) {
       co_return false;
     }
     position.thaw();
-    solved = co_await walk.step({});
-    if (solved) {
-      solved = co_await solve_in_lockstep(walk, stage);
-    }
+    solved = co_await solve_in_lockstep(walk, rough);
     if (!solved) {
       // The trouble is in an area that was frozen.
       const double reached = position.ramp;
       position = before;
       position.thaw();
-      solved = co_await walk.step({});
+      solved = co_await solve_in_lockstep(walk, rough);
       if (solved) {
         solved = co_await climb(walk, stage, (reached - before.ramp) / 2, least_rise);
       }
@@ -79,33 +75,53 @@ Task<bool> solve_by_ramp(Walk& walk, const Position& base) {
   co_return solved;
 }
 
+/// Of two solutions, the one with the higher voltages, as far as the owner can see them.
+void keep_higher(std::optional<Position>& best, const Position& other) {
+  const auto height = [](const Position& position) {
+    double sum = 0;
+    for (std::size_t place = 1; place < position.voltages.size(); place += 2) {
+      sum += position.voltages[place];
+    }
+    for (const Standing& standing : position.standings) {
+      if (standing.point) {
+        sum = std::reduce(standing.point->state().vm.begin(), standing.point->state().vm.end(), sum);
+      }
+    }
+    return sum;
+  };
+  if (!best || height(other) > height(*best)) {
+    best = other;
+  }
+}
+
 }  // namespace
 
 Task<bool> solve_outage(Walk& walk, const Position& base) {
-  std::optional<Position> doubtful;
-  bool solved = co_await solve_directly(walk, base, Question::SEEDED, true);
-  if (solved && !walk.verdict().doubtful) {
-    co_return true;
-  }
-  if (solved) {
-    doubtful = walk.position();
-  }
-
-  solved = co_await solve_by_ramp(walk, base);
-  if (!solved && doubtful) {
-    walk.position() = *doubtful;
-    co_return true;
-  }
-  const bool close = walk.position().ramp >= close_ramp;
-  if (!solved) {
-    solved = co_await solve_directly(walk, base, Question::RELEASED, true);
-  }
-  for (const Start start : {Question::SEEDED, Question::RELEASED}) {
-    if (!solved && close) {
-      solved = co_await solve_directly(walk, base, start, false);
+  std::optional<Position> best;
+  const auto is_final = [&](bool solved) {
+    if (solved) {
+      keep_higher(best, walk.position());
     }
+    return solved && !walk.verdict().doubtful;
+  };
+  bool done = is_final(co_await solve_directly(walk, base, Question::SEEDED, true));
+  if (!done) {
+    done = is_final(co_await solve_by_ramp(walk, base));
   }
-  co_return solved;
+  // A ramp that rises and then ends shows the nose of the curve. Any other failure may be the method's own.
+  const double reached = walk.position().ramp;
+  const bool unsure = best || reached == 0 || reached >= close_ramp || walk.has_cycled();
+  if (!done && unsure) {
+    done = is_final(co_await solve_directly(walk, base, Question::SEEDED, false));
+  }
+  // A plant that starts at its limit can hide a solution in which it holds its voltage.
+  if (!best && unsure) {
+    is_final(co_await solve_directly(walk, base, Question::RELEASED, false));
+  }
+  if (best) {
+    walk.position() = *best;
+  }
+  co_return best.has_value();
 }
 
 }  // namespace tieline::solver

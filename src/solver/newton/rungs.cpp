@@ -23,7 +23,7 @@ Task<bool> approach(Walk& walk, int patience) {
     if (is_near(walk.verdict())) {
       co_return true;
     }
-    const bool stepped = co_await walk.step({});
+    const bool stepped = co_await walk.step({.may_shorten = patience > 0});
     if (!stepped) {
       co_return false;
     }
@@ -45,9 +45,12 @@ class Switching {
       return {.switching_share = caution == 0 ? 1 : 0.25};
     }
     const int turn = std::max(visits - 1, 0) + failures_;
-    return {.switching_share = one_bus,
-            .only_switcher = verdict.switchers[turn % verdict.switchers.size()],
-            .last_resort = visits > std::ssize(verdict.switchers) || failures_ > 2};
+    const int count = static_cast<int>(verdict.switchers.size());
+    auto resort = peer::Move::NONE;
+    if (visits > count || failures_ > 2) {
+      resort = resorts_++ % 2 == 0 ? peer::Move::OTHER_LIMIT : peer::Move::RELEASE_OTHERS;
+    }
+    return {.switching_share = one_bus, .only_switcher = verdict.switchers[turn % count], .resort = resort};
   }
 
   void retreat() {
@@ -62,6 +65,7 @@ class Switching {
 
   std::map<std::vector<std::uint32_t>, int> visits_;
   int repeats_ = 0;
+  int resorts_ = 0;
   int failures_ = 0;  ///< From the present modes.
   bool retreated_ = false;
 };
@@ -94,18 +98,22 @@ Task<bool> solve_in_lockstep(Walk& walk, Goal goal) {
   bool near = co_await approach(walk, goal.patience);
   Switching switching;
   int polishings = 0;
+  bool resorted = false;
   for (int round = 0; near && round < most_rounds && polishings < most_newton_steps; ++round) {
     Verdict verdict = walk.verdict();
     if (!goal.limits) {
       verdict.switchers.clear();
     }
     if (goal.tolerance_pu ? is_solved(verdict, *goal.tolerance_pu) : verdict.switchers.empty()) {
-      co_return true;
+      // Past a collapse, too, more reactive power lowers the voltage. Such a state obeys the rules, but cannot be run.
+      co_return !(resorted && verdict.doubtful);
     }
     const bool polishing = verdict.switchers.empty();
     polishings = polishing ? polishings + 1 : 0;
     const Stride stride = polishing ? Stride{.renew_quiet = polishings > 3} : switching.next(verdict);
+    resorted = resorted || stride.resort == peer::Move::OTHER_LIMIT;
     if (switching.repeats() > goal.repeats) {
+      walk.note_cycle();
       co_return false;
     }
     const Position before = walk.position();
@@ -132,7 +140,8 @@ Task<bool> climb(Walk& walk, Goal goal, double first_rise, double least_rise) {
       solved = co_await solve_in_lockstep(walk, goal);
     }
     if (solved) {
-      rise *= has_failed ? 1 : 2;
+      // After a failure, close in on it before trying it again.
+      rise = has_failed ? std::max(rise / 2, least_rise) : 2 * rise;
     } else {
       walk.position() = before;
       rise = (*stride.ramp - before.ramp) / 2;

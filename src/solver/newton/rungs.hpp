@@ -11,7 +11,7 @@ struct Goal {
   std::optional<double> tolerance_pu;
   bool limits = true;
   int patience = 4;  ///< Steps of one Newton solve that may stall or be shortened.
-  int repeats = 12;  ///< Times that switching may lead back to earlier modes.
+  int repeats = 20;  ///< Times that switching may lead back to earlier modes.
   int retries = 3;   ///< Times that switching may be undone and tried with fewer buses.
 };
 

@@ -25,6 +25,13 @@ void Position::freeze() {
   }
 }
 
+void Position::thaw() {
+  if (is_frozen()) {
+    verdict.balance = Answer::FAR;
+  }
+  frozen_at.clear();
+}
+
 Walk::Walk(Channel& channel, std::vector<Party> parties, OutageKey outage, Budget budget)
     : channel_(channel), parties_(std::move(parties)), outage_(outage), budget_(budget) {}
 
@@ -63,8 +70,8 @@ std::vector<double> Walk::mismatches_pu() const {
   return mismatches;
 }
 
-Verdict Walk::verdict() const {
-  Verdict verdict;
+Verdict Walk::judge() const {
+  Verdict verdict{.balance = Answer::EXACT};
   for (int party = 0; party < std::ssize(parties_); ++party) {
     const Answer& answer = *position_.standings[party].answer;
     verdict.has_headroom = verdict.has_headroom || answer.has_headroom();
@@ -130,9 +137,12 @@ Task<bool> Walk::step(Stride stride) {
     position_.slack.step(length * change[size][0]);
     shortened_ = length < 1;
     troubled_ = troubled_ || shortened_;
-    stride.switching_share = shortened_ ? 0 : stride.switching_share;
+    if (shortened_) {
+      stride.switching_share = 0;
+      stride.resort = peer::Move::NONE;
+    }
     const bool answered = co_await exchange(stride, length);
-    if (answered || verdict().balance != Answer::OVERSHOT) {
+    if (answered || verdict().balance != Answer::OVERSHOT || !stride.may_shorten) {
       co_return answered;
     }
   }
@@ -155,7 +165,7 @@ peer::Move Walk::move_for(int party, const Stride& stride, double length) const 
   if (stride.only_switcher.value_or(party) == party) {
     move.set_switching_share(static_cast<float>(stride.switching_share));
   }
-  move.set_last_resort(stride.last_resort);
+  move.set_resort(stride.resort);
   move.set_solve_interior(stride.solve_interior);
   move.set_renew(parties_[party].quiet ? stride.renew_quiet : !stride.solve_interior);
   return move;
@@ -191,6 +201,7 @@ void Walk::record(int party, peer::NewtonAnswer answer, AnswerId id) {
 
 Task<bool> Walk::exchange(Stride stride, double length) {
   if (budget_.moves-- <= 0 || budget_.exchanges <= 0) {
+    position_.verdict = {};
     co_return false;
   }
   position_.ramp = stride.ramp.value_or(position_.ramp);
@@ -210,6 +221,8 @@ Task<bool> Walk::exchange(Stride stride, double length) {
         standing.point ? standing.point->after(move) : parties_[party].local_start(standing.start).after(move));
     record(party, standing.point->answer(standing.part_id), {});
     if (standing.answer->balance() < Answer::FAR) {
+      position_.verdict = {.balance = standing.answer->balance()};
+
       troubled_ = true;
       co_return false;
     }
@@ -220,12 +233,12 @@ Task<bool> Walk::exchange(Stride stride, double length) {
   }
   budget_.exchanges -= remote.empty() ? 0 : 1;
   co_await channel_.exchange();
-  bool answered = true;
   for (const int party : remote) {
     const peer::Answer& answer = channel_.answers->at(parties_[party].center);
     record(party, answer.newton(), AnswerId{answer.id()});
-    answered = answered && answer.newton().balance() >= Answer::FAR;
   }
+  position_.verdict = judge();
+  const bool answered = verdict().balance >= Answer::FAR;
   troubled_ = troubled_ || !answered;
   co_return answered;
 }

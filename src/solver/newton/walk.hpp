@@ -47,6 +47,18 @@ struct Standing {
   std::uint64_t part_id = 0;
 };
 
+/// What the parties' answers say together.
+struct Verdict {
+  peer::NewtonAnswer::Balance balance = peer::NewtonAnswer::FAILED;
+  bool stalled = false;
+  std::vector<int> switchers;  ///< The parties that want to switch modes.
+  std::vector<std::uint32_t> mode_labels;
+  bool has_headroom = false;
+  bool overdrawn = false;
+  bool doubtful = false;
+  double mismatch_pu = 0;  ///< The largest at an X-node, of power or of current.
+};
+
 /// A point of the whole interconnection. Keep a copy to go back to it.
 struct Position {
   /// Angle and magnitude by X-node. One more stands for the anchor of an area that is the whole island.
@@ -57,31 +69,22 @@ struct Position {
   /// The quiet parties are not asked. Their flows are predicted from their answers at `frozen_at`: the voltages, then
   /// the slack.
   std::vector<double> frozen_at;
+  Verdict verdict;  ///< Of the last exchange.
 
   [[nodiscard]] bool is_frozen() const { return !frozen_at.empty(); }
   void freeze();
-  void thaw() { frozen_at.clear(); }
-};
-
-/// What the parties' answers say together.
-struct Verdict {
-  peer::NewtonAnswer::Balance balance = peer::NewtonAnswer::EXACT;
-  bool stalled = false;
-  std::vector<int> switchers;  ///< The parties that want to switch modes.
-  std::vector<std::uint32_t> mode_labels;
-  bool has_headroom = false;
-  bool overdrawn = false;
-  bool doubtful = false;
-  double mismatch_pu = 0;  ///< The largest at an X-node, of power or of current.
+  /// The verdict no longer holds, so a step must follow.
+  void thaw();
 };
 
 struct Stride {
   std::optional<double> ramp;
   double switching_share = 0;
   std::optional<int> only_switcher;
-  bool last_resort = false;
+  peer::Move::Resort resort = peer::Move::NONE;
   bool solve_interior = false;
   bool renew_quiet = false;
+  bool may_shorten = true;
 };
 
 class Walk {
@@ -95,11 +98,15 @@ class Walk {
 
   [[nodiscard]] std::span<const Party> parties() const { return parties_; }
   Position& position() { return position_; }
-  [[nodiscard]] Verdict verdict() const;
+  [[nodiscard]] const Verdict& verdict() const { return position_.verdict; }
   /// By X-node.
   [[nodiscard]] std::vector<double> mismatches_pu() const;
   /// Before anything went wrong, a step asked for more than all headroom.
   [[nodiscard]] bool ran_out_of_headroom() const { return ran_out_; }
+
+  /// The reactive limits went round in a circle at some time.
+  [[nodiscard]] bool has_cycled() const { return cycled_; }
+  void note_cycle() { cycled_ = true; }
 
   /// Asks at the present position. Like `step`, it returns false if an area has failed or the budget is spent.
   Task<bool> hold(Stride stride);
@@ -111,6 +118,7 @@ class Walk {
   [[nodiscard]] bool is_asked(int party) const { return !parties_[party].quiet || !position_.is_frozen(); }
   [[nodiscard]] Matrix sum_of_flows(bool balanced) const;
   [[nodiscard]] Matrix newton_step();
+  [[nodiscard]] Verdict judge() const;
   [[nodiscard]] peer::Move move_for(int party, const Stride& stride, double length) const;
   [[nodiscard]] peer::Question question_for(int party) const;
   void record(int party, peer::NewtonAnswer answer, AnswerId id);
@@ -125,6 +133,7 @@ class Walk {
   bool shortened_ = false;
   bool troubled_ = false;
   bool ran_out_ = false;
+  bool cycled_ = false;
 };
 
 }  // namespace tieline::solver
