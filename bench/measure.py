@@ -5,7 +5,7 @@ from __future__ import annotations
 import random
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -58,10 +58,26 @@ class Run:
         meters = (Replica.cpu_s, Replica.sent_bytes, Replica.stored_bytes, Replica.memory_bytes)
         return [sum(map(meter, self.federation.replicas)) for meter in meters]
 
+    def _phase_totals(self) -> dict[tuple[str, str], float]:
+        totals: dict[tuple[str, str], float] = defaultdict(float)
+        for replica in self.federation.replicas:
+            for phase, value in replica.phase_totals().items():
+                totals[replica.center, phase] += value
+        return totals
+
+    def _slowest_phases(self, before: dict[tuple[str, str], float]) -> dict[str, float]:
+        """When each phase ends, on average, at the center where that is latest."""
+        grown = {key: value - before[key] for key, value in self._phase_totals().items()}
+        ends: dict[str, float] = defaultdict(float)
+        for (center, phase), total_s in grown.items():
+            if count := grown.get((center, f"{phase} count")):
+                ends[phase] = max(ends[phase], 1e3 * total_s / count)
+        return dict(sorted(ends.items(), key=lambda end: end[1]))
+
     def time_snapshots(self, count: int) -> Figures:
         """The first snapshot after the start is reported apart. A refused one counts with the time of its refusal."""
         first = self.publish_next()
-        before = self._totals()
+        phases, before = self._phase_totals(), self._totals()
         timed = []
         for done in range(1, count + 1):
             timed.append(self.publish_next())
@@ -78,6 +94,7 @@ class Run:
             "most_without_solution": max(each["no_solution"] for each in outages),
             "first_snapshot_s": first.latency_s if first.solution is not None else None,
             **percentiles("publish_latency_s", [each.latency_s for each in timed]),
+            "phase_ends_ms": self._slowest_phases(phases),
             "cpu_s_per_snapshot": cpu_s,
             "sent_mb_per_snapshot": sent / 1e6,
             "stored_mb_per_snapshot": stored / 1e6,

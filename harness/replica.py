@@ -135,6 +135,12 @@ class Replica:
             raise Refused(f"{self.center}/{self.replica}: /metrics has no count of sent bytes")
         return sum(map(float, samples))
 
+    def phase_totals(self) -> dict[str, float]:
+        """By phase, the sum over snapshots of when it ended here; by phase and " count", how many there were."""
+        text = self.succeed("GET", "/metrics").body.decode()
+        found = re.findall(r'^tieline_snapshot_phase_seconds_(sum|count)\{phase="(\w+)"\} (\S+)', text, re.M)
+        return {phase + " count" * (kind == "count"): float(value) for kind, phase, value in found}
+
     def stored_bytes(self) -> int:
         total = 0
         for path in Path(self.data_dir).rglob("*"):

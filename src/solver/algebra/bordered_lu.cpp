@@ -106,13 +106,6 @@ Pair operator*(const Block& a, const Pair& x) {
   return {a.p_by_angle * x.p + a.p_by_magnitude * x.q, a.q_by_angle * x.p + a.q_by_magnitude * x.q};
 }
 
-void operator-=(Block& a, const Block& b) {
-  a.p_by_angle -= b.p_by_angle;
-  a.p_by_magnitude -= b.p_by_magnitude;
-  a.q_by_angle -= b.q_by_angle;
-  a.q_by_magnitude -= b.q_by_magnitude;
-}
-
 void operator-=(Pair& a, const Pair& b) {
   a.p -= b.p;
   a.q -= b.q;
@@ -186,13 +179,7 @@ void BorderedLu::factor() {
     for (int slot = starts[row]; slot < starts[row + 1]; ++slot) {
       slot_of[columns[slot]] = slot;
     }
-    for (int slot = starts[row]; slot < lower_ends[row]; ++slot) {
-      const Block multiplier = blocks_[slot];
-      const int pivot = columns[slot];
-      for (int above = lower_ends[pivot] + 1; above < starts[pivot + 1]; ++above) {
-        blocks_[slot_of[columns[above]]] -= multiplier * blocks_[above];
-      }
-    }
+    eliminate_row(*pattern_, row, slot_of, blocks_);
     if (row < pattern_->interior_count()) {
       const Block inverse = blocks_[lower_ends[row]] = inverse_of(blocks_[lower_ends[row]]);
       for (int slot = lower_ends[row] + 1; slot < starts[row + 1]; ++slot) {

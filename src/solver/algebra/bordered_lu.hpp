@@ -67,6 +67,9 @@ class Pattern {
   std::vector<int> columns_;
 };
 
+/// The inner loop of BorderedLu::factor: takes the rows above out of `row`, whose slots `slot_of` gives by column.
+void eliminate_row(const Pattern& pattern, int row, std::span<const int> slot_of, std::span<Block> blocks);
+
 class BorderedLu {
  public:
   explicit BorderedLu(std::shared_ptr<const Pattern> pattern);

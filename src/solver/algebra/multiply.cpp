@@ -1,7 +1,8 @@
-// The dense product, compiled for each instruction set and chosen at run time.
+// The dense and the sparse product, compiled for each instruction set and chosen at run time.
 
 #include <algorithm>
 
+#include "solver/algebra/bordered_lu.hpp"
 #include "solver/algebra/dense.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -68,6 +69,24 @@ void multiply_add(View<double> c, double scale, View<const double> a, View<const
   }
 }
 
+void eliminate_row(const Pattern& pattern, int row, std::span<const int> slot_of, std::span<Block> blocks) {
+  // A whole block is one vector, by rows. The compiler splits it where the processor's vectors are shorter.
+  using Quad = double __attribute__((vector_size(sizeof(Block)), aligned(alignof(Block)), may_alias));
+  const int* starts = pattern.row_starts().data();
+  const int* lower_ends = pattern.lower_ends().data();
+  const int* columns = pattern.columns().data();
+  for (int slot = starts[row]; slot < lower_ends[row]; ++slot) {
+    const Block& left = blocks[slot];
+    const Quad straight{left.p_by_angle, left.p_by_angle, left.q_by_magnitude, left.q_by_magnitude};
+    const Quad crossed{left.p_by_magnitude, left.p_by_magnitude, left.q_by_angle, left.q_by_angle};
+    for (int above = lower_ends[columns[slot]] + 1, end = starts[columns[slot] + 1]; above < end; ++above) {
+      const Quad right = reinterpret_cast<const Quad&>(blocks[above]);
+      Quad& target = reinterpret_cast<Quad&>(blocks[slot_of[columns[above]]]);
+      target = target - straight * right - crossed * Quad{right[2], right[3], right[0], right[1]};
+    }
+  }
+}
+
 }  // namespace tieline::solver::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -75,6 +94,11 @@ HWY_AFTER_NAMESPACE();
 namespace tieline::solver {
 
 HWY_EXPORT(multiply_add);
+HWY_EXPORT(eliminate_row);
+
+void eliminate_row(const Pattern& pattern, int row, std::span<const int> slot_of, std::span<Block> blocks) {
+  HWY_DYNAMIC_DISPATCH(eliminate_row)(pattern, row, slot_of, blocks);
+}
 
 void multiply_add(View<double> c, double scale, View<const double> a, View<const double> b) {
   HWY_DYNAMIC_DISPATCH(multiply_add)(c, scale, a, b);
