@@ -30,9 +30,13 @@ std::optional<int> slack_unit(const Network& network) {
 /// By each piece's lowest bus.
 std::map<Node, peer::PieceSurvey> weigh(const Network& network, DisjointSets& sets) {
   std::map<Node, peer::PieceSurvey> pieces;
+  auto last = pieces.end();
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
     if (network.energised[bus] != 0) {
-      peer::PieceSurvey& piece = pieces[sets.find(bus)];
+      if (const Node root = sets.find(bus); last == pieces.end() || last->first != root) {
+        last = pieces.try_emplace(root).first;
+      }
+      peer::PieceSurvey& piece = last->second;
       piece.set_load_mw(piece.load_mw() + network.buses[bus].load_mw);
       piece.set_has_reference(piece.has_reference() || network.buses[bus].is_reference);
     }
@@ -129,19 +133,19 @@ void Pieces::survey(peer::NewtonAnswer& answer) const {
 Change Pieces::beyond(const peer::Scope& scope, const grid::Grid& grid) const {
   Change change;
   const std::set<std::uint32_t> dead(scope.dead_ties().begin(), scope.dead_ties().end());
-  std::set<int> live;
+  std::vector<std::uint8_t> live(network_.tie_count() + 1);
   if (scope.has_whole_island()) {
-    live.insert(static_cast<int>(scope.whole_island()));
+    live.at(scope.whole_island()) = 1;
   }
   for (const int tie : live_ties(network_)) {
     if (dead.contains(raw(grid.ties[tie].id))) {
       change.lines.push_back(network_.branch_count + tie);
     } else {
-      live.insert(piece_of_[grid.ties[tie].bus]);
+      live[piece_of_[grid.ties[tie].bus]] = 1;
     }
   }
   for (Node bus = 0; bus < network_.bus_count(); ++bus) {
-    if (network_.energised[bus] != 0 && !live.contains(piece_of_[bus])) {
+    if (network_.energised[bus] != 0 && (piece_of_[bus] < 0 || live[piece_of_[bus]] == 0)) {
       change.dark.push_back(bus);
     }
   }
@@ -159,7 +163,9 @@ std::optional<Node> reference_bus(const Network& network) {
 }
 
 void confine(Network& network, const peer::Scope& scope, const grid::Grid& grid, Physics physics) {
-  apply(network, Pieces(network).beyond(scope, grid));
+  if (const Change change = Pieces(network).beyond(scope, grid); !change.lines.empty() || !change.dark.empty()) {
+    apply(network, change);
+  }
   if (physics.slack == SlackRule::reference) {
     const int taker = scope.takes_slack() ? slack_unit(network).value_or(-1) : -1;
     for (int index = 0; index < std::ssize(network.units); ++index) {

@@ -73,7 +73,7 @@ Point Point::after(const peer::Move& move) const {
   }
   bool disturbed = move.length() < 1;
   if (move.ramp() != ramp_) {
-    disturbed = true;
+    disturbed = disturbed || problem_->ramped || !problem_->relief.empty();
     next.ramp_ = move.ramp();
 
     if (problem_->ramped) {
@@ -95,6 +95,7 @@ Point Point::after(const peer::Move& move) const {
   if (next.residual_pu_ < tolerance_pu_) {
     next.balance_ = Answer::EXACT;
   }
+  next.wants_switching_ = !find_breaches(*next.network_, next.state_, next.powers_).empty();
   next.update_jacobian(move, *this);
   return next;
 }
@@ -305,7 +306,7 @@ peer::NewtonAnswer Point::answer(std::uint64_t known_jacobian) const {
   }
   answer.set_stalled(stalled_);
   answer.set_mode_label(label_);
-  answer.set_wants_switching(!find_breaches(*network_, state_, powers_).empty());
+  answer.set_wants_switching(wants_switching_);
   answer.set_has_headroom(total(slack_slopes(*network_, state_.slack, false)) != 0);
   answer.set_overdrawn(is_overdrawn());
   answer.set_doubtful(is_doubtful());
@@ -332,8 +333,7 @@ peer::NewtonAnswer Point::answer(std::uint64_t known_jacobian) const {
 }
 
 bool Point::is_solution() const {
-  return balance_ == Answer::EXACT && ramp_ == 1 && !is_overdrawn() &&
-         find_breaches(*network_, state_, powers_).empty();
+  return balance_ == Answer::EXACT && ramp_ == 1 && !is_overdrawn() && !wants_switching_;
 }
 
 bool Point::is_sane() const {

@@ -93,6 +93,7 @@ class Point {
   double residual_pu_ = 0;       ///< The largest at a bus.
   double stride_ = 0;            ///< Of the last step, as a distance.
   bool stalled_ = false;
+  bool wants_switching_ = false;
   Balance balance_ = peer::NewtonAnswer::FAR;
 
   Tangent tangent_;  ///< Empty when the equations have changed.

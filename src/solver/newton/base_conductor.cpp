@@ -28,7 +28,7 @@ Task<bool> solve_from_flat(Walk& walk, bool limits) {
   walk.position().slack.spread(false);
   bool solved = co_await walk.hold({.ramp = 0});
   if (solved) {
-    solved = co_await climb(walk, {.limits = limits, .patience = 1, .retries = 1}, 0.25, 1.0 / 256);
+    solved = co_await climb(walk, {.limits = limits, .patience = 1, .retries = 1}, {0.25, 1.0 / 256});
   }
   if (!solved) {
     co_return false;
@@ -78,7 +78,7 @@ class BaseConductor final : public ScriptedConductor {
       x_nodes_.emplace(id, static_cast<int>(x_nodes_.size()));
     }
 
-    Walk walk(channel, parties(*main), {}, budget);
+    Walk walk(channel, parties(*main), static_cast<int>(x_nodes_.size()) + 1, {}, budget);
     std::optional<Position> found;
     for (const Rung rung : ladder()) {
       const bool solved = co_await attempt(walk, rung);

@@ -10,17 +10,23 @@ namespace tieline::solver {
 
 using Parts = std::vector<std::shared_ptr<const BoundaryPart>>;
 
-/// Solves the boundary system again and again, factoring only what has changed. The quiet areas' parts seldom do, so
-/// they are reduced to the X-nodes of the busy ones.
+/// Factors the boundary system again and again, each time only as far as it has changed. The quiet areas' parts seldom
+/// do, so they are reduced to the X-nodes that they share with the busy ones.
 class BoundarySteps {
  public:
-  /// Replaces sides with steps. Some part has an X-node.
-  void solve(Parts busy, Parts quiet, Matrix& sides);
+  BoundarySteps(int x_count, std::vector<int> shared) : x_count_(x_count), shared_(std::move(shared)) {}
+
+  std::shared_ptr<const Reduction> reduce(Parts quiet);
+  /// `rest` comes from `reduce`. Some part has an X-node.
+  const BoundaryLu& factor(Parts busy, std::shared_ptr<const Reduction> rest);
 
  private:
-  Parts busy_;
+  int x_count_;
+  std::vector<int> shared_;
   Parts quiet_;
-  std::optional<Reduction> rest_;
+  std::shared_ptr<const Reduction> reduced_;
+  Parts busy_;
+  std::shared_ptr<const Reduction> rest_;
   std::optional<BoundaryLu> whole_;
 };
 

@@ -26,7 +26,7 @@ class OutageConductor final : public ScriptedConductor {
     if (!main.has_unit) {
       co_return no_solution(peer::REASON_SHORTFALL);
     }
-    Walk walk(channel, parties(main), key_, budget);
+    Walk walk(channel, parties(main), static_cast<int>(view_->interconnection->x_nodes.size()) + 1, key_, budget);
     const Position base = base_position(walk.parties());
     const bool solved = co_await solve_outage(walk, base);
     if (!solved) {
@@ -69,6 +69,8 @@ class OutageConductor final : public ScriptedConductor {
 
   [[nodiscard]] std::vector<Party> parties(const MainIsland& main) const {
     const Interconnection& whole = *view_->interconnection;
+    // The quiet areas are seen through the busy ones, so some of those must be in the island.
+    const bool owner_is_live = !whole.parts.at(owner_).x_nodes.empty();
     std::vector<Party> parties;
     for (const auto& [center, equivalent] : view_->equivalents) {
       Party& party = parties.emplace_back(center, main.scopes.at(center));
@@ -80,7 +82,7 @@ class OutageConductor final : public ScriptedConductor {
       if (party.scope.has_whole_island()) {
         party.x_nodes.push_back(static_cast<int>(whole.x_nodes.size()));
       }
-      party.quiet = center != owner_ && leaves_alone(party.scope, equivalent);
+      party.quiet = center != owner_ && owner_is_live && leaves_alone(party.scope, equivalent);
       if (center == owner_) {
         party.local_start = [this, scope = party.scope](Start start) { return area_.start(change_, scope, start); };
       }
@@ -120,7 +122,7 @@ class OutageConductor final : public ScriptedConductor {
   }
 
   Step solution(Walk& walk, AnswerId own_id) const {
-    check(!walk.position().is_frozen() && walk.position().ramp == 1, "every area has evaluated the whole outage");
+    check(!walk.position().frozen && walk.position().ramp == 1, "every area has evaluated the whole outage");
     Step step = no_solution(peer::REASON_NONE);
     peer::OutageResult& result = *step.finished.mutable_outages(0);
     result.set_max_tie_mismatch_pu(static_cast<float>(walk.verdict().mismatch_pu));

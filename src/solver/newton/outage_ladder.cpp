@@ -26,12 +26,12 @@ Task<bool> solve_directly(Walk& walk, const Position& base, Start start, bool fr
     position.standings[party].start = start;
   }
   if (frozen) {
-    position.freeze();
+    walk.freeze();
   }
   bool solved = co_await walk.hold({.ramp = 1});
   if (solved && frozen) {
     solved = co_await solve_in_lockstep(walk, rough);
-    position.thaw();
+    walk.thaw();
   }
   if (solved) {
     solved = co_await solve_in_lockstep(walk, exact);
@@ -42,34 +42,34 @@ Task<bool> solve_directly(Walk& walk, const Position& base, Start start, bool fr
 /// Takes the outage's relief away in steps, and stays at the last solution of the true network on that way.
 Task<bool> solve_by_ramp(Walk& walk, const Position& base) {
   Position& position = walk.position() = base;
-  position.freeze();
+  walk.freeze();
   bool solved = co_await walk.hold({.ramp = 0});
   if (solved) {
     solved = co_await solve_in_lockstep(walk, rough);
   }
   for (double rise = 0.5; solved && position.ramp < 1; rise = least_rise) {
     const Position before = position;
-    co_await climb(walk, stage, rise, least_rise);
+    co_await climb(walk, stage, {rise, least_rise, true});
     if (position.ramp == before.ramp) {
       co_return false;
     }
-    position.thaw();
+    walk.thaw();
     solved = co_await solve_in_lockstep(walk, rough);
     if (!solved) {
       // The trouble is in an area that was frozen.
       const double reached = position.ramp;
       position = before;
-      position.thaw();
+      walk.thaw();
       solved = co_await solve_in_lockstep(walk, rough);
       if (solved) {
-        solved = co_await climb(walk, stage, (reached - before.ramp) / 2, least_rise);
+        solved = co_await climb(walk, stage, {(reached - before.ramp) / 2, least_rise, true});
       }
       break;
     }
-    position.freeze();
+    walk.freeze();
   }
   if (solved) {
-    position.thaw();
+    walk.thaw();
     solved = co_await solve_in_lockstep(walk, exact);
   }
   co_return solved;

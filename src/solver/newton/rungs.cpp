@@ -1,6 +1,7 @@
 #include "solver/newton/rungs.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <map>
 
 namespace tieline::solver {
@@ -77,7 +78,7 @@ bool is_solved(const Verdict& verdict, double tolerance_pu) {
 }
 
 Task<bool> solve_by_areas(Walk& walk, double tolerance_pu) {
-  double best_pu = walk.verdict().mismatch_pu;
+  double best_pu = std::numeric_limits<double>::infinity();
   int setbacks = 0;
   for (int exchanges = 0; exchanges < most_exchanges_by_areas && setbacks < 3; ++exchanges) {
     if (is_solved(walk.verdict(), tolerance_pu)) {
@@ -98,20 +99,26 @@ Task<bool> solve_in_lockstep(Walk& walk, Goal goal) {
   bool near = co_await approach(walk, goal.patience);
   Switching switching;
   int polishings = 0;
-  bool resorted = false;
+  std::optional<Position> before_other_limit;
   for (int round = 0; near && round < most_rounds && polishings < most_newton_steps; ++round) {
     Verdict verdict = walk.verdict();
     if (!goal.limits) {
       verdict.switchers.clear();
     }
     if (goal.tolerance_pu ? is_solved(verdict, *goal.tolerance_pu) : verdict.switchers.empty()) {
+      if (!before_other_limit || !verdict.doubtful) {
+        co_return true;
+      }
       // Past a collapse, too, more reactive power lowers the voltage. Such a state obeys the rules, but cannot be run.
-      co_return !(resorted && verdict.doubtful);
+      walk.position() = *before_other_limit;
+      continue;
     }
     const bool polishing = verdict.switchers.empty();
     polishings = polishing ? polishings + 1 : 0;
     const Stride stride = polishing ? Stride{.renew_quiet = polishings > 3} : switching.next(verdict);
-    resorted = resorted || stride.resort == peer::Move::OTHER_LIMIT;
+    if (stride.resort == peer::Move::OTHER_LIMIT) {
+      before_other_limit = walk.position();
+    }
     if (switching.repeats() > goal.repeats) {
       walk.note_cycle();
       co_return false;
@@ -130,9 +137,9 @@ Task<bool> solve_in_lockstep(Walk& walk, Goal goal) {
   co_return false;
 }
 
-Task<bool> climb(Walk& walk, Goal goal, double first_rise, double least_rise) {
-  bool has_failed = false;
-  for (double rise = first_rise; walk.position().ramp < 1 && rise >= least_rise;) {
+Task<bool> climb(Walk& walk, Goal goal, Rise rises) {
+  bool has_failed = rises.has_failed;
+  for (double rise = rises.first; walk.position().ramp < 1 && rise >= rises.least;) {
     const Position before = walk.position();
     const Stride stride{.ramp = std::min(1.0, before.ramp + rise)};
     bool solved = co_await walk.step(stride);
@@ -141,7 +148,7 @@ Task<bool> climb(Walk& walk, Goal goal, double first_rise, double least_rise) {
     }
     if (solved) {
       // After a failure, close in on it before trying it again.
-      rise = has_failed ? std::max(rise / 2, least_rise) : 2 * rise;
+      rise = has_failed ? std::max(rise / 2, rises.least) : 2 * rise;
     } else {
       walk.position() = before;
       rise = (*stride.ramp - before.ramp) / 2;

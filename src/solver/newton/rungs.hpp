@@ -22,9 +22,15 @@ Task<bool> solve_by_areas(Walk& walk, double tolerance_pu);
 /// Newton solves of the whole network with the modes fixed, and switching between them.
 Task<bool> solve_in_lockstep(Walk& walk, Goal goal);
 
+struct Rise {
+  double first = 0;
+  double least = 0;
+  bool has_failed = false;  ///< Twice the first is known to be too much.
+};
+
 /// From a solution, raises the ramp as far toward 1 as there are solutions, and stays at the last. Small rises keep to
 /// the high-voltage root.
-Task<bool> climb(Walk& walk, Goal goal, double first_rise, double least_rise);
+Task<bool> climb(Walk& walk, Goal goal, Rise rises);
 
 /// The true equations hold everywhere, but for what `Verdict::overdrawn` says.
 bool is_solved(const Verdict& verdict, double tolerance_pu);

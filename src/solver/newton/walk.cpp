@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 #include <limits>
 #include <numeric>
 
@@ -15,52 +16,147 @@ using Answer = peer::NewtonAnswer;
 constexpr double longest_vm_step_pu = 0.3;
 constexpr double shortening = 0.35;
 constexpr int most_shortenings = 4;
+constexpr double negligible_length = 1e-9;
+
+std::vector<int> x_nodes_of(std::span<const Party> parties, bool quiet) {
+  std::vector<int> x_nodes;
+  for (const Party& party : parties) {
+    if (party.quiet == quiet) {
+      x_nodes.insert(x_nodes.end(), party.x_nodes.begin(), party.x_nodes.end());
+    }
+  }
+  std::ranges::sort(x_nodes);
+  return x_nodes;
+}
+
+std::vector<int> shared_x_nodes(std::span<const Party> parties) {
+  std::vector<int> shared;
+  std::ranges::set_intersection(x_nodes_of(parties, false), x_nodes_of(parties, true), std::back_inserter(shared));
+  return shared;
+}
+
+int row_of(std::span<const int> x_nodes, int place) {
+  return 2 * x_nodes[place / 2] + place % 2;
+}
+
+/// The rows of some X-nodes, then the last one, which is the slack's.
+std::vector<double> gather(std::span<const int> x_nodes, std::span<const double> rows) {
+  std::vector<double> values(2 * x_nodes.size() + 1, rows.back());
+  for (int place = 0; place < 2 * std::ssize(x_nodes); ++place) {
+    values[place] = rows[row_of(x_nodes, place)];
+  }
+  return values;
+}
+
+std::vector<double> change_since(const Frozen& frozen, const Position& position) {
+  std::vector<double> change(frozen.voltages.size() + 1, position.slack.value() - frozen.slack);
+  std::ranges::transform(position.voltages, frozen.voltages, change.begin(), std::minus{});
+  return change;
+}
 
 }  // namespace
 
-void Position::freeze() {
-  if (!slack.is_spreading()) {
-    frozen_at = voltages;
-    frozen_at.push_back(slack.value());
-  }
+Walk::Walk(Channel& channel, std::vector<Party> parties, int x_count, OutageKey outage, Budget budget)
+    : channel_(channel),
+      parties_(std::move(parties)),
+      outage_(outage),
+      budget_(budget),
+      steps_(x_count, shared_x_nodes(parties_)) {
+  check(!x_nodes_of(parties_, false).empty(), "a busy party is in the main island");
 }
 
-void Position::thaw() {
-  if (is_frozen()) {
-    verdict.balance = Answer::FAR;
-  }
-  frozen_at.clear();
-}
-
-Walk::Walk(Channel& channel, std::vector<Party> parties, OutageKey outage, Budget budget)
-    : channel_(channel), parties_(std::move(parties)), outage_(outage), budget_(budget) {}
-
-Matrix Walk::sum_of_flows(bool balanced) const {
-  Matrix sums(static_cast<int>(position_.voltages.size()) + 1, 1);
+Parts Walk::parts(bool quiet) const {
+  Parts parts;
   for (int party = 0; party < std::ssize(parties_); ++party) {
-    const Standing& standing = position_.standings[party];
-    const std::vector<int>& x_nodes = parties_[party].x_nodes;
-    const int size = 2 * static_cast<int>(x_nodes.size());
-    const auto row_of = [&](int row) { return 2 * x_nodes[row / 2] + row % 2; };
-    std::vector<double> moved;
-    if (!is_asked(party)) {
-      for (int row = 0; row < size; ++row) {
-        moved.push_back(position_.voltages[row_of(row)] - position_.frozen_at[row_of(row)]);
-      }
-      moved.push_back(position_.slack.value() - position_.frozen_at.back());
-    }
-    const auto& flows = balanced || !is_asked(party) ? standing.answer->balanced_flows() : standing.answer->flows();
-    check(flows.size() == size, "an answer covers its area's live halves");
-    for (int row = 0; row < size; ++row) {
-      sums[row_of(row)][0] +=
-          std::transform_reduce(moved.begin(), moved.end(), standing.part->jacobian[row], flows[row]);
+    if (parties_[party].quiet == quiet) {
+      parts.push_back(position_.standings[party].part);
     }
   }
-  return sums;
+  return parts;
+}
+
+void Walk::freeze() {
+  if (position_.slack.is_spreading()) {
+    return;
+  }
+  Frozen frozen{steps_.reduce(parts(true)), new_sides(), position_.voltages, position_.slack.value()};
+  for (int party = 0; party < std::ssize(parties_); ++party) {
+    if (parties_[party].quiet) {
+      subtract_flows(party, true, frozen.sides);
+    }
+  }
+  frozen.rest->reduce(frozen.sides);
+  position_.frozen = std::make_shared<const Frozen>(std::move(frozen));
+}
+
+void Walk::thaw() {
+  const std::shared_ptr<const Frozen> frozen = std::exchange(position_.frozen, nullptr);
+  if (!frozen) {
+    return;
+  }
+  Matrix steps = frozen->sides;
+  const std::vector<double> change = change_since(*frozen, position_);
+  for (const int x_node : x_nodes_of(parties_, false)) {
+    for (const int row : {2 * x_node, 2 * x_node + 1}) {
+      steps[row][0] = change[row];
+    }
+  }
+  steps[steps.rows() - 1][0] = change.back();
+  frozen->rest->expand(steps);
+  std::transform(frozen->voltages.begin(), frozen->voltages.end(), steps[0], position_.voltages.begin(), std::plus{});
+  // Until they answer again, the next step must start from what was predicted of them.
+  for (int party = 0; party < std::ssize(parties_); ++party) {
+    if (parties_[party].quiet) {
+      position_.standings[party].answer = predict(party, steps);
+    }
+  }
+  position_.verdict.balance = Answer::FAR;
+}
+
+std::shared_ptr<const Answer> Walk::predict(int party, const Matrix& steps) const {
+  const auto& [x_nodes, jacobian] = *position_.standings[party].part;
+  auto answer = std::make_shared<Answer>(*position_.standings[party].answer);
+  const std::vector<double> moved = gather(x_nodes, {steps[0], steps[steps.rows()]});
+  for (int place = 0; place < jacobian.rows(); ++place) {
+    (*answer->mutable_balanced_flows())[place] +=
+        std::transform_reduce(moved.begin(), moved.end(), jacobian[place], 0.0);
+  }
+  return answer;
+}
+
+Matrix Walk::new_sides() const {
+  return {static_cast<int>(position_.voltages.size()) + 1, 1};
+}
+
+void Walk::subtract_flows(int party, bool balanced, Matrix& sides) const {
+  const Answer& answer = *position_.standings[party].answer;
+  const auto& flows = balanced ? answer.balanced_flows() : answer.flows();
+  check(flows.size() == 2 * std::ssize(parties_[party].x_nodes), "an answer covers its area's live halves");
+  for (int place = 0; place < flows.size(); ++place) {
+    sides[row_of(parties_[party].x_nodes, place)][0] -= flows[place];
+  }
+}
+
+Matrix Walk::shortages(bool balanced) const {
+  Matrix sides = new_sides();
+  for (int party = 0; party < std::ssize(parties_); ++party) {
+    if (is_asked(party)) {
+      subtract_flows(party, balanced, sides);
+    }
+  }
+  if (const auto& frozen = position_.frozen) {
+    const auto& [x_nodes, jacobian] = frozen->rest->equivalent();
+    const std::vector<double> moved = gather(x_nodes, change_since(*frozen, position_));
+    for (int place = 0; place < jacobian.rows(); ++place) {
+      const int row = row_of(x_nodes, place);
+      sides[row][0] += frozen->sides[row][0] - std::transform_reduce(moved.begin(), moved.end(), jacobian[place], 0.0);
+    }
+  }
+  return sides;
 }
 
 std::vector<double> Walk::mismatches_pu() const {
-  const Matrix sums = sum_of_flows(false);
+  const Matrix sums = shortages(false);
   std::vector<double> mismatches(position_.voltages.size() / 2);
   for (int x_node = 0; x_node < std::ssize(mismatches); ++x_node) {
     const double power = std::hypot(sums[2 * x_node][0], sums[2 * x_node + 1][0]);
@@ -92,14 +188,15 @@ Verdict Walk::judge() const {
 }
 
 Matrix Walk::newton_step() {
-  Parts busy;
-  Parts quiet;
-  for (int party = 0; party < std::ssize(parties_); ++party) {
-    (parties_[party].quiet ? quiet : busy).push_back(position_.standings[party].part);
+  Matrix step = shortages(true);
+  if (position_.frozen) {
+    steps_.factor(parts(false), position_.frozen->rest).solve(step);
+    return step;
   }
-  Matrix step = sum_of_flows(true);
-  std::transform(step[0], step[step.rows()], step[0], std::negate{});
-  steps_.solve(std::move(busy), std::move(quiet), step);
+  const std::shared_ptr<const Reduction> rest = steps_.reduce(parts(true));
+  rest->reduce(step);
+  steps_.factor(parts(false), rest).solve(step);
+  rest->expand(step);
   return step;
 }
 
@@ -111,9 +208,9 @@ Task<bool> Walk::step(Stride stride) {
   if (!position_.slack.is_spreading() && !verdict().has_headroom) {
     ran_out_ = ran_out_ || !troubled_;
     position_.slack.spread(true);
-    const bool was_frozen = position_.is_frozen();
-    position_.thaw();
-    const bool held = co_await exchange({}, was_frozen ? 1 : 0);
+    thaw();
+    // If the quiet parties were frozen, they have yet to follow their X-nodes.
+    const bool held = co_await exchange({}, negligible_length);
     if (!held) {
       co_return false;
     }
@@ -161,7 +258,7 @@ peer::Move Walk::move_for(int party, const Stride& stride, double length) const 
   move.set_excess(position_.slack.excess());
   move.set_spreading(position_.slack.is_spreading());
   move.set_length(length);
-  move.set_ramp(parties_[party].quiet ? 1 : position_.ramp);
+  move.set_ramp(position_.ramp);
   if (stride.only_switcher.value_or(party) == party) {
     move.set_switching_share(static_cast<float>(stride.switching_share));
   }
@@ -205,6 +302,7 @@ Task<bool> Walk::exchange(Stride stride, double length) {
     co_return false;
   }
   position_.ramp = stride.ramp.value_or(position_.ramp);
+
   std::vector<int> remote;
   for (int party = 0; party < std::ssize(parties_); ++party) {
     if (!is_asked(party)) {

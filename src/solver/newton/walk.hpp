@@ -59,6 +59,14 @@ struct Verdict {
   double mismatch_pu = 0;  ///< The largest at an X-node, of power or of current.
 };
 
+/// The quiet parties as one linear equivalent, taken at some position.
+struct Frozen {
+  std::shared_ptr<const Reduction> rest;
+  Matrix sides;  ///< Minus their balanced flows, reduced.
+  std::vector<double> voltages;
+  double slack = 0;
+};
+
 /// A point of the whole interconnection. Keep a copy to go back to it.
 struct Position {
   /// Angle and magnitude by X-node. One more stands for the anchor of an area that is the whole island.
@@ -66,15 +74,9 @@ struct Position {
   Slack slack;
   double ramp = 1;
   std::vector<Standing> standings;  ///< By party.
-  /// The quiet parties are not asked. Their flows are predicted from their answers at `frozen_at`: the voltages, then
-  /// the slack.
-  std::vector<double> frozen_at;
+  /// While set, the quiet parties are not asked, and the voltages of X-nodes that only they hold are left behind.
+  std::shared_ptr<const Frozen> frozen;
   Verdict verdict;  ///< Of the last exchange.
-
-  [[nodiscard]] bool is_frozen() const { return !frozen_at.empty(); }
-  void freeze();
-  /// The verdict no longer holds, so a step must follow.
-  void thaw();
 };
 
 struct Stride {
@@ -94,7 +96,8 @@ class Walk {
     int moves = 0;      ///< Those too that the local party makes alone.
   };
 
-  Walk(Channel& channel, std::vector<Party> parties, OutageKey outage, Budget budget);
+  /// `x_count` includes the anchor's.
+  Walk(Channel& channel, std::vector<Party> parties, int x_count, OutageKey outage, Budget budget);
 
   [[nodiscard]] std::span<const Party> parties() const { return parties_; }
   Position& position() { return position_; }
@@ -108,6 +111,11 @@ class Walk {
   [[nodiscard]] bool has_cycled() const { return cycled_; }
   void note_cycle() { cycled_ = true; }
 
+  /// Lets the quiet parties' last answers stand in for them.
+  void freeze();
+  /// Moves their X-nodes as those answers predict. The verdict no longer holds, so a step must follow.
+  void thaw();
+
   /// Asks at the present position. Like `step`, it returns false if an area has failed or the budget is spent.
   Task<bool> hold(Stride stride);
   /// One Newton step, shortened as far as the areas need.
@@ -115,8 +123,13 @@ class Walk {
   [[nodiscard]] bool was_shortened() const { return shortened_; }
 
  private:
-  [[nodiscard]] bool is_asked(int party) const { return !parties_[party].quiet || !position_.is_frozen(); }
-  [[nodiscard]] Matrix sum_of_flows(bool balanced) const;
+  [[nodiscard]] bool is_asked(int party) const { return !parties_[party].quiet || !position_.frozen; }
+  [[nodiscard]] Parts parts(bool quiet) const;
+  [[nodiscard]] Matrix new_sides() const;
+  [[nodiscard]] std::shared_ptr<const peer::NewtonAnswer> predict(int party, const Matrix& steps) const;
+  void subtract_flows(int party, bool balanced, Matrix& sides) const;
+  /// Minus the sums of the flows into each X-node's halves.
+  [[nodiscard]] Matrix shortages(bool balanced) const;
   [[nodiscard]] Matrix newton_step();
   [[nodiscard]] Verdict judge() const;
   [[nodiscard]] peer::Move move_for(int party, const Stride& stride, double length) const;
