@@ -58,11 +58,17 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
+def study_folder(program: Program, name: str, scratch: Path) -> Path:
+    """Writes the study first, if it is a built-in one."""
+    if not name.startswith("synth:"):
+        return Path(name)
+    program.succeed("synth", scratch / "study", *SYNTHETIC_STUDIES[name.removeprefix("synth:")].split())
+    return scratch / "study"
+
+
 def benchmark(arguments: argparse.Namespace, folder: Path) -> Figures:
-    program, study = Program(arguments.tieline.resolve()), Path(arguments.study)
-    if arguments.study.startswith("synth:"):
-        study = folder / "study"
-        program.succeed("synth", study, *SYNTHETIC_STUDIES[arguments.study.removeprefix("synth:")].split())
+    program = Program(arguments.tieline.resolve())
+    study = study_folder(program, arguments.study, folder)
     rules = Rules(shared_slack=arguments.slack == "shared", q_limits=not arguments.no_q_limits)
     federation = split(program, study, folder / "federation", *rules.split_options(), *arguments.split)
     started = time.monotonic()

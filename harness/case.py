@@ -26,6 +26,8 @@ COLUMNS = {
     "branch": ["from", "to", "r", "x", "b", "rate_a", "rate_b", "rate_c", "tap", "shift", "status"],
 }
 PQ, PV, REFERENCE, ISOLATED = 1, 2, 3, 4
+DC_POWER_COLUMNS = 3, 5, 6, 15
+"""PF, QF, QT and LOSS0."""
 
 
 @dataclass(frozen=True)
@@ -60,7 +62,7 @@ class Case:
 
 
 def read_case(path: Path) -> Case:
-    """Reads the plain tables of a MATPOWER file. A DC line in service is refused, since the checker has none."""
+    """Reads the plain tables of a MATPOWER file. A loaded DC line is refused, since the checker has none."""
     text = re.sub(r"%.*", "", path.read_text(errors="replace"))
 
     def rows(name: str) -> list[list[str]]:
@@ -72,7 +74,7 @@ def read_case(path: Path) -> Case:
         values = np.array([row[: len(COLUMNS[name])] for row in rows(name)], float)
         return dict(zip(COLUMNS[name], values.T.copy(), strict=True))
 
-    if any(float(row[2]) for row in rows("dcline")):
+    if any(float(row[2]) and any(float(row[column]) for column in DC_POWER_COLUMNS) for row in rows("dcline")):
         raise ValueError(f"{path}: the checker cannot judge DC lines")
     base_mva = float(re.findall(r"mpc\.baseMVA\s*=\s*([^;\s]+)", text)[0])
     return Case(base_mva, table("bus"), table("gen"), table("branch"))

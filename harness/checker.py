@@ -77,18 +77,19 @@ def check_assessment(
     check_violations(base, None, assessment.violations(None))
     for name in names:
         try:
-            _check_outage(
-                assessment, name, checked_state(case.without(outages[name]), assessment.areas_after(name), rules), base
-            )
+            check_outage(assessment, name, case.without(outages[name]), rules, base)
         except WrongAnswer as wrong:
             raise WrongAnswer(f"snapshot {assessment.snapshot}, outage {name}: {wrong}") from None
     return base
 
 
-def _check_outage(assessment: Assessment, name: str, state: State, base: State) -> None:
+def check_outage(assessment: Assessment, name: str, case: Case, rules: Rules, base: State) -> State:
+    """`case` has the outage in it. Returns the state after it."""
+    state = checked_state(case, assessment.areas_after(name), rules)
     entry, violations = assessment.outages[name], assessment.violations(name)
     expect(entry["islanding"] == (base.live != state.live).any(), "`islanding` is wrong")
     check_violations(state, base, violations)
     overloaded = {int(found["element"]) for area in violations for found in area if found["kind"] == "flow"}
     ties = {row for row in overloaded if state.is_tie[row - 1]}
     expect(set(map(int, entry["overloaded_ties"])) == ties, f"`overloaded_ties` should be {sorted(ties)}")
+    return state

@@ -101,10 +101,10 @@ def _join(case: Case, areas: list[Any]) -> State:
     for area in areas:
         for unit in area["generators"]:
             output_mva[unit["element"] - 1] = power(unit)
-    return State(case, holder, voltage, output_mva, *_flows(case, voltage))
+    return State(case, holder, voltage, output_mva, *branch_flows(case, voltage))
 
 
-def _flows(case: Case, voltage: Complexes) -> tuple[Complexes, Complexes]:
+def branch_flows(case: Case, voltage: Complexes) -> tuple[Complexes, Complexes]:
     branch = case.branch
     start, end = branch_ends(case)
     inner = voltage[start] / np.where(branch["tap"] == 0, 1, branch["tap"]) * np.exp(-1j * np.radians(branch["shift"]))
@@ -171,6 +171,16 @@ def _check_voltage_control(state: State, rules: Rules) -> None:
     expect_all(~high | (room_down < slop), names, "buses are above their setpoints but not at QMIN")
 
 
+def share_slack(weight: Floats, least_mw: Floats, most_mw: Floats, total_mw: float) -> Floats:
+    """Bisects for the one fraction of each unit's weight that, within its bounds, gives the total."""
+    low, high = -1e3, 1e3
+    for _ in range(60):
+        fraction = (low + high) / 2
+        due_mw: Floats = np.clip(fraction * weight, least_mw, most_mw)
+        low, high = (fraction, high) if due_mw.sum() < total_mw else (low, fraction)
+    return due_mw
+
+
 def _check_slack(state: State, rules: Rules) -> None:
     case, gen, running = state.case, state.case.gen, _running(state)
     rows, at = np.arange(len(running)) + 1, case.positions(gen["bus"])
@@ -182,11 +192,7 @@ def _check_slack(state: State, rules: Rules) -> None:
         return
     weight = np.where(running & (gen["pg"] > 0), np.maximum(gen["pmax"], 0), 0)
     least_mw, most_mw = np.minimum(gen["pmin"] - gen["pg"], 0), np.maximum(gen["pmax"] - gen["pg"], 0)
-    low, high = -1e3, 1e3  # Bisects for the one fraction of PMAX that gives the reported total.
-    for _ in range(60):
-        fraction = (low + high) / 2
-        due_mw = np.clip(fraction * weight, least_mw, most_mw)
-        low, high = (fraction, high) if due_mw.sum() < moved_mw.sum() else (low, fraction)
+    due_mw = share_slack(weight, least_mw, most_mw, moved_mw.sum())
     expect_all(abs(moved_mw - due_mw) < state.tolerance_mva, rows, "units do not share the slack by the rule")
 
 

@@ -1,0 +1,142 @@
+"""A case under Tieline's rules, in the terms that other solvers ask for."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Protocol
+
+import numpy as np
+from scipy.sparse import coo_matrix
+from scipy.sparse.csgraph import connected_components
+
+from harness.case import ISOLATED, PQ, REFERENCE, Case, Complexes, Floats, Indices, Mask, Outage
+from harness.physics import Rules, branch_ends
+
+UNLIMITED_MVA = 1e8
+"""Stands for an infinite limit, which not every peer takes."""
+MOST_ITERATIONS = 40
+MOST_OUTER_ITERATIONS = 100
+MOST_RELEASES = 10
+"""Of one plant from a reactive limit. All three are well above the peers' defaults, so that they give up late."""
+
+Voltages = Complexes | None
+"""By position in the bus table, zero where dark. None when no solution was found."""
+
+
+class Peer(Protocol):
+    keeps_work: bool
+    """Whether a second `run` is faster than the first."""
+
+    def solve(self, outages: Sequence[Outage]) -> list[Voltages]:
+        """The base case, and then the state after each outage."""
+
+    def prepare(self, outages: Sequence[Outage], threads: int) -> None:
+        """Does all that need not be timed for `run`."""
+
+    def run(self) -> list[bool]:
+        """Solves the prepared outages, and says of each only whether it converged."""
+
+
+@dataclass(frozen=True)
+class Problem:
+    case: Case
+    rules: Rules
+
+    def without(self, outage: Outage) -> Problem:
+        return Problem(self.case.without(outage), self.rules)
+
+    @cached_property
+    def ends(self) -> tuple[Indices, Indices]:
+        return branch_ends(self.case)
+
+    @cached_property
+    def unit_bus(self) -> Indices:
+        return self.case.positions(self.case.gen["bus"])
+
+    @cached_property
+    def live(self) -> Mask:
+        """The island with the most load."""
+        (start, end), present = self.ends, self.case.bus["type"] != ISOLATED
+        closed = (self.case.branch["status"] > 0) & present[start] & present[end]
+        links = coo_matrix((closed[closed], (start[closed], end[closed])), shape=(len(present), len(present)))
+        _, island = connected_components(links, directed=False)
+        return np.asarray(island == np.bincount(island, self.case.bus["pd"] * present).argmax())
+
+    @cached_property
+    def closed(self) -> Mask:
+        return np.logical_and(self.case.branch["status"] > 0, self.live[self.ends[0]] & self.live[self.ends[1]])
+
+    @cached_property
+    def running(self) -> Mask:
+        return np.logical_and(self.case.gen["status"] > 0, self.live[self.unit_bus])
+
+    @cached_property
+    def holding(self) -> Mask:
+        """The units that hold a voltage."""
+        return np.logical_and(self.running, self.case.bus["type"][self.unit_bus] != PQ)
+
+    @cached_property
+    def setpoint_pu(self) -> Floats:
+        """By bus, from its first holding unit. NaN where there is none."""
+        setpoint = np.full(len(self.live), np.nan)
+        plants, first = np.unique(self.unit_bus[self.holding], return_index=True)
+        setpoint[plants] = self.case.gen["vg"][self.holding][first]
+        return setpoint
+
+    @cached_property
+    def reference_unit(self) -> int:
+        at_reference = self.running & (self.case.bus["type"][self.unit_bus] == REFERENCE)
+        size = np.where(self.running, self.case.gen["pmax"], -np.inf)
+        return int(at_reference.argmax() if at_reference.any() else size.argmax())
+
+    @property
+    def reference_bus(self) -> int:
+        return int(self.unit_bus[self.reference_unit])
+
+    @property
+    def slack_weight(self) -> Floats:
+        gen = self.case.gen
+        return np.where(self.running & (gen["pg"] > 0), np.clip(gen["pmax"], 0, UNLIMITED_MVA), 0)
+
+    @property
+    def p_range_mw(self) -> tuple[Floats, Floats]:
+        """A unit that starts outside its limits may stay there."""
+        gen = self.case.gen
+        return np.clip(gen["pmin"], -UNLIMITED_MVA, gen["pg"]), np.clip(gen["pmax"], gen["pg"], UNLIMITED_MVA)
+
+    @property
+    def q_range_mvar(self) -> tuple[Floats, Floats]:
+        return np.maximum(self.case.gen["qmin"], -UNLIMITED_MVA), np.minimum(self.case.gen["qmax"], UNLIMITED_MVA)
+
+    @property
+    def unit_setpoint_pu(self) -> Floats:
+        """Peers refuse units on one bus that disagree."""
+        return np.nan_to_num(self.setpoint_pu[self.unit_bus], nan=1)
+
+    @property
+    def ratio(self) -> Floats:
+        return np.where(self.case.branch["tap"] == 0, 1, self.case.branch["tap"])
+
+    @property
+    def is_transformer(self) -> Mask:
+        return np.asarray((self.ratio != 1) | (self.case.branch["shift"] != 0))
+
+    @property
+    def stored_voltage(self) -> Complexes:
+        return np.asarray(self.case.bus["vm"] * np.exp(1j * np.radians(self.case.bus["va"])))
+
+    def by_bus(self, of_units: Floats) -> Floats:
+        return np.bincount(self.unit_bus, of_units, len(self.live)).astype(float)
+
+
+@dataclass(frozen=True)
+class Accuracy:
+    mismatch_pu: float
+    slack_pu: float
+    """Also how far a plant may pass its reactive limit."""
+
+
+EXACT = Accuracy(1e-8, 1e-7)
+AS_TIELINE = Accuracy(1e-5, 1e-4)
