@@ -77,7 +77,7 @@ std::vector<WholeNetwork::Sharer> sharers_of(const grid::Grid& grid, const std::
     const int taker = std::ranges::max(running, {}, [&](int index) {
       const grid::Generator& unit = grid.generators[index];
       const bool at_reference = grid.buses[unit.bus].type == grid::BusType::reference;
-      return std::pair(at_reference, at_reference ? 0 : unit.pmax_mw);
+      return std::tuple(at_reference, at_reference ? 0 : unit.pmax_mw, -grid.buses[unit.bus].area);
     });
     return {{taker, grid.generators[taker].bus, 1, infinity, infinity}};
   }
@@ -112,7 +112,8 @@ WholeNetwork::WholeNetwork(const grid::Grid& grid, Physics physics, const std::v
     const grid::Bus& bus = grid.buses[index];
     sites.push_back({energised[index], Phasor(bus.pd_mw, bus.qd_mvar) / grid.base_mva});
     entries.push_back({index, index, Phasor(bus.gs_mw, bus.bs_mvar) / grid.base_mva});
-    if (reference < 0 && energised[index] && bus.type == grid::BusType::reference) {
+    if (energised[index] && bus.type == grid::BusType::reference &&
+        (reference < 0 || bus.area < grid.buses[reference].area)) {
       reference = index;
     }
   }
@@ -134,8 +135,10 @@ WholeNetwork::WholeNetwork(const grid::Grid& grid, Physics physics, const std::v
   }
   sharers = sharers_of(grid, running, physics);
   if (reference < 0 && !running.empty()) {
-    reference =
-        grid.generators[std::ranges::max(running, {}, [&](int index) { return grid.generators[index].pmax_mw; })].bus;
+    const auto size_of = [&](int index) {
+      return std::pair(grid.generators[index].pmax_mw, -grid.buses[grid.generators[index].bus].area);
+    };
+    reference = grid.generators[std::ranges::max(running, {}, size_of)].bus;
   }
 }
 

@@ -165,7 +165,11 @@ void Tables::add_regulator(const BaseSolution& base, int position, std::span<con
   for (const Reach& line : lines) {
     self_admittance += line.near_by_near;
   }
-  const double stiffness = std::clamp(std::sqrt(std::norm(self_admittance)), least_stiffness_pu, most_stiffness_pu);
+  double stiffness = std::clamp(std::sqrt(std::norm(self_admittance)), least_stiffness_pu, most_stiffness_pu);
+  // A report puts the bus exactly at its setpoint and keeps the X-nodes, which must not change the flow of a stiff tie.
+  for (const Reach& line : lines) {
+    stiffness = std::max(stiffness, line.far >= bus_count ? std::sqrt(std::norm(line.near_by_far)) : 0);
+  }
   Regulator regulator{bus, position, base.state.modes[bus], stiffness, plant.set_point};
 
   if (regulator.mode == Mode::holding) {

@@ -9,7 +9,7 @@
 namespace tieline::solver {
 namespace {
 
-constexpr Walk::Budget budget{.exchanges = 200, .moves = 500};
+constexpr Walk::Budget budget{.exchanges = 250, .moves = 500};
 
 class OutageConductor final : public ScriptedConductor {
  public:

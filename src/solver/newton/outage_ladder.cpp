@@ -12,7 +12,8 @@ namespace {
 
 using Question = peer::NewtonQuestion;
 
-constexpr Goal exact{.tolerance_pu = tie_tolerance_pu / 10};
+constexpr Goal exact{.tolerance_pu = tie_tolerance_pu / 10, .repeats = 3};
+constexpr Goal stubborn{.tolerance_pu = exact.tolerance_pu};
 constexpr Goal rough{.patience = 1, .repeats = 1, .retries = 0};
 constexpr Goal stage{.patience = 0, .repeats = 1, .retries = 0};
 constexpr double least_rise = 1.0 / 20;
@@ -20,7 +21,7 @@ constexpr double least_rise = 1.0 / 20;
 constexpr double close_ramp = 0.9;
 
 /// The whole outage at once.
-Task<bool> solve_directly(Walk& walk, const Position& base, Start start, bool frozen) {
+Task<bool> solve_directly(Walk& walk, const Position& base, Start start, bool frozen, Goal goal = exact) {
   Position& position = walk.position() = base;
   for (std::size_t party = 0; party < position.standings.size(); ++party) {
     position.standings[party].start = start;
@@ -34,7 +35,7 @@ Task<bool> solve_directly(Walk& walk, const Position& base, Start start, bool fr
     walk.thaw();
   }
   if (solved) {
-    solved = co_await solve_in_lockstep(walk, exact);
+    solved = co_await solve_in_lockstep(walk, goal);
   }
   co_return solved;
 }
@@ -117,6 +118,9 @@ Task<bool> solve_outage(Walk& walk, const Position& base) {
   // A plant that starts at its limit can hide a solution in which it holds its voltage.
   if (!best && unsure) {
     is_final(co_await solve_directly(walk, base, Question::RELEASED, false));
+  }
+  if (!best && walk.has_cycled()) {
+    is_final(co_await solve_directly(walk, base, Question::SEEDED, false, stubborn));
   }
   if (best) {
     walk.position() = *best;
