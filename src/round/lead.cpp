@@ -1,6 +1,7 @@
 #include "round/lead.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/check.hpp"
 
@@ -30,50 +31,40 @@ void Lead::serve(const Duty& duty) {
   });
 }
 
-// Every lead gives a batch the same home, so one that takes over mostly asks for work that is under way already.
+// A batch has the same home at every lead and in every snapshot. So a lead that takes over mostly asks for work that is
+// under way already, and a solver finds what it kept from the last time.
 void Lead::start(std::shared_ptr<const solver::AreaSolver> solver) {
   solver_ = std::move(solver);
   workers_.resize(solve_.site.center().replicas);
   for (std::uint32_t batch = 0; batch < solver_->batch_count(); ++batch) {
-    workers_[(solve_.lead_of(solve_.site.self.center) + batch) % workers_.size()].waiting.push_back(batch);
+    workers_[batch % workers_.size()].waiting.push_back(batch);
   }
   dispatch();
 }
 
-std::optional<std::uint32_t> Lead::next_for(Worker& worker) {
-  for (;;) {  // Each pass takes a batch from a queue.
-    auto& longest =
-        std::ranges::max_element(workers_, {}, [](const Worker& each) { return each.waiting.size(); })->waiting;
-    if (longest.empty()) {
-      return std::nullopt;
-    }
-    std::uint32_t batch = 0;
-    if (worker.waiting.empty()) {
-      batch = longest.back();
-      longest.pop_back();
-    } else {
-      batch = worker.waiting.front();
-      worker.waiting.pop_front();
-    }
-    if (!batches_.finished(batch)) {
-      return batch;
-    }
-  }
+bool Lead::has_room(std::uint32_t index) const {
+  const Site& site = solve_.site;
+  const ReplicaId replica{site.self.center, index};
+  return workers_[index].running < window &&
+         (replica == site.self || (site.liveness.trusted(replica) && !site.liveness.lagging(replica)));
 }
 
 void Lead::dispatch() {
-  const Site& site = solve_.site;
-  const std::uint32_t first = solve_.lead_of(site.self.center);
-  for (int depth = 1; depth <= window; ++depth) {
-    for (std::uint32_t step = 0; step < workers_.size(); ++step) {
-      const ReplicaId replica{site.self.center, static_cast<std::uint32_t>((first + step) % workers_.size())};
-      const bool fit = replica == site.self || (site.liveness.trusted(replica) && !site.liveness.lagging(replica));
-      if (!fit || workers_[replica.index].running >= depth) {
-        continue;
+  const auto replicas = std::views::iota(0U, static_cast<std::uint32_t>(workers_.size()));
+  for (const std::uint32_t index : replicas) {
+    for (auto& own = workers_[index].waiting; !own.empty() && has_room(index); own.pop_front()) {
+      give(index, own.front());
+    }
+  }
+  // What is left belongs to replicas that are full or unfit, and goes to the least busy of the others.
+  for (Worker& worker : workers_) {
+    for (; !worker.waiting.empty(); worker.waiting.pop_back()) {
+      const std::uint32_t idlest = std::ranges::min(
+          replicas, {}, [this](std::uint32_t index) { return has_room(index) ? workers_[index].running : window; });
+      if (!has_room(idlest)) {
+        break;
       }
-      if (const auto batch = next_for(workers_[replica.index])) {
-        give(replica.index, *batch);
-      }
+      give(idlest, worker.waiting.back());
     }
   }
   if (std::ranges::all_of(workers_, [](const Worker& worker) { return worker.running == 0; })) {
@@ -82,6 +73,9 @@ void Lead::dispatch() {
 }
 
 void Lead::give(std::uint32_t replica, std::uint32_t batch) {
+  if (batches_.finished(batch)) {
+    return;
+  }
   ++workers_[replica].running;
   Calls::Call call{.center = solve_.site.self.center,
                    .preferred = replica,

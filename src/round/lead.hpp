@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -34,7 +33,7 @@ class Lead {
 
   void start(std::shared_ptr<const solver::AreaSolver> solver);
   void dispatch();
-  [[nodiscard]] std::optional<std::uint32_t> next_for(Worker& worker);
+  [[nodiscard]] bool has_room(std::uint32_t index) const;
   void give(std::uint32_t replica, std::uint32_t batch);
   void finish();
 
