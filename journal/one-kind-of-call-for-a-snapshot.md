@@ -57,9 +57,10 @@ solver with 4 base exchanges and 2 per batch, 432 ms without faults):
 
 **A slow solve was taken for a stuck one.** As a backstop for a replica that answers probes but gets nowhere, a call
 went to a sibling after a third of the deadline. A script in which an honest solve takes over 12 s of 30, as it does on
-two cores, showed 13 such hedges and 2 needless combiners. The backstop now counts only time in which the caller has
-neither given nor got a result. Every replica answers every center's outages, so its own idleness is a fair sign of
-everyone's, and needs no message.
+two cores, showed 13 such hedges and 2 needless combiners. I then counted only time in which the caller had
+neither given nor got a result, guessing that one replica's idleness is a fair sign of everyone's. The same script failed
+again after an unrelated change, with 3 hedges, since the last outages of a solve need not involve every replica. Now
+each reply to a probe says how long ago any replica known to its sender had a result.
 
 **A lost request to a talkative replica was never noticed.** To save probes I let a replica that replies to other
 things go four times as long unprobed. But the period grows as a third of the call's age, and four thirds of the age

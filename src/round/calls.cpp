@@ -167,7 +167,7 @@ void Calls::review(std::uint64_t nonce) {
   const bool attended = std::ranges::any_of(
       call.legs, [this](const Leg& leg) { return leg.excuse == peer::EXCUSE_NONE && liveness_.trusted(leg.to); });
   // A replica may answer probes and yet be stuck, as when it alone cannot reach some center.
-  const bool stuck = post_.idle_since(call.legs.back().sent_at) > context_.settings.deadline / 5;
+  const bool stuck = post_.stalled_since(call.legs.back().sent_at) > context_.settings.deadline / 5;
   const bool slow = attended && !stuck;
   if (slow && !late(call)) {
     return;
@@ -187,10 +187,10 @@ bool Calls::probe_due(const Running& call, const Leg& leg) {
   const Duration least =
       std::max(liveness_.patience(call.center) / 2, latencies_[{call.center, Errand::question}].mean);
   const Duration age = now - leg.sent_at;
-  const Duration period = std::max(least, age / 3);
+  const Duration period = std::max(least, liveness_.probe_period(age));
   // A replica that replies to other things is alive, but may still have lost this request.
   const bool quiet = liveness_.heard_at(leg.to) < now - period;
-  return now - leg.checked_at > (quiet ? period : std::max(3 * least, age / 2));
+  return now - leg.checked_at > (quiet ? period : std::max(3 * least, period * 3 / 2));
 }
 
 void Calls::send_probes() {

@@ -40,6 +40,10 @@ Duration Liveness::patience(CenterId center) const {
   return round_trip.samples == 0 ? first_patience : least_patience + round_trip.mean + 4 * round_trip.spread;
 }
 
+Duration Liveness::probe_period(Duration age) const {
+  return std::min(age / 3, Duration(context_.settings.deadline) / 30);
+}
+
 bool Liveness::trusted(ReplicaId replica) const {
   return !peers_.at(replica).silent && post_.connected(replica);
 }
@@ -147,6 +151,8 @@ Instant Liveness::replied(ReplicaId replica, const peer::Probe& reply) {
     }
   }
   heard(replica);
+  // Counting from the probe's departure, the word only ever ages as it is passed on.
+  post_.note_progress_elsewhere(std::min(sent_at, context_.runtime.now()) - microseconds(reply.stalled_us()));
   return sent_at;
 }
 

@@ -27,6 +27,9 @@ class Liveness {
 
   /// How long a probe to that center may go unanswered. It follows the measured round trip.
   [[nodiscard]] Duration patience(CenterId center) const;
+  /// The time between probes of a wait of this age. It grows, so that a saturated machine sees few probes, but stays
+  /// short enough for word of progress to go round before anyone takes the solve for stalled.
+  [[nodiscard]] Duration probe_period(Duration age) const;
   /// Connected, and not silent. A silent replica stays so from one snapshot to the next, until it replies.
   [[nodiscard]] bool trusted(ReplicaId replica) const;
   /// Down, or silent for much longer than a busy machine explains.

@@ -42,10 +42,14 @@ class Post {
   void forget_abandoned();
 
   void note_progress() { progressed_at_ = context_.runtime.now(); }
-  /// The time since this replica last gave or got a result, but at most the time since `start`. Every replica answers
-  /// every center's outages, so a replica that is idle knows that waiting longer is unlikely to help.
+  void note_progress_elsewhere(Instant at) { progressed_elsewhere_at_ = std::max(at, progressed_elsewhere_at_); }
+  /// The time since this replica last gave or got a result, but at most the time since `start`.
   [[nodiscard]] Duration idle_since(Instant start) const {
     return context_.runtime.now() - std::max(start, progressed_at_);
+  }
+  /// The same for any replica, as far as replies to probes have spread the word.
+  [[nodiscard]] Duration stalled_since(Instant start) const {
+    return idle_since(std::max(start, progressed_elsewhere_at_));
   }
 
  private:
@@ -64,6 +68,7 @@ class Post {
   std::vector<ReplicaId> siblings_;
   std::vector<std::uint32_t> silent_siblings_;
   Instant progressed_at_ = Instant::min();
+  Instant progressed_elsewhere_at_ = Instant::min();
   std::map<std::pair<ReplicaId, std::uint64_t>, Service> serving_;
 };
 

@@ -229,6 +229,8 @@ class ReplicaRounds final : public Rounds {
   void answer_probe(ReplicaId from, const peer::Probe& probe) {
     peer::RoundMessage message;
     message.mutable_probe_reply()->set_sent_us(probe.sent_us());
+    const Duration stalled = site_.post.stalled_since(site_.runtime.now() - site_.settings.deadline);
+    message.mutable_probe_reply()->set_stalled_us(std::chrono::ceil<std::chrono::microseconds>(stalled).count());
     for (const std::uint64_t nonce : probe.nonces()) {
       if (!site_.post.serving(from, nonce)) {
         message.mutable_probe_reply()->add_nonces(nonce);

@@ -216,7 +216,7 @@ void Work::tick() {
   review_held();
   watch_combiner();
   if (begun_at_) {
-    site_.liveness.watch_siblings((site_.runtime.now() - *begun_at_) / 3);
+    site_.liveness.watch_siblings(site_.liveness.probe_period(site_.runtime.now() - *begun_at_));
   }
 }
 
@@ -249,12 +249,12 @@ void Work::watch_combiner() {
   const auto ahead = std::count_if(context_.order.begin(), std::ranges::find(context_.order, site_.self),
                                    [this](ReplicaId replica) { return site_.liveness.trusted(replica); });
   // Those ahead may answer probes and still get nowhere, as when they cannot reach some center that we can.
-  if (site_.post.idle_since(*begun_at_) >= ahead * Duration(site_.settings.deadline) / 4) {
+  if (site_.post.stalled_since(*begun_at_) >= ahead * Duration(site_.settings.deadline) / 4) {
     combine();
     return;
   }
   const ReplicaId combiner = first_trusted();
-  const Duration period = std::max(site_.liveness.patience(combiner.center) / 2, age / 6);
+  const Duration period = std::max(site_.liveness.patience(combiner.center) / 2, site_.liveness.probe_period(age / 2));
   if (age < (ahead - first_watchers) * watcher_joins_after || now - watched_at_ < period) {
     return;
   }
