@@ -68,6 +68,19 @@ never elapses. Two of 2,000 seeds with lost disks ended `late` with no center mi
 now half the age. The same traces showed a lost attempt reaching the combiner only through probes, so a replica that
 gives up now declines all that it holds at once.
 
+**Each pause made the next one dearer.** This one showed only on the real cluster: 42 processes, 14,000 buses, one
+replica of every center stopped mid-solve and resumed afterwards, on a busy machine. A replica that resumes answers all
+the probes that were queued for it, and each reply counted as a round trip of twice the patience. Since patience
+includes four times the spread, every such sample tripled it. Now a probe that sat out a pause gives no sample, unless
+the whole center was silent, and one sample at most doubles the patience.
+
+| Publish latency in s, six faults in a row | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Before | 1.19 | 2.32 | 4.82 | 7.57 | 10.16 | 16.73 |
+| After | 0.89 | 0.79 | 0.96 | 1.21 | 1.76 | 1.29 |
+
+Without faults the two runs took 0.7 to 1.1 s. The seeded runs had missed it, since they check outcomes and not times.
+
 **Two of my scripts did not produce their race**, which their own counters showed. Nine combiners started at once
 never replaced a base, because the first in order had been offered the outlines and finished a round trip ahead. A
 replica killed after its first outage answer lost nothing, because that answer was not a final one. Both scripts now

@@ -11,6 +11,7 @@ using std::chrono::microseconds;
 /// Covers the scheduling of a protocol thread on a busy machine.
 constexpr Duration least_patience = 80ms;
 constexpr Duration first_patience = 250ms;
+constexpr Duration most_patience = 2s;
 constexpr Duration silent_probe_period = 400ms;
 constexpr Duration gone_after = 1s;
 constexpr Duration lagging_for = 3s;
@@ -37,7 +38,8 @@ Liveness::Liveness(const Rounds::Context& context, Post& post) : context_(contex
 
 Duration Liveness::patience(CenterId center) const {
   const Usual& round_trip = round_trips_.at(center);
-  return round_trip.samples == 0 ? first_patience : least_patience + round_trip.mean + 4 * round_trip.spread;
+  return round_trip.samples == 0 ? first_patience
+                                 : std::min(least_patience + round_trip.mean + 4 * round_trip.spread, most_patience);
 }
 
 Duration Liveness::probe_period(Duration age) const {
@@ -111,7 +113,8 @@ void Liveness::heard(ReplicaId replica) {
   Peer& peer = peers_.at(replica);
   peer.heard_at = context_.runtime.now();
   peer.waiting_since.reset();
-  if (std::exchange(peer.silent, false) && replica.center == context_.self.center) {
+  if (std::exchange(peer.silent, false)) {
+    peer.revived_at = peer.heard_at;
     report_siblings();
   }
 }
@@ -141,14 +144,24 @@ void Liveness::report_siblings() {
   post_.report_silent(std::move(silent));
 }
 
+// A probe that sat out a pause, ours or theirs, says nothing about the link, and would make us slow to notice the next
+// pause. But if a whole center was silent the link may be congested, and then the first reply counts.
+bool Liveness::measures_the_link(ReplicaId replica, Instant sent_at) const {
+  const Peer& peer = peers_.at(replica);
+  if (replica == context_.self || sent_at < peer.revived_at || (woke_at_ && sent_at < *woke_at_)) {
+    return false;
+  }
+  return !peer.silent || std::ranges::none_of(context_.membership.replicas_of(replica.center), [&](ReplicaId sibling) {
+    return sibling != context_.self && heard_at(sibling) > sent_at;
+  });
+}
+
 Instant Liveness::replied(ReplicaId replica, const peer::Probe& reply) {
   const Instant sent_at{microseconds(reply.sent_us())};
-  if (replica != context_.self) {
-    // The cap keeps one pause from making us slow to notice the next, yet lets patience grow on a congested link.
-    const Duration sample = std::clamp(context_.runtime.now() - sent_at, Duration{}, 2 * patience(replica.center));
-    if (!gone(replica)) {
-      round_trips_.at(replica.center).add(sample);
-    }
+  if (measures_the_link(replica, sent_at)) {
+    // With this cap one sample at most doubles the patience.
+    const Duration sample = std::clamp(context_.runtime.now() - sent_at, Duration{}, patience(replica.center));
+    round_trips_.at(replica.center).add(sample);
   }
   heard(replica);
   // Counting from the probe's departure, the word only ever ages as it is passed on.

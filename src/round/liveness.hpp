@@ -66,12 +66,14 @@ class Liveness {
  private:
   struct Peer {
     Instant heard_at = Instant::min();
+    Instant revived_at = Instant::min();
     Instant probed_at{};
     std::optional<Instant> waiting_since;  ///< The first probe since the last reply.
     Instant lagging_until = Instant::min();
     bool silent = false;
   };
 
+  [[nodiscard]] bool measures_the_link(ReplicaId replica, Instant sent_at) const;
   void report_siblings();
   void review(ReplicaId replica, Peer& peer);
 

@@ -33,6 +33,13 @@ inline constexpr Phase sealed{"sealed", [](const peer::RoundMessage& sent) { ret
 
 inline constexpr std::array all_phases{announcing, base_case, base_solved, equivalents, outages, manifests, sealed};
 
+/// With several batches in each center.
+inline constexpr Federation::Shape busy{.buses = 480, .outages = 700};
+
+inline double ms(Duration duration) {
+  return std::chrono::duration<double, std::milli>(duration).count();
+}
+
 /// 40 ms there and back between centers.
 inline void spread_out(Federation& federation) {
   federation.world().conditions().between_centers = {20ms, 20ms + 200us};

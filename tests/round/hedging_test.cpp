@@ -1,0 +1,110 @@
+// When work is done a second time, and when it must not be. Times are simulated, so they do not vary.
+
+#include "round/phases.hpp"
+#include "round/pin.hpp"
+
+namespace tieline::round::testing {
+namespace {
+
+using simulation::Machine;
+
+TEST(Round, WithoutFaultsNothingIsDoneTwiceAndThenNothingIsSent) {
+  Federation federation(1, busy);
+  spread_out(federation);
+  for (int snapshot = 1; snapshot <= 5; ++snapshot) {
+    RecordProperty("latency_ms", static_cast<int>(ms(federation.publish(snapshot))));
+  }
+  EXPECT_EQ(federation.counted("combined"), 5);
+  for (const char* waste : {"combined_in_place_of_another", "hedge_for_silence", "fresh_attempt", "sealed_again",
+                            "base_resent", "details_fetched"}) {
+    EXPECT_EQ(federation.counted(waste), 0) << waste;
+  }
+  federation.world().run_for(1s);
+  const std::uint64_t sent = federation.messages_sent();
+  federation.world().run_for(60s);
+  EXPECT_EQ(federation.messages_sent(), sent);
+  for (const ReplicaId id : federation.membership().replicas()) {
+    EXPECT_TRUE(federation.replica(id)->rounds().all_pending().empty());
+  }
+}
+
+TEST(Round, SlowComputationsBreedNoSecondAttempt) {
+  Federation federation(1, {.buses = 480, .outages = 700, .deadline = 30s});
+  federation.world().conditions().compute = {100ms, 300ms};
+  EXPECT_GT(federation.publish(1), 3s);
+  EXPECT_EQ(federation.counted("hedge_for_silence"), 0);
+  EXPECT_EQ(federation.counted("base_replaced"), 0);
+}
+
+TEST(Round, SolveThatTakesMostOfTheDeadlineIsDoneOnce) {
+  Federation federation(1, {.buses = 480, .outages = 700, .deadline = 30s});
+  federation.on_first(outages.match(), [&](ReplicaId, ReplicaId, const auto&) {
+    federation.world().conditions().compute = {900ms, 1100ms};
+  });
+  EXPECT_GT(federation.publish(1), 12s);
+  EXPECT_EQ(federation.counted("hedge_for_stall"), 0);
+  EXPECT_EQ(federation.counted("combined_in_place_of_another"), 0);
+}
+
+TEST(Round, ReplicaThatAloneCannotReachACenterIsRelieved) {
+  Federation federation(1, busy);
+  spread_out(federation);
+  for (int snapshot = 1; snapshot <= 4; ++snapshot) {
+    const ReplicaId victim = rendezvous_order(SnapshotId(snapshot), federation.membership()).front();
+    const Phase phase = snapshot % 2 == 0 ? base_case : outages;
+    federation.on_first(phase.match(), [&](ReplicaId, ReplicaId, const auto&) {
+      federation.world().partition(std::span(&victim, 1),
+                                   federation.membership().replicas_of(CenterId{raw(victim.center) % 3 + 1}));
+    });
+    federation.publish(snapshot);
+    federation.world().heal();
+    federation.world().run_for(1s);
+  }
+  EXPECT_GT(federation.counted("hedge_for_stall"), 0);
+}
+
+TEST(Round, RequestLostOnTheWayToATalkativeReplicaIsSentAgain) {
+  Federation federation(1, busy);
+  spread_out(federation);
+  bool dropped = false;
+  federation.siblings().drop_if([&](ReplicaId from, ReplicaId to, const auto& envelope) {
+    return from != to && envelope.crew().request().has_batch() && !std::exchange(dropped, true);
+  });
+  EXPECT_LT(federation.publish(1), 2s);
+  EXPECT_TRUE(dropped);
+  EXPECT_EQ(federation.counted("hedge_for_stall"), 0);
+}
+
+TEST(Round, EarlierPausesDoNotSlowTheNoticeOfTheNext) {
+  Federation federation(1, busy);
+  spread_out(federation);
+  const Duration usual = federation.publish(1);
+  for (int snapshot = 2; snapshot <= 12; ++snapshot) {
+    const auto each = [&](void (Machine::*action)()) {
+      for (const Center& center : federation.membership().centers) {
+        (federation.machine({center.id, snapshot % center.replicas}).*action)();
+      }
+    };
+    federation.on_first(equivalents.match(), [&](ReplicaId, ReplicaId, const auto&) { each(&Machine::pause); });
+    EXPECT_LT(ms(federation.publish(snapshot) - usual), 1000) << snapshot;
+    each(&Machine::resume);
+    federation.world().run_for(1s);
+  }
+}
+
+TEST(Round, CombinerThatRunsATenthOfTheTimeStillPublishesInTime) {
+  Federation federation(1, busy);
+  spread_out(federation);
+  const Duration usual = federation.publish(1);
+  Machine& slow = federation.machine(rendezvous_order(SnapshotId{2}, federation.membership()).front());
+  for (Duration at{}; at < 10s; at += 100ms) {
+    federation.world().after(at, [&slow] { slow.pause(); });
+    federation.world().after(at + 90ms, [&slow] { slow.resume(); });
+  }
+  const double cost_ms = ms(federation.publish(2) - usual);
+  RecordProperty("cost_ms", static_cast<int>(cost_ms));
+  EXPECT_LT(cost_ms, 2000);
+}
+
+}  // namespace
+}  // namespace tieline::round::testing
