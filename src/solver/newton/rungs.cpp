@@ -34,14 +34,14 @@ Task<bool> approach(Walk& walk, int patience) {
   co_return false;
 }
 
-/// Chooses who switches. All do at first. Each time that leads back to earlier modes, or to no solution, fewer do.
+/// Chooses who switches. All do at first. Each time the same modes come up again, or lead to no solution, fewer do.
 class Switching {
  public:
   Stride next(const Verdict& verdict) {
     const int visits = retreated_ ? 0 : visits_[verdict.mode_labels]++;
     failures_ = std::exchange(retreated_, false) ? failures_ : 0;
     repeats_ += visits > 0 ? 1 : 0;
-    const int caution = repeats_ + failures_;
+    const int caution = visits + failures_;
     if (caution < 2) {
       return {.switching_share = caution == 0 ? 1 : 0.25};
     }
