@@ -18,6 +18,7 @@ constexpr double least_vm_pu = 0.05;
 constexpr double near_stride = 0.03;
 constexpr double near_residual_pu = 0.1;
 constexpr double switching_residual_pu = 1e-3;
+constexpr double negligible_residual_pu = 1e-8;
 /// Factors are kept until the state is this far from where they were taken.
 constexpr double renewed_tangent_distance = 3e-3;
 constexpr double lazy_tangent_distance = 0.02;
@@ -59,7 +60,6 @@ Point::Point(std::shared_ptr<const Problem> problem, Tangent tangent, std::share
       jacobian_(std::move(jacobian)),
       total_slope_(total(slack_slopes(*network_, state_.slack, false))) {
   labels_.label(state_.modes);
-  evaluate();
 }
 
 Point Point::after(const peer::Move& move) const {
@@ -103,6 +103,9 @@ Point Point::after(const peer::Move& move) const {
 void Point::follow(const peer::Move& move) {
   stride_ = 0;
   if (move.length() > 0) {
+    if (residuals_.empty()) {
+      evaluate();
+    }
     if (!tangent_.factors) {
       refactor();
     }
@@ -324,6 +327,8 @@ peer::NewtonAnswer Point::answer(std::uint64_t known_jacobian) const {
     answer.mutable_flows()->Resize(2, 0);
     answer.add_balanced_flows(anchor_turn(residuals_));
     answer.add_balanced_flows(0);
+  } else if (residual_pu_ < negligible_residual_pu) {
+    *answer.mutable_balanced_flows() = answer.flows();
   } else {
     std::vector<Pair> side = residuals_;
     tangent_.factors->forward(side);
@@ -357,7 +362,7 @@ bool Point::is_doubtful() const {
 
 std::size_t Point::bytes_beyond(const Point& parent) const {
   const bool shared = !tangent_.factors || tangent_.factors == parent.tangent_.factors;
-  return 64 * voltages_.size() + (shared ? 0 : tangent_.factors->blocks().size_bytes());
+  return 64 * state_.vm.size() + (shared ? 0 : tangent_.factors->blocks().size_bytes());
 }
 
 }  // namespace tieline::solver

@@ -87,11 +87,11 @@ class Point {
   ModeLabels labels_;
   std::uint32_t label_ = 0;
 
-  std::vector<Complex> voltages_;
-  std::vector<Complex> powers_;  ///< By node: S, less the relief.
-  std::vector<Pair> residuals_;  ///< By node: F.
-  double residual_pu_ = 0;       ///< The largest at a bus.
-  double stride_ = 0;            ///< Of the last step, as a distance.
+  std::vector<Complex> voltages_;  ///< Empty at the start, like the next two.
+  std::vector<Complex> powers_;    ///< By node: S, less the relief.
+  std::vector<Pair> residuals_;    ///< By node: F.
+  double residual_pu_ = 0;         ///< The largest at a bus.
+  double stride_ = 0;              ///< Of the last step, as a distance.
   bool stalled_ = false;
   bool wants_switching_ = false;
   Balance balance_ = peer::NewtonAnswer::FAR;

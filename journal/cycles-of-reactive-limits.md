@@ -1,0 +1,33 @@
+# Getting out of cycles of reactive limits
+
+Switching every bus that breaks the limit rules can go round in a circle. A central solver sees that at once. Here no
+one sees all the modes. The measure is the audit of seeded random networks of 4 to 40 buses, cut 1 to 7 ways, with every
+single outage and some busbar faults. They are unkind on purpose: one branch in 25 is a series capacitor and one in 25
+has almost no impedance. A fault is any disagreement with the rules or with the central solver.
+
+| Step | Networks | Solved by both | Faults |
+|---|---|---|---|
+| Each area avoids sets of modes that it has had before | 2,000 | 90,052 | 61 |
+| The same, with a working flat start, and the other limit as an area's last resort | 2,000 | 101,684 | 59 |
+| Areas label their sets, and the conductor sees cycles of the whole network | 2,000 | 102,741 | 27 |
+| Dear rungs after any cycle; releasing all other buses as a second resort | 3,000 | 154,085 | 25 |
+| Dear rungs also when the ramp cannot start; plain rungs before the long search | 3,000 | 154,017 | 13 |
+
+**An area cannot judge a cycle alone.** That was my first design, and it was wrong: an area rightly returns to earlier
+modes when its neighbours have moved. Forbidding that pushed it to ever stranger sets. Labels fixed it, and tell the
+conductor only which rounds were alike.
+
+**The other limit.** Without that resort, 15 base cases of 3,000 were faults against 2, and a tenth fewer outages were
+reached. With it, some cases past a collapse "solved" on the lower branch, and it could end at voltages far above any
+setpoint. Those obey every rule, so they are discarded by their voltages.
+
+**Caution should not outlast the cycle.** At first, one repeat made every later round cautious. Making it depend on
+how often these very modes have come up removed one of 10 faults in 2,500 networks and is simpler, though it solves
+0.3% fewer cases in all. This and the other rules were chosen on seeds below 3,000.
+
+**What is left.** The few misses that I traced have two pairs of plants, each coupled by a series capacitor, where the
+central solver reaches a legal state by luck. It also goes the other way: several hundred cases are solved only here.
+Another kind is a read, not a solve: an area near resonance at fixed X-nodes rebuilt a tie's flow up to 1e-3 pu out.
+
+**A setpoint must be held exactly.** A bus 1e-9 pu off its setpoint is well within tolerance, but a read puts it on the
+setpoint, and across a tie of no impedance that moved 7.7e-3 pu. The error now counts as the flow it could drive.
