@@ -18,6 +18,8 @@ POWER_TOLERANCE_PU = 5e-4
 VOLTAGE_TOLERANCE_PU = 1e-4
 ANGLE_TOLERANCE_RAD = 1e-5
 """An area's equations are solved to 1e-5 pu, which across 1 pu of reactance leaves an angle this uncertain."""
+UNLIMITED_UNIT_MW = 10_000
+"""A unit with an infinite PMAX shares the slack as one of this size does."""
 
 
 class WrongAnswer(AssertionError):
@@ -171,6 +173,11 @@ def _check_voltage_control(state: State, rules: Rules) -> None:
     expect_all(~high | (room_down < slop), names, "buses are above their setpoints but not at QMIN")
 
 
+def slack_weight(case: Case, running: Mask) -> Floats:
+    size_mw = np.where(np.isinf(case.gen["pmax"]), UNLIMITED_UNIT_MW, np.maximum(case.gen["pmax"], 0))
+    return np.where(running & (case.gen["pg"] > 0), size_mw, 0)
+
+
 def share_slack(weight: Floats, least_mw: Floats, most_mw: Floats, total_mw: float) -> Floats:
     """Bisects for the one fraction of each unit's weight that, within its bounds, gives the total."""
     low, high = -1e3, 1e3
@@ -190,9 +197,8 @@ def _check_slack(state: State, rules: Rules) -> None:
         taker = at[at_reference.argmax() if at_reference.any() else np.where(running, gen["pmax"], -np.inf).argmax()]
         expect_all((at == taker) | (abs(moved_mw) < state.tolerance_mva), rows, "units took slack that is not theirs")
         return
-    weight = np.where(running & (gen["pg"] > 0), np.maximum(gen["pmax"], 0), 0)
     least_mw, most_mw = np.minimum(gen["pmin"] - gen["pg"], 0), np.maximum(gen["pmax"] - gen["pg"], 0)
-    due_mw = share_slack(weight, least_mw, most_mw, moved_mw.sum())
+    due_mw = share_slack(slack_weight(case, running), least_mw, most_mw, moved_mw.sum())
     expect_all(abs(moved_mw - due_mw) < state.tolerance_mva, rows, "units do not share the slack by the rule")
 
 

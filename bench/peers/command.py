@@ -8,16 +8,16 @@ import os
 import random
 import sys
 import tempfile
-from collections.abc import Callable, Sequence
 from functools import partial
+from importlib import import_module
 from importlib.metadata import version
 from pathlib import Path
+from typing import NamedTuple
 
 from bench.__main__ import SYNTHETIC_STUDIES, positive, shown, study_folder
 from bench.measure import Figures, Run
-from bench.peers import lightsim, powsybl
 from bench.peers.ours import Ours
-from bench.peers.problem import AS_TIELINE, Peer, Problem
+from bench.peers.problem import AS_TIELINE, Problem
 from bench.peers.race import Race
 from bench.workload import Workload
 from harness.case import read_case, read_outages
@@ -25,9 +25,19 @@ from harness.federation import Program, split
 from harness.physics import Rules, WrongAnswer
 from harness.replica import Refused
 
-PEERS: dict[str, tuple[Callable[..., Peer], Callable[[Rules], Sequence[object]]]] = {
-    "lightsim2grid": (lightsim.Lightsim, lightsim.modes),
-    "pypowsybl": (powsybl.Powsybl, powsybl.modes),
+
+class Entrant(NamedTuple):
+    module: str
+    solver: str
+    trial_outages: int
+    """On which each of its modes is tried."""
+    timed_outages: int
+
+
+# lightsim2grid exports its KLU to the whole process, so it is imported only after PowSyBl has run with its own.
+PEERS = {
+    "pypowsybl": Entrant("bench.peers.powsybl", "Powsybl", 4, 64),
+    "lightsim2grid": Entrant("bench.peers.lightsim", "Lightsim", 24, 3000),
 }
 
 
@@ -38,10 +48,10 @@ def parse_arguments() -> argparse.Namespace:
     add("--tieline", type=Path, default="build/bin/tieline", help="the program, of any commit")
     add("--snapshots", type=positive, default=30, help="to time Tieline on (%(default)s)")
     add("--peers", nargs="+", choices=PEERS, default=list(PEERS))
-    add("--sample", type=positive, default=16, help="outages to choose a mode on, and to compare (%(default)s)")
+    add("--sample", type=positive, default=16, help="outages whose voltages to compare (%(default)s)")
     add("--repeats", type=positive, default=3, help="timed runs of each peer (%(default)s)")
-    add("--lightsim2grid-outages", type=positive, default=3000, help="to time, at most (%(default)s)")
-    add("--pypowsybl-outages", type=positive, default=320, help="to time, at most (%(default)s)")
+    for name, entrant in PEERS.items():
+        add(f"--{name}-outages", type=positive, default=entrant.timed_outages, help="to time, at most (%(default)s)")
     add("--json", action="store_true", help="print one JSON object")
     add("--slack", choices=("shared", "reference"), default="shared")
     add("--no-q-limits", action="store_true")
@@ -52,11 +62,13 @@ def parse_arguments() -> argparse.Namespace:
 
 def _race_peers(given: argparse.Namespace, race: Race, latency_s: float) -> dict[str, Figures]:
     found = {}
-    for name in given.peers:
-        kind, modes = PEERS[name]
-        build = partial(kind, race.problem, AS_TIELINE)
-        mode, one_core_s = race.fastest(build, modes(race.problem.rules))
-        figures = race.time(build(mode), one_core_s, getattr(given, f"{name}_outages"))
+    for name in (name for name in PEERS if name in given.peers):
+        module = import_module(PEERS[name].module)
+        build = partial(getattr(module, PEERS[name].solver), race.problem, AS_TIELINE)
+        mode, one_core_s = race.fastest(build, module.modes(race.problem.rules), PEERS[name].trial_outages)
+        figures: Figures = {"one_core_ms_per_outage": 1e3 * one_core_s} | race.time(
+            build(mode), getattr(given, f"{name}_outages")
+        )
         ratios = {"wall": figures["wall_s"]["best"] / latency_s, "ideal": figures["ideal_s"] / latency_s}
         found[name] = {"version": version(name), "mode": vars(mode), **figures, "times_tieline_p50": ratios}
     return found

@@ -135,10 +135,10 @@ class Lightsim:
         converged = self._batch.converged_mask()
         return [bool(converged[row]) for row in self._rows]
 
-    def solve(self, outages: Sequence[Outage]) -> list[Voltages]:
+    def solve(self, outages: Sequence[Outage], threads: int = 1) -> list[Voltages]:
         base = self._solve_base()
         if base is None or not outages:
             return [base] + [None] * len(outages)
-        self.prepare(outages, 1)
+        self.prepare(outages, threads)
         solved, voltages, live = self.run(), self._batch.get_voltages(), self._problem.live
         return [base] + [voltages[row] * live if good else None for row, good in zip(self._rows, solved, strict=True)]

@@ -33,10 +33,11 @@ MAGNIFICATION = 100
 @dataclass(frozen=True)
 class Mode:
     solver: str = "NEWTON_RAPHSON"
+    most_iterations: int = MOST_ITERATIONS
 
 
 def modes(rules: Rules) -> list[Mode]:
-    return [Mode(), Mode("FAST_DECOUPLED")]
+    return [Mode(), Mode("FAST_DECOUPLED", 300)]
 
 
 def names(prefix: str, positions: Indices) -> list[str]:
@@ -60,6 +61,7 @@ class Powsybl:
     keeps_work = False
 
     def __init__(self, problem: Problem, accuracy: Accuracy = EXACT, mode: Mode | None = None) -> None:
+        self._weight = problem.slack_weight
         self._problem = problem = _magnified(problem)
         self._accuracy, self._mode = accuracy, mode or Mode()
         self._buses = np.flatnonzero(problem.live)
@@ -130,7 +132,7 @@ class Powsybl:
         own = {name: column[rows] for name, column in columns.items()}
         network.create_generators(_frame(ids, **own, **terminal(problem.unit_bus[rows])))
         network.create_minmax_reactive_limits(_frame(ids, min_q=low[rows], max_q=high[rows]))
-        weight = problem.slack_weight[rows]
+        weight = self._weight[rows]
         network.create_extensions(
             "activePowerControl", _frame(ids, participate=weight > 0, participation_factor=weight)
         )
@@ -147,7 +149,7 @@ class Powsybl:
             "maxReactivePowerMismatch": accuracy.mismatch_pu * base_mva,
             "maxVoltageMismatch": accuracy.mismatch_pu,
             "maxAngleMismatch": accuracy.mismatch_pu,
-            "maxNewtonRaphsonIterations": MOST_ITERATIONS,
+            "maxNewtonRaphsonIterations": self._mode.most_iterations,
             "maxOuterLoopIterations": MOST_OUTER_ITERATIONS,
             "reactiveLimitsMaxPqPvSwitch": MOST_RELEASES,
             # The rest turn off its guesses about bad data.
@@ -196,8 +198,8 @@ class Powsybl:
         statuses = {name: each.status.name for name, each in self._result.post_contingency_results.items()}
         return [statuses.get(name) in ("CONVERGED", "NO_IMPACT") for name in self._ids]
 
-    def solve(self, outages: Sequence[Outage]) -> list[Voltages]:
-        self.prepare(outages, 1)
+    def solve(self, outages: Sequence[Outage], threads: int = 1) -> list[Voltages]:
+        self.prepare(outages, threads)
         self._analysis.add_monitored_elements(voltage_level_ids=names("v", self._buses))
         solved = self.run()
         if self._result.pre_contingency_result.status.name != "CONVERGED":

@@ -12,7 +12,7 @@ from scipy.sparse import coo_matrix
 from scipy.sparse.csgraph import connected_components
 
 from harness.case import ISOLATED, PQ, REFERENCE, Case, Complexes, Floats, Indices, Mask, Outage
-from harness.physics import Rules, branch_ends
+from harness.physics import Rules, branch_ends, slack_weight
 
 UNLIMITED_MVA = 1e8
 """Stands for an infinite limit, which not every peer takes."""
@@ -29,7 +29,7 @@ class Peer(Protocol):
     keeps_work: bool
     """Whether a second `run` is faster than the first."""
 
-    def solve(self, outages: Sequence[Outage]) -> list[Voltages]:
+    def solve(self, outages: Sequence[Outage], threads: int = 1) -> list[Voltages]:
         """The base case, and then the state after each outage."""
 
     def prepare(self, outages: Sequence[Outage], threads: int) -> None:
@@ -97,8 +97,7 @@ class Problem:
 
     @property
     def slack_weight(self) -> Floats:
-        gen = self.case.gen
-        return np.where(self.running & (gen["pg"] > 0), np.clip(gen["pmax"], 0, UNLIMITED_MVA), 0)
+        return slack_weight(self.case, self.running)
 
     @property
     def p_range_mw(self) -> tuple[Floats, Floats]:

@@ -31,7 +31,7 @@ def _timed(peer: Peer) -> Timing:
 def _outages_alone(peer: Peer, outages: Sequence[Outage], threads: int, repeats: int) -> list[Timing]:
     """Without what a run costs whatever its outages: reading the network, the base case and symbolic factors."""
     peer.prepare([], threads)
-    fixed = min(_timed(peer) for _ in range(2))
+    fixed = _timed(peer)
     peer.prepare(outages, threads)
     if peer.keeps_work:
         peer.run()
@@ -55,12 +55,12 @@ class Race:
     def _first(self, count: int) -> list[Outage]:
         return list(self.outages.values())[:count]
 
-    def fastest(self, build: Callable[[Any], Peer], modes: Sequence[Any]) -> tuple[Any, float]:
+    def fastest(self, build: Callable[[Any], Peer], modes: Sequence[Any], outages: int) -> tuple[Any, float]:
         """Of the modes that solve the most, with its seconds for an outage on one core."""
         ranked = []
         for mode in modes:
             try:
-                (run,) = _outages_alone(build(mode), self._first(self.sample), 1, 1)
+                (run,) = _outages_alone(build(mode), self._first(outages), 1, 1)
             except RuntimeError as refusal:
                 print(f"{mode}: {refusal}", file=sys.stderr)
                 continue
@@ -71,7 +71,7 @@ class Race:
         return mode, seconds
 
     def _findings(self, peer: Peer, names: Sequence[str]) -> dict[str, Finding]:
-        base, *answers = peer.solve([self.outages[name] for name in names])
+        base, *answers = peer.solve([self.outages[name] for name in names], self.cores)
         findings = {"the base case": compare(self.problem, self.base, base, OUTAGE_TOLERANCE_PU)}
         for name, theirs in zip(names, answers, strict=True):
             findings[name] = compare(
@@ -79,7 +79,7 @@ class Race:
             )
         return findings
 
-    def time(self, peer: Peer, one_core_s: float, most_outages: int) -> Figures:
+    def time(self, peer: Peer, most_outages: int) -> Figures:
         """Times the first `most_outages`, and scales that to all. Raises WrongAnswer if the answers disagree."""
         runs = _outages_alone(peer, self._first(most_outages), self.cores, self.repeats)
         solved = dict(zip(self.outages, runs[0].solved, strict=False))
@@ -92,13 +92,11 @@ class Race:
         agreeing = [finding.distance_pu for finding in findings.values() if finding.verdict == Verdict.AGREE]
         expect(agreeing, "no answer agrees")
         scale = len(self.outages) / len(solved)
-        least_cpu_s = min(scale * min(run.cpu_s for run in runs), one_core_s * len(self.outages))
         return {
             "timed_outages": len(solved),
             "without_solution": len(solved) - sum(solved.values()),
-            "one_core_ms_per_outage": 1e3 * one_core_s,
             "wall_s": {"best": scale * min(runs).wall_s, "worst": scale * max(runs).wall_s},
-            "ideal_s": least_cpu_s / self.cores,
+            "ideal_s": scale * min(run.cpu_s for run in runs) / self.cores,
             "compared": dict(Counter(str(finding.verdict) for finding in findings.values())),
             "largest_distance_pu": f"{max(agreeing):.1e}",
         }

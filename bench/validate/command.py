@@ -37,6 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--outages", type=int, default=500, help="that each federation solves, at most (%(default)s)")
     add("--sample", type=int, default=9, help="of its solved outages to compare (%(default)s)")
     add("--unsolved", type=int, default=50, help="of its outages without a solution to compare, at most (%(default)s)")
+    add("--powsybl-buses", type=int, default=20_000, help="it takes minutes an outage on larger cases (%(default)s)")
     add("--seed", type=int, default=1, help="of the outages and of the random cut (%(default)s)")
     add("--jobs", type=int, default=1, help="cases to run side by side (%(default)s)")
     add("--base-port", type=int, help=f"each job takes {2 * MOST_CENTERS} ports from here (free ones)")
@@ -67,7 +68,7 @@ def main() -> int:
     given = parse_arguments()
     study = given.shared / SHARED_STUDY
     names = given.cases or CASES + [str(study)] * study.exists()
-    sizes = given.outages, given.sample, given.unsolved
+    sizes = given.outages, given.sample, given.unsolved, given.powsybl_buses
     results = given.shared / "cases/matpower-results"
     plan = Plan(Program(given.tieline.resolve()), results, given.rules, given.cuts, *sizes, given.seed)
     given.out.mkdir(parents=True, exist_ok=True)

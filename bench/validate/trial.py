@@ -38,6 +38,7 @@ class Plan:
     outages: int
     sample: int
     unsolved: int
+    powsybl_buses: int
     seed: int
 
     def cuts_under(self, rules: str) -> Sequence[str]:
@@ -63,7 +64,8 @@ class Trial:
     def __init__(self, plan: Plan, source: Source, rules: str) -> None:
         self._plan, self._source, self._rules = plan, source, rules
         self._problem = problem = Problem(source.case, RULES[rules])
-        self._peers = {name: build(problem) for name, build in PEERS.items()}
+        names = list(PEERS) if len(problem.live) <= plan.powsybl_buses else ["lightsim2grid"]
+        self._peers = {name: PEERS[name](problem) for name in names}
         self._bases = {name: peer.solve([])[0] for name, peer in self._peers.items()}
         self._answers: dict[tuple[str, str], Voltages] = {}
         if not problem.rules.shared_slack:
