@@ -28,7 +28,7 @@ constexpr char peer_mark = 'p';
 constexpr char center_mark = 'c';
 
 struct Session {
-  Session(Socket socket, asio::ssl::context& tls) : stream(std::move(socket), tls) {}
+  Session(asio::io_context& io, asio::ssl::context& tls) : stream(io, tls) {}
 
   asio::ssl::stream<Socket> stream;
   Inbox inbox;
@@ -104,9 +104,10 @@ class BareTls final : public Transport {
   }
 
   void accept() {
-    acceptor_.async_accept(io_, [this](error_code failed, Socket socket) {
+    const auto session = std::make_shared<Session>(io_, tls_);
+    acceptor_.async_accept(session->stream.next_layer(), [this, session](error_code failed) {
       if (!failed) {
-        greet(std::make_shared<Session>(std::move(socket), tls_), std::nullopt);
+        greet(session, std::nullopt);
       }
       accept();
     });
@@ -118,7 +119,7 @@ class BareTls final : public Transport {
     }
     const auto timer = std::make_shared<asio::steady_timer>(io_, std::chrono::milliseconds(200));
     timer->async_wait([this, peer, timer](error_code) {
-      const auto session = std::make_shared<Session>(Socket(io_), tls_);
+      const auto session = std::make_shared<Session>(io_, tls_);
       session->stream.next_layer().async_connect(
           address(peer), [this, peer, session](error_code failed) { failed ? dial(peer) : greet(session, peer); });
     });

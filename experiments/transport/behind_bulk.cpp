@@ -1,5 +1,5 @@
 // How long a short message waits behind a long one. Run it in a network namespace whose loopback is slowed:
-//   ip link set lo mtu 1500 up && tc qdisc add dev lo root netem delay 20ms rate 10mbit limit 1000
+//   ip link set lo mtu 1500 up && tc qdisc add dev lo root tbf rate 10mbit burst 10k latency 50ms
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>

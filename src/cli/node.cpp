@@ -2,14 +2,17 @@
 
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/auxv.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
+#include <cstdlib>
 
 #include "api/server.hpp"
 #include "cli/commands.hpp"
+#include "cli/processes.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -27,8 +30,24 @@ void allow_all_descriptors() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// A snapshot allocates and frees tens of MB. With few arenas, on huge pages and never trimmed, the next one finds that
+// memory mapped. The C library takes the huge pages only from the environment, as the program starts.
+void restart_with_tuned_heap(const std::filesystem::path& config_file, unsigned threads) {
+  constexpr const char* variable = "GLIBC_TUNABLES";
+  constexpr unsigned threads_per_arena = 6;
+  if (std::getenv(variable) != nullptr || getauxval(AT_SECURE) != 0) {  // A privileged program loses the variable.
+    return;
+  }
+  const std::string tunables = fmt::format(
+      "glibc.malloc.arena_max={}:glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold={}:glibc.malloc.trim_threshold={}",
+      (threads + threads_per_arena - 1) / threads_per_arena, 32 << 20, 256 << 20);
+  setenv(variable, tunables.c_str(), 0);
+  replace_this_process(own_command({"node", "--config", config_file}));
+}
+
 void run_node(const std::filesystem::path& config_file) {
   node::NodeConfig config = node::read_node_config(config_file);
+  restart_with_tuned_heap(config_file, config.threads);
   log_to_stderr(config.federation.name_of(config.self));
   allow_all_descriptors();
   std::signal(SIGPIPE, SIG_IGN);

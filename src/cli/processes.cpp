@@ -47,14 +47,20 @@ std::optional<fs::path> config_of(pid_t pid) {
   return gone ? std::nullopt : std::optional(std::move(file));
 }
 
+std::vector<char*> exec_words(const std::vector<std::string>& command) {
+  std::vector<char*> words(command.size() + 1);
+  std::ranges::transform(command, words.begin(),
+                         [](const std::string& word) { return const_cast<char*>(word.c_str()); });
+  return words;
+}
+
 // Between fork and exec, so it allocates nothing.
 [[noreturn]] void become(char* const* command, Lifetime lifetime, pid_t parent, int log) {
   if (lifetime == Lifetime::bound && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent)) {
     _exit(EXIT_FAILURE);
   }
   if (log >= 0) {
-    // Not a new session: Linux shares the cores out by session before it looks at priorities, and one replica's
-    // workers must give way to another's network thread.
+    // Not a new session: Linux shares the cores out equally by session, and a large area needs more than a small one.
     setpgid(0, 0);
     std::signal(SIGHUP, SIG_IGN);
     dup2(log, STDOUT_FILENO);
@@ -108,10 +114,13 @@ std::vector<std::string> own_command(std::vector<std::string> arguments) {
   return arguments;
 }
 
+void replace_this_process(const std::vector<std::string>& command) {
+  execv(command.front().c_str(), exec_words(command).data());
+  throw std::system_error(errno, std::generic_category(), command.front());
+}
+
 Process spawn(const std::vector<std::string>& command, Lifetime lifetime, const std::optional<fs::path>& log) {
-  std::vector<char*> words(command.size() + 1);
-  std::ranges::transform(command, words.begin(),
-                         [](const std::string& word) { return const_cast<char*>(word.c_str()); });
+  const std::vector<char*> words = exec_words(command);
   const int output = log ? open(log->c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600) : -1;
   if (log && output < 0) {
     throw std::system_error(errno, std::generic_category(), log->string());

@@ -1,7 +1,6 @@
 #include "node/threaded_runtime.hpp"
 
 #include <pthread.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <boost/asio/executor_work_guard.hpp>
@@ -22,13 +21,11 @@ std::mt19937_64 seeded() {
   return std::mt19937_64(seed);
 }
 
-// Other centers wait on every message, and a message needs only microseconds of the protocol and network threads.
-// So where cores are short, workers give way to those. On Linux both settings belong to the calling thread.
+// Other centers wait on every message, so a worker that wakes never takes the core from the protocol or network
+// thread. Its share of the cores stays whole: a higher nice value would hand that share to any other busy program.
 void give_way_to_messages() {
-  constexpr int niceness = 10;
   const sched_param unused{};
   pthread_setschedparam(pthread_self(), SCHED_BATCH, &unused);
-  std::ignore = nice(niceness);
 }
 
 }  // namespace

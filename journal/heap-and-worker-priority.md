@@ -1,0 +1,47 @@
+# The heap and the workers' priority
+
+**Problem.** With default settings, 42 replicas on `stitched-62k` held 4.5 GB against a goal of 3, and took 340,000
+page faults per snapshot. Only 1.2 GB of that is alive between snapshots.
+
+All runs: `experiments/transport/compare.py`, 32 cores with nothing else running, the variants in turn, three rounds of
+four or five snapshots back to back. Other tenants of the host moved times by about 15%, so memory and faults are firm
+and small differences in latency are not.
+
+## The heap
+
+| Commit | Allocator | Median latency, s | Faults per snapshot | GB |
+|---|---|---|---|---|
+| 746218c | glibc | 1.79, 1.63, 1.52 | 340,000 | 4.55 |
+| | glibc, 2 arenas, never trimmed | 1.81, 1.69, 1.68 | 28,000 | 3.38 |
+| | mimalloc 2.0 | 1.69, 1.68, 1.62 | 1,240,000 | 4.09 |
+| | jemalloc 5.3 | 1.70, 1.69, 1.48 | 200,000 | 4.57 |
+| | jemalloc, 1 arena | 1.72, 1.71, 1.46 | 250,000 | 2.93 |
+| | the same, returning pages at once | 2.29, 2.46, 2.15 | 4,700,000 | 1.18 |
+| | jemalloc, 1 arena, huge pages | 1.55, 1.49, 1.51 | 41,000 | 3.30 |
+| d118143 | jemalloc, 1 arena, pages kept 60 s | 1.73, 1.80, 1.61 | 150,000 | 3.06 |
+| | the same with huge pages | 1.72, 1.84, 1.65 | 28,000 | 3.48 |
+| | **glibc, 1 arena, never trimmed, huge pages** | 1.73, 1.46, 1.32 | 200 | 2.97 |
+
+We expected to link jemalloc or mimalloc. What mattered was the number of arenas: each keeps its own high-water mark,
+and tasks move between threads. Tuned glibc had the fewest faults, met the memory goal, was no slower, and needs no
+library. Its huge pages can only be asked for in `GLIBC_TUNABLES`, so `tieline node` sets that and executes itself
+again. It takes one arena per six workers; more than six workers on one arena's lock has not been measured.
+
+## Priority
+
+The first design ran workers as `SCHED_BATCH` at nice 10, so that messages would never wait for arithmetic.
+
+| Workers | Median latency on 746218c, s | On d118143 |
+|---|---|---|
+| `SCHED_BATCH`, nice 10 | 1.72, 1.71, 1.46 | 1.61, 1.52, 1.77 |
+| **`SCHED_BATCH`** | | 1.65, 1.81, 1.53 |
+| As the other threads | 1.50, 1.40, 1.36 | 1.72, 1.84, 1.65 |
+| Three workers instead of six | 1.52, 1.49, 1.47 (nice 10) | 1.43, 1.83, 1.48 |
+
+The nice value bought nothing that these runs can show, and it gives a worker a ninth of the weight of any other
+program's thread: beside compilers, at load average 120, a snapshot took 8 s. So only `SCHED_BATCH` stayed. Three
+workers did as well as six while all 32 cores were busy throughout. Six stayed for studies with one dominant area,
+which these runs did not cover.
+
+On two cores that other work was also using, one run with equal priority took 23 s per snapshot. A second one, and two
+at nice 10, failed to publish a snapshot. That says nothing about priority, and two quiet cores remain to be measured.
