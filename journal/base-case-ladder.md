@@ -34,7 +34,7 @@ only on the long rungs.
 
 ## A flat start
 
-Newton's method from flat overshoots in 8 of the 14 areas of `stitched-62k` at its first step, and in one even at 4% of
+Newton's method from flat overshoots in 9 of the 14 areas of `stitched-62k` at its first step, and in one even at 4% of
 that step. Ramping the whole case up from nothing solved it in 55 exchanges, of which 11 were the failed rungs before.
 Of 30 public cases up to ACTIVSg70k, cut five ways and started flat, none was refused, in 5 to 84 exchanges.
 
@@ -55,4 +55,4 @@ networks only from 59 to 57, because limit cycles hid it; it stays because it co
 
 A threshold of 0.75 pu missed a random network that settled at 0.76 pu, with every plant at QMAX, where a solution at
 1 pu exists. A plain threshold of 0.92 would send every snapshot of a network with a weak bus down the slow rung. So doubt needs a fall of 0.08 pu from the start as well. case2383wp pays for that once: its stored
-voltages are far above its solution, and its first snapshot takes 62 exchanges instead of about 25.
+voltages are far above its solution, and its first snapshot takes 62 exchanges.

@@ -25,8 +25,8 @@ setpoint. Those obey every rule, so they are discarded by their voltages.
 how often these very modes have come up removed one of 10 faults in 2,500 networks and is simpler, though it solves
 0.3% fewer cases in all. This and the other rules were chosen on seeds below 3,000.
 
-**What is left.** The few misses that I traced have two pairs of plants, each coupled by a series capacitor, where the
-central solver reaches a legal state by luck. It also goes the other way: several hundred cases are solved only here.
+**What is left.** The last miss that I traced had two pairs of plants, each coupled by a series capacitor, where the
+central solver reached a legal state by luck. It also goes the other way: several hundred cases are solved only here.
 Another kind is a read, not a solve: an area near resonance at fixed X-nodes rebuilt a tie's flow up to 1e-3 pu out.
 
 **A setpoint must be held exactly.** A bus 1e-9 pu off its setpoint is well within tolerance, but a read puts it on the

@@ -1,1 +1,1 @@
-tieline_tests(solver tieline_solver_support)
+tieline_tests(solver tieline_solver_support tieline_synth)

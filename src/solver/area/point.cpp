@@ -22,6 +22,7 @@ constexpr double negligible_residual_pu = 1e-8;
 /// Factors are kept until the state is this far from where they were taken.
 constexpr double renewed_tangent_distance = 3e-3;
 constexpr double lazy_tangent_distance = 0.02;
+constexpr double chord_stride = 0.1;
 constexpr int most_interior_steps = 80;
 /// A bus that has moved this far, to an unusual voltage, may have gone to another root.
 constexpr double doubtful_change_pu = 0.08;
@@ -229,7 +230,9 @@ bool Point::solve_interior(const peer::Move& move) {
   evaluate();
   follow(move);
   evaluate();
-  tangent_ = {};
+  if (stride_ > chord_stride) {
+    tangent_ = {};
+  }
   return converge(false);
 }
 
@@ -259,7 +262,7 @@ bool Point::converge(bool switching) {
     take(step, std::min(1.0, longest_stride / stride));
     evaluate();
     // Old factors serve while each step gains a digit or so. A long step's own residual says nothing about that.
-    if (stride > 0.1 || (!fresh && residual_pu_ > 0.2 * before_pu)) {
+    if (stride > chord_stride || (!fresh && residual_pu_ > 0.2 * before_pu)) {
       tangent_ = {};
     }
     setbacks += fresh && residual_pu_ > before_pu && stride > near_stride ? 1 : 0;

@@ -232,7 +232,7 @@ Point Settled::start(const Change& change, const peer::Scope& scope, peer::Newto
   if (change.lines.empty() && change.units.empty() && how == peer::NewtonQuestion::SEEDED &&
       leaves_alone(scope, equivalent_)) {
     const Problem problem{layout_, {base_, &base_->network}, base_->state, scope, {}, outage_tolerance_pu};
-    return Point(std::make_shared<const Problem>(problem), {{base_, &base_->factors}, {base_, &base_->state}},
+    return Point(std::make_shared<const Problem>(problem), base_tangent(),
                  std::make_shared<const peer::Jacobian>(equivalent_.jacobian()));
   }
   const std::shared_ptr<Problem> problem = pose(change, &scope);
@@ -288,8 +288,10 @@ Point Settled::rebuild(const center::OutageState& saved) const {
   // With the slack given, an anchor is left with the sum of the residuals that the solve allowed.
   problem->tolerance_pu = problem->anchor ? interior_tolerance_pu : 1e-8;
 
+  const bool keeps_factors =
+      change.lines.empty() && change.dark.empty() && saved.has_batch() && problem->start.modes == base_->state.modes;
   for (const int stages : {1, rebuilding_stages}) {
-    Point point(problem);
+    Point point(problem, keeps_factors ? base_tangent() : Tangent{});
     bool solved = true;
     for (int stage = 1; stage <= stages && solved; ++stage) {
       solved = point.solve_interior(move_between(problem->start, target, network, 1.0 * stage / stages));

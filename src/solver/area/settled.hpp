@@ -47,6 +47,7 @@ class Settled {
 
  private:
   void describe(std::span<const Complex> voltages);
+  [[nodiscard]] Tangent base_tangent() const { return {{base_, &base_->factors}, {base_, &base_->state}}; }
   [[nodiscard]] std::shared_ptr<Problem> pose(const Change& change, const peer::Scope* scope) const;
   [[nodiscard]] std::vector<Complex> relief_for(const Network& network, const State& start) const;
 

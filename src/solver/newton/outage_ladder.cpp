@@ -23,8 +23,8 @@ constexpr double close_ramp = 0.9;
 /// The whole outage at once.
 Task<bool> solve_directly(Walk& walk, const Position& base, Start start, bool frozen, Goal goal = exact) {
   Position& position = walk.position() = base;
-  for (std::size_t party = 0; party < position.standings.size(); ++party) {
-    position.standings[party].start = start;
+  for (Standing& standing : position.standings) {
+    standing.start = start;
   }
   if (frozen) {
     walk.freeze();
@@ -113,7 +113,7 @@ Task<bool> solve_outage(Walk& walk, const Position& base) {
   const double reached = walk.position().ramp;
   const bool unsure = best || reached == 0 || reached >= close_ramp || walk.has_cycled();
   if (!done && unsure) {
-    done = is_final(co_await solve_directly(walk, base, Question::SEEDED, false));
+    is_final(co_await solve_directly(walk, base, Question::SEEDED, false));
   }
   // A plant that starts at its limit can hide a solution in which it holds its voltage.
   if (!best && unsure) {

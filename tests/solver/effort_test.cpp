@@ -1,0 +1,51 @@
+// The ladder gives right answers even when its cheap rungs are broken, so these count the exchanges.
+
+#include <gmock/gmock.h>
+
+#include "solver_support/audit.hpp"
+#include "synth/synth.hpp"
+
+namespace tieline::solver::testing {
+namespace {
+
+synth::Options small_study() {
+  synth::Options options;
+  options.areas = 5;
+  options.buses = 2500;
+  options.ties = 40;
+  options.contingencies = 100;
+  return options;
+}
+
+TEST(Effort, OrdinarySnapshotsTakeAFewExchangesAndStayInTheLanes) {
+  const synth::Options options = small_study();
+  const synth::Study study = synth::make_study(options);
+  const Federation federation(study.grid, study.outages, {.replicas = 2});
+  for (int number = 1; number <= 4; ++number) {
+    const auto run = federation.solve(synth::make_snapshot(study, options, number));
+    ASSERT_EQ(run->base().refusal(), peer::REASON_NONE);
+    EXPECT_LE(run->base_case.exchanges, 6);
+    EXPECT_LE(run->hard_outages.size(), study.outages.size() / 10);
+  }
+}
+
+TEST(Effort, AnOutagePastCollapseIsMostlyJudgedByItsOwner) {
+  synth::Options options = small_study();
+  options.collapse_share = 0.1;
+  const synth::Study study = synth::make_study(options);
+  const auto run = Federation(study.grid, study.outages).solve();
+  EXPECT_THAT(audit(*run, study.grid, study.outages, {}).faults, ::testing::IsEmpty());
+  int collapses = 0;
+  int exchanges = 0;
+  for (const auto& [id, cost] : run->hard_outages) {
+    if (run->outage(id).no_solution() == peer::REASON_DIVERGED) {
+      ++collapses;
+      exchanges += cost.exchanges;
+    }
+  }
+  EXPECT_GE(collapses, 5);
+  EXPECT_LE(exchanges, 10 * collapses);
+}
+
+}  // namespace
+}  // namespace tieline::solver::testing
