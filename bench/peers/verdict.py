@@ -110,7 +110,9 @@ def _switched(problem: Problem, one: Complexes, other: Complexes) -> Mask:
 def compare(problem: Problem, ours: Voltages, theirs: Voltages, tolerance_pu: float) -> Finding:
     """`problem` has the outage in it, and `ours` has passed the checker."""
     if theirs is None:
-        return Finding(Verdict.NEITHER if ours is None else Verdict.ONLY_OURS)
+        if ours is None:
+            return Finding(Verdict.NEITHER)
+        return Finding(Verdict.ONLY_OURS, 0, f"our lowest voltage is {np.abs(ours[problem.live]).min():.4f}")
     distance = 0 if ours is None else distance_pu(problem, ours, theirs)
     if ours is not None and distance < tolerance_pu:
         return Finding(Verdict.AGREE, distance)

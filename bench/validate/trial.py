@@ -5,7 +5,7 @@ from __future__ import annotations
 import random
 import shutil
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from bench.peers.base_only import solved_by_pandapower, stored_by_matpower
@@ -92,16 +92,21 @@ class Trial:
         return [Row(self._source.name, self._rules, cut, *each) for each in found]
 
     def _ask(self, peer: str, names: Sequence[str]) -> None:
-        """The peers have other rules for a lost reference bus, so such an outage is given to them as a base case."""
-        batch = {}
-        for name in names:
-            after = self._problem.without(self._source.outages[name])
-            if after.reference_bus == self._problem.reference_bus:
-                batch[peer, name] = self._source.outages[name]
-            else:
-                self._answers[peer, name] = PEERS[peer](after).solve([])[0]
-        if batch:
-            self._answers |= zip(batch, self._peers[peer].solve(list(batch.values()))[1:], strict=True)
+        if names:
+            answers = self._peers[peer].solve([self._source.outages[name] for name in names])[1:]
+            self._answers |= {(peer, name): answer for name, answer in zip(names, answers, strict=True)}
+
+    def _judge(self, peer: str, name: str, ours: Voltages) -> Finding:
+        """A peer's batch has its own ways with a lost reference bus and with slack, so it gets a second chance."""
+        after = self._problem.without(self._source.outages[name])
+        first = compare(after, ours, self._answers.get((peer, name)), OUTAGE_TOLERANCE_PU)
+        settled = first.verdict in (Verdict.AGREE, Verdict.TWO_STATES) or first.verdict.is_fault
+        if settled or (first.verdict == Verdict.NEITHER and after.reference_bus == self._problem.reference_bus):
+            return first
+        second = compare(after, ours, PEERS[peer](after).solve([])[0], OUTAGE_TOLERANCE_PU)
+        if second.verdict in (Verdict.NEITHER, Verdict.ONLY_OURS):
+            return first
+        return replace(second, detail=f"{second.detail} (as a base case; in the batch, {first.verdict})")
 
     def _compare_outages(self, ours: Ours, cut: str) -> Iterator[tuple[str, str, Finding]]:
         """A sample of those solved, which differs with the cut, and those without a solution."""
@@ -119,9 +124,8 @@ class Trial:
             except WrongAnswer as wrong:
                 yield name, "checker", Finding(Verdict.ILLEGAL, 0, str(wrong))
                 continue
-            problem = self._problem.without(self._source.outages[name])
             for peer in self._peers:
-                yield name, peer, compare(problem, voltage, self._answers.get((peer, name)), OUTAGE_TOLERANCE_PU)
+                yield name, peer, self._judge(peer, name, voltage)
 
 
 def try_case(plan: Plan, name: str, scratch: Path, ports: Sequence[str]) -> Iterator[list[Row]]:
