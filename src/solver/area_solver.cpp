@@ -183,7 +183,7 @@ ModelSolver::ModelSolver(CenterId center, grid::Model model, std::vector<OutageK
       keys_(std::move(keys)),
       physics_(physics),
       layout_(std::make_shared<const Layout>(model_.grid)),
-      batches_(plan_batches(model_, *layout_->pattern)),
+      batches_(plan_batches(model_)),
       outage_memory_(model_.outages.size()) {
   check(keys_.size() == model_.outages.size(), "every outage has a key");
 }

@@ -120,6 +120,7 @@ peer::Outline Pieces::outline(const grid::Grid& grid, bool every_half) const {
     tied_mw += name < network_.tie_count() ? piece.load_mw() : 0;
   }
   const auto untied = pieces_.find(network_.tie_count());
+  outline.set_has_untied_piece(untied != pieces_.end());
   outline.set_wants_survey(tied_mw < 0 || (untied != pieces_.end() && untied->second.load_mw() + 1e-5 >= tied_mw));
   return outline;
 }

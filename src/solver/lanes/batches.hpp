@@ -16,7 +16,7 @@ class LaneArea;
 class OutageMemory;
 
 /// Each batch's positions in the outage list.
-std::vector<std::vector<int>> plan_batches(const grid::Model& model, const Pattern& pattern);
+std::vector<std::vector<int>> plan_batches(const grid::Model& model);
 
 std::shared_ptr<const LaneArea> prepare_lanes(std::shared_ptr<const BaseSolution> base);
 Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, AnswerId id);

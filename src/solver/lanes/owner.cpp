@@ -82,11 +82,10 @@ std::shared_ptr<const OutageOwner> own_outages(std::shared_ptr<const LaneArea> a
                                  memory);
 }
 
-std::vector<std::vector<int>> plan_batches(const grid::Model& model, const Pattern& pattern) {
-  // A batch is one thread's job at the owner, so a larger area gets smaller ones. Each batch ends in exchanges that
-  // fill few lanes at every area, so they are no smaller than that requires.
-  constexpr int nodes_per_batch = 400'000;
-  const int size = most_lanes * std::clamp(nodes_per_batch / most_lanes / std::max(pattern.node_count(), 1), 2, 8);
+std::vector<std::vector<int>> plan_batches(const grid::Model& model) {
+  // A batch is one thread's job at the owner, and it ends in exchanges that fill few lanes at every area. Peers see its
+  // size, so that must not depend on the interior.
+  constexpr int size = 5 * most_lanes;
 
   // Lost generation reaches every area and takes the most exchanges, then lost ties. They go first, and together.
   std::vector<int> order(model.outages.size());

@@ -84,11 +84,14 @@ MainIsland scope_out(const PieceMap& island, const PerCenter<peer::Outline>& out
 }  // namespace
 
 std::optional<MainIsland> main_island(const PerCenter<peer::Outline>& outlines, const TieSet& dead, Physics physics) {
+  const auto any = [&](bool (peer::Outline::*has)() const) {
+    return std::ranges::any_of(outlines, [&](const auto& each) { return (each.second.*has)(); });
+  };
+  if (any(&peer::Outline::wants_survey) && any(&peer::Outline::has_untied_piece)) {
+    return std::nullopt;
+  }
   PieceMap pieces;
   for (const auto& [center, outline] : outlines) {
-    if (outline.wants_survey()) {
-      return std::nullopt;
-    }
     for (const peer::Half& half : outline.halves()) {
       if (half.breaker() == peer::Half::CLOSED) {
         peer::PieceSurvey& piece = pieces[{center, half.piece()}];
