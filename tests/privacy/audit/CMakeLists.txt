@@ -1,0 +1,5 @@
+tieline_library(privacy_audit tieline_proto tieline_solver tieline_synth)
+target_include_directories(tieline_privacy_audit PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+
+add_executable(marked_study main.cpp)
+target_link_libraries(marked_study PRIVATE tieline_privacy_audit)

@@ -1,0 +1,229 @@
+#include "privacy/audit/audit.hpp"
+
+#include <fmt/format.h>
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/reflection.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <charconv>
+#include <vector>
+
+#include "base/digest.hpp"
+#include "solver/lanes/boundary_code.hpp"
+
+namespace tieline::privacy {
+namespace {
+
+constexpr double rounding = 1e-14;
+/// Among millions of 32-bit words one matches a mark by chance. Two in one list or digest do not.
+constexpr int telling_matches = 2;
+
+template <typename Word>
+Word word_at(std::string_view bytes, std::size_t at, bool reversed) {
+  std::array<char, sizeof(Word)> word{};
+  bytes.copy(word.data(), word.size(), at);
+  if (reversed) {
+    std::ranges::reverse(word);
+  }
+  return std::bit_cast<Word>(word);
+}
+
+bool is_marked_word(const Marks& marks, std::uint64_t word) {
+  return marks.has_integer(static_cast<std::int64_t>(word)) || marks.has_value(std::bit_cast<double>(word), rounding);
+}
+
+/// In decimal, with at least six characters, or as a varint.
+bool begins_with_mark(const Marks& marks, std::string_view bytes) {
+  double value = 0;
+  const auto length = std::from_chars(bytes.data(), bytes.data() + bytes.size(), value).ptr - bytes.data();
+  std::uint64_t varint = 0;
+  google::protobuf::io::CodedInputStream stream(reinterpret_cast<const std::uint8_t*>(bytes.data()),
+                                                static_cast<int>(bytes.size()));
+  return bytes.starts_with(marked_name) || (length >= 6 && marks.has_value(value, 1e-4)) ||
+         (stream.ReadVarint64(&varint) && marks.has_integer(static_cast<std::int64_t>(varint)));
+}
+
+/// At any offset and in either byte order.
+bool holds_mark(const Marks& marks, std::string_view bytes) {
+  int short_matches = 0;
+  for (std::size_t at = 0; at + 4 <= bytes.size(); ++at) {
+    for (const bool reversed : {false, true}) {
+      if (at + 8 <= bytes.size() && is_marked_word(marks, word_at<std::uint64_t>(bytes, at, reversed))) {
+        return true;
+      }
+      short_matches += static_cast<int>(marks.has_integer(word_at<std::int32_t>(bytes, at, reversed)) ||
+                                        marks.has_value(word_at<float>(bytes, at, reversed), 0));
+    }
+    if (begins_with_mark(marks, bytes.substr(at))) {
+      return true;
+    }
+  }
+  return short_matches >= telling_matches;
+}
+
+}  // namespace
+
+std::string name_of(const Field& field) {
+  return fmt::format("{}.{}", field.containing_type()->name(), field.name());
+}
+
+bool holds_digests(const Field& field) {
+  static const std::set<std::string> codes{"BatchQuestion.boundaries", "BatchQuestion.exponents",
+                                           "BatchAnswer.corrections"};
+  return field.cpp_type() == Field::CPPTYPE_STRING && !codes.contains(name_of(field));
+}
+
+void Audit::inspect(const wire::PeerEnvelope& envelope) {
+  walk(envelope, envelope.ByteSizeLong());
+  if (const peer::Request& request = envelope.round().request(); request.question().has_batch()) {
+    const peer::BatchQuestion& question = request.question().batch();
+    batches_[request.nonce()] = {question.keys_size(), question.exponents().size()};
+    inspect_boundaries(question);
+  }
+  if (envelope.round().response().answer().has_batch()) {
+    inspect_corrections(envelope.round().response());
+  }
+}
+
+void Audit::walk(const Message& message, std::size_t envelope_bytes) {
+  const auto& reflection = *message.GetReflection();
+  expect(reflection.GetUnknownFields(message).empty(), message.GetTypeName(), "a field outside the schema");
+  std::vector<const Field*> fields;
+  reflection.ListFields(message, &fields);
+  for (const Field* field : fields) {
+    const std::string name = name_of(*field);
+    ++seen_[name];
+    largest_bytes_[name] = std::max(largest_bytes_[name], envelope_bytes);
+    if (field->is_repeated()) {
+      inspect_list(message, *field);
+    }
+    for (int index = 0; index < (field->is_repeated() ? reflection.FieldSize(message, field) : 1); ++index) {
+      if (field->cpp_type() != Field::CPPTYPE_MESSAGE) {
+        inspect_scalar(message, *field, index);
+      } else if (field->is_repeated()) {
+        walk(reflection.GetRepeatedMessage(message, field, index), envelope_bytes);
+      } else {
+        walk(reflection.GetMessage(message, field), envelope_bytes);
+      }
+    }
+  }
+}
+
+void Audit::inspect_list(const Message& message, const Field& field) {
+  const std::string name = name_of(field);
+  const auto bound = bounds_.find(name);
+  const std::size_t size = message.GetReflection()->FieldSize(message, &field);
+  expect(bound != bounds_.end() && size <= bound->second, name, "more entries than ties and outages explain");
+  if (field.cpp_type() == Field::CPPTYPE_FLOAT) {
+    std::set<float> matches;
+    for (const float value : message.GetReflection()->GetRepeatedFieldRef<float>(message, &field)) {
+      if (marks_.has_value(value, 0)) {
+        matches.insert(std::abs(value));
+      }
+    }
+    expect(matches.size() < telling_matches, name, "a marked value");
+  }
+}
+
+void Audit::inspect_scalar(const Message& message, const Field& field, int index) {
+  using Reflection = google::protobuf::Reflection;
+  const auto get = [&](auto single, auto repeated) {
+    const Reflection& reflection = *message.GetReflection();
+    return field.is_repeated() ? (reflection.*repeated)(message, &field, index) : (reflection.*single)(message, &field);
+  };
+  const std::string name = name_of(field);
+  bool marked = false;
+  switch (field.cpp_type()) {
+    case Field::CPPTYPE_INT32:
+      marked = marks_.has_integer(get(&Reflection::GetInt32, &Reflection::GetRepeatedInt32));
+      break;
+    case Field::CPPTYPE_UINT32:
+      marked = marks_.has_integer(get(&Reflection::GetUInt32, &Reflection::GetRepeatedUInt32));
+      break;
+    case Field::CPPTYPE_ENUM:
+      marked = marks_.has_integer(get(&Reflection::GetEnumValue, &Reflection::GetRepeatedEnumValue));
+      break;
+    case Field::CPPTYPE_INT64:
+      // These are times, and a clock passes through every integer.
+      marked =
+          !name.ends_with("_us") && is_marked_word(marks_, get(&Reflection::GetInt64, &Reflection::GetRepeatedInt64));
+      break;
+    case Field::CPPTYPE_UINT64: {
+      const std::uint64_t word = get(&Reflection::GetUInt64, &Reflection::GetRepeatedUInt64);
+      const auto bytes = std::bit_cast<std::array<char, 8>>(word);
+      std::string text(bytes.begin(), bytes.end());
+      text.append(bytes.rbegin(), bytes.rend());
+      marked = is_marked_word(marks_, word) || text.find(marked_name) != std::string::npos;
+      break;
+    }
+    case Field::CPPTYPE_DOUBLE:
+      // A survey may give a unit's PMAX, and the load of a piece that has one load.
+      marked = field.containing_type() != peer::PieceSurvey::descriptor() &&
+               marks_.has_value(get(&Reflection::GetDouble, &Reflection::GetRepeatedDouble), rounding);
+      break;
+    case Field::CPPTYPE_FLOAT:
+      marked = !field.is_repeated() && marks_.has_value(message.GetReflection()->GetFloat(message, &field), 0);
+      break;
+    case Field::CPPTYPE_STRING:
+      if (holds_digests(field)) {
+        inspect_digest(name, get(&Reflection::GetString, &Reflection::GetRepeatedString));
+      }
+      break;
+    default:
+      break;
+  }
+  expect(!marked, name, "a marked value");
+}
+
+void Audit::inspect_digest(const std::string& field, std::string_view bytes) {
+  if (digests_.emplace(bytes).second) {
+    expect(Digest::from_bytes(bytes).has_value(), field, "bytes that are no digest");
+    expect(!holds_mark(marks_, bytes), field, "a marked value");
+  }
+}
+
+// A code that packs again to the same bytes has no spare bit in which something else could ride.
+void Audit::inspect_boundaries(const peer::BatchQuestion& question) {
+  const std::string& exponents = question.exponents();
+  const auto is_precision = [](char bits) { return bits >= 10 && bits <= 46; };
+  expect(exponents.size() <= halves_ && std::ranges::all_of(exponents, is_precision), "BatchQuestion.exponents",
+         "bytes that are not one precision for each X-node");
+  const solver::VoltageGrid grid(exponents);
+  for (const std::string& bytes : question.boundaries()) {
+    const std::vector<double> boundary = grid.unpack(bytes);
+    expect(grid.pack(boundary) == bytes, "BatchQuestion.boundaries", "bytes that are not X-node voltages");
+    for (std::size_t row = 0; row + 1 < boundary.size(); ++row) {
+      const double steps = std::ldexp(boundary[row], exponents[row / 2]);
+      expect(!marks_.has_integer(std::llround(steps)), "BatchQuestion.boundaries", "a marked value");
+    }
+  }
+}
+
+void Audit::inspect_corrections(const peer::Response& response) {
+  const std::string& bytes = response.answer().batch().corrections();
+  const auto shape = batches_.find(response.nonce());
+  expect(shape != batches_.end(), "Answer.batch", "an answer to no question");
+  if (shape == batches_.end()) {
+    return;
+  }
+  solver::BitReader reader(bytes);
+  solver::BitWriter writer;
+  std::vector<std::int64_t> flows(2 * shape->second.x_nodes);
+  for (int outage = 0; outage < shape->second.outages; ++outage) {
+    reader.get_run(flows);
+    writer.put_run(flows);
+    expect(std::ranges::none_of(flows, [&](std::int64_t flow) { return marks_.has_integer(flow); }),
+           "BatchAnswer.corrections", "a marked value");
+  }
+  expect(writer.finish() == bytes, "BatchAnswer.corrections", "bytes that are not tie flows");
+}
+
+void Audit::expect(bool holds, std::string_view field, std::string_view problem) {
+  if (!holds) {
+    findings_.insert(fmt::format("{}: {}", field, problem));
+  }
+}
+
+}  // namespace tieline::privacy

@@ -1,0 +1,144 @@
+#include "privacy/audit/marks.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "grid/split.hpp"
+#include "solver/area/disjoint_sets.hpp"
+
+namespace tieline::privacy {
+namespace {
+
+// Few distinct values, so that a computed one rarely matches any of them even in single precision.
+constexpr double rungs_per_octave = 8;
+constexpr double first_rung = 1.012345678901234;
+constexpr double base_mva = 100;
+
+bool splits(const grid::Grid& grid, const grid::Outage& outage) {
+  const int bus_count = static_cast<int>(grid.buses.size());
+  solver::DisjointSets sets(bus_count);
+  for (int index = 0; index < std::ssize(grid.branches); ++index) {
+    const grid::Branch& branch = grid.branches[index];
+    if (branch.circuit.in_service && std::ranges::count(outage.branches, index) == 0) {
+      sets.join(branch.from, branch.to);
+    }
+  }
+  return std::ranges::any_of(grid.branches,
+                             [&](const auto& each) { return sets.find(each.from) != sets.find(each.to); });
+}
+
+}  // namespace
+
+std::int32_t Marks::plant_integer(std::int32_t integer) {
+  integers_.insert(integer);
+  return integer;
+}
+
+void Marks::plant_value(double& value) {
+  if (value == 0 || !std::isfinite(value)) {
+    return;
+  }
+  const double rung = std::round(rungs_per_octave * std::log2(std::abs(value) / first_rung));
+  const double mark = first_rung * std::exp2(rung / rungs_per_octave);
+  for (const double form : {mark, mark / base_mva}) {
+    values_.insert({form, static_cast<float>(form)});
+  }
+  value = std::copysign(mark, value);
+}
+
+bool Marks::has_integer(std::int64_t integer) const {
+  return integers_.contains(integer);
+}
+
+bool Marks::has_value(double value, double relative_tolerance) const {
+  const double size = std::abs(value);
+  const auto nearest = values_.lower_bound(size * (1 - relative_tolerance));
+  return (nearest != values_.end() && std::isfinite(size) && *nearest <= size * (1 + relative_tolerance)) ||
+         (size < 1e18 && size == std::floor(size) && has_integer(static_cast<std::int64_t>(size)));
+}
+
+MarkedStudy::MarkedStudy(int buses, int numbering) : first_row_(1'919'000'000 + numbering * 1'234'567) {
+  const synth::Options options{.areas = centers,
+                               .buses = buses,
+                               .ties = 12,
+                               .contingencies = 40,
+                               .snapshots = snapshots,
+                               .collapse_share = 0.1,
+                               .multi_element_share = 0.1};
+  study_ = synth::make_study(options);
+  for (int number = 1; number <= snapshots; ++number) {
+    mark(snapshots_[number] = synth::make_snapshot(study_, options, number));
+  }
+  mark_whole(1'717'000'000 + numbering * 1'234'567);
+  split();
+}
+
+void MarkedStudy::drop_splitting_outages() {
+  for (const auto& [number, snapshot] : snapshots_) {
+    const grid::Grid grid = grid::with_snapshot(study_.grid, snapshot);
+    std::erase_if(study_.outages, [&](const grid::Outage& outage) { return splits(grid, outage); });
+  }
+  split();
+}
+
+grid::Snapshot MarkedStudy::readings(CenterId center, int number) const {
+  return grid::split_snapshot(study_.grid, snapshot(number), parts_.at(center).grid);
+}
+
+bool MarkedStudy::is_interior(const grid::Branch& branch) const {
+  return study_.grid.buses[branch.from].area == study_.grid.buses[branch.to].area;
+}
+
+void MarkedStudy::mark_whole(std::int32_t first_number) {
+  for (grid::Bus& bus : study_.grid.buses) {
+    bus.number = marks_.plant_integer(first_number + static_cast<std::int32_t>(bus.number));
+    marks_.plant_value(bus.pd_mw);
+    marks_.plant_value(bus.qd_mvar);
+  }
+  for (grid::Generator& unit : study_.grid.generators) {
+    marks_.plant_value(unit.pg_mw);
+    marks_.plant_value(unit.pmax_mw);
+  }
+  for (grid::Branch& branch : study_.grid.branches) {
+    grid::Circuit& circuit = branch.circuit;
+    for (double* value : {&circuit.r_pu, &circuit.x_pu, &circuit.b_pu, &circuit.ratings.a_mva, &circuit.ratings.b_mva,
+                          &circuit.ratings.c_mva}) {
+      if (is_interior(branch)) {
+        marks_.plant_value(*value);
+      }
+    }
+  }
+  for (grid::Outage& outage : study_.outages) {
+    outage.id = fmt::format("{}-{}", marked_name, outage.id);
+  }
+}
+
+void MarkedStudy::mark(grid::Snapshot& snapshot) {
+  for (grid::Reading& reading : snapshot.readings) {
+    if (reading.field == grid::Field::bus_pd || reading.field == grid::Field::bus_qd ||
+        reading.field == grid::Field::gen_pg) {
+      marks_.plant_value(reading.value);
+    }
+  }
+}
+
+void MarkedStudy::split() {
+  const auto renumber = [&](auto& elements) {
+    for (auto& each : elements) {
+      each.element = marks_.plant_integer(first_row_ + each.element);
+    }
+  };
+  models_ = parts_ = grid::split(study_.grid, study_.outages);
+  for (auto& [center, model] : models_) {
+    renumber(model.grid.generators);
+    renumber(model.grid.branches);
+    renumber(model.grid.ties);
+    for (std::size_t index = 0; index < model.outages.size(); ++index) {
+      model.outages[index].id = fmt::format("{}-{}", marked_name, index);
+    }
+  }
+}
+
+}  // namespace tieline::privacy

@@ -1,0 +1,155 @@
+#include "privacy/run.hpp"
+
+#include <algorithm>
+
+namespace tieline::privacy {
+namespace {
+
+using namespace std::chrono_literals;
+using simulation::Machine;
+
+constexpr std::uint32_t replicas = 3;
+constexpr CenterId odd_one{3};
+
+void scale_loads(grid::Snapshot& readings, double factor) {
+  for (grid::Reading& reading : readings.readings) {
+    reading.value *= reading.field == grid::Field::bus_pd ? factor : 1;
+  }
+}
+
+}  // namespace
+
+TappedRun::TappedRun(const MarkedStudy& study, std::uint64_t seed)
+    : study_(study),
+      audit_(study.marks(), PublicSizes::of(study.models(), replicas)),
+      federation_(seed, {.centers = MarkedStudy::centers, .replicas = replicas}) {
+  federation_.peers().tap([this](ReplicaId from, ReplicaId to, const wire::PeerEnvelope& envelope) {
+    if (from.center != to.center) {
+      audit_.inspect(traffic_.emplace_back(envelope));
+    }
+  });
+  federation_.world().conditions().between_centers = {10ms, 11ms};
+}
+
+void TappedRun::submit(CenterId center, const Edit& edit, Duration measured_ago) {
+  grid::Model model = study_.models().at(center);
+  grid::Snapshot readings = study_.readings(center, 1 + snapshot_ % MarkedStudy::snapshots);
+  if (edit) {
+    edit(model, readings);
+  }
+  federation_.add_model(center, model);
+  const std::string key = round::testing::center_key(center);
+  const SnapshotId id{static_cast<std::uint64_t>(snapshot_)};
+  const Blob submission = round::submission_blob(key, id, round::model_blob(key, model).digest,
+                                                 WallTime(snapshot_ * 30s) - measured_ago, snapshot_ == 1, readings);
+  const auto saved = std::make_shared<bool>(false);
+  federation_.replica({center, 0})->vault().submit(id, submission, [saved](store::Saved) { *saved = true; });
+  EXPECT_TRUE(federation_.world().run_until([&] { return *saved; }, 60s));
+}
+
+void TappedRun::submit_everywhere(const Edit& edit, Duration measured_ago) {
+  ++snapshot_;
+  for (const auto& [center, model] : study_.models()) {
+    center == odd_one ? submit(center, edit, measured_ago) : submit(center, {}, {});
+  }
+}
+
+void TappedRun::expect(peer::Reason refusal) {
+  const peer::Record record = federation_.outcome(snapshot_);
+  EXPECT_TRUE(refusal == peer::REASON_NONE ? record.has_published() : record.incomplete().reason() == refusal)
+      << "expected " << peer::Reason_Name(refusal) << " for " << snapshot_ << ": " << record.ShortDebugString();
+  federation_.world().run_for(1s);
+}
+
+void TappedRun::publish() {
+  submit_everywhere();
+  expect(peer::REASON_NONE);
+}
+
+void TappedRun::reverse_loads() {
+  submit_everywhere([](grid::Model& model, grid::Snapshot& readings) {
+    model.outages.clear();
+    scale_loads(readings, -0.01);
+  });
+  federation_.outcome(snapshot_);
+}
+
+void TappedRun::split_and_lose_reference() {
+  submit_everywhere([](grid::Model& model, grid::Snapshot& readings) {
+    std::erase_if(readings.readings, [](const auto& each) { return each.field == grid::Field::branch_status; });
+    for (grid::HalfTie& tie : model.grid.ties) {
+      tie.circuit.in_service = false;
+    }
+  });
+  expect(peer::REASON_NONE);
+
+  submit_everywhere([](grid::Model& model, grid::Snapshot&) {
+    model.grid.buses[model.grid.ties.front().bus].type = grid::BusType::isolated;
+  });
+  expect(peer::REASON_NONE);
+
+  ++snapshot_;
+  const Edit demote = [](grid::Model& model, grid::Snapshot&) {
+    for (grid::Bus& bus : model.grid.buses) {
+      bus.type = bus.type == grid::BusType::reference ? grid::BusType::pv : bus.type;
+    }
+  };
+  for (const auto& [center, model] : study_.models()) {
+    submit(center, demote, {});
+  }
+  expect(peer::REASON_NONE);
+}
+
+void TappedRun::refuse() {
+  submit_everywhere([](grid::Model& model, grid::Snapshot&) { model.grid.ties.front().base_kv *= 2; });
+  expect(peer::REASON_TIE_DISAGREEMENT);
+  submit_everywhere({}, 31s);
+  expect(peer::REASON_MEASUREMENTS_APART);
+  submit_everywhere([](grid::Model&, grid::Snapshot& readings) { scale_loads(readings, 30); });
+  EXPECT_TRUE(federation_.outcome(snapshot_).has_incomplete());
+
+  ++snapshot_;
+  submit(odd_one, {}, {});
+  expect(peer::REASON_LATE);
+
+  submit_everywhere();
+  federation_.cut_off(odd_one);
+  expect(peer::REASON_UNREACHABLE);
+  federation_.world().heal();
+
+  ++snapshot_;
+  publish();
+  snapshot_ -= 2;
+  submit_everywhere();
+  expect(peer::REASON_SUPERSEDED);
+  ++snapshot_;
+}
+
+void TappedRun::survive_faults() {
+  simulation::World& world = federation_.world();
+  world.conditions().loss = world.conditions().duplication = 0.02;
+  for (std::uint32_t index = 0; index < replicas; ++index) {
+    submit_everywhere();
+    world.run_for(world.random().between(0ms, 500ms));
+    for (const auto& [center, model] : study_.models()) {
+      federation_.lose_disk({center, index});
+    }
+    EXPECT_NE(federation_.outcome(snapshot_).kind_case(), peer::Record::KIND_NOT_SET);
+    for (const auto& [center, model] : study_.models()) {
+      federation_.machine({center, index}).start();
+    }
+    EXPECT_TRUE(federation_.await_ready(120s));
+  }
+  submit_everywhere();
+  world.run_for(300ms);
+  for (const auto action : {&Machine::crash, &Machine::start}) {
+    for (const auto& [center, model] : study_.models()) {
+      federation_.each_replica_of(center, action);
+    }
+  }
+  EXPECT_TRUE(federation_.await_ready(120s));
+  world.conditions().loss = 0;
+  publish();
+}
+
+}  // namespace tieline::privacy

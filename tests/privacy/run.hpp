@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "privacy/audit/audit.hpp"
+#include "round/federation.hpp"
+
+namespace tieline::privacy {
+
+/// Simulated production replicas that solve a marked study, with all that crosses between centers kept and audited.
+/// An outcome that is not the one described fails the running test.
+class TappedRun {
+ public:
+  TappedRun(const MarkedStudy& study, std::uint64_t seed);
+
+  [[nodiscard]] const Audit& audit() const { return audit_; }
+  [[nodiscard]] const std::vector<wire::PeerEnvelope>& traffic() const { return traffic_; }
+
+  void publish();
+  /// One center's loads become generation. The outcome does not matter.
+  void reverse_loads();
+  /// Publishes with one center an island, with a tie to a dead bus, and with no reference bus.
+  void split_and_lose_reference();
+  /// Provokes a refusal of every kind.
+  void refuse();
+  /// Crashes, lost disks and a power cut, mid-solve and on a lossy network.
+  void survive_faults();
+
+ private:
+  using Edit = std::function<void(grid::Model&, grid::Snapshot&)>;
+
+  /// Submits the next snapshot everywhere. `edit` changes what one center sends.
+  void submit_everywhere(const Edit& edit = {}, Duration measured_ago = {});
+  void submit(CenterId center, const Edit& edit, Duration measured_ago);
+  void expect(peer::Reason refusal);
+
+  const MarkedStudy& study_;
+  Audit audit_;
+  std::vector<wire::PeerEnvelope> traffic_;
+  round::testing::Federation federation_;
+  int snapshot_ = 0;
+};
+
+}  // namespace tieline::privacy

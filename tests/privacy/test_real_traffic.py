@@ -1,0 +1,58 @@
+"""The privacy audit on nine real processes, over mutual TLS."""
+
+import shutil
+from pathlib import Path
+
+from harness.federation import Program, now, split
+
+BIN = Path(__file__).resolve().parents[2] / "build/bin"
+MARKED_STUDY = Program(BIN / "marked_study")
+
+
+def state(federation, snapshot, number, turn=0):
+    files = federation.snapshot_files(number)
+    return federation.publish(snapshot, files, federation.one_per_center(turn)).outcome["state"]
+
+
+def solve_through_faults(federation):
+    assert state(federation, 1, 1) == "published"
+    assert state(federation, 2, 3) == "published"  # The last center is an island.
+
+    lost = federation.one_per_center(2)
+    for replica in lost:
+        federation.kill(replica)
+        shutil.rmtree(replica.data_dir)
+    assert state(federation, 3, 2) == "published"
+    federation.restart(lost)
+
+    *present, absent = federation.centers.values()
+    for replica in absent:
+        federation.kill(replica)
+    for first, *_ in present:
+        first.submit(4, now(), federation.snapshot_files(1)[first.center])
+    assert present[0][0].outcome(4)["state"] == "incomplete"
+    federation.restart(absent)
+    assert state(federation, 5, 1, turn=2) == "published"
+
+
+def test_nothing_marked_crosses_between_real_centers(tmp_path, monkeypatch):
+    recording = tmp_path / "recording"
+    monkeypatch.setenv("TIELINE_RECORDING", str(recording))
+    MARKED_STUDY.succeed("write", tmp_path / "study")
+    program = Program(BIN / "recording_tieline")
+    with split(program, tmp_path / "study", tmp_path / "federation", "--deadline", 10).running() as federation:
+        solve_through_faults(federation)
+
+    audit = MARKED_STUDY.run("audit", recording)
+    assert audit.returncode == 0, audit.stderr
+    seen = {line.split()[0] for line in audit.stdout.splitlines()}
+    assert seen >= {
+        "Announcement.submission",
+        "BatchAnswer.corrections",
+        "Entries.records",
+        "Equivalent.jacobian",
+        "Incomplete.missing_centers",
+        "NewtonQuestion.outage",
+        "PieceSurvey.load_mw",
+        "Published.areas",
+    }
