@@ -3,6 +3,7 @@
 #   make build     the program, at build/bin/tieline
 #   make demo      14 centers on this machine; pass options with DEMO='...'
 #   make test      every test
+#   make planted-bugs  shows, in a scratch copy, that the checks catch bugs; name some with BUGS='...'
 #   make lint      formatting, static analysis and types; `make format` mends the formatting
 #   make package   a bundle in dist/ that runs on a bare Debian 12
 
@@ -16,7 +17,7 @@ CPP_FILES = $(shell find $(wildcard src tests bench experiments) -name '*.cpp' -
 
 configure = cmake -S . -B build -G Ninja --log-level=WARNING -DBUILD_TESTING=$(1) $(CMAKE_FLAGS)
 
-.PHONY: build demo test lint format package clean everything
+.PHONY: build demo test planted-bugs lint format package clean everything
 .NOTPARALLEL:
 
 build:
@@ -35,6 +36,10 @@ everything:
 test: everything
 	ctest --test-dir build --parallel $(JOBS) --output-on-failure --no-tests=error --progress
 	$(PYTHON) -m pytest
+
+planted-bugs:
+	@scripts/install-packages build test
+	$(PYTHON) tests/planted/plant.py --jobs $(JOBS) $(BUGS)
 
 # clang-tidy needs the generated headers, and so the build.
 lint: everything .venv/installed

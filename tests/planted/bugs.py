@@ -1,0 +1,180 @@
+"""Bugs to plant, each with the checks that must catch it."""
+
+from __future__ import annotations
+
+import re
+import sys
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Check:
+    family: str
+    targets: tuple[str, ...]
+    command: tuple[str, ...]
+    """Run at the root of the tree. It must pass there without the bug."""
+    alarm: str
+    """In its output when it has found something, and not when it merely could not run."""
+
+    @property
+    def name(self) -> str:
+        return f"{self.family}: {self.command[-1].removeprefix('--gtest_filter=')}"
+
+
+@dataclass(frozen=True)
+class Bug:
+    name: str
+    file: str
+    sound: str
+    """Code that occurs once in the file. Spacing and line breaks do not matter."""
+    faulty: str
+    checks: tuple[Check, ...]
+
+    def plant(self, text: str) -> str:
+        pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", self.sound)))
+        planted, count = re.subn(pattern, lambda _: self.faulty, text)
+        if count != 1:
+            raise ValueError(f"{self.name}: {self.file} has `{self.sound}` {count} times; update {__file__}")
+        return planted
+
+
+def gtest(family: str, program: str, tests: str) -> Check:
+    command = (f"build/bin/{program}_test", "--gtest_fail_fast", f"--gtest_filter={tests}")
+    return Check(family, (f"{program}_test",), command, r": Failure\n")
+
+
+def simulator(program: str, tests: str) -> Check:
+    return gtest("simulator", program, tests)
+
+
+def spin(test: str) -> Check:
+    command = ("ctest", "--test-dir", "build", "--output-on-failure", "--no-tests=error", "-R", test)
+    return Check("model check", (), command, "assertion violated")
+
+
+def pytest(family: str, targets: tuple[str, ...], tests: str, alarm: str) -> Check:
+    return Check(family, targets, (sys.executable, "-m", "pytest", "-x", "-q", tests), alarm)
+
+
+def audit(tests: str) -> Check:
+    return gtest("privacy audit", "privacy", tests)
+
+
+REAL_AUDIT = pytest("privacy audit", ("recording_tieline", "marked_study"), "tests/privacy", "a marked")
+
+BUGS = (
+    Bug(
+        "skipped-pin-check",
+        "src/round/pin.cpp",
+        "left.pin() == right.pin()",
+        "true",
+        (simulator("round", "Round.*"),),
+    ),
+    Bug(
+        "skipped-stamp-check",
+        "src/round/pin.hpp",
+        "!same(expected, received->message.common().stamp())",
+        "expected.base().empty() != received->message.common().stamp().base().empty()",
+        (simulator("round", "Round.*"),),
+    ),
+    Bug(
+        "ledger-vote-before-sync",
+        "src/ledger/acceptor.cpp",
+        "context.log.sync([&context, to, reply = std::move(reply)] { context.send(to, reply); });",
+        "context.log.sync(); context.send(to, std::move(reply));",
+        (simulator("ledger", "Storm.KeepsEveryPromise"),),
+    ),
+    Bug(
+        "store-acknowledges-before-sync",
+        "src/store/server.cpp",
+        "rows_.flush(synced);",
+        "rows_.flush([](bool) {}); synced(true);",
+        (simulator("store", "SeededFaults.ThreeReplicas"),),
+    ),
+    Bug(
+        "skipped-fsync-of-blob",
+        "src/store/blob_files.cpp",
+        "&& file.sync()",
+        "",
+        (gtest("real disk", "store", "Real*"),),
+    ),
+    Bug(
+        "skipped-fsync-of-folder",
+        "src/store/blob_files.cpp",
+        "file.sync() && sync_path(path.parent_path())",
+        "file.sync()",
+        (gtest("real disk", "store", "Real*"),),
+    ),
+    Bug(
+        "skipped-fsync-of-rows",
+        "src/store/database.cpp",
+        "synchronous = FULL",
+        "synchronous = NORMAL",
+        (gtest("real disk", "store", "Real*"),),
+    ),
+    Bug(
+        "model-skips-fsync",
+        "spec/ledger.pml",
+        "#ifdef WITHOUT_SYNCED_ACCEPT",
+        "#if 1",
+        (spin("LedgerModel.OrdinaryAndCold"),),
+    ),
+    Bug(
+        "ledger-vote-before-catching-up",
+        "src/ledger/acceptor.cpp",
+        "!ballot.cold() && !context.seated()",
+        "false",
+        (simulator("ledger", "Storm.KeepsEveryPromise"),),
+    ),
+    Bug(
+        "store-vote-before-catching-up",
+        "src/store/server.cpp",
+        "if (!context_.healthy)",
+        "if (false)",
+        (simulator("store", "Race*:Recovery.*"),),
+    ),
+    Bug(
+        "model-votes-before-catching-up",
+        "spec/ledger.pml",
+        "(IS_COLD(b) || HAS(seated, r))",
+        "true",
+        (spin("LedgerModel.TwoOrdinaryBallots"),),
+    ),
+    Bug(
+        "stale-latest",
+        "src/node/desk_horizon.cpp",
+        "offer(newest ? newest->slot : 0,",
+        "[&](auto answer) { answer(std::optional<ledger::Slot>(newest ? newest->slot : 0)); }(",
+        (simulator("api", "DeskTest.*"),),
+    ),
+    Bug(
+        "leaked-bus-number",
+        "src/solver/area_solver.cpp",
+        "half.set_from_end(tie.from_end);",
+        "half.set_from_end(tie.from_end);"
+        "if (half.breaker() == peer::Half::OPEN) { half.set_piece(grid_->buses[tie.bus].number); }",
+        (audit("Traffic.*"), REAL_AUDIT),
+    ),
+    Bug(
+        "leaked-bus-number-scrambled",
+        "src/solver/area_solver.cpp",
+        "half.set_from_end(tie.from_end);",
+        "half.set_from_end(tie.from_end);"
+        "if (half.breaker() == peer::Half::OPEN) { half.set_piece(grid_->buses[tie.bus].number % 7); }",
+        (audit("Traffic.*"),),
+    ),
+    Bug(
+        "loads-disclosed-without-a-split",
+        "src/solver/newton/islands.cpp",
+        "if (!has_reference ||",
+        "if (true || !has_reference ||",
+        (audit("Traffic.*"),),
+    ),
+    Bug(
+        "unsalted-outage-keys",
+        "src/round/library.cpp",
+        'Digest::keyed(center_key, "outage " + outage.id)',
+        'Digest::keyed(center_key.substr(0, 0), "outage " + outage.id)',
+        (audit("Traffic.*"),),
+    ),
+)
