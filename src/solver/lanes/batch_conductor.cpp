@@ -259,7 +259,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     for (int index = 0; index < count(); ++index) {
       Attempt& attempt = *attempts_[index];
       const double mismatch = worst_mismatch(mismatches[index], index);
-      if (!attempt.failed && mismatch < tie_tolerance_pu && *attempt.own.residual_pu < interior_tolerance_pu) {
+      if (!attempt.failed && mismatch < tie_tolerance_pu) {
         finished.push_back(step.finished.outages_size());
         finish(attempt, mismatch, step);
         owner_->memory.keep(attempt.outage, owner_->ties, {corrections[index], corrections[index] + rows_});

@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
-#include <map>
 #include <utility>
+
+#include "solver/lanes/overlay.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -12,48 +13,6 @@ namespace {
 constexpr int most_iterations = 40;
 /// A case has failed when its residual has not fallen for this many iterations.
 constexpr int patience = 6;
-
-/// The buses whose generation or load some case changes.
-std::vector<int> patched_buses(const LaneArea& area, std::span<LaneCase* const> cases) {
-  std::vector<int> buses;
-  for (const LaneCase* each : cases) {
-    for (const Node bus : each->change.dark) {
-      buses.push_back(area.position_of(bus));
-    }
-    for (const int unit : each->change.units) {
-      buses.push_back(area.position_of(area.base->network.units[unit].bus));
-    }
-  }
-  std::ranges::sort(buses);
-  buses.erase(std::unique(buses.begin(), buses.end()), buses.end());
-  return buses;
-}
-
-std::vector<EquationLanes::Breaker> breakers_of(const LaneArea& area, std::span<LaneCase* const> cases) {
-  PerLane<double> closed{};
-  closed.fill(1);
-  std::map<int, PerLane<double>, std::greater<>> by_link{{-1, closed}};
-  for (std::size_t lane = 0; lane < cases.size(); ++lane) {
-    for (const int line : cases[lane]->cut_lines) {
-      const auto links = area.tables.links[std::ranges::min(area.ends_of({&line, 1}))];
-      const auto link = &*std::ranges::find(links, line, &Tables::Link::line) - area.tables.links.entries.data();
-      by_link.try_emplace(static_cast<int>(link), closed).first->second[lane] = 0;
-    }
-  }
-  std::vector<EquationLanes::Breaker> breakers;
-  breakers.reserve(by_link.size());
-  for (const auto& [link, lanes] : by_link) {
-    breakers.push_back({link, lanes});
-  }
-  return breakers;
-}
-
-/// The generation that a lost unit takes with it. A regulating plant's Q is the correction's concern.
-Complex output_of(const Network& network, int index, double slack) {
-  const Unit& unit = network.units[index];
-  const double q = network.buses[unit.bus].plant.regulates ? 0 : unit.scheduled.imag();
-  return unit.running ? Complex(unit.scheduled.real() + unit.move(slack), q) : 0;
-}
 
 class Group {
  public:
@@ -66,19 +25,12 @@ class Group {
         width_(width_for(cases.size())),
         kernels_(kernels_for(width_)),
         rows_(static_cast<int>(area.base_flows_pu.size())),
-        patched_(patched_buses(area, cases)),
         voltages_(std::make_shared<Voltages>(tables_, width_)),
-        equations_(tables_, width_, static_cast<int>(patched_.size())),
+        equations_(overlay(area, cases)),
         linear_(tables_, width_),
         boundary_(rows_ + 1, width_) {
-    for (int patch = 0; patch < std::ssize(patched_); ++patch) {
-      equations_.patch_of[patched_[patch]] = patch;
-    }
-    equations_.breakers = breakers_of(area, cases);
-    equations_.in_base_mode.fill(1);
     for (int lane = 0; lane < count(); ++lane) {
       cases_[lane]->residual_pu.reset();
-      cases_[lane]->correction.mark(equations_, lane, 0);
       moving_[lane] = 1;
     }
     best_.fill(std::numeric_limits<double>::infinity());
@@ -89,7 +41,7 @@ class Group {
     std::vector<Side> sides = from_base ? start_at_base() : resume();
     for (; std::ranges::count(moving_, 1.0F) > 0; ++iteration_) {
       choose_step(std::exchange(sides, {}));
-      write_patches();
+      write_patches(area_, cases_, equations_);
       found_.clear();
       judge(kernels_.sweep(tables_, moving_, from_base && iteration_ == 0, *voltages_, equations_, linear_, found_));
     }
@@ -112,17 +64,7 @@ class Group {
       std::fill_n(&voltages_->regulators(plant, 1, 0), width_, tables_.regulators[plant].base_output);
     }
     start_boundary();
-    std::vector<Side> sides;
-    for (int lane = 0; lane < count(); ++lane) {
-      for (const int unit : cases_[lane]->change.units) {
-        const Complex lost = output_of(area_.base->network, unit, area_.base->state.slack);
-        if (const int bus = area_.position_of(area_.base->network.units[unit].bus); !cases_[lane]->is_dark(bus)) {
-          sides.push_back({bus, 0, lane, static_cast<float>(-lost.real())});
-          sides.push_back({bus, 1, lane, static_cast<float>(-lost.imag())});
-        }
-      }
-    }
-    return sides;
+    return lost_generation(area_, cases_);
   }
 
   std::vector<Side> resume() {
@@ -160,8 +102,7 @@ class Group {
       }
     }
     if (is_owner()) {
-      PerLane<double> unused{};
-      add_border_sides(unused);
+      add_border_sides({});
     }
   }
 
@@ -181,25 +122,6 @@ class Group {
     equations_.slacks[lane] = base.slack + boundary.back();
   }
 
-  void write_patches() {
-    const Network& network = area_.base->network;
-    equations_.patches.fill(0);
-    for (int patch = 0; patch < std::ssize(patched_); ++patch) {
-      std::fill_n(&equations_.patches(patch, 2, 0), width_, 1.0);
-    }
-    for (int lane = 0; lane < count(); ++lane) {
-      for (const int unit : cases_[lane]->change.units) {
-        const int patch = equations_.patch_of[area_.position_of(network.units[unit].bus)];
-        const Complex lost = output_of(network, unit, equations_.slacks[lane]);
-        equations_.patches(patch, 0, lane) += lost.real();
-        equations_.patches(patch, 1, lane) += lost.imag();
-      }
-      for (const Node bus : cases_[lane]->change.dark) {
-        equations_.patches(equations_.patch_of[area_.position_of(bus)], 2, lane) = 0;
-      }
-    }
-  }
-
   void read_flows(int lane) {
     LaneCase& each = *cases_[lane];
     const auto phasor = [lane](const LaneArray<double, 2>& array, int tie) {
@@ -216,7 +138,8 @@ class Group {
   }
 
   /// An owner's X-nodes have equations too: its flows must cancel those of its surroundings.
-  void add_border_sides(PerLane<double>& worst) {
+  /// Gives the worse of their residuals and `worst`.
+  PerLane<double> add_border_sides(PerLane<double> worst) {
     Matrix outside(rows_, width_);
     multiply_add(outside.view(), 1, model_.surroundings()->jacobian.view(), boundary_.view());
     for (int lane = 0; lane < count(); ++lane) {
@@ -229,6 +152,7 @@ class Group {
         }
       }
     }
+    return worst;
   }
 
   void judge(PerLane<double> worst) {
@@ -238,7 +162,7 @@ class Group {
       }
     }
     if (is_owner()) {
-      add_border_sides(worst);
+      worst = add_border_sides(worst);
     }
     for (int lane = 0; lane < count(); ++lane) {
       if (moving_[lane] == 0) {
@@ -250,7 +174,7 @@ class Group {
         best_[lane] = residual;
         best_at_[lane] = iteration_;
       }
-      if (residual < each.tolerance_pu && encodable(each.flow_changes_pu)) {
+      if (residual < interior_tolerance_pu && encodable(each.flow_changes_pu)) {
         each.residual_pu = residual;
       }
       if (each.residual_pu || !std::isfinite(residual) || iteration_ == most_iterations ||
@@ -264,7 +188,11 @@ class Group {
 
   void choose_step(std::vector<Side> sides) {
     model_.add_step(std::move(sides), linear_);
-    correct_step();
+    // The first step has looked ahead for limits. A second that only mends its curvature rarely meets a new one.
+    const auto needs_correction = [](const LaneCase* each) { return !each->correction.empty(); };
+    if (iteration_ != 1 || std::ranges::any_of(cases_, needs_correction)) {
+      correct_step(model_, cases_, moving_, *voltages_, equations_, linear_);
+    }
     // The first steps carry the outage itself, and say little about the slow error that is left after them.
     const int first_mixed = is_owner() ? 2 : 4;
     if (iteration_ >= first_mixed - 1) {
@@ -275,43 +203,6 @@ class Group {
         move_boundary(lane);
       }
     }
-  }
-
-  void correct_step() {
-    model_.probe(voltages_.get(), linear_);
-    const PerLane<double> beyond = kernels_.overreach(tables_, equations_, linear_);
-    std::vector<int> corrected;
-    for (int lane = 0; lane < count(); ++lane) {
-      Correction& correction = cases_[lane]->correction;
-      if (moving_[lane] != 0 && (!correction.empty() || beyond[lane] > Correction::switch_margin_pu)) {
-        correction.mark(equations_, lane, 1);
-        correction.begin(*voltages_, linear_, lane);
-        corrected.push_back(lane);
-      }
-    }
-    if (corrected.empty()) {
-      return;
-    }
-
-    // The lanes go in step, so that the responses they lack are computed together.
-    for (std::vector<int> unsettled = corrected; !unsettled.empty();) {
-      std::vector<Row> wanted;
-      for (const int lane : unsettled) {
-        cases_[lane]->correction.list_wanted(wanted);
-      }
-      const std::vector<const float*> found = model_.responses(wanted);
-      std::span<const float* const> responses = found;
-      for (const int lane : unsettled) {
-        cases_[lane]->correction.take(responses);
-      }
-      std::erase_if(unsettled, [this](int lane) { return cases_[lane]->correction.solve(); });
-    }
-    std::vector<Side> sides;
-    for (const int lane : corrected) {
-      cases_[lane]->correction.finish(lane, sides);
-      cases_[lane]->correction.mark(equations_, lane, 0);
-    }
-    model_.add_step(std::move(sides), linear_);
   }
 
   void accelerate() {
@@ -357,24 +248,9 @@ class Group {
     }
     for (const Excess& excess : found_) {
       if (excess.lane < count() && cases_[excess.lane]->residual_pu) {
-        add_violation(excess, *cases_[excess.lane]);
+        cases_[excess.lane]->note(area_, excess);
       }
     }
-  }
-
-  void add_violation(const Excess& excess, LaneCase& each) const {
-    const BaseSolution& base = *area_.base;
-    const bool is_flow = excess.kind == center::VIOLATION_KIND_FLOW;
-    const Node bus = is_flow ? base.network.lines[excess.index].from : base.factors.pattern().node_at(excess.index);
-    const double value = std::sqrt(excess.squared);
-    if (each.is_dark(area_.position_of(bus))) {
-      return;
-    }
-    if (excess.kind == center::VIOLATION_KIND_LOW_VOLTAGE &&
-        !(value > deepest_sag * base.state.vm[bus] && value < base.thresholds.vm_low[bus])) {
-      each.residual_pu.reset();
-    }
-    each.violations.push_back({excess.kind, is_flow ? excess.index : bus, value});
   }
 
   const LaneArea& area_;
@@ -385,7 +261,6 @@ class Group {
   int width_;
   const Kernels& kernels_;
   int rows_;  ///< Of a boundary, without the slack's.
-  std::vector<int> patched_;
   std::shared_ptr<Voltages> voltages_;
   EquationLanes equations_;
   LinearLanes linear_;

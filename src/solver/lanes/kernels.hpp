@@ -36,6 +36,11 @@ class LaneArray {
   Value& operator()(int row, int part, int lane) { return values_[(row * Parts + part) * width_ + lane]; }
   Value operator()(int row, int part, int lane) const { return values_[(row * Parts + part) * width_ + lane]; }
   void fill(Value value) { std::fill_n(data(), size_, value); }
+  void fill_part(int part, Value value) {
+    for (std::size_t first = part * width_; first < size_; first += Parts * width_) {
+      std::fill_n(data() + first, width_, value);
+    }
+  }
 
   /// Copies each lane from some lane of another array.
   void gather(const PerLane<std::pair<const LaneArray*, int>>& sources) {

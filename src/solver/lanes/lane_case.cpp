@@ -1,6 +1,7 @@
 #include "solver/lanes/lane_case.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "solver/lanes/batches.hpp"
 
@@ -65,6 +66,21 @@ LaneCase::LaneCase(const LaneArea& area, const LinearModel& model, OutageKey out
   std::ranges::sort(dark);
   cut_lines_out(area, *this);
   alter_plants(area, *this);
+}
+
+void LaneCase::note(const LaneArea& area, const Excess& excess) {
+  const BaseSolution& base = *area.base;
+  const bool is_flow = excess.kind == center::VIOLATION_KIND_FLOW;
+  const Node bus = is_flow ? base.network.lines[excess.index].from : base.factors.pattern().node_at(excess.index);
+  const double value = std::sqrt(excess.squared);
+  if (is_dark(area.position_of(bus))) {
+    return;
+  }
+  if (excess.kind == center::VIOLATION_KIND_LOW_VOLTAGE &&
+      !(value > deepest_sag * base.state.vm[bus] && value < base.thresholds.vm_low[bus])) {
+    residual_pu.reset();
+  }
+  violations.push_back({excess.kind, is_flow ? excess.index : bus, value});
 }
 
 void LaneCase::record(const LaneArea& area, const VoltageGrid& grid, std::string packed, center::Detail& detail) const {

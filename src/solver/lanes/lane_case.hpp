@@ -24,6 +24,8 @@ struct LaneCase {
 
   [[nodiscard]] bool is_dark(int position) const { return !dark.empty() && std::ranges::binary_search(dark, position); }
 
+  /// Lists a violation, unless it is on a dark bus. A voltage that has sagged too far fails the case.
+  void note(const LaneArea& area, const Excess& excess);
   /// Adds the private side of a solved case to `detail`, given its packed boundary.
   void record(const LaneArea& area, const VoltageGrid& grid, std::string packed, center::Detail& detail) const;
 
@@ -40,8 +42,6 @@ struct LaneCase {
   /// For an owner: the group, and the lane in it, where its last solve ended.
   std::shared_ptr<const Voltages> last_group;
   int last_lane = 0;
-  /// An owner may stop early on an exchange that cannot be the last.
-  double tolerance_pu = interior_tolerance_pu;
 
   /// The worst residual at the end, unless the solve failed. The fields below go with it.
   std::optional<double> residual_pu;

@@ -82,24 +82,4 @@ std::shared_ptr<const OutageOwner> own_outages(std::shared_ptr<const LaneArea> a
                                  memory);
 }
 
-std::vector<std::vector<int>> plan_batches(const grid::Model& model) {
-  // A batch is one thread's job at the owner, and it ends in exchanges that fill few lanes at every area. Peers see its
-  // size, so that must not depend on the interior.
-  constexpr int size = 5 * most_lanes;
-
-  // Lost generation reaches every area and takes the most exchanges, then lost ties. They go first, and together.
-  std::vector<int> order(model.outages.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](int index) {
-    const grid::Outage& outage = model.outages[index];
-    return std::pair(outage.generators.empty(), outage.ties.empty());
-  });
-  std::vector<std::vector<int>> batches;
-  for (int first = 0; first < std::ssize(order); first += size) {
-    batches.emplace_back(order.begin() + first,
-                         order.begin() + std::min<std::ptrdiff_t>(first + size, std::ssize(order)));
-  }
-  return batches;
-}
-
 }  // namespace tieline::solver
