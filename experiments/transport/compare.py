@@ -1,6 +1,6 @@
 """Runs one split federation under several programs and environments in turn, and prints a line for each.
 
-    compare.py FEDERATION SNAPSHOTS 'LABEL [NAME=VALUE...] PROGRAM'...
+compare.py FEDERATION SNAPSHOTS 'LABEL [NAME=VALUE...] PROGRAM'...
 """
 
 import json

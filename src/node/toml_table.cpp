@@ -36,7 +36,8 @@ const toml::node& TomlTable::at(std::string_view key, toml::node_type type, std:
     refuse(key, "is missing");
   }
   const toml::node& value = table_->at(key);
-  if (value.type() != type && !(type == toml::node_type::floating_point && value.is_integer())) {
+  const bool fits = type == toml::node_type::floating_point ? value.is_number() : value.type() == type;
+  if (!fits) {
     refuse(key, fmt::format("must be {}", expected));
   }
   return value;
@@ -75,11 +76,11 @@ std::int64_t TomlTable::integer(std::string_view key, std::int64_t least, std::i
 }
 
 double TomlTable::number(std::string_view key, double least, double most) const {
-  const auto value = at(key, toml::node_type::floating_point, "a number").value<double>();
-  if (!value || std::isnan(*value) || *value < least || *value > most) {
+  const double value = at(key, toml::node_type::floating_point, "a number").value<double>().value_or(NAN);
+  if (std::isnan(value) || value < least || value > most) {
     refuse(key, fmt::format("must be from {} to {}", least, most));
   }
-  return *value;
+  return value;
 }
 
 std::filesystem::path TomlTable::path(std::string_view key) const {
