@@ -61,7 +61,7 @@ ways, which is 8,033,445 without their 52-byte headers: 0.2% more.
 
 - One connection per pair carries both directions. A heap profile put gRPC and TLS at about 10 MB for 41 peers, so a
   connection each way would have added some 0.4 GB to the federation.
-- With a ping every 5 s, 42 idle replicas used 0.23 cores, and 0.11 in a second without pings. The gap is now 10 s.
-- gRPC starts some 55 threads of its own on 32 cores, in every process. They stay asleep.
+- With a ping every 5 s, 42 idle replicas used 0.23 cores, and 0.11 in a second without pings. At 10 s they use 0.16.
+- gRPC starts 35 to 80 threads of its own on 32 cores, in every process. They stay asleep.
 - A server must trust all centers' authorities, so TLS alone accepts a certificate that center A issued in B's name.
   The listener therefore checks the signature again, against the named center's authority alone.
