@@ -82,12 +82,18 @@ def power(entry: dict[str, Any], end: str = "") -> complex:
 
 
 def checked_state(case: Case, areas: list[Any], rules: Rules) -> State:
+    state = lawful_state(case, areas, rules)
+    _check_reported_flows(state, areas)
+    return state
+
+
+def lawful_state(case: Case, areas: list[Any], rules: Rules) -> State:
+    """Needs only the `buses` and `generators` of each answer."""
     state = _join(case, areas)
     _check_topology(state)
     _check_balance(state)
     _check_voltage_control(state, rules)
     _check_slack(state, rules)
-    _check_reported_flows(state, areas)
     return state
 
 

@@ -1,0 +1,133 @@
+"""python3 -m history: see docs/guarantees.md."""
+
+from __future__ import annotations
+
+import argparse
+import os
+import random
+import shlex
+import signal
+import subprocess
+import sys
+import time
+import tomllib
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+from history import faults, machines
+from history.client import Node, read_nodes
+from history.record import FORMAT, Fault, Recorder, Run, now_s
+from history.workload import PATIENCE_S, Pace, Workload
+
+SMALL_STUDY = "--areas 4 --buses 600 --ties 20 --contingencies 40 --snapshots 4"
+
+
+def _path(text: str) -> Path:
+    return Path(text).resolve()
+
+
+def _options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m history")
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", help="start a federation here, load it, strike it, and check the record")
+    run.add_argument("folder", type=_path, help="a new folder, for the study, the federation and the record")
+    run.add_argument("--tieline", type=_path, default=Path(__file__).resolve().parents[1] / "build/bin/tieline")
+    run.add_argument("--synth", default=SMALL_STUDY, help="options of `tieline synth`; '' for Tidewater size")
+    run.add_argument("--replicas", type=int, choices=(3, 5), default=3)
+    run.add_argument("--deadline", type=float, default=6)
+    run.add_argument("--seconds", type=float, help="by default, until each fault has struck once")
+    run.add_argument("--faults", nargs="+", choices=faults.NAMES, default=faults.NAMES, metavar="NAME")
+    run.epilog = f"Faults: {', '.join(faults.NAMES)}."
+    record = commands.add_parser("record", help="load a new federation that already runs, anywhere")
+    record.add_argument("federation", type=_path, help="the folder that `split` wrote, with every center")
+    record.add_argument("record", type=_path, help="a new folder")
+    record.add_argument("--nodes", type=_path, nargs="+", default=[], help="nodes.json files; by default the settings")
+    record.add_argument("--seconds", type=float, required=True, help="all faults must have ended by then")
+    record.add_argument("--outside-faults", choices=("none", "minority", "any"), default="none")
+    for command in (run, record):
+        command.add_argument("--seed", type=int, default=1)
+        command.add_argument("--period", type=float, default=0.2, help="least seconds between snapshots")
+        command.add_argument("--inspect-every", type=int, default=1, help="record all voltages of every Nth snapshot")
+    check = commands.add_parser("check", help="test a record against the promises")
+    for name in ("study", "federation", "record"):
+        check.add_argument(name, type=_path)
+    return parser.parse_args()
+
+
+@contextmanager
+def _loaded(options: argparse.Namespace, nodes: list[Node]) -> Iterator[Recorder]:
+    give_up_s = now_s() + PATIENCE_S
+    while waiting := [node.name for node in nodes if not node.is_healthy()]:
+        if now_s() > give_up_s:
+            raise TimeoutError(f"not healthy after {PATIENCE_S} s: {waiting}")
+        time.sleep(0.1)
+    deadline_s = tomllib.loads((options.federation / "federation.toml").read_text())["settings"]["deadline_s"]
+    run = Run(FORMAT, options.seed, deadline_s, dict(Counter(node.center for node in nodes)))
+    with (
+        closing(Recorder(options.record, run)) as recorder,
+        Workload(options.federation, nodes, recorder, run, Pace(options.period, options.inspect_every)).running(),
+    ):
+        print("The load has begun", flush=True)
+        yield recorder
+
+
+def _record(options: argparse.Namespace) -> None:
+    nodes = read_nodes(options.federation, options.nodes)
+    with _loaded(options, nodes) as recorder:
+        fault = Fault(f"outside, {options.outside_faults}", now_s(), struck=[node.name for node in nodes])
+        if options.outside_faults == "any":
+            fault.may_miss, fault.wrong_clocks = sorted({node.center for node in nodes}), fault.struck
+        time.sleep(options.seconds)
+        fault.end_s = now_s()
+        if options.outside_faults != "none":
+            recorder.add(fault)
+
+
+def _run(options: argparse.Namespace) -> None:
+    options.folder.mkdir(parents=True)
+    hosts = options.folder / "hosts"
+    hosts.write_text("".join(f"{machines.address(index)}\n" for index in range(256)))
+    split = ["--replicas", options.replicas, "--deadline", options.deadline, "--hosts", hosts]
+    for words in (
+        ["synth", options.study, "--seed", options.seed, *shlex.split(options.synth)],
+        ["split", options.study, options.federation, *split],
+    ):
+        subprocess.run([options.tieline, *map(str, words)], check=True, stdout=subprocess.DEVNULL)
+    nodes = read_nodes(options.federation, [])
+    machines.build_network(len(nodes))
+    in_memory = random.Random(options.seed).choice(nodes).center
+    group = [machines.Machine(options.tieline, options.federation, node, node.center == in_memory) for node in nodes]
+    for machine in group:
+        machine.start()
+    with _loaded(options, nodes) as recorder:
+        faults.strike(group, recorder, options.faults, options.seed, options.deadline, options.seconds)
+    for machine in group:
+        machine.kill()
+
+
+def main() -> int:
+    options = _options()
+    if options.command == "record":
+        _record(options)
+        return 0
+    if options.command == "run":
+        if os.getpid() != 1:
+            os.execvp(machines.ISOLATE[0], [*machines.ISOLATE, sys.executable, "-m", "history", *sys.argv[1:]])
+        for number in (
+            signal.SIGINT,
+            signal.SIGTERM,
+        ):  # A namespace's first process ignores them unless it has a handler.
+            signal.signal(number, lambda *_: os._exit(1))
+        options.study, options.federation, options.record = (
+            options.folder / name for name in ("study", "federation", "record")
+        )
+        _run(options)
+    from history.check import report  # Here, since a machine that only records may lack numpy.
+
+    return 0 if report(options.record, options.study, options.federation) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,67 @@
+"""Runs every check on a record, and says what they found and how much they saw."""
+
+from __future__ import annotations
+
+import multiprocessing
+import os
+from collections import Counter, defaultdict
+from pathlib import Path
+
+from history import liveness, safety
+from history.equations import Equations
+from history.record import Record, Violation, clock
+
+SHOWN_PER_RULE = 6
+_equations: Equations
+"""Forked workers inherit it."""
+
+
+def _check_equations(snapshot: int) -> list[Violation]:
+    return _equations.check(snapshot)
+
+
+def violations(record: Record, equations: Equations) -> list[Violation]:
+    global _equations
+    _equations = equations
+    found = [violation for check in (*safety.CHECKS, *liveness.CHECKS) for violation in check(record)]
+    if not equations.snapshots:
+        found.append(Violation("equations", record.calls[-1].end_s, "no solution was read at every center"))
+    with multiprocessing.get_context("fork").Pool(min(6, len(os.sched_getaffinity(0)))) as workers:
+        found += [violation for each in workers.map(_check_equations, equations.snapshots, 1) for violation in each]
+    return sorted(found, key=lambda violation: violation.at_s)
+
+
+def _print_coverage(record: Record) -> None:
+    outcomes: dict[str, Counter[str]] = defaultdict(Counter)
+    slowest_s: dict[str, float] = defaultdict(float)
+    for life in liveness.lives(record).values():
+        if outcome := life.outcome:
+            name = next((fault.name for fault in record.faults_during(life.start_s, outcome.end_s)), "no fault")
+            outcomes[name][outcome.answer["reason"] or "published"] += 1
+            if safety.shows_published(outcome):
+                slowest_s[name] = max(slowest_s[name], outcome.end_s - life.start_s)
+    struck = Counter(fault.name for fault in record.faults)
+    print(f"{'fault':32} times  slowest  snapshots")
+    for name in sorted({*outcomes, *struck}):
+        counts = ", ".join(f"{count} {outcome}" for outcome, count in outcomes[name].most_common())
+        print(f"{name:32} {struck[name]:5} {slowest_s[name]:6.2f} s  {counts}")
+    statuses = Counter(call.status for call in record.calls)
+    print(f"{len(record.calls)} calls, by status (0 for no answer): {dict(sorted(statuses.items()))}")
+
+
+def report(folder: Path, study: Path, federation: Path) -> bool:
+    record = Record(folder)
+    equations = Equations(record, study, federation)
+    found = violations(record, equations)
+    _print_coverage(record)
+    print(f"{len(equations.snapshots)} solutions were tested against the AC equations of their named inputs")
+    counts: Counter[str] = Counter()
+    for violation in found:
+        counts[violation.rule] += 1
+        if counts[violation.rule] <= SHOWN_PER_RULE:
+            near = [
+                fault.name for fault in record.faults_during(violation.at_s - record.run.deadline_s, violation.at_s)
+            ]
+            print(f"VIOLATION {violation.rule}, at {clock(violation.at_s)}, near {near}: {violation.evidence}")
+    print(f"seed {record.run.seed}: {f'violations {dict(counts)}' if found else 'every promise was kept'}")
+    return not found

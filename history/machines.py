@@ -1,0 +1,163 @@
+"""A machine for each replica on this one: a network namespace, a disk and a clock of its own.
+
+It must run inside the namespaces that `ISOLATE` makes. So it changes nothing outside, and no process outlives it.
+"""
+
+from __future__ import annotations
+
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+from history.client import Node
+
+ISOLATE = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+SUBNET = "10.113"
+ROOMY = "size=64g"
+ROUTER_RULES = """
+table ip faults {
+  set cut { type ipv4_addr . ipv4_addr; }
+  chain forward { type filter hook forward priority 0; ip saddr . ip daddr @cut drop; }
+}
+"""
+
+
+def _run(*words: object, text: str | None = None) -> None:
+    subprocess.run([str(word) for word in words], input=text, text=True, check=True)
+
+
+def address(index: int) -> str:
+    return f"{SUBNET}.{index}.2"
+
+
+def build_network(count: int) -> None:
+    """This namespace routes among the machines. The clients run in it, so no cut parts them from a replica."""
+    _run("mount", "-t", "tmpfs", "tmpfs", "/run")
+    Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+    _run("nft", "-f", "-", text=ROUTER_RULES)
+    for index in range(count):
+        router, name = f"{SUBNET}.{index}.1", f"m{index}"
+        here = f"netns add {name}\nlink add {name} up type veth peer eth0 netns {name}\naddr add {router}/24 dev {name}"
+        there = (
+            f"link set lo up\nlink set eth0 up\naddr add {address(index)}/24 dev eth0\nroute add default via {router}"
+        )
+        _run("ip", "-batch", "-", text=here)
+        _run("nsenter", f"--net=/run/netns/{name}", "ip", "-batch", "-", text=there)
+
+
+def cut(links: Iterable[tuple[Machine, Machine]]) -> None:
+    """Silently drops what the first of each pair sends to the second. Replaces the cuts in force."""
+    pairs = ", ".join(f"{address(sender.index)} . {address(receiver.index)}" for sender, receiver in links)
+    rules = "flush set ip faults cut\n" + (f"add element ip faults cut {{ {pairs} }}\n" if pairs else "")
+    _run("nft", "-f", "-", text=rules)
+
+
+class Machine:
+    def __init__(self, program: Path, federation: Path, node: Node, can_fill: bool) -> None:
+        """A disk that can fill is held in memory."""
+        self.node, self.can_fill = node, can_fill
+        folder = federation / "centers" / node.center
+        settings = folder / f"replica-{node.replica}.toml"
+        self.index = int(re.findall(rf"{SUBNET}\.(\d+)\.2", settings.read_text())[0])
+        self._disk = folder / f"disk-{node.replica}"
+        self._data, self._backup = self._disk / "data", self._disk / "backup"
+        self._disk.mkdir()
+        if can_fill:
+            _run("mount", "-t", "tmpfs", "-o", ROOMY, "tmpfs", self._disk)
+        # Each replica takes the machine for its own, and would start a thread for every core.
+        own = f'data_dir = "{self._data}"\nthreads = {max(2, len(os.sched_getaffinity(0)) // 6)}'
+        settings.write_text(re.sub(r"(?m)^data_dir = .*", own, settings.read_text()))
+        self._log = folder / f"replica-{node.replica}.log"
+        self._command = ["nsenter", f"--net=/run/netns/m{self.index}", str(program), "node", "--config", str(settings)]
+        self._process: subprocess.Popen[bytes] | None = None
+        self._complaints: list[str] = []
+
+    def start(self, clock_offset_s: int = 0) -> None:
+        """Does nothing to a replica that runs."""
+        self._notice_exit()
+        if self._process:
+            return
+        environment = dict(os.environ)
+        if clock_offset_s:
+            library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+            environment |= {"LD_PRELOAD": str(library), "FAKETIME": f"{clock_offset_s:+}"}
+            environment |= {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
+        with self._log.open("ab") as log:
+            self._process = subprocess.Popen(self._command, stdout=log, stderr=log, env=environment)
+
+    def _notice_exit(self) -> None:
+        if self._process and (code := self._process.poll()) is not None:
+            last_line = self._log.read_text(errors="replace").splitlines()[-1:]
+            self._complaints.append(f"{self.node.name} ended by itself with code {code}: {last_line}")
+            self._process = None
+
+    def take_complaints(self) -> list[str]:
+        self._notice_exit()
+        complaints, self._complaints = self._complaints, []
+        return complaints
+
+    def kill(self) -> None:
+        self._notice_exit()
+        if self._process:
+            self._process.kill()
+            self._process.wait()
+            self._process = None
+
+    def pause(self) -> None:
+        if self._process:
+            self._process.send_signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        if self._process:
+            self._process.send_signal(signal.SIGCONT)
+
+    def has_backup(self) -> bool:
+        return self._backup.exists()
+
+    def back_up(self) -> None:
+        shutil.rmtree(self._backup, ignore_errors=True)
+        _copy(self._data, self._backup)
+
+    def empty_disk(self) -> None:
+        shutil.rmtree(self._data)
+
+    def restore_backup(self) -> None:
+        self.empty_disk()
+        _copy(self._backup, self._data)
+
+    def damage(self, pattern: str, draw: random.Random) -> None:
+        """Overwrites bytes in, cuts short or removes each matching file, but for a third of the blobs."""
+        for path in sorted(path for path in self._data.glob(pattern) if path.is_file()):
+            if "blobs" in path.parts and draw.random() < 1 / 3:
+                continue
+            content, harm = bytearray(path.read_bytes()), draw.choice(("overwrite", "overwrite", "cut", "remove"))
+            path.unlink()  # A backup may share the file.
+            if harm == "overwrite":
+                for at in draw.sample(range(len(content)), min(len(content), draw.choice((1, 20)))):
+                    content[at] ^= 0xFF
+            if harm != "remove":
+                path.write_bytes(content[: int(draw.random() * len(content))] if harm == "cut" else content)
+
+    def fill_disk(self) -> None:
+        _run("mount", "-o", f"remount,size={shutil.disk_usage(self._disk).used + 2**26}", self._disk)
+        with suppress(OSError), (self._disk / "ballast").open("wb", buffering=0) as ballast:
+            for _ in range(2**12):
+                ballast.write(bytes(2**16))
+
+    def make_room(self) -> None:
+        if (self._disk / "ballast").exists():
+            _run("mount", "-o", f"remount,{ROOMY}", self._disk)
+            (self._disk / "ballast").unlink()
+
+
+def _copy(source: Path, target: Path) -> None:
+    """Blobs never change, so a link is as good as a copy."""
+    shutil.copytree(
+        source, target, copy_function=lambda old, new: (os.link if "/blobs/" in old else shutil.copy)(old, new)
+    )

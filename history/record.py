@@ -1,0 +1,161 @@
+"""The record of a run: all that the workload and the faults hand to the check."""
+
+from __future__ import annotations
+
+import gzip
+import hashlib
+import json
+import threading
+import time
+import zlib
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+FORMAT = 1
+_EPOCH_S = time.time() - time.monotonic()
+
+
+def now_s() -> float:
+    """Unix time that never steps, so that the order of entries can be trusted."""
+    return _EPOCH_S + time.monotonic()
+
+
+@dataclass
+class Run:
+    format: int
+    seed: int
+    deadline_s: float
+    replicas: dict[str, int]
+    """By center."""
+
+
+@dataclass
+class Call:
+    center: str
+    replica: int
+    what: str
+    """A key of `client.PATHS`, or `event`."""
+    snapshot: int
+    """The ID that was asked for or, with `latest` and `event`, given. 0 for none."""
+    sent: dict[str, Any]
+    start_s: float
+    end_s: float = 0
+    status: int = 0
+    """0 when no answer came."""
+    answer: dict[str, Any] = field(default_factory=dict)
+    """A short answer whole. Of a long one, the members that may differ from read to read."""
+    body: str = ""
+    """The digest of the rest of a long answer."""
+    final: bool = False
+    """Made after the last fault had ended, when every call must succeed."""
+
+    @property
+    def node(self) -> str:
+        return f"{self.center}/{self.replica}"
+
+    @property
+    def ok(self) -> bool:
+        return 200 <= self.status < 300
+
+    def __str__(self) -> str:
+        said = f"{self.status} {str(self.answer)[:240]}"
+        return f"[{self.node} {self.what} {self.snapshot} at {clock(self.start_s)}-{clock(self.end_s)}: {said}]"
+
+
+@dataclass
+class Fault:
+    name: str
+    start_s: float
+    end_s: float = 0
+    """When it had been undone and every replica was healthy again."""
+    struck: list[str] = field(default_factory=list)
+    may_miss: list[str] = field(default_factory=list)
+    """The centers that a refusal may name. With none, the fault excuses no refusal."""
+    absent_s: tuple[float, float] | None = None
+    """A time throughout which all of `may_miss` were certainly out of reach, and the others were not."""
+    wrong_clocks: list[str] = field(default_factory=list)
+    complaints: list[str] = field(default_factory=list)
+    """Replicas that ended by themselves, or did not become healthy."""
+
+
+@dataclass
+class Body:
+    digest: str
+    offset: int
+    size: int
+
+
+def clock(unix_s: float) -> str:
+    """As in the replicas' logs."""
+    return time.strftime("%H:%M:%S", time.gmtime(unix_s)) + f".{int(unix_s % 1 * 1000):03}"
+
+
+class Recorder:
+    """Any thread may add. Equal long answers are kept once."""
+
+    def __init__(self, folder: Path, run: Run) -> None:
+        folder.mkdir(parents=True)
+        self._entries = gzip.open(folder / "entries.jsonl.gz", "wt", compresslevel=4)  # noqa: SIM115
+        self._bodies = (folder / "bodies.bin").open("wb")
+        self._kept: set[str] = set()
+        self._lock = threading.RLock()
+        self.add(run)
+
+    def add(self, entry: Run | Call | Fault | Body) -> None:
+        line = json.dumps([type(entry).__name__, vars(entry)])
+        with self._lock:
+            if not self._entries.closed:
+                self._entries.write(line + "\n")
+
+    def keep(self, content: bytes) -> str:
+        digest = hashlib.sha256(content).hexdigest()[:24]
+        if digest not in self._kept:
+            packed = zlib.compress(content, 3)
+            with self._lock:
+                if digest not in self._kept and not self._bodies.closed:
+                    self.add(Body(digest, self._bodies.tell(), len(packed)))
+                    self._bodies.write(packed)
+                    self._kept.add(digest)
+        return digest
+
+    def close(self) -> None:
+        with self._lock:
+            self._entries.close()
+            self._bodies.close()
+
+
+class Record:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        entries: dict[str, list[Any]] = {"Run": [], "Call": [], "Fault": [], "Body": []}
+        with gzip.open(folder / "entries.jsonl.gz", "rt") as lines:
+            for kind, members in map(json.loads, lines):
+                entries[kind].append(members)
+        if entries["Run"][0]["format"] != FORMAT:
+            raise ValueError(f"{folder}: the record has format {entries['Run'][0]['format']}, not {FORMAT}")
+        self.run = Run(**entries["Run"][0])
+        self.calls = sorted((Call(**members) for members in entries["Call"]), key=lambda call: call.end_s)
+        self.faults = [Fault(**members) for members in entries["Fault"]]
+        self._bodies = {members["digest"]: Body(**members) for members in entries["Body"]}
+
+    def body(self, digest: str) -> Any:
+        with (self.folder / "bodies.bin").open("rb") as file:
+            file.seek(self._bodies[digest].offset)
+            return json.loads(zlib.decompress(file.read(self._bodies[digest].size)))
+
+    def answered(self, *whats: str) -> Iterator[Call]:
+        """In the order of their answers."""
+        return (call for call in self.calls if call.what in whats and call.ok)
+
+    def faults_during(self, start_s: float, end_s: float) -> list[Fault]:
+        return [fault for fault in self.faults if fault.start_s <= end_s and start_s <= fault.end_s]
+
+
+@dataclass(frozen=True)
+class Violation:
+    rule: str
+    """A row of the table in docs/guarantees.md."""
+    at_s: float
+    evidence: str
