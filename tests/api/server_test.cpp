@@ -10,6 +10,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <cmath>
 #include <future>
+#include <list>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <thread>
@@ -27,13 +28,21 @@ namespace {
 
 using namespace std::chrono_literals;
 using Json = nlohmann::json;
-using Socket = boost::asio::ip::tcp::iostream;
 using testing::_;
 using testing::HasSubstr;
 using testing::InvokeArgument;
 using testing::Return;
 
 constexpr const char* put_target = "/v1/snapshots/7?measured_at=2020-01-01T00:00:00Z";
+
+/// A connection that has sent `text`.
+struct Socket : boost::asio::ip::tcp::iostream {
+  Socket(std::uint16_t port, const std::string& text) {
+    expires_after(1min);
+    connect("127.0.0.1", std::to_string(port));
+    *this << text << std::flush;
+  }
+};
 
 std::string line_of(Socket& socket) {
   std::string line;
@@ -73,12 +82,7 @@ class ServerTest : public testing::Test {
     return client(token).send("PUT", path, "text/csv", "rows");
   }
 
-  Socket connect(const std::string& text) {
-    Socket socket("127.0.0.1", std::to_string(server->port()));
-    socket.expires_after(1min);
-    socket << text << std::flush;
-    return socket;
-  }
+  Socket connect(const std::string& text) { return {server->port(), text}; }
 
   static std::string head(std::string_view method, std::string_view target, std::string_view more) {
     return fmt::format("{} {} HTTP/1.1\r\nAuthorization: Bearer submitter\r\n{}\r\n", method, target, more);
@@ -252,10 +256,9 @@ TEST_F(ServerTest, ConnectionsAreLimitedAndThoseWhoHangUpFreeTheirPlace) {
   EXPECT_CALL(desk, snapshot).Times(most_connections).WillRepeatedly([&](SnapshotId, Duration, const auto& done) {
     held.push_back(done);
   });
-  std::vector<Socket> waiting;
-  waiting.reserve(most_connections);
+  std::list<Socket> waiting;
   for (std::size_t index = 0; index < most_connections; ++index) {
-    waiting.push_back(connect(head("GET", "/v1/snapshots/1?wait=600", "")));
+    waiting.emplace_back(server->port(), head("GET", "/v1/snapshots/1?wait=600", ""));
   }
   EXPECT_THAT(get("/v1/health").message(), HasSubstr("limit of 512 connections"));
   waiting.clear();
