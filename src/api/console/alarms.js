@@ -21,7 +21,8 @@ function* alarms({ status, latest, problem }, ageS) {
   const last = status.pending.findLast((state) => state.state === "incomplete" || state.overdue) ??
     status.recent.find((state) => state.reason !== "superseded");
   if (last && last.state !== "published") {
-    yield ["alarm", `SNAPSHOT ${last.snapshot} ${last.state === "pending" ? "IS OVERDUE" : "WAS REFUSED"}: ${explain(last)}.`];
+    const fate = last.state === "pending" ? "IS OVERDUE" : "WAS REFUSED";
+    yield ["alarm", `SNAPSHOT ${last.snapshot} ${fate}: ${explain(last)}.`];
   }
   if (latest?.possibly_stale) {
     yield ["alarm", "POSSIBLY STALE: this replica cannot reach its siblings, so a newer solution may exist."];

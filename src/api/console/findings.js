@@ -8,7 +8,8 @@ import { elementName, violationColumns } from "./violations.js";
 let reading = null;
 let names = new Map();
 
-const label = (row) => (row.contingency === null ? "base case" : names.get(row.contingency) ?? `${row.center} ${row.contingency}`);
+const label = (row) =>
+  row.contingency === null ? "base case" : (names.get(row.contingency) ?? `${row.center} ${row.contingency}`);
 const searchText = (row) => `${label(row)} ${row.contingency ?? ""} ${row.center ?? ""}`;
 const identity = (found) => `${found.contingency} ${found.kind} ${found.element}`;
 
@@ -29,14 +30,16 @@ const tables = {
   }),
   unsolved: new Table(byId("unsolved"), {
     title: "Outages without a solution",
-    columns: [outageColumn, { title: "Owner", value: (row) => row.center }, { title: "Reason", value: (row) => words(row.reason) }],
+    columns: [outageColumn, { title: "Owner", value: (row) => row.center },
+      { title: "Reason", value: (row) => words(row.reason) }],
     sortBy: 1, pageSize: 5, text: searchText, none: "Every outage of every center is solved.",
   }),
   losses: new Table(byId("losses"), {
     title: "Outages that darken buses here",
     columns: [
       outageColumn,
-      { title: "Lost load", number: true, value: (row) => row.lost_load_mw, cell: (row) => `${fixed(row.lost_load_mw, 1)} MW` },
+      { title: "Lost load", number: true, value: (row) => row.lost_load_mw,
+        cell: (row) => `${fixed(row.lost_load_mw, 1)} MW` },
       { title: "Dark buses", number: true, value: (row) => row.dark_buses },
     ],
     sortBy: 1, pageSize: 5, text: searchText, none: "None.",
@@ -55,17 +58,21 @@ function tile(title, figure, level, note) {
 
 function showTiles({ solution, area }, previous) {
   const after = area.violations.filter((found) => found.contingency !== null);
-  const fresh = previous ? `${count(after.filter((found) => found.isNew).length)} new since solution ${previous.snapshot}`
+  const fresh = previous
+    ? `${count(after.filter((found) => found.isNew).length)} new since solution ${previous.snapshot}`
     : "No earlier solution to compare with";
   const shedding = area.losses.filter((loss) => loss.contingency !== null && loss.lost_load_mw > 0);
   const worstMw = shedding.reduce((worst, loss) => Math.max(worst, loss.lost_load_mw), 0);
   const counts = solution.contingencies;
   byId("tiles").replaceChildren(
-    tile("Violations now", area.violations.length - after.length, "alarm", `${count(area.unrated_branches)} branches have no rating`),
+    tile("Violations now", area.violations.length - after.length, "alarm",
+      `${count(area.unrated_branches)} branches have no rating`),
     tile("Violations after an outage", after.length, "caution", fresh),
-    tile("Outages without a solution", counts.no_solution, "alarm", `${count(counts.solved)} of ${count(counts.total)} solved, in all centers`),
+    tile("Outages without a solution", counts.no_solution, "alarm",
+      `${count(counts.solved)} of ${count(counts.total)} solved, in all centers`),
     tile("Outages that lose load here", shedding.length, "caution", `At worst ${fixed(worstMw, 1)} MW`),
-    tile("Load lost now, MW", Math.round(10 * area.lost_load_mw) / 10, "alarm", `Slack taken here: ${fixed(area.slack_mw, 1)} MW`));
+    tile("Load lost now, MW", Math.round(10 * area.lost_load_mw) / 10, "alarm",
+      `Slack taken here: ${fixed(area.slack_mw, 1)} MW`));
 }
 
 /** `previous` is this center's part of the solution before, or null. */

@@ -4,7 +4,8 @@ const rounds = 300;
 
 /** The number of borders between every two centers. Centers that no ties join are set one further than the farthest. */
 function hops(size, links) {
-  const apart = Array.from({ length: size }, (_, i) => Array.from({ length: size }, (_, j) => (i === j ? 0 : Infinity)));
+  const apart = Array.from({ length: size }, (_, i) =>
+    Array.from({ length: size }, (_, j) => (i === j ? 0 : Infinity)));
   for (const [i, j] of links) {
     apart[i][j] = apart[j][i] = 1;
   }
@@ -40,8 +41,10 @@ function relax(points, apart) {
 function level(points) {
   const mean = (value) => points.reduce((sum, point) => sum + value(point), 0) / points.length;
   const [x0, y0] = [mean(({ x }) => x), mean(({ y }) => y)];
-  const angle = Math.atan2(2 * mean(({ x, y }) => (x - x0) * (y - y0)), mean(({ x, y }) => (x - x0) ** 2 - (y - y0) ** 2)) / 2;
-  return points.map(({ x, y }) => ({ x: x * Math.cos(angle) + y * Math.sin(angle), y: y * Math.cos(angle) - x * Math.sin(angle) }));
+  const angle = Math.atan2(2 * mean(({ x, y }) => (x - x0) * (y - y0)),
+    mean(({ x, y }) => (x - x0) ** 2 - (y - y0) ** 2)) / 2;
+  return points.map(({ x, y }) => ({ x: x * Math.cos(angle) + y * Math.sin(angle),
+    y: y * Math.cos(angle) - x * Math.sin(angle) }));
 }
 
 /** Stretches the points to the edges of the frame. */

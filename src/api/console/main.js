@@ -17,7 +17,8 @@ const view = { status: null, latest: null, problem: null };
 function tick() {
   const { status, latest } = view;
   // Whichever clock says more: the monotonic one stops while the computer sleeps, and the other can be set back.
-  const ageS = latest && latest.age_s + Math.max(performance.now() - latest.readAt.steady, Date.now() - latest.readAt.wall) / 1000;
+  const sinceMs = latest && Math.max(performance.now() - latest.readAt.steady, Date.now() - latest.readAt.wall);
+  const ageS = latest && latest.age_s + sinceMs / 1000;
   const alarmed = showAlarms(view, ageS);
   if (latest) {
     byId("solution").replaceChildren("Solution ", html("strong", {}, `${latest.solution.snapshot}`), ", measured ",
@@ -60,7 +61,8 @@ async function readLatest() {
   if (snapshot === view.latest?.solution.snapshot) {
     latest.area = view.latest.area;
   } else {
-    const [area, previous] = await Promise.all([get(`/v1/solutions/${snapshot}/area?lists=${areaLists}`), previousArea(snapshot)]);
+    const [area, previous] =
+      await Promise.all([get(`/v1/solutions/${snapshot}/area?lists=${areaLists}`), previousArea(snapshot)]);
     latest.area = area;
     showFindings(latest, previous);
   }
@@ -86,7 +88,8 @@ async function read() {
       askForToken("That token is not one of this center's.");
       return;
     }
-    view.problem = error instanceof Refusal ? `${error.message}.` : "this replica does not answer. Open a sibling's console.";
+    view.problem = error instanceof Refusal ? `${error.message}.`
+      : "this replica does not answer. Open a sibling's console.";
   }
   if (view.status) {
     showMap(view.status, view.latest?.solution.ties ?? []);

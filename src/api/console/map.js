@@ -23,7 +23,8 @@ const table = new Table(byId("ties"), {
   columns: [
     {
       title: "Loading", number: true, value: loading,
-      cell: (tie) => html("span", { class: `${levelOf(loading(tie))}-text` }, loading(tie) < 0 ? "unrated" : `${fixed(loading(tie), 1)}%`),
+      cell: (tie) => html("span", { class: `${levelOf(loading(tie))}-text` },
+        loading(tie) < 0 ? "unrated" : `${fixed(loading(tie), 1)}%`),
     },
     { title: "Tie", value: (tie) => `${tie.id}` },
     { title: "From", value: (tie) => tie.from_center },
@@ -32,7 +33,8 @@ const table = new Table(byId("ties"), {
     { title: "MVAr", number: true, value: (tie) => tie.q_from_mvar, cell: (tie) => fixed(tie.q_from_mvar, 1) },
     { title: "Breakers", value: breakers },
   ],
-  sortBy: 0, pageSize: 10, text: (tie) => `${tie.id} ${tie.from_center} ${tie.to_center} ${breakers(tie)}`, none: "None.",
+  sortBy: 0, pageSize: 10, text: (tie) => `${tie.id} ${tie.from_center} ${tie.to_center} ${breakers(tie)}`,
+  none: "None.",
 });
 
 /** All ties between each two centers, with the net flow from `ends[0]` to `ends[1]`. */
@@ -57,14 +59,16 @@ function drawCorridor(corridor, points, names, heaviestMw) {
   const [from, to] = ends.map((index) => points[index]);
   const degrees = (Math.atan2(to.y - from.y, to.x - from.x) * 180) / Math.PI;
   const mw = count(Math.round(Math.abs(corridor.mw)));
+  const route = ends.map((index) => names[index]).join(" to ");
   const level = levelOf(corridor.loading);
   const worst = corridor.loading < 0 ? "unrated" : `${fixed(corridor.loading, 0)}%`;
   const arrow = { x: (from.x + to.x) / 2, y: (from.y + to.y) / 2 };
   const label = { x: arrow.x, y: arrow.y - 14 };
   return {
     line: svg("g", { class: `corridor ${level}` },
-      svg("title", {}, `${names[ends[0]]} to ${names[ends[1]]}: ${mw} MW over ${corridor.ties} ties, the most loaded ${worst}`),
-      svg("line", { x1: from.x, y1: from.y, x2: to.x, y2: to.y, "stroke-width": 1 + (3.5 * Math.abs(corridor.mw)) / heaviestMw }),
+      svg("title", {}, `${route}: ${mw} MW over ${corridor.ties} ties, the most loaded ${worst}`),
+      svg("line", { x1: from.x, y1: from.y, x2: to.x, y2: to.y,
+        "stroke-width": 1 + (3.5 * Math.abs(corridor.mw)) / heaviestMw }),
       svg("polygon", { points: "7,0 -5,6 -5,-6", transform: `translate(${arrow.x} ${arrow.y}) rotate(${degrees})` })),
     label: svg("g", { class: `corridor ${level}` }, svg("text", label, mw),
       svg("text", { x: arrow.x, y: arrow.y + 14 }, level ? worst : "")),
@@ -84,8 +88,10 @@ function drawCenter(center, point, own) {
     }
   };
   return svg("g", {
-    class: `center ${level} ${own ? "own" : ""}`, transform: `translate(${point.x} ${point.y})`, role: "button", tabindex: 0,
-    "aria-label": `${center.center}, ${health}: list its ties`, "data-focus": center.center, onclick: listTies, onkeydown: listTies,
+    class: `center ${level} ${own ? "own" : ""}`, transform: `translate(${point.x} ${point.y})`,
+    role: "button", tabindex: 0,
+    "aria-label": `${center.center}, ${health}: list its ties`, "data-focus": center.center,
+    onclick: listTies, onkeydown: listTies,
   },
   svg("rect", { x: -box.width / 2, y: -box.height / 2, ...box, rx: own ? box.height / 2 : 5 }),
   svg("text", { y: -6, class: "name" }, center.center),

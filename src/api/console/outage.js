@@ -9,7 +9,8 @@ const dialog = document.querySelector("dialog");
 const sections = [byId("outage-violations"), byId("outage-ties")];
 byId("outage-close").addEventListener("click", () => dialog.close());
 
-const megawatts = (title, value, format = fixed) => ({ title, number: true, value, cell: (tie) => format(value(tie), 1) });
+const megawatts = (title, value, format = fixed) =>
+  ({ title, number: true, value, cell: (tie) => format(value(tie), 1) });
 const violations = new Table(sections[0], {
   title: "Violations here", columns: violationColumns, sortBy: 0, pageSize: 8, none: "It causes none in this center.",
 });
@@ -30,13 +31,15 @@ let opened = 0;
 
 function showState(after, { solution, area }) {
   const before = new Map(area.ties.map((tie) => [tie.id, tie]));
-  const peers = new Map(solution.ties.map((tie) => [tie.id, tie.from_center === area.center ? tie.to_center : tie.from_center]));
+  const peers =
+    new Map(solution.ties.map((tie) => [tie.id, tie.from_center === area.center ? tie.to_center : tie.from_center]));
   violations.show(after.violations.filter((found) => found.contingency !== null));
   ties.show(after.ties.map((tie) => ({
     ...tie, peer: peers.get(tie.id) ?? "–", before: before.get(tie.id), change: tie.p_mw - before.get(tie.id).p_mw,
   })));
   const loss = after.losses[0];
-  const lost = loss ? `It darkens ${count(loss.dark_buses)} of this center's buses, with ${fixed(loss.lost_load_mw, 1)} MW of load.`
+  const lost = loss
+    ? `It darkens ${count(loss.dark_buses)} of this center's buses, with ${fixed(loss.lost_load_mw, 1)} MW of load.`
     : "No bus of this center goes dark.";
   return `${lost} This center's units move by ${signed(after.slack_mw - area.slack_mw, 1)} MW to share the imbalance.`;
 }
@@ -52,11 +55,12 @@ export async function openOutage(key, label, reading) {
     sections.forEach((section) => (section.hidden = !shown));
   };
   const unsolved = reading.area.no_solution.find((entry) => entry.contingency === key);
-  say(unsolved ? `NO SOLUTION (${words(unsolved.reason)}): the grid is not known to survive this outage.` : "Reading…", false);
   dialog.showModal();
   if (unsolved) {
+    say(`NO SOLUTION (${words(unsolved.reason)}): the grid is not known to survive this outage.`, false);
     return;
   }
+  say("Reading…", false);
   try {
     const after = await get(`/v1/solutions/${snapshot}/area?contingency=${key}&lists=ties,violations,losses`);
     if (ticket === opened) {

@@ -6,7 +6,9 @@ const compare = (a, b) => (typeof a === "string" ? collator.compare(a, b) : a - 
 /** A number matches only as a whole, so that "area-1" does not find area-12, nor "12" a key with those digits. */
 function pattern(word) {
   const literal = word.replace(/\W/g, "\\$&");
-  return new RegExp(`${/^\d/.test(word) ? "(?<![\\da-f])" : ""}${literal}${/\d$/.test(word) ? "(?![\\da-f])" : ""}`, "i");
+  const before = /^\d/.test(word) ? "(?<![\\da-f])" : "";
+  const after = /\d$/.test(word) ? "(?![\\da-f])" : "";
+  return new RegExp(before + literal + after, "i");
 }
 
 /**
@@ -43,7 +45,10 @@ export class Table {
   show(rows, none = this.none) {
     const { column, sign } = this.order;
     this.emptyText = none;
-    this.#rows = rows.map((row) => [column.value(row), row]).sort((a, b) => sign * compare(a[0], b[0])).map(([, row]) => row);
+    this.#rows = rows
+      .map((row) => [column.value(row), row])
+      .sort((a, b) => sign * compare(a[0], b[0]))
+      .map(([, row]) => row);
     this.#filter();
   }
 
@@ -72,7 +77,8 @@ export class Table {
     this.#page = Math.min(Math.max(this.#page + pages, 0), lastPage);
     const first = this.#page * this.pageSize;
     const rows = this.#found.slice(first, first + this.pageSize);
-    this.range.textContent = rows.length ? `${count(first + 1)}–${count(first + rows.length)} of ${count(this.#found.length)}` : "";
+    this.range.textContent =
+      rows.length ? `${count(first + 1)}–${count(first + rows.length)} of ${count(this.#found.length)}` : "";
     this.earlier.hidden = this.later.hidden = lastPage === 0;
     this.earlier.ariaDisabled = this.#page === 0;
     this.later.ariaDisabled = this.#page === lastPage;
@@ -87,6 +93,7 @@ export class Table {
 
   #row(row) {
     const cell = (column) => [(column.cell ?? column.value)(row)].flat();
-    return html("tr", {}, ...this.columns.map((column) => html("td", { class: column.number ? "number" : "" }, ...cell(column))));
+    return html("tr", {}, ...this.columns.map((column) =>
+      html("td", { class: column.number ? "number" : "" }, ...cell(column))));
   }
 }

@@ -14,7 +14,8 @@ function severity(found) {
 }
 
 function excessText(found) {
-  return isFlow(found) ? `${signed(100 * (found.value / found.limit - 1), 1)}%` : `${signed(found.value - found.limit, 4)} pu`;
+  return isFlow(found) ? `${signed(100 * (found.value / found.limit - 1), 1)}%`
+    : `${signed(found.value - found.limit, 4)} pu`;
 }
 
 export const violationColumns = [
@@ -24,7 +25,9 @@ export const violationColumns = [
     value: elementName,
     cell: (found) => [elementName(found), ...(found.isNew ? [html("span", { class: "badge" }, "NEW")] : [])],
   },
-  { title: "Before", number: true, value: (found) => found.base_value, cell: (found) => amount(found, found.base_value) },
-  { title: "After", number: true, value: (found) => found.value, cell: (found) => (found.contingency ? amount(found, found.value) : "–") },
+  { title: "Before", number: true, value: (found) => found.base_value,
+    cell: (found) => amount(found, found.base_value) },
+  { title: "After", number: true, value: (found) => found.value,
+    cell: (found) => (found.contingency ? amount(found, found.value) : "–") },
   { title: "Limit", number: true, value: (found) => found.limit, cell: (found) => amount(found, found.limit) },
 ];
