@@ -5,11 +5,11 @@
 
 #include <array>
 #include <boost/asio/post.hpp>
+#include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
-#include <boost/beast/ssl.hpp>
 #include <limits>
 #include <tuple>
 
@@ -266,7 +266,8 @@ void serve_connection(asio::ip::tcp::socket socket, const std::shared_ptr<Hub>& 
   std::ignore = socket.set_option(asio::ip::tcp::no_delay(true), ignored);
   beast::tcp_stream stream(std::move(socket));
   if (hub->tls) {
-    using Secure = beast::ssl_stream<beast::tcp_stream>;
+    // Not beast::ssl_stream, which in 1.74 writes nothing when an empty buffer comes before one over 16 kB.
+    using Secure = asio::ssl::stream<beast::tcp_stream>;
     std::make_shared<Connection<Secure>>(Secure(std::move(stream), *hub->tls), hub)->start();
   } else {
     std::make_shared<Connection<beast::tcp_stream>>(std::move(stream), hub)->start();

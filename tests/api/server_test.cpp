@@ -313,6 +313,19 @@ TEST_F(ServerTest, OffLoopbackItSpeaksOnlyHttps) {
             200);
   EXPECT_EQ(cli::Client({url, "reader", node::make_authority(CenterId{1}).certificate_pem}).get("/metrics").status, 0);
   EXPECT_EQ(get("/metrics").status, 0);
+
+  cli::Client reader({url, "reader", authority.certificate_pem});
+  for (const int ties : {1, 50, 100, 20'000}) {  // From less than one TLS record to more than the socket holds.
+    auto solution = std::make_shared<node::Solution>(node::Solution{.digest = Digest::of(std::to_string(ties))});
+    solution->record.add_areas();
+    for (int id = 0; id < ties; ++id) {
+      solution->assessment.add_ties()->set_id(id);
+    }
+    EXPECT_CALL(desk, latest).WillOnce(InvokeArgument<1>(node::SolutionRead{solution}));
+    const cli::Response response = reader.get("/v1/solutions/latest");
+    ASSERT_EQ(response.status, 200) << response.body;
+    EXPECT_EQ(Json::parse(response.body)["solution"]["ties"].size(), ties);
+  }
 }
 
 TEST(OpenApiTest, NamesExactlyTheRoutesAndTheirParameters) {
