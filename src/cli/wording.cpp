@@ -49,7 +49,7 @@ std::string explain(const Json& state) {
   const std::string reason = text_of(state.at("reason"));
   std::string cause;
   if (reason == "unreachable") {
-    cause = "a center did not submit or answer";
+    cause = "a center did not answer";
   } else if (reason == "late") {
     cause = "it was not done by its deadline";
   } else if (reason == "diverged") {
