@@ -25,7 +25,10 @@ setpoint. Those obey every rule, so they are discarded by their voltages.
 how often these very modes have come up removed one of 10 faults in 2,500 networks and is simpler, though it solves
 0.3% fewer cases in all. This and the other rules were chosen on seeds below 3,000.
 
-**What is left.** The last miss that I traced had two pairs of plants, each coupled by a series capacitor, where the
+**What is left.** Seeds 3,000 to 5,999, which nothing was tuned on, gave 9 faults among 159,500 cases: four solved only
+centrally, three where the central solver's voltages are more than 0.6 pu higher somewhere, and two that differ by 1.1e-4
+pu. I have not traced those.
+The last miss that I traced had two pairs of plants, each coupled by a series capacitor, where the
 central solver reached a legal state by luck. It also goes the other way: several hundred cases are solved only here.
 Another kind is a read, not a solve: an area near resonance at fixed X-nodes rebuilt a tie's flow up to 1e-3 pu out.
 

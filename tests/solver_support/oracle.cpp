@@ -136,7 +136,7 @@ class Newton {
   std::vector<double> shortages(const CentralState& state) {
     voltages_.resize(count_);
     std::ranges::transform(state.vm, state.va, voltages_.begin(),
-                           [](double vm, double va) { return std::polar(vm, va); });
+                           [](double vm, double va) { return vm * std::polar(1.0, va); });
     made_ = network_.generation(voltages_);
     shares_ = network_.shares(state.slack);
     std::vector<double> values(2 * count_);

@@ -114,7 +114,8 @@ class Group {
       const Node node = tables_.bus_count + tie_of(row);
       boundary_[row][lane] = boundary[row] - turns_[lane];
       boundary_[row + 1][lane] = boundary[row + 1];
-      const Complex voltage = std::polar(base.vm[node] + boundary[row + 1], base.va[node] + boundary_[row][lane]);
+      const Complex voltage =
+          (base.vm[node] + boundary[row + 1]) * std::polar(1.0, base.va[node] + boundary_[row][lane]);
       equations_.stacked_voltages(tie_of(row), 0, lane) = voltage.real();
       equations_.stacked_voltages(tie_of(row), 1, lane) = voltage.imag();
     }
