@@ -179,6 +179,14 @@ def _check_voltage_control(state: State, rules: Rules) -> None:
     expect_all(~high | (room_down < slop), names, "buses are above their setpoints but not at QMIN")
 
 
+def reference_unit(case: Case, running: Mask, holder: Indices) -> int:
+    """The first at the reference bus, or else the largest: of equals, the lowest center's first."""
+    at = case.positions(case.gen["bus"])
+    at_reference = running & (case.bus["type"][at] == REFERENCE)
+    by_size = np.lexsort((holder[at], np.where(running, -case.gen["pmax"], np.inf)))
+    return int(at_reference.argmax() if at_reference.any() else by_size[0])
+
+
 def slack_weight(case: Case, running: Mask) -> Floats:
     size_mw = np.where(np.isinf(case.gen["pmax"]), UNLIMITED_UNIT_MW, np.maximum(case.gen["pmax"], 0))
     return np.where(running & (case.gen["pg"] > 0), size_mw, 0)
@@ -199,8 +207,7 @@ def _check_slack(state: State, rules: Rules) -> None:
     rows, at = np.arange(len(running)) + 1, case.positions(gen["bus"])
     moved_mw = running * (state.output_mva.real - gen["pg"])
     if not rules.shared_slack:
-        at_reference = running & (case.bus["type"][at] == REFERENCE)
-        taker = at[at_reference.argmax() if at_reference.any() else np.where(running, gen["pmax"], -np.inf).argmax()]
+        taker = at[reference_unit(case, running, state.holder)]
         expect_all((at == taker) | (abs(moved_mw) < state.tolerance_mva), rows, "units took slack that is not theirs")
         return
     least_mw, most_mw = np.minimum(gen["pmin"] - gen["pg"], 0), np.maximum(gen["pmax"] - gen["pg"], 0)

@@ -11,8 +11,8 @@ import numpy as np
 from scipy.sparse import coo_matrix
 from scipy.sparse.csgraph import connected_components
 
-from harness.case import ISOLATED, PQ, REFERENCE, Case, Complexes, Floats, Indices, Mask, Outage
-from harness.physics import Rules, branch_ends, slack_weight
+from harness.case import ISOLATED, PQ, Case, Complexes, Floats, Indices, Mask, Outage
+from harness.physics import Rules, branch_ends, reference_unit, slack_weight
 
 UNLIMITED_MVA = 1e8
 """Stands for an infinite limit, which not every peer takes."""
@@ -43,9 +43,11 @@ class Peer(Protocol):
 class Problem:
     case: Case
     rules: Rules
+    holder: Indices | None = None
+    """The center of each bus, which decides between equal successors of a lost reference bus."""
 
     def without(self, outage: Outage) -> Problem:
-        return Problem(self.case.without(outage), self.rules)
+        return Problem(self.case.without(outage), self.rules, self.holder)
 
     @cached_property
     def ends(self) -> tuple[Indices, Indices]:
@@ -87,9 +89,8 @@ class Problem:
 
     @cached_property
     def reference_unit(self) -> int:
-        at_reference = self.running & (self.case.bus["type"][self.unit_bus] == REFERENCE)
-        size = np.where(self.running, self.case.gen["pmax"], -np.inf)
-        return int(at_reference.argmax() if at_reference.any() else size.argmax())
+        holder = np.zeros(len(self.live), np.int64) if self.holder is None else self.holder
+        return reference_unit(self.case, self.running, holder)
 
     @property
     def reference_bus(self) -> int:

@@ -2,11 +2,15 @@
 
 from __future__ import annotations
 
+import resource
 import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
+from multiprocessing import get_context
 from typing import Any, NamedTuple
 
 from bench.measure import Figures
@@ -14,6 +18,8 @@ from bench.peers.problem import Peer, Problem, Voltages
 from bench.peers.verdict import OUTAGE_TOLERANCE_PU, Finding, Verdict, compare
 from harness.case import Outage
 from harness.physics import expect
+
+TRIAL_CPU_S = 240
 
 
 class Timing(NamedTuple):
@@ -39,6 +45,24 @@ def _outages_alone(peer: Peer, outages: Sequence[Outage], threads: int, repeats:
     return [Timing(run.wall_s - fixed.wall_s, run.cpu_s - fixed.cpu_s, run.solved) for run in runs]
 
 
+def _try(build: Callable[[Any], Peer], outages: Sequence[Outage], mode: object) -> Timing:
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    resource.setrlimit(resource.RLIMIT_CPU, (TRIAL_CPU_S, TRIAL_CPU_S))
+    return _outages_alone(build(mode), outages, 1, 1)[0]
+
+
+def _try_apart(build: Callable[[Any], Peer], outages: Sequence[Outage], mode: object) -> Timing:
+    """In a process of its own, since a mode that does not suit the network can run on and cannot be interrupted."""
+    try:
+        with ProcessPoolExecutor(1, get_context("spawn")) as process:
+            run = process.submit(_try, build, outages, mode).result()
+    except RuntimeError as failure:
+        print(f"{mode}: given up: {failure}", file=sys.stderr)
+        return Timing(0, 0, [False])
+    print(f"{mode}: {sum(run.solved)} solved, {1e3 * run.cpu_s / len(run.solved):.1f} ms each", file=sys.stderr)
+    return run
+
+
 @dataclass(frozen=True)
 class Race:
     problem: Problem
@@ -57,15 +81,9 @@ class Race:
 
     def fastest(self, build: Callable[[Any], Peer], modes: Sequence[Any], outages: int) -> tuple[Any, float]:
         """Of the modes that solve the most, with its seconds for an outage on one core."""
-        ranked = []
-        for mode in modes:
-            try:
-                (run,) = _outages_alone(build(mode), self._first(outages), 1, 1)
-            except RuntimeError as refusal:
-                print(f"{mode}: {refusal}", file=sys.stderr)
-                continue
-            ranked.append((-sum(run.solved), min(run.wall_s, run.cpu_s) / len(run.solved), mode))
-            print(f"{mode}: {sum(run.solved)} solved, {1e3 * ranked[-1][1]:.1f} ms each", file=sys.stderr)
+        with ThreadPoolExecutor(self.cores) as pool:
+            runs = list(pool.map(partial(_try_apart, build, self._first(outages)), modes))
+        ranked = [(-sum(run.solved), run.cpu_s / len(run.solved), mode) for run, mode in zip(runs, modes, strict=True)]
         unsolved, seconds, mode = min(ranked, key=lambda each: each[:2])
         expect(unsolved < 0, "the peer solves none of the sample")
         return mode, seconds

@@ -110,6 +110,7 @@ class Trial:
 
     def _compare_outages(self, ours: Ours, cut: str) -> Iterator[tuple[str, str, Finding]]:
         """A sample of those solved, which differs with the cut, and those without a solution."""
+        self._problem = replace(self._problem, holder=ours.base.holder)
         unsolved = ours.unsolved()
         random.Random(self._plan.seed).shuffle(unsolved)
         unsolved = unsolved[: self._plan.unsolved]
