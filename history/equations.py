@@ -37,9 +37,9 @@ class Equations:
         }
         self._solutions = {call.snapshot: call for call in record.answered("solution", "latest")}
         self._states: dict[int, dict[str | None, list[list[Call]]]] = {}
-        reads = grouped(distinct(record.answered("area")), lambda call: (call.snapshot, call.sent.get("contingency")))
+        reads = grouped(record.answered("area"), lambda call: (call.snapshot, call.sent.get("contingency")))
         for (snapshot, key), calls in reads.items():
-            by_center = list(grouped(calls, lambda call: call.center).values())
+            by_center = [distinct(own) for own in grouped(calls, lambda call: call.center).values()]
             if len(by_center) == len(record.run.replicas) and snapshot in self._solutions:
                 self._states.setdefault(snapshot, {})[key] = by_center
 

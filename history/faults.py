@@ -7,6 +7,7 @@ import random
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
+from history.client import Node
 from history.machines import Machine, cut
 from history.record import Fault, Recorder, clock, now_s
 
@@ -239,12 +240,22 @@ def _shuffled(names: list[str], draw: random.Random, seconds: float | None) -> I
             yield name
 
 
+def _await_publication(node: Node, recorder: Recorder, deadline_s: float) -> None:
+    """A fault that struck while a snapshot waited out its deadline would meet no solve."""
+    give_up_s, seen = now_s() + 2 * deadline_s, set[int]()
+    while len(seen) < 2 and now_s() < give_up_s:
+        if (call := node.call(recorder, "latest", 0, deadline_s, {})).ok:
+            seen.add(call.snapshot)
+        time.sleep(0.05)
+
+
 def strike(
     machines: list[Machine], recorder: Recorder, names: list[str], seed: int, deadline_s: float, seconds: float | None
 ) -> None:
     draw = random.Random(f"faults {seed}")
     for name in _shuffled(names, draw, seconds):
-        time.sleep(draw.uniform(0.1, 0.3) * deadline_s)
+        _await_publication(machines[0].node, recorder, deadline_s)
+        time.sleep(draw.uniform(0.05, 0.2) * deadline_s)
         fault = Episode(machines, deadline_s, random.Random(draw.random()), name)()
         recorder.add(fault)
         print(clock(fault.start_s), name, f"{fault.end_s - fault.start_s:.1f} s", *fault.complaints, flush=True)

@@ -25,7 +25,7 @@ def grouped(calls: Iterable[Call], key: Callable[[Call], Key]) -> dict[Key, list
 
 
 def distinct(calls: Iterable[Call]) -> list[Call]:
-    """One read of each body."""
+    """Of reads that ask the same of each snapshot, one for each answer."""
     return [group[0] for group in grouped(calls, lambda call: (call.snapshot, call.body)).values()]
 
 
