@@ -188,6 +188,29 @@ TEST(Faults, AFullDiskCastsNoVoteButKeepsLearning) {
   cluster.audit(replica(1, 2));
 }
 
+TEST(Faults, AReplicaThatLostItsVoteWithItsDiskCannotHelpToDecideTheSlotAgain) {
+  Cluster cluster(1, {3});
+  const std::array knows{replica(1, 0)};
+  const ReplicaId forgets = replica(1, 1);
+  const std::array missed{replica(1, 2)};
+  cluster.start_all();
+  ASSERT_TRUE(cluster.settle(5s));
+  cluster.world().partition(missed, cluster.everyone());
+  ASSERT_TRUE(cluster.publish(knows[0], 1));
+
+  cluster.swap_disk(forgets);
+  cluster.world().heal();
+  cluster.world().partition(knows, cluster.everyone());
+  cluster.machine(forgets).start();
+  cluster.ledger(missed[0]).propose(published(2));
+  cluster.world().run_for(3 * Cluster::grace);
+  ASSERT_EQ(cluster.violation(), "");
+
+  cluster.world().heal();
+  EXPECT_TRUE(cluster.publish(missed[0], 2, 10s));
+  EXPECT_EQ(cluster.violation(), "");
+}
+
 TEST(Faults, ALateHelloFromADeadBootUnseatsNobody) {
   Running cluster({5});
   std::optional<Message> hello;

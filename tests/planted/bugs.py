@@ -12,7 +12,7 @@ class Check:
     family: str
     targets: tuple[str, ...]
     command: tuple[str, ...]
-    """Run at the root of the tree. It must pass there without the bug."""
+    """Run at the root of the tree. It must pass there without the bug. `{new}` stands for a path that is free."""
     alarm: str
     """In its output when it has found something, and not when it merely could not run."""
 
@@ -38,13 +38,18 @@ class Bug:
         return planted
 
 
-def gtest(family: str, program: str, tests: str) -> Check:
+def gtest(family: str, program: str, tests: str, alarm: str = r": Failure\n") -> Check:
     command = (f"build/bin/{program}_test", "--gtest_fail_fast", f"--gtest_filter={tests}")
-    return Check(family, (f"{program}_test",), command, r": Failure\n")
+    return Check(family, (f"{program}_test",), command, alarm)
 
 
 def simulator(program: str, tests: str) -> Check:
     return gtest("simulator", program, tests)
+
+
+def ledger(tests: str) -> Check:
+    """These tests also fail when a rare path never ran, which shows no harm."""
+    return gtest("simulator", "ledger", tests, "decided twice|caught up")
 
 
 def spin(test: str) -> Check:
@@ -52,15 +57,21 @@ def spin(test: str) -> Check:
     return Check("model check", (), command, "assertion violated")
 
 
-def pytest(family: str, targets: tuple[str, ...], tests: str, alarm: str) -> Check:
-    return Check(family, targets, (sys.executable, "-m", "pytest", "-x", "-q", tests), alarm)
+def history(fault: str) -> Check:
+    command = (sys.executable, "-m", "history", "run", "{new}", "--seconds", "30", "--faults", fault)
+    return Check("history checker", ("tieline",), command, "VIOLATION")
 
 
 def audit(tests: str) -> Check:
     return gtest("privacy audit", "privacy", tests)
 
 
-REAL_AUDIT = pytest("privacy audit", ("recording_tieline", "marked_study"), "tests/privacy", "a marked")
+REAL_AUDIT = Check(
+    "privacy audit",
+    ("recording_tieline", "marked_study"),
+    (sys.executable, "-m", "pytest", "tests/privacy"),
+    "a marked value",
+)
 
 BUGS = (
     Bug(
@@ -82,7 +93,7 @@ BUGS = (
         "src/ledger/acceptor.cpp",
         "context.log.sync([&context, to, reply = std::move(reply)] { context.send(to, reply); });",
         "context.log.sync(); context.send(to, std::move(reply));",
-        (simulator("ledger", "Storm.KeepsEveryPromise"),),
+        (ledger("Storm.KeepsEveryPromise"),),
     ),
     Bug(
         "store-acknowledges-before-sync",
@@ -124,7 +135,7 @@ BUGS = (
         "src/ledger/acceptor.cpp",
         "!ballot.cold() && !context.seated()",
         "false",
-        (simulator("ledger", "Storm.KeepsEveryPromise"),),
+        (ledger("Faults.*"),),
     ),
     Bug(
         "store-vote-before-catching-up",
@@ -145,7 +156,7 @@ BUGS = (
         "src/node/desk_horizon.cpp",
         "offer(newest ? newest->slot : 0,",
         "[&](auto answer) { answer(std::optional<ledger::Slot>(newest ? newest->slot : 0)); }(",
-        (simulator("api", "DeskTest.*"),),
+        (simulator("api", "DeskTest.*"), history("cut_minority_from_other_centers")),
     ),
     Bug(
         "leaked-bus-number",

@@ -44,9 +44,10 @@ class Scratch:
         log = self.logs / (re.sub(r"\W+", "-", label) + ".log")
         # A setting that points at another build would test that one instead.
         environment = {name: value for name, value in os.environ.items() if name != "TIELINE"}
-        with log.open("w") as output:
+        with log.open("w") as output, tempfile.TemporaryDirectory() as temporary:
+            words = [word.replace("{new}", f"{temporary}/new") for word in command]
             ended = subprocess.run(
-                command, cwd=self.tree, env=environment, stdout=output, stderr=output, timeout=PATIENCE_S, check=False
+                words, cwd=self.tree, env=environment, stdout=output, stderr=output, timeout=PATIENCE_S, check=False
             )
         return ended.returncode, log
 

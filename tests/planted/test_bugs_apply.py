@@ -13,4 +13,4 @@ def test_the_bug_still_applies(bug):
 
 def test_each_of_the_four_checks_has_a_bug_to_catch():
     families = {check.family for bug in BUGS for check in bug.checks}
-    assert families >= {"simulator", "model check", "privacy audit"}
+    assert families >= {"simulator", "model check", "history checker", "privacy audit"}
