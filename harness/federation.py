@@ -61,9 +61,9 @@ class Federation:
     def one_per_center(self, turn: int = 0) -> list[Replica]:
         return [replicas[turn % len(replicas)] for replicas in self.centers.values()]
 
-    def up(self) -> None:
+    def up(self, *options: object) -> None:
         try:
-            self.program.succeed("up", self.folder)
+            self.program.succeed("up", self.folder, *options)
         finally:
             with suppress(FileNotFoundError):
                 names = [each.name for each in fields(Replica) if each.init]

@@ -9,6 +9,9 @@
  *  - A record is decided the moment a quorum has accepted it, and any replica may then learn it.
  *  - Every record names every unseated boot that is running when it is first offered. A seat only permits votes.
  *  - A boot ID is a bit, "names the replica's present boot", which a restart clears wherever it is held.
+ *  - An amendment restarts every replica. Here each may crash, or keep its seat.
+ *
+ * -DNEWCOMERS=set or -DLEAVERS=set makes slot 1 an amendment: those replicas are members only after it, or only in it.
  */
 
 #define N (CENTERS * REPLICAS)
@@ -17,16 +20,40 @@
 #define HAS(set, replica) (((set) >> (replica)) & 1)
 #define IN_CENTER(set, center) (((set) >> ((center) * REPLICAS)) & ((1 << REPLICAS) - 1))
 #define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
-#define MAJORITY_IN(set, center) (2 * SIZE(IN_CENTER(set, center)) > REPLICAS)
-#define WHOLE(set, center) (SIZE(IN_CENTER(set, center)) == REPLICAS)
+#ifndef NEWCOMERS
+#define NEWCOMERS 0
+#endif
+#ifndef LEAVERS
+#define LEAVERS 0
+#endif
+#define BEFORE (EVERYONE & ~NEWCOMERS)
+#define AFTER (EVERYONE & ~LEAVERS)
+
+/* Each of these counts among some `members`. */
+#define SEATS_IN(center, members) SIZE(IN_CENTER(members, center))
+#define MAJORITY_IN(set, center, members) (2 * SIZE(IN_CENTER((set) & (members), center)) > SEATS_IN(center, members))
+#define TOUCHED(set, center, members) (IN_CENTER((set) & (members), center) != 0)
+#define WHOLE(set, center, members) (TOUCHED(set, center, members) && !TOUCHED(~(set), center, members))
 /* Up to three centers of up to five replicas, eight replicas in all. */
-#define CENTERS_WITH(test, set) (test(set, 0) + test(set, 1) + test(set, 2))
+#define CENTERS_WITH(test, set, members) (test(set, 0, members) + test(set, 1, members) + test(set, 2, members))
+#define CENTERS_OF(members) CENTERS_WITH(TOUCHED, EVERYONE, members)
 
 #ifdef WITHOUT_MAJORITY_OF_CENTERS
-#define QUORUM(set) (2 * CENTERS_WITH(MAJORITY_IN, set) >= CENTERS)
+#define QUORUM_OF(set, members) (2 * CENTERS_WITH(MAJORITY_IN, set, members) >= CENTERS_OF(members))
 #else
-#define QUORUM(set) (2 * CENTERS_WITH(MAJORITY_IN, set) > CENTERS)
+#define QUORUM_OF(set, members) (2 * CENTERS_WITH(MAJORITY_IN, set, members) > CENTERS_OF(members))
 #endif
+
+/* Whether ballot b counts by the charter before the amendment. */
+#if defined(WITHOUT_RETIRING_OLD_RUNS)
+#define OLD_CHARTER(b) (ballot[b].slot == 1 || (b) == 1)
+#elif defined(WITHOUT_HOLDING_BACK_EARLY_RUNS)
+#define OLD_CHARTER(b) (ballot[b].slot == 1 && (b) == 1)
+#else
+#define OLD_CHARTER(b) (ballot[b].slot == 1)
+#endif
+#define BY_CHARTER(test, b) (OLD_CHARTER(b) -> test(ballot[b].voters, BEFORE) : test(ballot[b].voters, AFTER))
+#define QUORUM(b) BY_CHARTER(QUORUM_OF, b)
 
 /* Ballots, and the records that they introduce, are numbered from 1 in order of rank. 0 is none. */
 #define BALLOTS (ORDINARY + COLD)
@@ -72,12 +99,12 @@ hidden byte each;
 #define TOLERABLE(lost, quiet) (SIZE(lost) <= 1 && SIZE(quiet) <= 1)
 #elif defined(LOST_CENTER)
 /* Beyond it: a whole center loses its disks, and no grace runs out. */
-#define TOUCHED(set, center) (IN_CENTER(set, center) != 0)
-#define TOLERABLE(lost, quiet) (CENTERS_WITH(TOUCHED, lost) <= 1 && (quiet) == 0)
+#define TOLERABLE(lost, quiet) (CENTERS_WITH(TOUCHED, lost, EVERYONE) <= 1 && (quiet) == 0)
 #elif defined(WITHOUT_ASSUMPTION)
 #define TOLERABLE(lost, quiet) true
 #else
-#define TOLERABLE(lost, quiet) (CENTERS_WITH(MAJORITY_IN, (lost) | (quiet)) == 0)
+#define MINORITIES(set, members) (CENTERS_WITH(MAJORITY_IN, set, members) == 0)
+#define TOLERABLE(lost, quiet) (MINORITIES((lost) | (quiet), BEFORE) && MINORITIES((lost) | (quiet), AFTER))
 #endif
 
 /* ---- Proposers ---- */
@@ -86,10 +113,10 @@ hidden byte each;
 
 /* Within the assumption an empty disk is no worse than an old one, so it is allowed to pass for one. */
 #if defined(EMPTY_BESIDE_SILENT) && !defined(WITHOUT_USED_DISKS)
-#define USABLE(set, center) (WHOLE(set, center) || MAJORITY_IN(it.used_disks, center))
+#define USABLE(set, center, members) (WHOLE(set, center, members) || MAJORITY_IN(it.used_disks, center, members))
 #define USED_DISKS (~amnesiac)
 #else
-#define USABLE(set, center) MAJORITY_IN(set, center)
+#define USABLE(set, center, members) MAJORITY_IN(set, center, members)
 #define USED_DISKS 0
 #endif
 #ifdef WITHOUT_KNOWN_SILENCE
@@ -98,17 +125,19 @@ hidden byte each;
 #define EXCUSED it.excused
 #endif
 #if defined(WITHOUT_EVERY_REPLICA)
-#define BEFORE_GRACE (4 * CENTERS_WITH(MAJORITY_IN, it.voters) >= 3 * CENTERS)
+#define BEFORE_GRACE(set, members) (4 * CENTERS_WITH(MAJORITY_IN, set, members) >= 3 * CENTERS_OF(members))
 #elif defined(WITHOUT_THREE_QUARTERS)
-#define BEFORE_GRACE (2 * CENTERS_WITH(WHOLE, it.voters) > CENTERS)
+#define BEFORE_GRACE(set, members) (2 * CENTERS_WITH(WHOLE, set, members) > CENTERS_OF(members))
 #else
-#define BEFORE_GRACE (4 * CENTERS_WITH(WHOLE, it.voters) >= 3 * CENTERS)
+#define BEFORE_GRACE(set, members) (4 * CENTERS_WITH(WHOLE, set, members) >= 3 * CENTERS_OF(members))
 #endif
 #ifdef WITHOUT_GRACE
-#define AFTER_GRACE (2 * CENTERS_WITH(USABLE, it.voters) > CENTERS)
+#define AFTER_GRACE(set, members) (2 * CENTERS_WITH(USABLE, set, members) > CENTERS_OF(members))
 #else
-#define AFTER_GRACE ((it.voters | EXCUSED) == EVERYONE && 2 * CENTERS_WITH(USABLE, it.voters) > CENTERS)
+#define AFTER_GRACE(set, members) \
+  (((members) & ~((set) | EXCUSED)) == 0 && 2 * CENTERS_WITH(USABLE, set, members) > CENTERS_OF(members))
 #endif
+#define COLD_QUORUM_OF(set, members) (BEFORE_GRACE(set, members) || AFTER_GRACE(set, members))
 
 inline begin() {
   it.slot = 1;
@@ -139,7 +168,7 @@ proctype Proposer(byte b) {
 end:
   do
   :: atomic { it.phase == IDLE -> begin() }
-  :: d_step { it.phase == PREPARING && (IS_COLD(b) -> BEFORE_GRACE || AFTER_GRACE : QUORUM(it.voters)) -> offer() }
+  :: d_step { it.phase == PREPARING && (IS_COLD(b) -> BY_CHARTER(COLD_QUORUM_OF, b) : QUORUM(b)) -> offer() }
   od
 }
 
@@ -218,7 +247,7 @@ inline accept(b) {
   sync();
   ballot[b].voters = ballot[b].voters | (ACCEPT_COUNTS(b) -> BIT(r) : 0);
   if
-  :: QUORUM(ballot[b].voters) ->
+  :: QUORUM(b) ->
     assert(decided[OPEN] == 0 || decided[OPEN] == ballot[b].record);
     decided_by[OPEN] = (decided[OPEN] == 0 -> b : decided_by[OPEN]);
     decided[OPEN] = ballot[b].record;
@@ -317,7 +346,7 @@ end:
 init {
   byte next;
   atomic {
-    seated = EVERYONE; /* A first start is this state after everyone has crashed. */
+    seated = BEFORE; /* A first start is this state after everyone has crashed. */
     for (next : 1 .. BALLOTS) { run Proposer(next) }
     for (next : 0 .. N - 1) { run Machine(next) }
   }

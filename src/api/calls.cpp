@@ -7,6 +7,7 @@
 #include "api/json_writer.hpp"
 #include "api/render_area.hpp"
 #include "api/render_solution.hpp"
+#include "node/charter.hpp"
 
 namespace tieline::api {
 namespace {
@@ -62,6 +63,7 @@ Calls::Calls(const Server::Context& context)
       post_(context.post),
       metrics_(context.metrics),
       identity_(identity_of(context.config)),
+      federation_(context.config.federation),
       solutions_(runtime_, 3),
       areas_(runtime_, 1) {}
 
@@ -91,6 +93,29 @@ void Calls::register_model(Request& request, const Respond& respond) {
   node::compute_answer(
       runtime_, Urgency::read, [body = std::move(request.body)] { return read_model_files(body); },
       or_refuse<node::ModelFiles>(respond, std::move(save)));
+}
+
+void Calls::approve(Request& request, const Respond& respond) {
+  const bool dry_run = request.query.flag("dry_run").value_or(false);
+  const node::FederationConfig next = node::parse_federation(request.body, "the amendment");
+  const Membership& present = federation_.membership;
+  // Only then is this replica's charter known to be the ledger's.
+  if (!desk_.healthy()) {
+    respond(failure(node::not_caught_up()));
+    return;
+  }
+  if (node::charter_text(next) == node::charter_text(federation_)) {
+    respond({.start = render_approval(present.revision, {}, {}, present)});
+    return;
+  }
+  const node::Motion motion = node::move_to(federation_, next);
+  const CenterId own = identity_.self.center;
+  const Center* after = next.membership.find(own);
+  const bool grows = after != nullptr && after->replicas > present.at(own).replicas;
+  desk_.approve({.amendment = motion.amendment, .grows_here = grows, .dry_run = dry_run},
+                or_refuse<std::vector<CenterId>>(respond, [respond, motion, present](const auto& awaited) {
+                  respond({.start = render_approval(motion.amendment.revision(), motion.changes, awaited, present)});
+                }));
 }
 
 void Calls::submit(Request& request, const Respond& respond) {

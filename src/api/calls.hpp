@@ -20,6 +20,7 @@ class Calls : public std::enable_shared_from_this<Calls> {
   void health(Request& request, const Respond& respond);
   void status(Request& request, const Respond& respond);
   void register_model(Request& request, const Respond& respond);
+  void approve(Request& request, const Respond& respond);
   void submit(Request& request, const Respond& respond);
   void snapshot(Request& request, const Respond& respond);
   void solution(Request& request, const Respond& respond);
@@ -39,6 +40,7 @@ class Calls : public std::enable_shared_from_this<Calls> {
   std::function<void(Task)> post_;
   std::function<std::string()> metrics_;
   Identity identity_;
+  node::FederationConfig federation_;
   node::AnswerCache<Digest, std::string> solutions_;
   node::AnswerCache<Digest, std::string> areas_;
 };

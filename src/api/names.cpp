@@ -5,11 +5,6 @@
 
 namespace tieline::api {
 
-std::string center_name(const Membership& membership, CenterId center) {
-  const Center* member = membership.find(center);
-  return member != nullptr ? member->name : fmt::format("center-{}", raw(center));
-}
-
 std::string key_name(std::uint64_t key) {
   return fmt::format(FMT_COMPILE("{:016x}"), key);
 }
@@ -43,7 +38,7 @@ void write_combiner(JsonWriter& json, const Membership& membership, std::optiona
     return;
   }
   json.key("combiner").object([&] {
-    json.field("center", center_name(membership, combiner->center)).field("replica", combiner->index);
+    json.field("center", membership.name_of(combiner->center)).field("replica", combiner->index);
   });
 }
 

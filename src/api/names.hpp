@@ -13,8 +13,6 @@
 
 namespace tieline::api {
 
-/// A center that has left keeps a name, since old solutions mention it.
-std::string center_name(const Membership& membership, CenterId center);
 std::string key_name(std::uint64_t key);
 std::optional<std::string_view> reason_name(peer::Reason reason);
 

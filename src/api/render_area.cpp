@@ -25,7 +25,7 @@ class AreaWriter {
 
   std::string write() {
     json_.field("snapshot", solution_.record.snapshot())
-        .field("center", center_name(membership_, solver_.center()))
+        .field("center", membership_.name_of(solver_.center()))
         .field("contingency", choice_.outage ? std::optional(key_name(raw(*choice_.outage))) : std::nullopt)
         .field("lost_load_mw", report_.lost_load_mw)
         .field("slack_mw", report_.slack_mw)
@@ -88,7 +88,7 @@ class AreaWriter {
     list("no_solution", solution_.assessment.outages() | std::views::filter(unsolved),
          [&](const peer::OutageResult& outage) {
            json_.field("contingency", key_name(outage.key()))
-               .field("center", center_name(membership_, CenterId{outage.center()}))
+               .field("center", membership_.name_of(CenterId{outage.center()}))
                .field("reason", reason_name(outage.no_solution()));
          });
   }
@@ -104,7 +104,7 @@ class AreaWriter {
     }
     for (const peer::OutageResult& outage : solution_.assessment.outages()) {
       if (const auto owner = owners_.find(solver::OutageKey{outage.key()}); owner != owners_.end()) {
-        owner->second = center_name(membership_, CenterId{outage.center()});
+        owner->second = membership_.name_of(CenterId{outage.center()});
       }
     }
   }

@@ -26,7 +26,7 @@ bool passes(const OutageFilter& filter, const peer::OutageResult& outage) {
 
 void write_area(JsonWriter& json, const peer::SealedArea& area, const Membership& membership) {
   const std::optional<Digest> model = Digest::from_bytes(area.model());
-  json.field("center", center_name(membership, CenterId{area.center()}))
+  json.field("center", membership.name_of(CenterId{area.center()}))
       .field("model_version", model ? std::optional(round::model_version(*model)) : std::nullopt)
       .field("measured_at", format_time(WallTime(std::chrono::microseconds(area.measured_at_us()))))
       .field("partial", area.partial());
@@ -35,8 +35,8 @@ void write_area(JsonWriter& json, const peer::SealedArea& area, const Membership
 void write_tie(JsonWriter& json, const peer::TieFlow& tie, const Membership& membership) {
   const auto limit = [](double mva) { return mva > 0 ? std::optional(mva) : std::nullopt; };
   json.field("id", tie.id())
-      .field("from_center", center_name(membership, CenterId{tie.from_center()}))
-      .field("to_center", center_name(membership, CenterId{tie.to_center()}))
+      .field("from_center", membership.name_of(CenterId{tie.from_center()}))
+      .field("to_center", membership.name_of(CenterId{tie.to_center()}))
       .field("p_from_mw", tie.p_from_mw())
       .field("q_from_mvar", tie.q_from_mvar())
       .field("p_to_mw", tie.p_to_mw())
@@ -63,7 +63,7 @@ void write_counts(JsonWriter& json, const peer::Assessment& assessment) {
 void write_outage(JsonWriter& json, const peer::OutageResult& outage, const Membership& membership) {
   const auto if_solved = [&](auto value) { return solved(outage) ? std::optional(value) : std::nullopt; };
   json.field("key", key_name(outage.key()))
-      .field("center", center_name(membership, CenterId{outage.center()}))
+      .field("center", membership.name_of(CenterId{outage.center()}))
       .field("status", solved(outage) ? "solved" : "no_solution")
       .field("reason", reason_name(outage.no_solution()))
       .field("islanding", if_solved(outage.islanding()))
@@ -88,8 +88,10 @@ OutageFilter read_outage_filter(const Query& query, const Membership& membership
     filter.solved = *status == "solved";
   }
   if (const std::optional<std::string> name = query.text("center")) {
-    const auto center = std::ranges::find(membership.centers, *name, &Center::name);
-    if (center == membership.centers.end()) {
+    std::vector<Center> centers = membership.centers;
+    centers.insert(centers.end(), membership.former.begin(), membership.former.end());
+    const auto center = std::ranges::find(centers, *name, &Center::name);
+    if (center == centers.end()) {
       throw InputError(fmt::format("the federation has no center \"{}\"", *name));
     }
     filter.center = center->id;

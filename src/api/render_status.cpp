@@ -25,7 +25,7 @@ void write_state(JsonWriter& json, const node::SnapshotState& state, const Membe
       .field("state", stages.at(raw(state.stage)))
       .field("reason", reason_name(state.reason))
       .key("missing_areas")
-      .array(state.missing, [&](CenterId center) { json.value(center_name(membership, center)); })
+      .array(state.missing, [&](CenterId center) { json.value(membership.name_of(center)); })
       .key("disputed_ties")
       .array(state.disputed_ties, [&](TieId tie) { json.value(raw(tie)); })
       .field("overdue", state.overdue)
@@ -48,7 +48,7 @@ std::vector<std::string> warnings(const node::Overview& overview, const Identity
   for (const node::Overview::Peer& peer : overview.centers) {
     const auto connected = std::ranges::count(peer.connected, true);
     if (connected < std::ssize(peer.connected)) {
-      found.push_back(fmt::format("{}: {} of {} replicas in reach{}", center_name(identity.membership, peer.center),
+      found.push_back(fmt::format("{}: {} of {} replicas in reach{}", identity.membership.name_of(peer.center),
                                   connected, peer.connected.size(),
                                   has_majority(peer, identity.membership) ? "" : ", too few to publish"));
     }
@@ -82,6 +82,17 @@ std::string render_state(const node::SnapshotState& state, const Membership& mem
   return json.object([&] { write_state(json, state, membership); }).take();
 }
 
+std::string render_approval(std::uint64_t revision, const std::vector<std::string>& changes,
+                            const std::vector<CenterId>& awaited, const Membership& membership) {
+  JsonWriter json;
+  json.object([&] {
+    json.field("revision", revision).field("adopted", awaited.empty());
+    json.key("changes").array(changes, [&](const std::string& change) { json.value(change); });
+    json.key("awaiting").array(awaited, [&](CenterId center) { json.value(membership.name_of(center)); });
+  });
+  return json.take();
+}
+
 std::string render_status(const node::Overview& overview, const Identity& identity, WallTime now) {
   const Membership& membership = identity.membership;
   JsonWriter json;
@@ -90,18 +101,19 @@ std::string render_status(const node::Overview& overview, const Identity& identi
     if (!overview.healthy) {
       json.field("error", "unavailable").field("message", node::not_caught_up().message);
     }
-    json.field("center", center_name(membership, identity.self.center))
+    json.field("center", membership.name_of(identity.self.center))
         .field("replica", identity.self.index)
         .field("version", TIELINE_VERSION)
         .field("healthy", overview.healthy)
         .field("position", overview.position)
+        .field("revision", membership.revision)
         .field("cycle_s", seconds(identity.settings.cycle))
         .field("deadline_s", seconds(identity.settings.deadline));
     json.key("warnings").array(warnings(overview, identity, now), write_text);
     json.key("model_versions");
     overview.model_versions ? json.array(*overview.model_versions, write_text) : json.value(std::nullopt);
     json.objects("centers", overview.centers, [&](const node::Overview::Peer& peer) {
-      json.field("center", center_name(membership, peer.center)).field("reachable", has_majority(peer, membership));
+      json.field("center", membership.name_of(peer.center)).field("reachable", has_majority(peer, membership));
       json.key("replicas_connected").array(peer.connected, [&](bool connected) { json.value(connected); });
     });
     json.key("latest");

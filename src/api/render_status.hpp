@@ -21,6 +21,8 @@ struct Identity {
 Identity identity_of(const node::NodeConfig& config);
 
 std::string render_state(const node::SnapshotState& state, const Membership& membership);
+std::string render_approval(std::uint64_t revision, const std::vector<std::string>& changes,
+                            const std::vector<CenterId>& awaited, const Membership& membership);
 std::string render_status(const node::Overview& overview, const Identity& identity, WallTime now);
 
 }  // namespace tieline::api

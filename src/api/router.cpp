@@ -15,6 +15,7 @@ namespace {
 using node::Role;
 
 constexpr std::size_t most_snapshot_bytes = 32 << 20;
+constexpr std::size_t most_charter_bytes = 256 << 10;
 constexpr std::size_t most_model_bytes = 128 << 20;
 
 /// What stands for {id} in `path`, if it fits `pattern`.
@@ -140,6 +141,7 @@ const std::vector<Route>& routes() {
       {"GET", "/v1/health", std::nullopt, {}, 0, &Calls::health},
       {"GET", "/v1/status", Role::read, {}, 0, &Calls::status},
       {"POST", "/v1/models", Role::admin, {}, most_model_bytes, &Calls::register_model},
+      {"POST", "/v1/approvals", Role::admin, {"dry_run"}, most_charter_bytes, &Calls::approve},
       {"PUT",
        "/v1/snapshots/{id}",
        Role::submit,

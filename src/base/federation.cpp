@@ -18,6 +18,14 @@ const Center& Membership::at(CenterId id) const {
   return *center;
 }
 
+std::string Membership::name_of(CenterId id) const {
+  if (const Center* member = find(id)) {
+    return member->name;
+  }
+  const auto left = std::ranges::find(former, id, &Center::id);
+  return left != former.end() ? left->name : "center-" + std::to_string(raw(id));
+}
+
 std::vector<ReplicaId> Membership::replicas() const {
   std::vector<ReplicaId> all;
   for (const Center& center : centers) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/digest.hpp"
 #include "base/ids.hpp"
 
 namespace tieline {
@@ -34,10 +35,17 @@ struct Center {
 
 struct Membership {
   std::vector<Center> centers;  ///< In order of ID.
+  /// Those that have left. Old solutions name them, so their IDs and names stay taken.
+  std::vector<Center> former;
+  /// How many amendments the ledger has adopted, and the digest of the last one's charter.
+  std::uint64_t revision = 0;
+  Digest charter;
 
   /// Null for a stranger.
   [[nodiscard]] const Center* find(CenterId id) const;
   [[nodiscard]] const Center& at(CenterId id) const;
+  /// Of a present or a former member. A stranger gets one made of its ID.
+  [[nodiscard]] std::string name_of(CenterId id) const;
   [[nodiscard]] std::vector<ReplicaId> replicas() const;
   [[nodiscard]] std::vector<ReplicaId> replicas_of(CenterId id) const;
 };

@@ -1,6 +1,6 @@
 #pragma once
 
-// Each command lives in the file of its name. Its `add_` function declares the subcommand and its options, and sets a
+// Each command lives in the file of its name, but card, place and renew are with init. Its `add_` function declares the subcommand and its options, and sets a
 // callback that does the work. A callback fails by throwing: InputError for the user's input, Exit once it has said
 // all there is to say, and any other exception otherwise.
 
@@ -23,6 +23,12 @@ void add_demo(CLI::App& app);
 void add_synth(CLI::App& app);
 void add_split(CLI::App& app);
 void add_check(CLI::App& app);
+void add_init(CLI::App& app);
+void add_card(CLI::App& app);
+void add_place(CLI::App& app);
+void add_renew(CLI::App& app);
+void add_federate(CLI::App& app);
+void add_approve(CLI::App& app);
 void add_node(CLI::App& app);
 void add_up(CLI::App& app);
 void add_down(CLI::App& app);

@@ -137,8 +137,10 @@ Response submit(Contact& contact, const Submission& submission, const std::funct
 
 std::vector<Endpoint> center_endpoints(const fs::path& center, node::Role role) {
   std::vector<Endpoint> endpoints;
-  for (std::uint32_t index = 0; fs::exists(node::replica_file(center, index)); ++index) {
+  // The folder may hold settings for further replicas, which the federation has yet to approve.
+  for (std::uint32_t index = 0, count = 1; index < count && fs::exists(node::replica_file(center, index)); ++index) {
     const node::NodeConfig config = node::read_node_config(node::replica_file(center, index));
+    count = config.center().replicas;
     const auto token = config.tokens.lower_bound(role);
     endpoints.push_back({config.url(), token == config.tokens.end() ? "" : token->second, config.card().authority_pem});
   }

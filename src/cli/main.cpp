@@ -17,6 +17,14 @@ void add_commands(CLI::App& app) {
   add_split(app);
   add_check(app);
 
+  // Founding and changing a federation.
+  add_init(app);
+  add_card(app);
+  add_place(app);
+  add_renew(app);
+  add_federate(app);
+  add_approve(app);
+
   // Running replicas.
   add_node(app);
   add_up(app);

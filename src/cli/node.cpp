@@ -13,6 +13,7 @@
 #include "api/server.hpp"
 #include "cli/commands.hpp"
 #include "cli/processes.hpp"
+#include "node/succession.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -45,24 +46,47 @@ void restart_with_tuned_heap(const std::filesystem::path& config_file, unsigned 
   replace_this_process(own_command({"node", "--config", config_file}));
 }
 
+/// Runs until a signal, or until the ledger adopts a charter, which it then gives.
+std::optional<node::FederationConfig> serve(node::NodeConfig config) {
+  // Time for the news, and the answer to the last approval, to go out.
+  constexpr auto parting = std::chrono::milliseconds(250);
+  node::require_own_place(config);
+  node::Node node(std::move(config));
+  const auto desk = node::Desk::create(node.replica());
+  boost::asio::signal_set signals(node.runtime().context(), SIGINT, SIGTERM);
+  std::optional<node::FederationConfig> next;
+  signals.async_wait([&](boost::system::error_code cancelled, int) {
+    if (!cancelled) {
+      next.reset();
+    }
+    signals.clear();  // Between runs, a signal ends the process at once.
+    node.runtime().stop();
+  });
+  const auto succeed = [&] {
+    if ((next = node::take_charter(node))) {
+      signals.cancel();
+    }
+  };
+  node.replica().subscribe({.superseded = [&] { node.runtime().after(parting, succeed); }});
+  const auto server = api::Server::start({.config = node.config(),
+                                          .desk = *desk,
+                                          .runtime = node.runtime(),
+                                          .post = node.runtime().poster(),
+                                          .metrics = [&] { return node.metrics().render(); }});
+  spdlog::info("event=started pid={} url={} threads={} revision={}", getpid(), node.config().url(), node.config().threads, node.config().federation.membership.revision);
+  node.runtime().run();
+  return next;
+}
+
 void run_node(const std::filesystem::path& config_file) {
   node::NodeConfig config = node::read_node_config(config_file);
   restart_with_tuned_heap(config_file, config.threads);
   log_to_stderr(config.federation.name_of(config.self));
   allow_all_descriptors();
   std::signal(SIGPIPE, SIG_IGN);
-
-  node::Node node(std::move(config));
-  const auto desk = node::Desk::create(node.replica());
-  boost::asio::signal_set signals(node.runtime().context(), SIGINT, SIGTERM);
-  signals.async_wait([&](boost::system::error_code, int) { node.runtime().stop(); });
-  const auto server = api::Server::start({.config = node.config(),
-                                          .desk = *desk,
-                                          .runtime = node.runtime(),
-                                          .post = node.runtime().poster(),
-                                          .metrics = [&] { return node.metrics().render(); }});
-  spdlog::info("event=started pid={} url={} threads={}", getpid(), node.config().url(), node.config().threads);
-  node.runtime().run();
+  for (auto charter = serve(std::move(config)); charter;) {
+    charter = serve(node::read_node_config(config_file, std::move(charter)));
+  }
   spdlog::info("event=stopping");
 }
 

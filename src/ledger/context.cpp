@@ -6,6 +6,15 @@ namespace tieline::ledger {
 
 using namespace std::chrono_literals;
 
+Standing Context::standing() const {
+  const std::uint64_t revision = log.amendment().revision();
+  if (revision < membership.revision) {
+    return Standing::early;
+  }
+  const bool same = revision == membership.revision && (revision == 0 || log.charter() == membership.charter);
+  return same ? Standing::in_force : Standing::superseded;
+}
+
 void Context::send(std::span<const ReplicaId> to, peer::LedgerMessage message) const {
   if (to.empty()) {
     return;

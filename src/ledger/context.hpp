@@ -12,6 +12,9 @@ namespace tieline::ledger {
 
 inline constexpr std::uint32_t wire_format = 1;
 
+/// How a run's membership stands to the charter of its open slot.
+enum class Standing { early, in_force, superseded };
+
 /// What the parts of one replica's ledger share.
 struct Context {
   ReplicaId self;
@@ -25,8 +28,13 @@ struct Context {
   /// A running mean of the time that one phase takes. Every timeout and backoff scales with it.
   Duration round_trip = std::chrono::milliseconds(20);
 
+  [[nodiscard]] Standing standing() const;
+  /// Whether this run counts the open slot's quorums rightly. If not, it proposes nothing.
+  [[nodiscard]] bool in_force() const { return standing() == Standing::in_force; }
+  /// A vote is the same under any charter, so an early run casts it. A superseded one is about to end.
+  [[nodiscard]] bool votes() const { return standing() != Standing::superseded; }
   /// Whether this boot votes on ordinary ballots in the open slot.
-  [[nodiscard]] bool seated() const { return log.seat(self).boot == boot; }
+  [[nodiscard]] bool seated() const { return votes() && log.seat(self).boot == boot; }
 
   /// Adds the header.
   void send(std::span<const ReplicaId> to, peer::LedgerMessage message) const;

@@ -35,6 +35,9 @@ class Replica final : public Ledger {
         follower_(context_),
         proposer_(context_, survey_, follower_, [this](peer::Record record) { announce(std::move(record)); }) {
     runtime.after(context_.jitter(tick_interval), [this] { tick(); });
+    if (context_.standing() == Standing::superseded) {
+      context_.log.sync();
+    }
   }
 
   void receive(ReplicaId from, const peer::LedgerMessage& message) override {
@@ -63,7 +66,7 @@ class Replica final : public Ledger {
   void propose(peer::Record record) override { proposer_.propose(std::move(record)); }
   void catch_up() override { follower_.ask_around(); }
 
-  [[nodiscard]] bool enrolled() const override { return enrolled_; }
+  [[nodiscard]] bool enrolled() const override { return enrolled_ && context_.in_force(); }
   [[nodiscard]] Slot position() const override { return context_.log.position(); }
   [[nodiscard]] std::vector<Entry> entries(Slot after, std::size_t limit) const override {
     return context_.log.entries(after, limit);
@@ -72,6 +75,12 @@ class Replica final : public Ledger {
     return context_.log.outcome(snapshot);
   }
   [[nodiscard]] std::optional<Entry> latest_published() const override { return context_.log.latest_published(); }
+  [[nodiscard]] std::optional<peer::Amendment> amendment() const override {
+    return context_.log.amended_slot() > 0 ? std::optional(context_.log.amendment()) : std::nullopt;
+  }
+  [[nodiscard]] std::vector<CenterId> awaited(const peer::Amendment& amendment) const override {
+    return context_.log.awaited(amendment);
+  }
 
  private:
   struct Request {
@@ -181,9 +190,14 @@ class Replica final : public Ledger {
   void synced() {
     follower_.pursue();
     // Until its disk has the entries, a replica has not made up for what it may have lost.
-    if (!enrolled_ && context_.seated() && context_.log.synced_position() >= context_.log.seat(context_.self).since) {
+    if (!enrolled_ && context_.in_force() && context_.seated() && context_.log.synced_position() >= context_.log.seat(context_.self).since) {
       enrolled_ = true;
       events_.enrolled();
+    }
+    // Runs under the new charter cannot decide the amendment's slot again, so none may start before a disk has it.
+    if (context_.standing() == Standing::superseded && context_.log.synced_position() >= context_.log.amended_slot() &&
+        events_.superseded) {
+      std::exchange(events_.superseded, nullptr)();
     }
   }
 

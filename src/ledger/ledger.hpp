@@ -25,6 +25,8 @@ struct Entry {
 /// The federation's one log of decisions, at one replica.
 ///
 /// It keeps its own rules in every slot: an ID has one outcome for good, and published IDs increase strictly.
+///
+/// One run keeps one membership, and proposes only in the slots that belong to it. Before them it only votes and learns.
 class Ledger {
  public:
   struct Events {
@@ -35,6 +37,9 @@ class Ledger {
     std::function<void(const Entry&)> decided;
     /// Optional. Something happened that operators count, such as a cold ballot.
     std::function<void(std::string_view what)> counted;
+    /// Optional. This disk holds a charter that replaces this run's membership, so the run is no longer enrolled. It
+    /// still hands out entries, until the caller starts another under the new charter. Called once.
+    Task superseded;
   };
 
   /// Starts at once, and calls no event before it returns. Throws InputError for a disk in an unknown format.
@@ -59,6 +64,10 @@ class Ledger {
   /// The `published` or `incomplete` entry of a snapshot.
   [[nodiscard]] virtual std::optional<Entry> outcome(SnapshotId snapshot) const = 0;
   [[nodiscard]] virtual std::optional<Entry> latest_published() const = 0;
+  /// The last amendment that was adopted.
+  [[nodiscard]] virtual std::optional<peer::Amendment> amendment() const = 0;
+  /// Those of its approvers that have yet to approve an amendment.
+  [[nodiscard]] virtual std::vector<CenterId> awaited(const peer::Amendment& amendment) const = 0;
 };
 
 }  // namespace tieline::ledger

@@ -51,12 +51,15 @@ void Log::load() {
   if (readable && head.latest_published_slot() > 0) {
     latest_published_ = read_entry(head.latest_published_slot());
   }
-  if (!readable || (head.latest_published_slot() > 0 && !latest_published_)) {
+  const std::optional<Entry> amended = readable && head.amended_slot() > 0 ? read_entry(head.amended_slot()) : Entry{};
+  if (!readable || !amended || (head.latest_published_slot() > 0 && !latest_published_)) {
+    latest_published_.reset();
     spdlog::warn("the ledger on this disk is damaged; copying it afresh from the other replicas");
     return;
   }
   position_ = synced_position_ = head.position();
   chain_ = Digest::from_bytes(head.chain()).value();
+  adopt(*amended);
   for (const rows::Seat& seat : head.seats()) {
     seats_[replica_of(seat.boot())] = {BootId{seat.boot().id()}, seat.since_slot()};
   }
@@ -64,9 +67,16 @@ void Log::load() {
   has_served_ = head.has_served();
 }
 
+void Log::adopt(const Entry& last_approval) {
+  amendment_ = last_approval.record.approval().amendment();
+  charter_ = Digest::of(amendment_.charter());
+  amended_slot_ = last_approval.slot;
+  seats_.clear();
+}
+
 Log::Seat Log::seat(ReplicaId replica) const {
   const auto found = seats_.find(replica);
-  return found == seats_.end() ? Seat{} : found->second;
+  return found == seats_.end() ? Seat{.since = amended_slot_} : found->second;
 }
 
 std::optional<Entry> Log::read_entry(Slot slot) const {
@@ -112,7 +122,22 @@ std::optional<Entry> Log::outcome(SnapshotId snapshot) const {
   return slot ? std::optional(std::move(entries(*slot - 1, 1).front())) : std::nullopt;
 }
 
+std::vector<CenterId> Log::awaited(const peer::Amendment& amendment) const {
+  std::vector<CenterId> centers;
+  for (const std::uint32_t approver : amendment.approvers()) {
+    if (!slot_about(approval_key(amendment, CenterId{approver}))) {
+      centers.push_back(CenterId{approver});
+    }
+  }
+  return centers;
+}
+
 bool Log::admits(const peer::Record& record) const {
+  if (const peer::Amendment& amendment = record.approval().amendment();
+      record.has_approval() && (amendment.revision() != amendment_.revision() + 1 ||
+                                std::ranges::count(amendment.approvers(), record.approval().center()) == 0)) {
+    return false;
+  }
   const std::uint64_t latest = latest_published_ ? latest_published_->record.published().snapshot() : 0;
   if (record.has_published() && record.published().snapshot() <= latest) {
     return false;
@@ -136,6 +161,9 @@ Entry Log::append(peer::Record record) {
   }
   for (const peer::Boot& boot : entry.record.joined().boots()) {
     seats_[replica_of(boot)] = {BootId{boot.id()}, entry.slot};
+  }
+  if (entry.record.has_approval() && awaited(entry.record.approval().amendment()).empty()) {
+    adopt(entry);
   }
   votes_.Clear();
   changed_ = true;
@@ -168,6 +196,7 @@ rows::Head Log::head() const {
     stored.set_since_slot(seat.since);
   }
   *head.mutable_votes() = votes_;
+  head.set_amended_slot(amended_slot_);
   head.set_has_served(has_served_);
   return head;
 }

@@ -34,12 +34,18 @@ class Log {
   [[nodiscard]] Slot open_slot() const { return position_ + 1; }
   [[nodiscard]] Slot synced_position() const { return synced_position_; }
   [[nodiscard]] const Digest& chain() const { return chain_; }
-  /// The one boot of a replica that votes in the open slot; boot 0 if it never joined.
+  /// The one boot of a replica that votes in the open slot; boot 0 if none has joined under this charter.
   [[nodiscard]] Seat seat(ReplicaId replica) const;
   [[nodiscard]] std::vector<Entry> entries(Slot after, std::size_t limit) const;
   [[nodiscard]] std::optional<Entry> outcome(SnapshotId snapshot) const;
   [[nodiscard]] const std::optional<Entry>& latest_published() const { return latest_published_; }
-  /// Whether the rules allow an outcome or a model in the open slot.
+  /// The amendment that governs the open slot. Its revision is 0 under the founding charter.
+  [[nodiscard]] const peer::Amendment& amendment() const { return amendment_; }
+  /// The digest of its charter.
+  [[nodiscard]] const Digest& charter() const { return charter_; }
+  [[nodiscard]] Slot amended_slot() const { return amended_slot_; }
+  [[nodiscard]] std::vector<CenterId> awaited(const peer::Amendment& amendment) const;
+  /// Whether the rules allow an outcome, a model or an approval in the open slot.
   [[nodiscard]] bool admits(const peer::Record& record) const;
 
   /// False while too many entries wait for the disk.
@@ -59,6 +65,7 @@ class Log {
 
  private:
   void load();
+  void adopt(const Entry& last_approval);
   [[nodiscard]] std::optional<Entry> read_entry(Slot slot) const;
   [[nodiscard]] std::optional<Slot> slot_about(const std::string& subject) const;
   [[nodiscard]] Slot before_recent() const { return position_ - recent_.size(); }
@@ -75,6 +82,9 @@ class Log {
   Digest chain_;
   std::map<ReplicaId, Seat> seats_;
   std::optional<Entry> latest_published_;
+  peer::Amendment amendment_;
+  Digest charter_;
+  Slot amended_slot_ = 0;
   rows::Votes votes_;
   bool has_served_ = false;
   std::deque<Entry> recent_;  ///< Every unsynced entry, and a few before them.

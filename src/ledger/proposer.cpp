@@ -132,6 +132,10 @@ std::optional<Proposer::Kind> Proposer::possible_kind() const {
 }
 
 void Proposer::step() {
+  if (!context_.in_force()) {
+    survey_.set_polling(false);
+    return;
+  }
   Attempt* attempt = slot_.attempt.get();
   if (attempt != nullptr && attempt->phase() == Attempt::Phase::chosen) {
     chosen_(*attempt->record());

@@ -21,6 +21,10 @@ std::string outcome_key(SnapshotId snapshot) {
   return ordered_key("ledger/outcome/", raw(snapshot));
 }
 
+std::string approval_key(const peer::Amendment& amendment, CenterId center) {
+  return ordered_key("ledger/approval/", raw(center)) + Digest::of(amendment.SerializeAsString()).hex();
+}
+
 std::optional<std::string> subject_key(const peer::Record& record) {
   switch (record.kind_case()) {
     case peer::Record::kPublished:
@@ -30,6 +34,8 @@ std::optional<std::string> subject_key(const peer::Record& record) {
     case peer::Record::kModelRegistered:
       return ordered_key("ledger/model/", record.model_registered().center()) +
              Digest::of(record.model_registered().model()).hex();
+    case peer::Record::kApproval:
+      return approval_key(record.approval().amendment(), CenterId{record.approval().center()});
     default:
       return std::nullopt;
   }

@@ -18,6 +18,7 @@ inline constexpr std::string_view head_key = "ledger/head";
 
 std::string entry_key(Slot slot);
 std::string outcome_key(SnapshotId snapshot);
+std::string approval_key(const peer::Amendment& amendment, CenterId center);
 /// The index row of what a record is about. No two entries share one. Nothing for `joined`.
 std::optional<std::string> subject_key(const peer::Record& record);
 

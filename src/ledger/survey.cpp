@@ -83,7 +83,9 @@ void Survey::hear(ReplicaId from, const peer::LedgerMessage& message) {
     changed_();
   }
   // A replica that cannot write cannot vote. By keeping silent it holds up a cold start no longer than the grace.
-  if (message.hello().asks() && !context_.log.disk_refuses()) {
+  // So does a superseded one, which answers only those who have yet to learn of the amendment.
+  const bool retired = !context_.votes() && message.position() >= context_.log.amended_slot();
+  if (message.hello().asks() && !context_.log.disk_refuses() && !retired) {
     const bool asks_back = polling_ && !peer.answered_at && !message.hello().answers();
     context_.send(from, hello(asks_back, true));
   }

@@ -28,29 +28,12 @@ std::optional<boost::asio::ip::address> numeric(const std::string& host) {
   return failed ? std::nullopt : std::optional(address);
 }
 
-bool is_plain_name(std::string_view text) {
-  return !text.empty() && text.front() != '.' && std::ranges::all_of(text, [](unsigned char letter) {
-    return std::isalnum(letter) != 0 || letter == '-' || letter == '.' || letter == '_';
-  });
-}
-
-TomlTable read_versioned(const fs::path& file) {
-  TomlTable table = TomlTable::read(file);
-  if (const auto format = table.integer("format", 0, INT32_MAX); format != config_format) {
-    table.refuse("format", fmt::format("is {}, and this program reads format {}", format, config_format));
-  }
-  return table;
-}
-
 Address parse_address(const TomlTable& table, std::string_view key, const std::string& text) {
-  const std::size_t colon = text.rfind(':');
-  Address address{.host =
-                      boost::trim_copy_if(text.substr(0, colon), [](char end) { return end == '[' || end == ']'; })};
-  std::from_chars(text.data() + colon + 1, text.data() + text.size(), address.port);
-  if (address.port == 0 || !is_host(address.host) || address.text() != text) {
+  const std::optional<Address> address = Address::parse(text);
+  if (!address) {
     table.refuse(key, fmt::format("has '{}', which is not HOST:PORT", text));
   }
-  return address;
+  return *address;
 }
 
 std::chrono::milliseconds seconds(const TomlTable& table, std::string_view key) {
@@ -68,33 +51,37 @@ Settings read_settings(const TomlTable& table) {
           .cycle = seconds(table, "cycle_s")};
 }
 
-/// `taken` holds what the centers before this one have claimed.
-void add_center(FederationConfig& federation, const TomlTable& table, std::set<std::string>& taken) {
-  table.allow_only({"id", "name", "replicas", "authority"});
-  const auto claim = [&](std::string_view key, const std::string& value) {
-    if (!taken.insert(fmt::format("{} {}", key, value)).second) {
-      table.refuse(key, "repeats an earlier entry");
-    }
-  };
+Center read_center(const TomlTable& table) {
   Center center{.id = static_cast<CenterId>(table.integer("id", 1, UINT32_MAX)), .name = table.text("name")};
   if (!is_plain_name(center.name)) {
     table.refuse("name", "must be made of letters, digits, dots, dashes and underscores");
   }
-  Card card{.authority_pem = table.text("authority")};
-  if (!expiry(card.authority_pem)) {
-    table.refuse("authority", "is not a PEM certificate");
-  }
-  claim("id", std::to_string(raw(center.id)));
-  claim("name", center.name);
-  claim("authority", card.authority_pem);
-  for (const std::string& address : table.texts("replicas")) {
-    card.replicas.push_back(parse_address(table, "replicas", address));
-    claim("replicas", address);
-  }
-  center.replicas = card.replicas.size();
-  federation.cards[center.id] = std::move(card);
-  federation.membership.centers.push_back(std::move(center));
+  return center;
 }
+
+/// What the centers read so far have taken for themselves.
+class Claims {
+ public:
+  void add(const TomlTable& table, const Center& center, const Card& card = {}) {
+    claim(table, "id", std::to_string(raw(center.id)));
+    claim(table, "name", center.name);
+    if (!card.authority_pem.empty()) {
+      claim(table, "authority", card.authority_pem);
+    }
+    for (const Address& address : card.replicas) {
+      claim(table, "replicas", address.text());
+    }
+  }
+
+ private:
+  void claim(const TomlTable& table, std::string_view key, const std::string& value) {
+    if (!taken_.emplace(key, value).second) {
+      table.refuse(key, key == "authority" ? "repeats an earlier entry" : "repeats an earlier entry: " + value);
+    }
+  }
+
+  std::set<std::pair<std::string, std::string>> taken_;
+};
 
 ReplicaId read_self(const TomlTable& table, const Membership& membership) {
   const auto center = std::ranges::find(membership.centers, table.text("center"), &Center::name);
@@ -179,6 +166,14 @@ unsigned default_threads(const NodeConfig& config) {
 
 }  // namespace
 
+std::optional<Address> Address::parse(const std::string& text) {
+  const std::size_t colon = text.rfind(':');
+  Address address{.host =
+                      boost::trim_copy_if(text.substr(0, colon), [](char end) { return end == '[' || end == ']'; })};
+  std::from_chars(text.data() + (colon + 1), text.data() + text.size(), address.port);
+  return address.port != 0 && is_host(address.host) && address.text() == text ? std::optional(address) : std::nullopt;
+}
+
 std::string Address::text() const {
   return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port) : fmt::format("[{}]:{}", host, port);
 }
@@ -188,28 +183,91 @@ bool Address::is_loopback() const {
   return address ? address->is_loopback() : host == "localhost";
 }
 
+std::string Card::fingerprint() const {
+  constexpr std::size_t digits = 32;
+  std::string letters = authority_pem;
+  std::erase_if(letters, [](unsigned char letter) { return std::isspace(letter) != 0; });
+  return Digest::of(letters).hex().substr(0, digits);
+}
+
+bool is_plain_name(std::string_view text) {
+  return !text.empty() && text.front() != '.' && std::ranges::all_of(text, [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '-' || letter == '.' || letter == '_';
+  });
+}
+
 bool is_host(const std::string& text) {
   return is_plain_name(text) || numeric(text);
 }
 
-FederationConfig read_federation(const fs::path& file) {
-  const TomlTable table = read_versioned(file);
-  table.allow_only({"format", "settings", "centers"});
-  FederationConfig federation{.settings = read_settings(table.table("settings"))};
-  std::set<std::string> taken;
-  for (const TomlTable& center : table.tables("centers")) {
-    add_center(federation, center, taken);
+TomlTable versioned(TomlTable table) {
+  if (const auto format = table.integer("format", 0, INT32_MAX); format != config_format) {
+    table.refuse("format", fmt::format("is {}, and this program reads format {}", format, config_format));
   }
-  std::ranges::sort(federation.membership.centers, {}, &Center::id);
+  return table;
+}
+
+std::pair<Center, Card> read_member(const TomlTable& table) {
+  table.allow_only({"id", "name", "replicas", "authority"});
+  Center center = read_center(table);
+  Card card{.authority_pem = table.text("authority")};
+  if (!expiry(card.authority_pem) || card.authority_pem.find('\'') != std::string::npos) {
+    table.refuse("authority", "is not a PEM certificate");
+  }
+  for (const std::string& address : table.texts("replicas")) {
+    card.replicas.push_back(parse_address(table, "replicas", address));
+  }
+  center.replicas = card.replicas.size();
+  return {std::move(center), std::move(card)};
+}
+
+std::string member_text(const Center& center, const Card& card) {
+  std::vector<std::string> addresses;
+  addresses.reserve(card.replicas.size());
+  for (const Address& address : card.replicas) {
+    addresses.push_back(in_quotes(address.text()));
+  }
+  return fmt::format("id = {}\nname = {}\nreplicas = [{}]\nauthority = '''\n{}'''\n", raw(center.id),
+                     in_quotes(center.name), fmt::join(addresses, ", "), card.authority_pem);
+}
+
+FederationConfig read_federation(const fs::path& file) {
+  return parse_federation(read_file(file), file);
+}
+
+FederationConfig parse_federation(std::string_view text, const fs::path& name) {
+  const TomlTable table = versioned(TomlTable::parse(text, name));
+  table.allow_only({"format", "revision", "settings", "centers", "former"});
+  FederationConfig federation{.settings = read_settings(table.table("settings"))};
+  Membership& membership = federation.membership;
+  membership.revision = table.has("revision") ? table.integer("revision", 0, INT32_MAX) : 0;
+  membership.charter = Digest::of(text);
+  Claims claims;
+  for (const TomlTable& entry : table.tables("centers")) {
+    auto [center, card] = read_member(entry);
+    claims.add(entry, center, card);
+    federation.cards[center.id] = std::move(card);
+    membership.centers.push_back(std::move(center));
+  }
+  for (const TomlTable& entry : table.has("former") ? table.tables("former") : std::vector<TomlTable>()) {
+    entry.allow_only({"id", "name"});
+    claims.add(entry, membership.former.emplace_back(read_center(entry)));
+  }
+  std::ranges::sort(membership.centers, {}, &Center::id);
+  std::ranges::sort(membership.former, {}, &Center::id);
   return federation;
 }
 
-NodeConfig read_node_config(const fs::path& file) {
-  const TomlTable table = read_versioned(file);
-  table.allow_only({"format", "federation", "center", "replica", "data_dir", "http", "certificate", "private_key",
+NodeConfig read_node_config(const fs::path& file, std::optional<FederationConfig> charter) {
+  const TomlTable table = versioned(TomlTable::read(file));
+  table.allow_only({"format", "federation", "center", "replica", "address", "data_dir", "http", "certificate", "private_key",
                     "center_key", "tokens", "threads", "grace_s", "retention"});
-  NodeConfig config{.federation = read_federation(table.path("federation"))};
+  NodeConfig config{.federation_file = table.path("federation")};
+  config.federation = charter ? std::move(*charter) : read_federation(config.federation_file);
   config.self = read_self(table, config.federation.membership);
+  if (table.has("address")) {
+    config.address = parse_address(table, "address", table.text("address"));
+  }
   config.data_dir = table.path("data_dir");
   config.http = parse_address(table, "http", table.text("http"));
   config.certificate_pem = read_file(table.path("certificate"));

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "node/desk_answers.hpp"
+#include "node/desk_approval.hpp"
 #include "node/desk_archive.hpp"
 #include "node/desk_horizon.hpp"
 #include "node/desk_intake.hpp"
@@ -69,6 +70,12 @@ class ReplicaDesk final : public Desk {
   void submit(SnapshotFile file, Answered<std::string> done) override {
     if (serving(done)) {
       intake_.submit(std::move(file), std::move(done));
+    }
+  }
+
+  void approve(ApprovalRequest request, Answered<std::vector<CenterId>> done) override {
+    if (serving(done)) {
+      record_approval(context_, horizon_, request, done);
     }
   }
 

@@ -111,6 +111,12 @@ struct Overview {
   std::optional<std::vector<std::string>> model_versions;  ///< Oldest first. Absent without a majority.
 };
 
+struct ApprovalRequest {
+  peer::Amendment amendment;
+  bool grows_here = false;  ///< This center gets more replicas.
+  bool dry_run = false;
+};
+
 class Desk {
  public:
   struct Context {
@@ -144,6 +150,9 @@ class Desk {
   /// Both give the model's version, once a majority of the center has synced the write.
   virtual void register_model(ModelFiles files, Answered<std::string> done) = 0;
   virtual void submit(SnapshotFile file, Answered<std::string> done) = 0;
+
+  /// Gives the centers that have yet to approve, once the ledger has this center's approval, if that is needed.
+  virtual void approve(ApprovalRequest request, Answered<std::vector<CenterId>> done) = 0;
 
   /// Holds the answer for up to `wait` while the snapshot is pending or not yet heard of.
   virtual void snapshot(SnapshotId snapshot, Duration wait, Answered<SnapshotState> done) = 0;

@@ -47,6 +47,10 @@ void Archive::fetch(const std::string& digest, std::string what, Answered<Blob> 
 void Archive::solution(const ledger::Entry& entry, Answered<std::shared_ptr<const Solution>> done) {
   using Shared = std::shared_ptr<const Solution>;
   const peer::Published& record = entry.record.published();
+  if (std::ranges::count(record.areas(), raw(context_.self.center), &peer::SealedArea::center) == 0) {
+    done(Refusal{Obstacle::not_found, fmt::format("solution {} is from before this center joined", record.snapshot())});
+    return;
+  }
   const auto load = [&](const Answered<Shared>& loaded) {
     auto read = [this, record, chain = entry.chain, loaded](const Blob& blob) {
       auto work = [record, chain, blob] {

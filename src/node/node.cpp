@@ -17,6 +17,10 @@ void log_outcome(const FederationConfig& federation, const ledger::Entry& entry)
     const peer::Incomplete& incomplete = entry.record.incomplete();
     spdlog::warn("event=incomplete snapshot={} slot={} reason={} missing_centers={}", incomplete.snapshot(), entry.slot,
                  peer::Reason_Name(incomplete.reason()), fmt::join(incomplete.missing_centers(), ","));
+  } else if (entry.record.has_approval()) {
+    const peer::Approval& approval = entry.record.approval();
+    spdlog::info("event=approval revision={} slot={} center={}", approval.amendment().revision(), entry.slot,
+                 federation.membership.name_of(CenterId{approval.center()}));
   }
 }
 

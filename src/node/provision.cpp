@@ -1,7 +1,6 @@
 #include "node/provision.hpp"
 
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
@@ -12,6 +11,8 @@
 
 #include "base/check.hpp"
 #include "node/certificates.hpp"
+#include "node/charter.hpp"
+#include "node/toml_table.hpp"
 
 namespace tieline::node {
 namespace {
@@ -48,12 +49,6 @@ unsigned find_free_ports(unsigned count) {
   throw InputError(fmt::format("found no {} free ports in a row; choose some with --base-port", count));
 }
 
-std::string in_quotes(const std::string& text) {
-  std::ostringstream out;
-  out << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
-  return out.str();
-}
-
 void write_credential(const fs::path& stem, const Credential& credential) {
   replace_file(stem.string() + ".pem", credential.certificate_pem);
   replace_file(stem.string() + ".key", credential.private_key_pem, FileMode::owner_only);
@@ -66,6 +61,7 @@ format = {format}
 federation = {federation}
 center = {center}
 replica = {index}
+address = {address}
 data_dir = "data/{name}"
 http = {http}
 certificate = "keys/{name}.pem"
@@ -80,6 +76,7 @@ admin = "keys/admin.token"
                      fmt::arg("format", config_format), fmt::arg("federation", in_quotes(federation.string())),
                      fmt::arg("center", in_quotes(center.name)), fmt::arg("index", index),
                      fmt::arg("name", replica_name(index)),
+                     fmt::arg("address", in_quotes(Address{place.host, place.peer_port}.text())),
                      fmt::arg("http", in_quotes(Address{place.host, place.http_port}.text())));
 }
 
@@ -132,48 +129,42 @@ Card provision_center(const fs::path& folder, const Center& center, std::span<co
   }
   fs::create_directories(keys);
   fs::permissions(folder, fs::perms::owner_all);
-  for (const char* name : {"center.key", "read.token", "submit.token", "admin.token"}) {
-    replace_file(keys / name, make_secret() + "\n", FileMode::owner_only);
-  }
+  replace_file(keys / "center.key", make_secret() + "\n", FileMode::owner_only);
+  renew_tokens(folder);
   const Credential authority = make_authority(center.id);
   write_credential(keys / "authority", authority);
 
   Card card{.authority_pem = authority.certificate_pem};
   for (std::uint32_t index = 0; index < center.replicas; ++index) {
-    const Place& place = places[index];
-    write_credential(keys / replica_name(index), issue_certificate(authority, {center.id, index}, place.host));
-    replace_file(replica_file(folder, index), replica_settings(center, index, place, federation));
-    card.replicas.push_back({place.host, place.peer_port});
+    provision_replica(folder, center, index, places[index], federation);
+    card.replicas.push_back({places[index].host, places[index].peer_port});
   }
   return card;
 }
 
-void write_federation(const fs::path& file, const FederationConfig& federation) {
-  using Seconds = std::chrono::duration<double>;
-  const Settings& settings = federation.settings;
-  std::string text =
-      fmt::format(R"(# Public, and the same at every center.
-format = {}
+void provision_replica(const fs::path& folder, const Center& center, std::uint32_t index, const Place& place,
+                       const fs::path& federation) {
+  renew_certificate(folder, {center.id, index}, place.host);
+  replace_file(replica_file(folder, index), replica_settings(center, index, place, federation));
+}
 
-[settings]
-slack = "{}"
-q_limits = {}
-deadline_s = {}
-cycle_s = {}
-)",
-                  config_format, settings.physics.slack == SlackRule::shared ? "shared" : "reference",
-                  settings.physics.q_limits, Seconds(settings.deadline).count(), Seconds(settings.cycle).count());
-  for (const Center& center : federation.membership.centers) {
-    const Card& card = federation.cards.at(center.id);
-    std::vector<std::string> addresses;
-    addresses.reserve(card.replicas.size());
-    for (const Address& address : card.replicas) {
-      addresses.push_back(in_quotes(address.text()));
-    }
-    text += fmt::format("\n[[centers]]\nid = {}\nname = {}\nreplicas = [{}]\nauthority = '''\n{}'''\n", raw(center.id),
-                        in_quotes(center.name), fmt::join(addresses, ", "), card.authority_pem);
+void renew_certificate(const fs::path& folder, ReplicaId replica, const std::string& host) {
+  const fs::path key_file = folder / "keys" / "authority.key";
+  const Credential authority{read_file(authority_file(folder)), read_file(key_file)};
+  if (!key_matches(authority)) {
+    throw InputError(fmt::format("{} is not the key of this center's authority", key_file.string()));
   }
-  replace_file(file, text);
+  write_credential(folder / "keys" / replica_name(replica.index), issue_certificate(authority, replica, host));
+}
+
+void renew_tokens(const fs::path& folder) {
+  for (const char* name : {"read.token", "submit.token", "admin.token"}) {
+    replace_file(folder / "keys" / name, make_secret() + "\n", FileMode::owner_only);
+  }
+}
+
+void write_federation(const fs::path& file, const FederationConfig& federation) {
+  replace_file(file, charter_text(federation));
 }
 
 FederationConfig provision_federation(const fs::path& folder, const Membership& membership, const Settings& settings,

@@ -46,6 +46,12 @@ std::vector<Place> place_replicas(std::size_t count, const Placement& placement)
 Card provision_center(const std::filesystem::path& folder, const Center& center, std::span<const Place> places,
                       const std::filesystem::path& federation);
 
+/// Writes one replica's certificate and settings anew. Like the next, it needs the key of the center's authority.
+void provision_replica(const std::filesystem::path& folder, const Center& center, std::uint32_t index,
+                       const Place& place, const std::filesystem::path& federation);
+void renew_certificate(const std::filesystem::path& folder, ReplicaId replica, const std::string& host);
+void renew_tokens(const std::filesystem::path& folder);
+
 void write_federation(const std::filesystem::path& file, const FederationConfig& federation);
 
 /// All of the above for a study, where one hand holds every center. See `center_folder` for where each one goes.

@@ -39,6 +39,9 @@ void Replica::receive(ReplicaId from, wire::PeerEnvelope envelope) {
 
 void Replica::receive(ReplicaId from, wire::CenterEnvelope envelope) {
   check(from.center == setup_.self.center, "a center's own traffic comes from a sibling");
+  if (superseded_) {
+    return;  // The center may have grown, and its old majorities must confirm nothing more.
+  }
   if (envelope.has_vault()) {
     vault_->receive(from, envelope.vault());
   } else if (envelope.has_crew()) {
@@ -53,7 +56,8 @@ ledger::Ledger::Events Replica::ledger_events() {
                 rounds_->decided(entry);
                 tell(&Observer::decided, entry);
               },
-          .counted = [this](std::string_view what) { tell(&Observer::counted, what); }};
+          .counted = [this](std::string_view what) { tell(&Observer::counted, what); },
+          .superseded = [this] { superseded_ = true; tell(&Observer::superseded); }};
 }
 
 store::Vault::Events Replica::vault_events() {

@@ -49,6 +49,8 @@ class Replica {
     std::function<void(SnapshotId)> refused;
     std::function<void(const round::Timeline&)> finished;
     std::function<void(std::string_view what)> counted;
+    /// As Ledger::Events::superseded.
+    Task superseded;
   };
 
   /// Starts at once. An observer that subscribes before the protocol thread's next task misses nothing.
@@ -106,6 +108,7 @@ class Replica {
   Ports ports_;
   std::vector<Observer> observers_;
   bool ready_ = false;
+  bool superseded_ = false;
 
   Enclosing<peer::LedgerMessage, wire::PeerEnvelope, &wire::PeerEnvelope::mutable_ledger> ledger_link_;
   Enclosing<peer::RoundMessage, wire::PeerEnvelope, &wire::PeerEnvelope::mutable_round> round_link_;

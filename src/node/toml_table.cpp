@@ -4,15 +4,26 @@
 
 #include <algorithm>
 #include <cmath>
+#include <sstream>
 
 #include "base/check.hpp"
 #include "node/files.hpp"
 
 namespace tieline::node {
 
+std::string in_quotes(const std::string& text) {
+  std::ostringstream out;
+  out << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
+  return out.str();
+}
+
 TomlTable TomlTable::read(const std::filesystem::path& file) {
+  return parse(read_file(file), file);
+}
+
+TomlTable TomlTable::parse(std::string_view text, const std::filesystem::path& file) {
   try {
-    return {file, std::make_shared<const toml::table>(toml::parse(read_file(file)))};
+    return {file, std::make_shared<const toml::table>(toml::parse(text))};
   } catch (const toml::parse_error& error) {
     throw InputError(fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));
   }

@@ -13,10 +13,15 @@
 
 namespace tieline::node {
 
+/// As a TOML string.
+std::string in_quotes(const std::string& text);
+
 /// A table in a settings file. Whatever is missing, misspelt or out of range throws InputError with the file and line.
 class TomlTable {
  public:
   static TomlTable read(const std::filesystem::path& file);
+  /// `file` serves for messages and relative paths.
+  static TomlTable parse(std::string_view text, const std::filesystem::path& file);
 
   /// A misspelt key would otherwise leave a default in force unnoticed.
   void allow_only(std::initializer_list<std::string_view> keys) const;

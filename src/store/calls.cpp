@@ -177,6 +177,7 @@ void Calls::finish(std::uint64_t id, bool close) {
 center::VaultMessage Calls::envelope(std::uint64_t id, std::uint64_t transmission) const {
   center::VaultMessage message;
   message.set_boot(context_.boot);
+  message.set_replicas(context_.center.replicas);
   message.set_call(id);
   message.set_transmission(transmission);
   return message;

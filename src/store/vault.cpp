@@ -66,7 +66,10 @@ class ReplicatedVault final : public Vault {
   }
 
   void receive(ReplicaId from, const center::VaultMessage& message) override {
-    if (from.center == context_.self.center && from.index < context_.center.replicas) {
+    // Majorities of two sizes need not meet. So while a center grows, a replica is no witness for the larger size until
+    // it has stopped counting by the smaller.
+    if (from.center == context_.self.center && from.index < context_.center.replicas &&
+        message.replicas() == context_.center.replicas) {
       calls_.receive(from.index, message);
     }
   }

@@ -30,16 +30,85 @@ peer::Record model_registered(std::uint32_t center, std::string model) {
   return record;
 }
 
-Cluster::Cluster(std::uint64_t seed, const std::vector<std::uint32_t>& replicas) : world_(seed), network_(world_) {
+peer::Record approval(CenterId center, const peer::Amendment& amendment) {
+  peer::Record record;
+  record.mutable_approval()->set_center(raw(center));
+  *record.mutable_approval()->mutable_amendment() = amendment;
+  return record;
+}
+
+Cluster::Cluster(std::uint64_t seed, const std::vector<std::uint32_t>& replicas) : world_(seed), network_(world_), adopted_(1) {
   for (const std::uint32_t count : replicas) {
-    const auto number = static_cast<std::uint32_t>(membership_.centers.size() + 1);
-    membership_.centers.push_back({CenterId{number}, fmt::format("center{}", number), count});
+    const auto number = static_cast<std::uint32_t>(membership().centers.size() + 1);
+    adopted_.back().centers.push_back({CenterId{number}, fmt::format("center{}", number), count});
   }
-  everyone_ = membership_.replicas();
-  for (const ReplicaId id : everyone_) {
+  for (const ReplicaId id : membership().replicas()) {
+    install(id, membership());
+  }
+}
+
+void Cluster::install(ReplicaId id, const Membership& charter) {
+  if (files_.insert_or_assign(id, charter).second) {
+    everyone_.push_back(id);
     amnesiacs_.insert(id);
     machine(id).install([this, id] { return boot(id); });
+  } else {
+    machine(id).crash();
   }
+}
+
+bool Cluster::is_member(ReplicaId id) const {
+  return std::ranges::count(membership().replicas(), id) > 0;
+}
+
+peer::Amendment Cluster::draft(std::vector<Center> centers) {
+  const std::string text = fmt::format("charter {}", drafts_.size());
+  const Membership& next = drafts_[text] = {
+      .centers = std::move(centers), .revision = membership().revision + 1, .charter = Digest::of(text)};
+  peer::Amendment amendment;
+  amendment.set_revision(next.revision);
+  amendment.set_charter(text);
+  for (const Center& center : membership().centers) {
+    if (next.find(center.id) != nullptr || 2 * next.centers.size() <= membership().centers.size()) {
+      amendment.add_approvers(raw(center.id));
+    }
+  }
+  for (const ReplicaId id : next.replicas()) {
+    if (!is_member(id)) {
+      install(id, next);
+    }
+  }
+  return amendment;
+}
+
+void Cluster::superseded(ReplicaId id) {
+  const Membership& next = drafts_.at(ledger(id).amendment().value().charter());
+  if (ledger(id).enrolled()) {
+    fail("a superseded replica is enrolled");
+  }
+  if (std::ranges::count(next.replicas(), id) == 0) {
+    world_.count("replica left");
+    return;
+  }
+  world_.count(next.revision == files_.at(id).revision ? "rival charter replaced" : "charter replaced");
+  world_.after(world_.random().between({}, std::chrono::milliseconds(100)), [this, id, &next, life = machine(id).life()] {
+    if (machine(id).life() == life) {
+      files_.at(id) = next;
+      machine(id).restart();
+    }
+  });
+}
+
+bool Cluster::count_approval(const peer::Approval& approval) {
+  const peer::Amendment& amendment = approval.amendment();
+  std::set<std::uint32_t>& given = approvals_[amendment.charter()];
+  const bool lawful = amendment.revision() == membership().revision + 1 &&
+                      std::ranges::count(amendment.approvers(), approval.center()) == 1 &&
+                      given.insert(approval.center()).second;
+  if (lawful && std::ssize(given) == amendment.approvers_size()) {
+    adopted_.push_back(drafts_.at(amendment.charter()));
+  }
+  return lawful;
 }
 
 std::shared_ptr<Ledger> Cluster::boot(ReplicaId id) {
@@ -48,9 +117,14 @@ std::shared_ptr<Ledger> Cluster::boot(ReplicaId id) {
   }
   Ledger::Events events{.enrolled = [this, id] { enrolled(id); },
                         .decided = [this, id](const Entry& entry) { decided(id, entry); },
-                        .counted = [this](std::string_view what) { world_.count(what); }};
+                        .counted = [this](std::string_view what) { world_.count(what); },
+                        .superseded = [this, id] { superseded(id); }};
+  Membership charter = files_.at(id);
+  if (stuck_indices_.contains(id.index) && adopted_.front().find(id.center) != nullptr) {
+    charter.centers = adopted_.front().centers;
+  }
   std::shared_ptr<Ledger> ledger =
-      Ledger::create(id, membership_, grace, machine(id), machine(id).disk(), network_.link(id), std::move(events));
+      Ledger::create(id, charter, grace, machine(id), machine(id).disk(), network_.link(id), std::move(events));
   network_.listen(id, [raw = ledger.get()](ReplicaId from, const auto& message) { raw->receive(from, message); });
   lives_[id] = {.ledger = ledger, .position = ledger->position(), .decided_before_start = history_.size()};
   return ledger;
@@ -80,8 +154,8 @@ void Cluster::swap_disk(ReplicaId id, simulation::SimulatedDisk::Image image) {
 }
 
 bool Cluster::settled() {
-  return std::ranges::all_of(everyone_, [this](ReplicaId id) {
-    return !machine(id).up() || (lives_.at(id).enrolled && lives_.at(id).position == history_.size());
+  return std::ranges::all_of(membership().replicas(), [this](ReplicaId id) {
+    return !machine(id).up() || (lives_.at(id).enrolled && ledger(id).enrolled() && lives_.at(id).position == history_.size());
   });
 }
 
@@ -135,6 +209,8 @@ void Cluster::check_rules(const Entry& entry) {
     lawful &= outcomes_.emplace(record.incomplete().snapshot(), entry.slot).second;
   } else if (record.has_model_registered()) {
     lawful &= models_.insert(record.SerializeAsString()).second;
+  } else if (record.has_approval()) {
+    lawful &= count_approval(record.approval());
   } else {
     lawful &= record.joined().boots_size() > 0;
   }

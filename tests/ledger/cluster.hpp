@@ -16,6 +16,7 @@ namespace tieline::ledger {
 peer::Record published(std::uint64_t snapshot, std::string pin = "pin");
 peer::Record incomplete(std::uint64_t snapshot);
 peer::Record model_registered(std::uint32_t center, std::string model);
+peer::Record approval(CenterId center, const peer::Amendment& amendment);
 
 inline ReplicaId replica(std::uint32_t center, std::uint32_t index) {
   return {CenterId{center}, index};
@@ -32,13 +33,25 @@ class Cluster {
   simulation::World& world() { return world_; }
   simulation::Network<peer::LedgerMessage>& network() { return network_; }
   simulation::Machine& machine(ReplicaId id) { return world_.machine(id); }
-  [[nodiscard]] const Membership& membership() const { return membership_; }
+  /// The one in force at the end of the history.
+  [[nodiscard]] const Membership& membership() const { return adopted_.back(); }
+  [[nodiscard]] const std::vector<Membership>& adopted() const { return adopted_; }
+  [[nodiscard]] bool is_member(ReplicaId id) const;
+  /// Every machine, whether its replica is a member yet, or still, or not.
   [[nodiscard]] const std::vector<ReplicaId>& everyone() const { return everyone_; }
   /// Its machine must be up.
   Ledger& ledger(ReplicaId id);
 
   /// A planted bug: every life of a replica draws the same boot ID, so it votes from an old disk without catching up.
   void reuse_boot_ids() { reuses_boot_ids_ = true; }
+
+  /// Another: a center's replicas with these indices keep counting the founding quorums.
+  void keep_old_quorums(std::set<std::uint32_t> indices) { stuck_indices_ = std::move(indices); }
+
+  /// The amendment that leads to these centers. Each newcomer gets a stopped machine, with the new charter in its file.
+  peer::Amendment draft(std::vector<Center> centers);
+  /// The charter that a replica starts from. Like a real one, it saves the ledger's there and restarts.
+  Membership& charter_file(ReplicaId id) { return files_.at(id); }
 
   void start_all();
   void crash_all();
@@ -47,7 +60,7 @@ class Cluster {
   /// True until a replica is first enrolled, and from a swap of its disk until it is enrolled again.
   [[nodiscard]] bool has_amnesia(ReplicaId id) const { return amnesiacs_.contains(id); }
 
-  /// Every machine that is up is enrolled and has the whole history.
+  /// Every member that is up is enrolled and has the whole history.
   bool settled();
   bool settle(Duration limit);
   /// Proposes, and waits for the replica to know an outcome of the snapshot.
@@ -70,13 +83,20 @@ class Cluster {
   };
 
   std::shared_ptr<Ledger> boot(ReplicaId id);
+  void install(ReplicaId id, const Membership& charter);
+  void superseded(ReplicaId id);
+  [[nodiscard]] bool count_approval(const peer::Approval& approval);
   void enrolled(ReplicaId id);
   void decided(ReplicaId id, const Entry& entry);
   void check_rules(const Entry& entry);
 
   simulation::World world_;
   simulation::Network<peer::LedgerMessage> network_;
-  Membership membership_;
+  std::vector<Membership> adopted_;
+  std::map<std::string, Membership> drafts_;  ///< By the charter's text.
+  std::map<std::string, std::set<std::uint32_t>> approvals_;
+  std::map<ReplicaId, Membership> files_;
+  std::set<std::uint32_t> stuck_indices_;
   std::vector<ReplicaId> everyone_;
   std::map<ReplicaId, Life> lives_;
   std::set<ReplicaId> amnesiacs_;

@@ -107,5 +107,20 @@ TEST_F(ColdRace, SilenceThatBeginsAfterTheBallotCallsForANewBallot) {
   EXPECT_GT(ballot.round(), round);
 }
 
+TEST_F(ColdRace, SilenceThatBeginsAfterTheBallotDoesNotCompleteIt) {
+  const std::uint64_t round = ballot.round();
+  // `first` answers for a while only. It is then neither present nor silent, so no new ballot hides the old one.
+  for (Duration waited{}; waited < Cluster::grace / 2; waited += 500ms) {
+    hello(first, 11);
+    cluster.world().run_for(500ms);
+  }
+  cluster.world().run_for(Cluster::grace / 2 + 3s);
+  ASSERT_EQ(ballot.round(), round);
+  promise(first, 11);
+  EXPECT_FALSE(offered);
+  promise(second, 21);
+  EXPECT_TRUE(offered);
+}
+
 }  // namespace
 }  // namespace tieline::ledger

@@ -23,10 +23,13 @@ std::vector<std::uint32_t> draw_shape(std::uint64_t seed) {
 
 class Storm {
  public:
-  Storm(std::uint64_t seed, Planted planted)
-      : cluster_(seed, draw_shape(seed)), world_(cluster_.world()), random_(world_.random()), planted_(planted) {}
+  Storm(std::uint64_t seed, Planted planted, Members members)
+      : cluster_(seed, draw_shape(seed)), world_(cluster_.world()), random_(world_.random()), planted_(planted), members_(members) {}
 
   StormResult run() {
+    for (const Center& center : cluster_.membership().centers) {
+      sizes_.emplace(center.id, center.replicas);
+    }
     draw_conditions();
     plant();
     cluster_.start_all();
@@ -34,7 +37,12 @@ class Storm {
       act();
       // Bursts put faults inside a round of Paxos, and lulls let replicas rejoin.
       const Duration round = 4 * world_.conditions().between_centers.most + world_.conditions().sync.most;
-      world_.run_for(random_.between({}, random_.chance(0.15) ? 150ms + 3 * round : round / 2));
+      const Duration lull = random_.between({}, random_.chance(0.15) ? 150ms + 3 * round : round / 2);
+      if (world_.elapsed() + lull > longest) {
+        world_.count("storm ended before the grace");
+        break;
+      }
+      world_.run_for(lull);
     }
     if (cluster_.violation().empty()) {
       heal();
@@ -54,6 +62,8 @@ class Storm {
   };
 
   static constexpr std::size_t steps = 150;
+  /// A cut that lasted for the grace could break the assumption.
+  static constexpr Duration longest = Cluster::grace - 2s;
 
   void draw_conditions() {
     simulation::Conditions& conditions = world_.conditions();
@@ -75,9 +85,16 @@ class Storm {
           &Storm::fill_disk, &Storm::jump_clock, &Storm::lose_for_good}) {
       actions_.insert(actions_.end(), random_.below(3), fault);
     }
+    if (members_ == Members::changing) {
+      actions_.insert(actions_.end(), 8, &Storm::approve);
+      actions_.insert(actions_.end(), 1 + random_.below(2), &Storm::amend);
+    }
   }
 
   void plant() {
+    if (planted_ == Planted::old_quorums) {
+      cluster_.keep_old_quorums({0, 1});
+    }
     if (planted_ == Planted::reused_boot_id) {
       cluster_.reuse_boot_ids();
     }
@@ -111,6 +128,33 @@ class Storm {
                              published(snapshot), model_registered(1, std::to_string(random_.below(4)))};
     wishes_.push_back({id, machine.life(), random_.pick(records)});
     cluster_.ledger(id).propose(wishes_.back().record);
+  }
+
+  void amend(ReplicaId /*any*/) {
+    const std::uint64_t revision = cluster_.membership().revision + 1;
+    std::erase_if(motions_, [&](const peer::Amendment& motion) { return motion.revision() != revision; });
+    if (motions_.size() == 2) {
+      return;
+    }
+    std::vector<Center> centers = cluster_.membership().centers;
+    const auto chosen = centers.begin() + random_.below(centers.size());
+    const bool whole = std::ranges::count(gone_, chosen->id, &ReplicaId::center) == 0;
+    if (const std::uint64_t change = random_.below(5); change < 2 && chosen->replicas < 5 && whole) {
+      chosen->replicas += chosen->replicas == 3 ? 2 : 1;
+      sizes_.emplace(chosen->id, chosen->replicas);
+    } else if (change == 2 && centers.size() < 4) {
+      centers.push_back({CenterId{++newest_center_}, "newcomer", random_.pick(std::array{1U, 3U})});
+      sizes_.emplace(centers.back().id, centers.back().replicas);
+    } else if (change == 3 && centers.size() > 1) {
+      centers.erase(chosen);
+    }
+    motions_.push_back(cluster_.draft(std::move(centers)));
+  }
+
+  void approve(ReplicaId id) {
+    if (Machine& machine = cluster_.machine(id); machine.up() && !machine.paused() && !motions_.empty()) {
+      cluster_.ledger(id).propose(approval(id.center, random_.pick(motions_)));
+    }
   }
 
   void revive(ReplicaId /*any*/) {
@@ -162,7 +206,16 @@ class Storm {
   void swap_disk(ReplicaId id, const simulation::SimulatedDisk::Image& image) {
     if (planted_ == Planted::majority_of_old_disks || center_can_spare(id)) {
       cluster_.swap_disk(id, image);
+      if (members_ == Members::changing && random_.chance(0.3)) {
+        restore_charter_file(id);
+      }
       cluster_.machine(id).start();
+    }
+  }
+
+  void restore_charter_file(ReplicaId id) {
+    if (const Membership& old = random_.pick(cluster_.adopted()); std::ranges::count(old.replicas(), id) > 0) {
+      cluster_.charter_file(id) = old;
     }
   }
 
@@ -175,14 +228,17 @@ class Storm {
   }
 
   bool center_can_spare(ReplicaId lost) {
-    const auto sound = std::ranges::count_if(cluster_.membership().replicas_of(lost.center), [&](ReplicaId id) {
-      return id != lost && !cluster_.has_amnesia(id) && !gone_.contains(id);
+    return std::ranges::all_of(sizes_, [&](const auto& size) {
+      const auto sound = std::ranges::count_if(cluster_.everyone(), [&](ReplicaId id) {
+        return id.center == lost.center && id.index < size.second && id != lost && !cluster_.has_amnesia(id) &&
+               !gone_.contains(id);
+      });
+      return size.first != lost.center || 2 * sound > size.second;
     });
-    return sound >= cluster_.membership().at(lost.center).majority();
   }
 
   void heal() {
-    if (world_.elapsed() + 2s > Cluster::grace) {
+    if (world_.elapsed() > longest) {
       cluster_.fail("the storm outlasted the grace, so a cut may have broken the assumption");
     }
     world_.heal();
@@ -196,7 +252,7 @@ class Storm {
 
   /// A record is granted once it is decided or excluded. Only a crash of its proposer releases the ledger from it.
   bool is_granted(const Wish& wish) {
-    if (cluster_.machine(wish.proposer).life() != wish.life) {
+    if (cluster_.machine(wish.proposer).life() != wish.life || !cluster_.is_member(wish.proposer)) {
       return true;
     }
     const Ledger& ledger = cluster_.ledger(wish.proposer);
@@ -215,6 +271,10 @@ class Storm {
 
   void check_recovery() {
     const Duration limit = 10s + (gone_.empty() ? 0s : Cluster::grace);
+    if (members_ == Members::changing) {
+      // Approvals that are under way may yet restart everyone.
+      world_.run_for(limit);
+    }
     const auto recovered = [this] {
       while (!wishes_.empty() && is_granted(wishes_.back())) {
         wishes_.pop_back();
@@ -229,7 +289,7 @@ class Storm {
     if (world_.elapsed() - healed_at > Cluster::grace / 2) {
       world_.count("recovery after the grace");
     }
-    std::vector<ReplicaId> living = cluster_.everyone();
+    std::vector<ReplicaId> living = cluster_.membership().replicas();
     std::erase_if(living, [this](ReplicaId id) { return gone_.contains(id); });
     if (!cluster_.publish(random_.pick(living), newest_snapshot_ + 1, limit) || !cluster_.settle(limit)) {
       cluster_.fail("a healed federation does not publish");
@@ -241,6 +301,10 @@ class Storm {
   simulation::World& world_;
   Random& random_;
   Planted planted_;
+  Members members_;
+  std::vector<peer::Amendment> motions_;
+  std::set<std::pair<CenterId, std::uint32_t>> sizes_;  ///< Each that a center has had, or may get.
+  std::uint32_t newest_center_ = 10;
   std::vector<Action> actions_;
   std::map<ReplicaId, std::vector<simulation::SimulatedDisk::Image>> backups_;
   std::set<ReplicaId> gone_;
@@ -250,8 +314,8 @@ class Storm {
 
 }  // namespace
 
-StormResult run_storm(std::uint64_t seed, Planted planted) {
-  return Storm(seed, planted).run();
+StormResult run_storm(std::uint64_t seed, Planted planted, Members members) {
+  return Storm(seed, planted, members).run();
 }
 
 }  // namespace tieline::ledger

@@ -8,7 +8,9 @@
 namespace tieline::ledger {
 
 /// A defect put in on purpose, to show that the storm's checks can fail.
-enum class Planted { nothing, skipped_sync, reused_boot_id, majority_of_old_disks };
+enum class Planted { nothing, skipped_sync, reused_boot_id, majority_of_old_disks, old_quorums };
+
+enum class Members { fixed, changing };
 
 struct StormResult {
   std::string violation;  ///< Empty if every promise held.
@@ -20,7 +22,7 @@ struct StormResult {
 /// Runs a seeded federation under seeded proposals and faults, heals it, and checks that it recovers.
 ///
 /// The faults keep to the ledger's assumption: in each center, the replicas with amnesia and those gone for good are
-/// together a minority.
-StormResult run_storm(std::uint64_t seed, Planted planted = Planted::nothing);
+/// together a minority, at every size that the center has had.
+StormResult run_storm(std::uint64_t seed, Planted planted = Planted::nothing, Members members = Members::fixed);
 
 }  // namespace tieline::ledger

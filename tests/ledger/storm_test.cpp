@@ -14,12 +14,11 @@ std::uint64_t from_environment(const char* name, std::uint64_t otherwise) {
   return text != nullptr ? std::stoull(text) : otherwise;
 }
 
-TEST(Storm, KeepsEveryPromise) {
+simulation::Counters run_seeds(std::uint64_t seeds, Members members) {
   const std::uint64_t first = from_environment("TIELINE_FIRST_SEED", 0);
-  const std::uint64_t seeds = from_environment("TIELINE_SEEDS", 3000);
   simulation::Counters totals;
   for (std::uint64_t seed = first; seed < first + seeds; ++seed) {
-    const StormResult result = run_storm(seed);
+    const StormResult result = run_storm(seed, Planted::nothing, members);
     EXPECT_EQ(result.violation, "") << "replay with TIELINE_FIRST_SEED=" << seed << " TIELINE_SEEDS=1";
     for (const auto& [what, count] : result.counters) {
       totals[what] += count;
@@ -28,6 +27,12 @@ TEST(Storm, KeepsEveryPromise) {
   for (const auto& [what, count] : totals) {
     fmt::print("{:>12} {}\n", count, what);
   }
+  return totals;
+}
+
+TEST(Storm, KeepsEveryPromise) {
+  const std::uint64_t seeds = from_environment("TIELINE_SEEDS", 3000);
+  simulation::Counters totals = run_seeds(seeds, Members::fixed);
   EXPECT_EQ(totals["ledger_message_refused"], 0);
   if (seeds < 1000) {
     return;
@@ -57,6 +62,15 @@ TEST(Storm, KeepsEveryPromise) {
   }
 }
 
+TEST(Storm, SurvivesChangesOfMembers) {
+  const std::uint64_t seeds = from_environment("TIELINE_SEEDS", 1500);
+  simulation::Counters totals = run_seeds(seeds, Members::changing);
+  for (const char* path : {"charter replaced", "rival charter replaced", "replica left", "old disk", "empty disk",
+                           "replica gone for good", "ledger_record_recovered_cold"}) {
+    EXPECT_TRUE(seeds < 1000 || totals[path] > 0) << path << " never ran";
+  }
+}
+
 TEST(Storm, ReplaysFromItsSeed) {
   for (std::uint64_t seed = 0; seed < 30; ++seed) {
     const StormResult first = run_storm(seed);
@@ -75,9 +89,10 @@ bool breaks_safety(const StormResult& result) {
 TEST(Storm, CatchesPlantedBugs) {
   constexpr std::uint64_t seeds = 3000;
   spdlog::set_level(spdlog::level::off);
-  for (const Planted planted : {Planted::skipped_sync, Planted::reused_boot_id, Planted::majority_of_old_disks}) {
+  for (const Planted planted : {Planted::skipped_sync, Planted::reused_boot_id, Planted::majority_of_old_disks, Planted::old_quorums}) {
+    const Members members = planted == Planted::old_quorums ? Members::changing : Members::fixed;
     std::uint64_t seed = 0;
-    while (seed < seeds && !breaks_safety(run_storm(seed, planted))) {
+    while (seed < seeds && !breaks_safety(run_storm(seed, planted, members))) {
       ++seed;
     }
     EXPECT_LT(seed, seeds) << "planted bug " << raw(planted) << " went unnoticed";

@@ -7,13 +7,19 @@
 
 namespace tieline::store {
 
-SimulatedCenter::SimulatedCenter(const Options& options) : world(options.seed), lives_(options.replicas) {
-  for (std::uint32_t index = 0; index < size(); ++index) {
-    machine(index).install([this, index, options] { return boot(index, options); });
+SimulatedCenter::SimulatedCenter(const Options& options) : world(options.seed), options_(options) {
+  grow_to(options.replicas);
+}
+
+void SimulatedCenter::grow_to(std::uint32_t replicas) {
+  for (std::uint32_t index = size(); index < replicas; ++index) {
+    lives_.emplace_back();
+    known_sizes_.push_back(replicas);
+    machine(index).install([this, index] { return boot(index); });
   }
 }
 
-std::shared_ptr<SimulatedCenter::Replica> SimulatedCenter::boot(std::uint32_t index, const Options& options) {
+std::shared_ptr<SimulatedCenter::Replica> SimulatedCenter::boot(std::uint32_t index) {
   auto life = std::make_shared<Replica>();
   Replica* told = life.get();
   Vault::Events events{.healthy = [] {},
@@ -24,7 +30,7 @@ std::shared_ptr<SimulatedCenter::Replica> SimulatedCenter::boot(std::uint32_t in
                            },
                        .model = [told](const Digest& model) { told->models.insert(model); },
                        .counted = [this](std::string_view what) { world.count(what); }};
-  life->vault = Vault::create(id(index), {CenterId{1}, "area-1", size()}, options.grace, options.retention,
+  life->vault = Vault::create(id(index), {CenterId{1}, "area-1", known_sizes_[index]}, options_.grace, options_.retention,
                               machine(index), disk(index), network.link(id(index)), std::move(events));
   network.listen(id(index), [told](ReplicaId from, const auto& message) { told->vault->receive(from, message); });
   lives_[index] = life;

@@ -48,6 +48,10 @@ class SimulatedCenter {
   [[nodiscard]] bool start_all(Duration limit = 1s);
   [[nodiscard]] bool await_healthy(std::uint32_t index, Duration limit = 1s);
   void restart_with(std::uint32_t index, simulation::SimulatedDisk::Image image);
+  /// Adds stopped machines with empty disks. The others keep their size until `adopt_size`.
+  void grow_to(std::uint32_t replicas);
+  /// From its next start on, the replica knows the center's present size.
+  void adopt_size(std::uint32_t index) { known_sizes_[index] = size(); }
   void isolate(std::uint32_t index);
   std::uint32_t holders(const Blob& blob);
 
@@ -78,8 +82,10 @@ class SimulatedCenter {
   std::map<SnapshotId, std::set<Digest>> ever_confirmed;
 
  private:
-  std::shared_ptr<Replica> boot(std::uint32_t index, const Options& options);
+  std::shared_ptr<Replica> boot(std::uint32_t index);
 
+  Options options_;
+  std::vector<std::uint32_t> known_sizes_;
   std::deque<std::weak_ptr<Replica>> lives_;
 };
 

@@ -79,6 +79,24 @@ class Faults {
     }
   }
 
+  /// The newcomers count as lost disks until they have caught up.
+  void grow_to(std::uint32_t replicas) {
+    const std::uint32_t old_size = center_.size();
+    center_.grow_to(replicas);
+    images_.resize(replicas);
+    for (std::uint32_t index = 0; index < replicas; ++index) {
+      if (index >= old_size) {
+        lost_.insert(index);
+        continue;
+      }
+      // Each learns of the change in its own time, some only after the grace.
+      center_.world.after(random_.between(0ms, random_.chance(0.5) ? 200ms : 6s), [this, index] {
+        center_.adopt_size(index);
+        center_.machine(index).restart();
+      });
+    }
+  }
+
   void end() {
     center_.world.conditions() = {};
     for (std::uint32_t index = 0; index < center_.size(); ++index) {
@@ -121,6 +139,7 @@ struct Trial {
   bool short_grace = false;
   bool details_expire = false;
   std::size_t skipped_syncs = 0;
+  std::optional<std::uint32_t> grows_to;
 };
 
 std::vector<std::string> violations_in(const Trial& trial, std::uint64_t seed, simulation::Counters& counters) {
@@ -146,6 +165,9 @@ std::vector<std::string> violations_in(const Trial& trial, std::uint64_t seed, s
   Workload workload(center, trial.details_expire);
   Faults faults(center, !trial.short_grace);
   for (int step = 0; step < 400; ++step) {
+    if (step == 100 && trial.grows_to) {
+      faults.grow_to(*trial.grows_to);
+    }
     faults.tend();
     workload.step();
     center.world.run_for(random.between(0ms, random.chance(0.5) ? 1ms : 120ms));
@@ -222,6 +244,14 @@ TEST(SeededFaults, FiveReplicasSilentPastTheGrace) {
 
 TEST(SeededFaults, ThreeReplicasWhoseDetailsExpire) {
   expect_no_violation({.details_expire = true}, {"details_expired", "old disk", "empty disk"});
+}
+
+TEST(SeededFaults, ThreeReplicasBecomeFive) {
+  expect_no_violation({.grows_to = 5}, {"blob_copied_before_healthy", "old disk", "empty disk"});
+}
+
+TEST(SeededFaults, ThreeReplicasBecomeFivePastTheGrace) {
+  expect_no_violation({.short_grace = true, .grows_to = 5}, {"blob_copied_before_healthy", "grace_ran_out"});
 }
 
 TEST(SeededFaults, ASkippedSyncIsCaught) {

@@ -1,0 +1,45 @@
+#include <fmt/format.h>
+
+#include <memory>
+
+#include "base/files.hpp"
+#include "cli/commands.hpp"
+#include "cli/contact.hpp"
+#include "cli/wording.hpp"
+
+namespace tieline::cli {
+namespace {
+
+struct ApproveOptions {
+  Whereabouts where;
+  std::filesystem::path file;
+  bool dry_run = false;
+};
+
+void run_approve(const ApproveOptions& options) {
+  constexpr double patience_s = 20;
+  const std::string text = read_file(options.file);
+  node::parse_federation(text, options.file);
+  Contact contact = options.where.contact(node::Role::admin, Whereabouts::Default::only_center);
+  const std::string path = fmt::format("/v1/approvals?dry_run={}", options.dry_run);
+  const Json answer = expect(contact.insist(
+      [&](Client& client) { return client.send("POST", path, "application/toml", text); }, for_seconds(patience_s)));
+  for (const Json& change : answer.at("changes")) {
+    fmt::print("  {}\n", text_of(change));
+  }
+  fmt::print("Revision {} {}.\n", text_of(answer.at("revision")),
+             answer.at("adopted") ? "is adopted" : "awaits " + text_of(answer.at("awaiting")));
+}
+
+}  // namespace
+
+void add_approve(CLI::App& app) {
+  const auto options = std::make_shared<ApproveOptions>();
+  CLI::App& command = *app.add_subcommand("approve", "Give a center's consent to a change of members or settings");
+  options->where.declare(command);
+  command.add_option("file", options->file, "What federate --amend wrote")->required();
+  command.add_flag("--dry-run", options->dry_run, "Only show what would change, and who has yet to approve");
+  command.callback([options] { run_approve(*options); });
+}
+
+}  // namespace tieline::cli

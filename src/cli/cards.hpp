@@ -1,0 +1,51 @@
+#pragma once
+
+// A center's public card, `card.toml`: who it is, where its replicas listen, and its ends of the ties.
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "grid/model.hpp"
+#include "node/config.hpp"
+
+namespace tieline::cli {
+
+/// What the two owners of a tie must agree on. It names no bus.
+struct TieEnd {
+  TieId id{};
+  CenterId peer{};
+  bool from_end = true;
+  bool in_service = true;
+  double base_mva = 0;
+  double base_kv = 0;
+  double r_pu = 0;
+  double x_pu = 0;
+  double b_pu = 0;
+};
+
+struct PublicCard {
+  Center center;
+  node::Card card;
+  std::vector<TieEnd> ties;
+};
+
+inline std::filesystem::path card_file(const std::filesystem::path& center) {
+  return center / "card.toml";
+}
+
+std::vector<TieEnd> tie_ends(const grid::Grid& grid);
+/// Throws InputError.
+PublicCard read_card(const std::filesystem::path& file);
+void write_card(const std::filesystem::path& file, const PublicCard& card);
+
+struct TieReview {
+  std::size_t matched = 0;
+  std::vector<std::string> faults;
+  std::vector<std::string> remarks;  ///< On ties that lack a partner but are open, and so do no harm.
+};
+
+TieReview review_ties(std::span<const PublicCard> cards);
+
+}  // namespace tieline::cli

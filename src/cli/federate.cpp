@@ -1,0 +1,154 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <memory>
+
+#include "base/check.hpp"
+#include "cli/cards.hpp"
+#include "cli/commands.hpp"
+#include "node/charter.hpp"
+#include "node/files.hpp"
+
+namespace tieline::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct FederateOptions {
+  std::vector<fs::path> cards;
+  std::optional<fs::path> out;
+  std::optional<fs::path> amend;
+  std::vector<std::string> leaving;
+  std::optional<std::string> slack;
+  std::optional<bool> q_limits;
+  std::optional<double> deadline_s;
+  std::optional<double> cycle_s;
+};
+
+std::vector<PublicCard> read_cards(const std::vector<fs::path>& files) {
+  std::vector<PublicCard> cards;
+  for (const fs::path& file : files) {
+    PublicCard card = read_card(file);
+    const auto twin = std::ranges::find_if(cards, [&](const PublicCard& other) {
+      return other.center.id == card.center.id || other.center.name == card.center.name;
+    });
+    if (twin != cards.end()) {
+      throw InputError(
+          fmt::format("{} has the ID or the name of {}", file.string(), files[twin - cards.begin()].string()));
+    }
+    cards.push_back(std::move(card));
+  }
+  std::ranges::sort(cards, {}, [](const PublicCard& card) { return card.center.id; });
+  return cards;
+}
+
+void check_ties(const std::vector<PublicCard>& cards) {
+  const TieReview review = review_ties(cards);
+  for (const std::string& remark : review.remarks) {
+    fmt::print("{}; it must stay open\n", remark);
+  }
+  for (const std::string& fault : review.faults) {
+    fmt::print(stderr, "tieline: {}\n", fault);
+  }
+  if (!review.faults.empty()) {
+    throw Exit{ExitCode::bad_input};
+  }
+  fmt::print("The {} cards agree on {} ties.\n", cards.size(), review.matched);
+}
+
+void apply_settings(const FederateOptions& options, Settings& settings) {
+  const auto set = [](std::chrono::milliseconds& span, std::optional<double> seconds) {
+    if (seconds && std::isnan(*seconds)) {  // It passes CLI11's check of the range.
+      throw InputError("--deadline and --cycle take numbers");
+    }
+    span = seconds ? std::chrono::round<std::chrono::milliseconds>(std::chrono::duration<double>(*seconds)) : span;
+  };
+  set(settings.deadline, options.deadline_s);
+  set(settings.cycle, options.cycle_s);
+  settings.physics.q_limits = options.q_limits.value_or(settings.physics.q_limits);
+  if (options.slack) {
+    settings.physics.slack = *options.slack == "shared" ? SlackRule::shared : SlackRule::reference;
+  }
+}
+
+/// A card that was merely forgotten must not expel its center.
+void retire(const Membership& present, const std::vector<std::string>& leaving, Membership& next) {
+  next.former = present.former;
+  for (const Center& center : present.centers) {
+    if (next.find(center.id) != nullptr) {
+      continue;
+    }
+    if (std::ranges::count(leaving, center.name) == 0) {
+      throw InputError(fmt::format("the card of {0} is missing; if it is to leave, say --without {0}", center.name));
+    }
+    next.former.push_back(center);
+  }
+  for (const std::string& name : leaving) {
+    if (std::ranges::count(next.former, name, &Center::name) == 0) {
+      throw InputError(fmt::format("--without {}: it is no member, or its card is among those given", name));
+    }
+  }
+}
+
+void run_federate(const FederateOptions& options) {
+  const std::vector<PublicCard> cards = read_cards(options.cards);
+  check_ties(cards);
+  if (!options.out) {
+    return;
+  }
+  if (fs::exists(*options.out)) {
+    throw InputError(fmt::format("{} exists, and is not replaced", options.out->string()));
+  }
+  node::FederationConfig next;
+  for (const PublicCard& card : cards) {
+    next.membership.centers.push_back(card.center);
+    next.cards[card.center.id] = card.card;
+  }
+  const auto present = options.amend ? std::optional(node::read_federation(*options.amend)) : std::nullopt;
+  if (present) {
+    next.settings = present->settings;
+    next.membership.revision = present->membership.revision + 1;
+    retire(present->membership, options.leaving, next.membership);
+  }
+  apply_settings(options, next.settings);
+  next = node::parse_federation(node::charter_text(next), "the merged cards");
+  if (present) {
+    fmt::print("  {}\n", fmt::join(node::move_to(*present, next).changes, "\n  "));
+  } else {
+    for (const PublicCard& card : cards) {
+      fmt::print("  {} has the fingerprint {}\n", card.center.name, card.card.fingerprint());
+    }
+  }
+  node::replace_file(*options.out, node::charter_text(next));
+  fmt::print("Wrote {}. {}\n", options.out->string(),
+             present ? "Each center approves it with: tieline approve" : "Each center needs it as FED/federation.toml.");
+}
+
+}  // namespace
+
+void add_federate(CLI::App& app) {
+  const auto options = std::make_shared<FederateOptions>();
+  CLI::App& command = *app.add_subcommand("federate", "Compare the centers' cards, and merge them into federation.toml");
+  command.add_option("CARDS", options->cards, "The card of every center")->required();
+  CLI::Option* out = command.add_option("--out", options->out, "The file to write. Without it, only the ties are compared");
+  CLI::Option* amend =
+      command.add_option("--amend", options->amend, "A running federation's file: write its next revision")->needs(out);
+  command.add_option("--without", options->leaving, "A center that leaves")->allow_extra_args(false)->needs(amend);
+  command.add_option("--slack", options->slack, "Who takes up the imbalance. At first: shared")
+      ->transform(CLI::IsMember({"shared", "reference"}, CLI::ignore_case))
+      ->needs(out);
+  command
+      .add_flag_function("--q-limits,!--no-q-limits", [options](std::int64_t votes) { options->q_limits = votes > 0; },
+                         "Whether reactive limits hold. At first: they do")
+      ->needs(out);
+  command.add_option("--deadline", options->deadline_s, "Seconds until a snapshot is refused. At first: 30")
+      ->check(CLI::Range(0.1, 86400.0))
+      ->needs(out);
+  command.add_option("--cycle", options->cycle_s, "Seconds that measurement times may be apart. At first: 30")
+      ->check(CLI::Range(0.001, 86400.0))
+      ->needs(out);
+  command.callback([options] { run_federate(*options); });
+}
+
+}  // namespace tieline::cli

@@ -1,0 +1,136 @@
+#include "node/charter.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/check.hpp"
+#include "node/toml_table.hpp"
+
+namespace tieline::node {
+namespace {
+
+using Changes = std::vector<std::string>;
+
+std::vector<std::string> settings_lines(const Settings& settings) {
+  using Seconds = std::chrono::duration<double>;
+  return {fmt::format("slack = \"{}\"", settings.physics.slack == SlackRule::shared ? "shared" : "reference"),
+          fmt::format("q_limits = {}", settings.physics.q_limits),
+          fmt::format("deadline_s = {}", Seconds(settings.deadline).count()),
+          fmt::format("cycle_s = {}", Seconds(settings.cycle).count())};
+}
+
+void compare_settings(const Settings& present, const Settings& next, Changes& changes) {
+  const std::vector<std::string> before = settings_lines(present);
+  const std::vector<std::string> after = settings_lines(next);
+  for (std::size_t line = 0; line < before.size(); ++line) {
+    if (before[line] != after[line]) {
+      changes.push_back(fmt::format("{} becomes {}", before[line], after[line]));
+    }
+  }
+}
+
+void compare_replicas(const Center& center, const Card& present, const Card& next, Changes& changes) {
+  if (next.replicas.size() < present.replicas.size()) {
+    throw InputError(
+        fmt::format("{} has {} replicas, and a center cannot have fewer", center.name, present.replicas.size()));
+  }
+  std::uint32_t fresh = 0;
+  for (std::size_t index = 0; index < next.replicas.size(); ++index) {
+    const std::string address = next.replicas[index].text();
+    const bool added = index >= present.replicas.size();
+    if (added || address != present.replicas[index].text()) {
+      changes.push_back(fmt::format("{}/{} {} {}", center.name, index, added ? "is added at" : "moves to", address));
+      ++fresh;
+    }
+  }
+  // Otherwise a majority with empty disks could take the center for a new one.
+  if (fresh >= center.majority()) {
+    throw InputError(fmt::format("{} of the {} replicas of {} would be new or moved; change at most {} at a time",
+                                 fresh, center.replicas, center.name, center.majority() - 1));
+  }
+}
+
+void compare_member(const Center& center, const FederationConfig& present, const FederationConfig& next,
+                    Changes& changes) {
+  const Card& card = next.cards.at(center.id);
+  const Center* before = present.membership.find(center.id);
+  if (before == nullptr) {
+    changes.push_back(fmt::format("{} joins as center {} with {} replicas, fingerprint {}", center.name, raw(center.id),
+                                  center.replicas, card.fingerprint()));
+  } else if (before->name != center.name || present.cards.at(center.id).fingerprint() != card.fingerprint()) {
+    throw InputError(fmt::format("center {} must keep its name, {}, and its authority", raw(center.id), before->name));
+  } else {
+    compare_replicas(center, present.cards.at(center.id), card, changes);
+  }
+}
+
+void compare_former(const Membership& present, const Membership& next, Changes& changes) {
+  const auto names = [](const std::vector<Center>& centers) {
+    std::set<std::string> all;
+    for (const Center& center : centers) {
+      all.insert(fmt::format("{} ({})", center.name, raw(center.id)));
+    }
+    return all;
+  };
+  std::vector<Center> former = present.former;
+  for (const Center& center : present.centers) {
+    if (next.find(center.id) == nullptr) {
+      former.push_back(center);
+      changes.push_back(center.name + " leaves");
+    }
+  }
+  if (names(former) != names(next.former)) {
+    throw InputError(fmt::format("[[former]] must list just the centers that have left: {}",
+                                 former.empty() ? "none" : fmt::to_string(fmt::join(names(former), ", "))));
+  }
+}
+
+}  // namespace
+
+std::string charter_text(const FederationConfig& federation) {
+  const Membership& membership = federation.membership;
+  std::string text = fmt::format("# Public, and the same at every center.\nformat = {}\nrevision = {}\n\n[settings]\n{}\n",
+                                 config_format, membership.revision, fmt::join(settings_lines(federation.settings), "\n"));
+  for (const Center& center : membership.centers) {
+    text += "\n[[centers]]\n" + member_text(center, federation.cards.at(center.id));
+  }
+  for (const Center& center : membership.former) {
+    text += fmt::format("\n[[former]]\nid = {}\nname = {}\n", raw(center.id), in_quotes(center.name));
+  }
+  return text;
+}
+
+Motion move_to(const FederationConfig& present, const FederationConfig& next) {
+  const Membership& before = present.membership;
+  const Membership& after = next.membership;
+  if (after.revision != before.revision + 1) {
+    throw InputError(fmt::format("this is revision {}, and the federation is at {}; make it anew with federate --amend",
+                                 after.revision, before.revision));
+  }
+  Motion motion;
+  compare_former(before, after, motion.changes);
+  for (const Center& center : after.centers) {
+    compare_member(center, present, next, motion.changes);
+  }
+  compare_settings(present.settings, next.settings, motion.changes);
+  if (motion.changes.empty()) {
+    throw InputError("no member, address or setting changes; ties and models need no amendment");
+  }
+  const auto stays = [&](const Center& center) { return after.find(center.id) != nullptr; };
+  const auto staying = static_cast<std::size_t>(std::ranges::count_if(before.centers, stays));
+  if (2 * staying < after.centers.size()) {
+    throw InputError("newcomers would outnumber the centers that stay; admit fewer at a time");
+  }
+  for (const Center& center : before.centers) {
+    if (stays(center) || 2 * staying <= before.centers.size()) {
+      motion.amendment.add_approvers(raw(center.id));
+    }
+  }
+  motion.amendment.set_revision(after.revision);
+  motion.amendment.set_charter(charter_text(next));
+  return motion;
+}
+
+}  // namespace tieline::node

@@ -1,0 +1,48 @@
+#include "node/succession.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/check.hpp"
+#include "node/files.hpp"
+
+namespace tieline::node {
+namespace {
+
+/// The file only spares the next start a detour, since the ledger has the charter too.
+void save(const std::filesystem::path& file, const peer::Amendment& amendment) {
+  try {
+    // Replicas on one machine share the file, and one of them may be further on.
+    if (read_federation(file).membership.revision <= amendment.revision()) {
+      replace_file(file, amendment.charter());
+    }
+  } catch (const std::exception& error) {
+    spdlog::warn("event=charter_not_saved cause=\"{}\"", error.what());
+  }
+}
+
+}  // namespace
+
+void require_own_place(const NodeConfig& config) {
+  const std::string agreed = config.card().replicas.at(config.self.index).text();
+  if (config.address && config.address->text() != agreed) {
+    throw InputError(fmt::format("revision {} of the federation has {} at {}, and these settings are for {}",
+                                 config.federation.membership.revision, config.federation.name_of(config.self), agreed,
+                                 config.address->text()));
+  }
+}
+
+std::optional<FederationConfig> take_charter(Node& node) {
+  const peer::Amendment amendment = node.replica().ledger().amendment().value();
+  FederationConfig charter = parse_federation(amendment.charter(), "the ledger's charter");
+  node.metrics().ready.Set(0);
+  if (charter.membership.find(node.config().self.center) == nullptr) {
+    spdlog::warn("event=left_federation revision={}", amendment.revision());
+    return std::nullopt;
+  }
+  spdlog::info("event=amended revision={}", amendment.revision());
+  save(node.config().federation_file, amendment);
+  return charter;
+}
+
+}  // namespace tieline::node

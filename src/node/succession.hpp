@@ -1,0 +1,18 @@
+#pragma once
+
+// A run of a replica keeps one charter. When the ledger adopts another, a new run follows in the same process.
+
+#include <optional>
+
+#include "node/node.hpp"
+
+namespace tieline::node {
+
+/// Throws InputError if the charter gives this replica's place to another machine.
+void require_own_place(const NodeConfig& config);
+
+/// For a run that is superseded: saves the ledger's charter as `federation.toml`, and gives it. Nothing if the center
+/// has left. Its run should then go on, since it may be the only one that can tell the others.
+std::optional<FederationConfig> take_charter(Node& node);
+
+}  // namespace tieline::node

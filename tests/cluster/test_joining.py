@@ -1,0 +1,292 @@
+"""Follows docs/joining.md with real processes. Only cards and charters pass between the centers' folders."""
+
+from __future__ import annotations
+
+import re
+import shutil
+import socket
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from random import SystemRandom
+
+import pytest
+from control_room import ControlRoom
+from steps import check
+from tiny import Bus, Line, Network, Unit
+
+from harness.case import PV, REFERENCE
+from harness.checker import Assessment
+from harness.federation import Program, now
+from harness.replica import Refused, at_once, wait_until
+
+
+def free_addresses() -> Iterator[str]:
+    """Each with the next port free too, and below those that outgoing connections take."""
+    for port in range(SystemRandom().randrange(12000, 19000, 2), 20000, 2):
+        with suppress(OSError):
+            with socket.create_server(("127.0.0.1", port)), socket.create_server(("127.0.0.1", port + 1)):
+                pass
+            yield f"127.0.0.1:{port}"
+
+
+def ring(areas: Sequence[int], doubled_ties: int = 0) -> Network:
+    """Each area has a unit, a load and a line between them. Ties lead from each load to the next area's unit."""
+    network = Network([], [], [])
+    for place, area in enumerate(areas):
+        network.buses += [Bus(area, PV if place else REFERENCE), Bus(area, pd=40 * area, qd=5)]
+        network.units.append(Unit(2 * place + 1, 100))
+        network.lines += [Line(2 * place + 1, 2 * place + 2), Line(2 * place + 2, 2 * ((place + 1) % len(areas)) + 1)]
+    network.lines += [Line(2, 3, x=0.2)] * doubled_ties
+    network.outages = [f"branch-{row + 1}" for row in range(len(network.lines))]
+    return network
+
+
+class Interconnection:
+    """The real network, which no center knows, and all that has been published about it."""
+
+    def __init__(self, program: Program, folder: Path, cleanup: ExitStack) -> None:
+        self.program, self.folder, self.cleanup = program, folder, cleanup
+        self.rooms: dict[int, ControlRoom] = {}
+        self.addresses = free_addresses()
+        self.published: dict[int, dict[int, object]] = {}
+        self.snapshot = self.revision = self.layouts = 0
+
+    def rebuild(self, network: Network) -> None:
+        """Hands each center its own part. The study stays here, to check the answers against."""
+        self.layouts += 1
+        self.study = network.write(self.folder / f"study-{self.layouts}")
+        self.program.succeed("split", self.study, self.study / "parts")
+        for number in sorted({bus.area for bus in network.buses}):
+            if number in self.rooms:
+                self.rooms[number].declare(self.files(number))
+            else:
+                room = self.rooms[number] = ControlRoom(self.program, self.folder / str(number), number, self.addresses)
+                room.init(self.files(number))
+                self.cleanup.callback(self.program.run, "down", room.folder)
+
+    def files(self, number: int) -> Path:
+        return self.study / f"parts/centers/area-{number}"
+
+    def cards(self) -> list[Path]:
+        return [room.card for room in self.rooms.values()]
+
+    def found(self) -> None:
+        self.program.succeed("federate", *self.cards(), "--out", self.folder / "founding.toml")
+        for room in self.rooms.values():
+            shutil.copy(self.folder / "founding.toml", room.charter)
+        self.start_and_load()
+
+    def start_and_load(self) -> None:
+        at_once(list(self.rooms.values()), ControlRoom.start)
+        at_once(list(self.rooms.values()), ControlRoom.load)
+
+    def draft(self, *options: object) -> Path:
+        self.revision += 1
+        amendment = self.folder / f"revision-{self.revision}.toml"
+        self.program.succeed("federate", *self.cards(), "--amend", self.rooms[1].charter, "--out", amendment, *options)
+        return amendment
+
+    def adopt(self, amendment: Path, approvers: Sequence[int]) -> None:
+        for place, number in enumerate(approvers, 1):
+            awaited = ", ".join(f"area-{other}" for other in approvers[place:])
+            verdict = f"awaits {awaited}" if awaited else "is adopted"
+            assert f"Revision {self.revision} {verdict}." in self.rooms[number].approve(amendment)
+        for room in self.rooms.values():
+            room.await_charter(amendment)
+        self.start_and_load()
+        for replica in (replica for room in self.rooms.values() for replica in room.replicas):
+            wait_until(lambda: self.is_at_revision(replica), f"{replica.url} has the new charter")  # noqa: B023
+
+    def is_at_revision(self, replica) -> bool:
+        return replica.is_healthy() and replica.get("/v1/status")["revision"] == self.revision
+
+    def submit(self, numbers: Sequence[int], measured_at: str) -> None:
+        for number in numbers:
+            room, readings = self.rooms[number], self.files(number) / "snapshots/1.csv"
+            options = ("--measured-at", measured_at, "--model-version", room.model_version)
+            self.program.succeed("submit", room.center, self.snapshot, readings, *options)
+
+    def publish(self) -> None:
+        self.snapshot += 1
+        self.submit(list(self.rooms), now())
+        self.audit()
+
+    def audit(self) -> None:
+        """The newest solution is right, and every replica still tells each earlier one as its center first did."""
+        newest = [room.replicas[-1] for room in self.rooms.values()]
+        assert [replica.outcome(self.snapshot)["state"] for replica in newest] == ["published"] * len(newest)
+        assessment = Assessment(newest, self.snapshot)
+        check(assessment, self.study, 1, sample=3)
+        self.published[self.snapshot] = {}
+        for snapshot, first_told in self.published.items():
+            for number, room in self.rooms.items():
+                for replica in room.replicas:
+                    if snapshot == self.snapshot or number in first_told:
+                        story = tell(replica, snapshot)
+                        assert story == first_told.setdefault(number, story), (replica.url, snapshot)
+                    else:
+                        assert replica.call("GET", f"/v1/solutions/{snapshot}").status == 404
+
+
+def tell(replica, snapshot: int) -> object:
+    answers = [replica.get(f"/v1/solutions/{snapshot}{tail}") for tail in ("", "/contingencies", "/area")]
+    key = answers[1]["contingencies"][0]["key"]
+    answers.append(replica.get(f"/v1/solutions/{snapshot}/area?contingency={key}"))
+    return [{name: part for name, part in answer.items() if name != "age_s"} for answer in answers]
+
+
+@pytest.fixture
+def grid(program, tmp_path) -> Iterator[Interconnection]:
+    with ExitStack() as cleanup:
+        interconnection = Interconnection(program, tmp_path, cleanup)
+        interconnection.rebuild(ring([1, 2, 3]))
+        yield interconnection
+
+
+def add_a_tie(grid):
+    grid.rebuild(ring([1, 2, 3], doubled_ties=1))
+    assert "agree on 4 ties" in grid.program.succeed("federate", *grid.cards())
+    at_once(list(grid.rooms.values()), ControlRoom.load)
+
+
+def admit_a_fourth(grid):
+    grid.rebuild(ring([1, 2, 3, 4]))
+    amendment = grid.draft()
+    shutil.copy(amendment, grid.rooms[4].charter)
+    preview = grid.rooms[2].approve(amendment, "--dry-run")
+    assert "area-4 joins" in preview and "awaits area-1, area-2, area-3" in preview
+    grid.adopt(amendment, [1, 2, 3])
+
+
+def replace_a_machine(grid):
+    room = grid.rooms[2]
+    dead = room.replicas[0]
+    room.kill(dead)
+    shutil.rmtree(dead.data_dir)
+    old_settings = Path(shutil.copy(dead.command[-1], room.center / "old-machine.toml"))
+    room.place(0)
+    grid.adopt(grid.draft(), [1, 2, 3, 4])
+    assert len(room.replicas) == 3 and dead.url not in [replica.url for replica in room.replicas]
+    assert "these settings are for" in grid.program.run("node", "--config", old_settings).stderr
+
+
+def grow_to_five(grid):
+    room = grid.rooms[1]
+    room.place(3)
+    room.place(4)
+    grid.adopt(grid.draft(), [1, 2, 3, 4])
+    assert len(room.replicas) == 5
+
+
+def lose_two_of_the_first_three_disks(grid):
+    room = grid.rooms[1]
+    for replica in [replica for replica in room.replicas if replica.replica < 2]:
+        room.kill(replica)
+        shutil.rmtree(replica.data_dir)
+    room.start()
+
+
+def renew_certificates_and_tokens(grid):
+    room = grid.rooms[3]
+    certificate, old_token = (room.center / "keys/replica-1.pem").read_text(), room.replicas[0].token
+    grid.program.succeed("renew", room.center)
+    grid.program.succeed("renew", room.center, "--tokens")
+    room.restart_in_turn()
+    assert (room.center / "keys/replica-1.pem").read_text() != certificate
+    for replica in room.replicas:
+        assert replica.call("GET", "/v1/status", headers={"Authorization": f"Bearer {old_token}"}).status == 401
+
+
+def let_one_leave(grid):
+    leaver = grid.rooms.pop(2)
+    grid.rebuild(ring([1, 3, 4]))
+    grid.adopt(grid.draft("--without", leaver.name), [1, 3, 4])
+    leaver.down()
+    assert grid.rooms[1].replicas[0].get("/v1/solutions/1/contingencies?center=area-2")["contingencies"]
+
+
+def test_a_federation_is_founded_and_changed_without_losing_a_solution(grid):
+    grid.found()
+    grid.publish()
+    for step in (
+        add_a_tie,
+        admit_a_fourth,
+        replace_a_machine,
+        grow_to_five,
+        lose_two_of_the_first_three_disks,
+        renew_certificates_and_tokens,
+        let_one_leave,
+    ):
+        step(grid)
+        grid.publish()
+
+
+def test_a_snapshot_under_way_outlives_an_amendment_and_a_stale_file_does_no_harm(grid):
+    grid.found()
+    founding = grid.rooms[3].charter.read_text()
+    grid.snapshot, measured_at = 1, now()
+    grid.submit([1, 2], measured_at)
+    amendment = grid.draft("--deadline", 600)
+    grid.adopt(amendment, [1, 2, 3])
+    grid.submit([3], measured_at)
+    grid.audit()
+
+    room = grid.rooms[3]
+    room.down()
+    room.charter.write_text(founding)
+    room.start()
+    room.await_charter(amendment)
+    grid.publish()
+
+
+def test_only_the_admin_token_approves_and_only_the_next_revision(grid):
+    grid.found()
+    room, amendment = grid.rooms[1], grid.draft("--no-q-limits")
+    assert room.replicas[0].call("POST", "/v1/approvals", amendment.read_bytes()).status == 403
+    assert "q_limits = true becomes q_limits = false" in room.approve(amendment, "--dry-run")
+    text = amendment.read_text()
+    for wrong, cause in (
+        (text.replace("revision = 1", "revision = 2"), "the federation is at 0"),
+        (text.replace("q_limits = false", "q_limits = true"), "no member, address or setting changes"),
+        (text.replace('"area-2"', '"other"'), "must keep its name"),
+        (re.sub(r', "[\d.:]+"\]', "]", text), "cannot have fewer"),
+        (text.replace("127.0.0.1", "127.0.0.2"), "change at most 1 at a time"),
+        (text[: text.rindex("[[centers]]")], "[[former]] must list"),
+    ):
+        amendment.write_text(wrong)
+        result = grid.program.run("approve", room.center, amendment)
+        assert (result.returncode, cause in result.stderr) == (2, True), result.stderr
+
+
+def test_merging_names_every_tie_whose_declarations_differ(grid):
+    grid.rebuild(ring([1, 2, 3], doubled_ties=5))
+    card = grid.rooms[2].card
+    head, *ties = card.read_text().split("[[ties]]")
+    edits = {7: ("x_pu = 0.2", "x_pu = 0.3"), 8: ("base_kv = 400", "base_kv = 380"), 9: ("= false", "= true")}
+    edits |= {10: ("base_mva = 100", "base_mva = 50"), 11: ("id = 11", "id = 12")}
+    for tie, edit in edits.items():
+        ties = [text.replace(*edit) if f"\nid = {tie}\n" in text else text for text in ties]
+    card.write_text("[[ties]]".join([head, *ties]))
+    result = grid.program.run("federate", *grid.cards(), "--out", grid.folder / "refused.toml")
+    assert result.stderr.splitlines() == [
+        "tieline: tie 7: x_pu is 0.2 at area-1 and 0.3 at area-2",
+        "tieline: tie 8: base_kv is 400 at area-1 and 380 at area-2",
+        "tieline: tie 9: area-1 and area-2 both claim the from end",
+        "tieline: tie 10: base_mva is 100 at area-1 and 50 at area-2",
+        "tieline: tie 11: area-1 declares it, and area-2 does not",
+        "tieline: tie 12: area-2 declares it, and area-1 does not",
+    ]
+    assert result.returncode == 2 and not (grid.folder / "refused.toml").exists()
+
+
+def test_a_card_holds_no_secret_and_keys_are_never_replaced(grid):
+    room = grid.rooms[1]
+    secrets = {file: file.read_text() for file in (room.center / "keys").iterdir() if file.suffix != ".pem"}
+    assert len(secrets) == 8
+    for file, secret in secrets.items():
+        assert file.stat().st_mode & 0o077 == 0
+        assert max(secret.split(), key=len) not in room.card.read_text()
+    with pytest.raises(Refused, match="has keys already"):
+        room.init(grid.files(1))
+    assert all(file.read_text() == secret for file, secret in secrets.items())

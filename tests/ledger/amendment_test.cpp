@@ -1,0 +1,96 @@
+#include <gtest/gtest.h>
+
+#include "ledger/cluster.hpp"
+
+namespace tieline::ledger {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Amendment : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.start_all();
+    ASSERT_TRUE(cluster.settle(1s));
+    ASSERT_TRUE(cluster.publish(replica(1, 0), 1));
+  }
+  void TearDown() override { EXPECT_EQ(cluster.violation(), ""); }
+
+  void approve(const peer::Amendment& amendment, std::initializer_list<std::uint32_t> approvers) {
+    for (const std::uint32_t center : approvers) {
+      cluster.ledger(replica(center, 0)).propose(approval(CenterId{center}, amendment));
+      cluster.world().run_for(1s);
+    }
+  }
+
+  Cluster cluster{1, {3, 3, 3}};
+  std::vector<Center> centers = cluster.membership().centers;
+};
+
+TEST_F(Amendment, TakesEffectWithTheLastApprovalAndKeepsTheHistory) {
+  centers.push_back({CenterId{4}, "center4", 3});
+  centers[0].replicas = 5;
+  const peer::Amendment amendment = cluster.draft(centers);
+  cluster.start_all();
+  approve(amendment, {1, 2, 2});
+  EXPECT_EQ(cluster.ledger(replica(3, 1)).awaited(amendment), std::vector{CenterId{3}});
+  EXPECT_FALSE(cluster.ledger(replica(3, 1)).amendment());
+  EXPECT_FALSE(cluster.ledger(replica(4, 0)).enrolled());
+  ASSERT_TRUE(cluster.publish(replica(2, 0), 2));
+
+  approve(amendment, {3});
+  ASSERT_TRUE(cluster.settle(1s));
+  ASSERT_TRUE(cluster.publish(replica(4, 2), 3));
+  cluster.audit(replica(4, 2));
+}
+
+TEST_F(Amendment, ApprovalsOfRivalsDoNotAddUpAndTheLoserLapses) {
+  const peer::Amendment one = cluster.draft(centers);
+  const peer::Amendment other = cluster.draft(centers);
+  approve(one, {1, 2});
+  approve(other, {2, 3});
+  EXPECT_EQ(cluster.membership().revision, 0);
+  approve(other, {1});
+  approve(one, {3});
+  EXPECT_EQ(cluster.ledger(replica(3, 0)).amendment().value().charter(), other.charter());
+}
+
+TEST_F(Amendment, ACenterThatHasLeftCountsInNoQuorum) {
+  centers.pop_back();
+  approve(cluster.draft(centers), {1, 2});
+  ASSERT_TRUE(cluster.settle(1s));
+  EXPECT_FALSE(cluster.ledger(replica(3, 0)).enrolled());
+  cluster.machine(replica(2, 0)).crash();
+  cluster.machine(replica(2, 1)).crash();
+  EXPECT_FALSE(cluster.publish(replica(1, 0), 2));
+}
+
+TEST_F(Amendment, AReplicaUnderACharterThatIsNotYetAdoptedProposesNothingAndDelaysNobody) {
+  const ReplicaId early = replica(1, 2);
+  cluster.charter_file(early).revision = 1;
+  cluster.network().tap([&](ReplicaId from, ReplicaId, const peer::LedgerMessage& message) {
+    EXPECT_FALSE(from == early && (message.has_prepare() || message.has_accept()));
+  });
+  cluster.crash_all();
+  cluster.start_all();
+  cluster.ledger(early).propose(published(3));
+  EXPECT_TRUE(cluster.publish(replica(1, 0), 2));
+  EXPECT_FALSE(cluster.ledger(early).enrolled());
+  cluster.network().tap({});
+}
+
+TEST_F(Amendment, AReplicaThatMissedItCatchesUpFromItsOldCharter) {
+  cluster.machine(replica(3, 2)).crash();
+  centers[2].replicas = 5;
+  const peer::Amendment amendment = cluster.draft(centers);
+  cluster.machine(replica(3, 3)).start();
+  cluster.machine(replica(3, 4)).start();
+  approve(amendment, {1, 2, 3});
+  ASSERT_TRUE(cluster.settle(Cluster::grace + 5s));
+  cluster.machine(replica(3, 2)).start();
+  ASSERT_TRUE(cluster.settle(2s));
+  cluster.audit(replica(3, 2));
+}
+
+}  // namespace
+}  // namespace tieline::ledger
