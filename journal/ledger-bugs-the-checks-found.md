@@ -85,4 +85,8 @@ Seeds 0 to 999,999 pass with all three fixes, in about 4 minutes on 8 busy cores
 
 An earlier run, of seeds 1,000,000 to 2,019,999, had one failure, which stands. Seed 1826036 drew a storm that came
 within 2 s of the simulated 20 s grace. The test refuses to judge such a run, because a long cut could then break the
-assumption. No promise had been broken by that point. The storm's length is random and has no cap; it needs one.
+assumption. No promise had been broken by that point. The storm's length was random and had no cap.
+
+The test was wrong there, not the ledger: it drew faults outside its own premise. A storm now ends before the step that
+would take it within 2 s of the grace, and is then healed and judged like any other. The guard stays. Every seed that
+passed the guard runs exactly as before.

@@ -62,9 +62,9 @@ std::vector<std::string> differences(const Declaration& one, const Declaration& 
 
 std::string lack_of_partner(const Declaration& lone, std::span<const PublicCard> cards) {
   const auto peer = std::ranges::find(cards, lone.end.peer, [](const PublicCard& card) { return card.center.id; });
-  return peer == cards.end() ? fmt::format("{} declares it to center {}, which has no card here", lone.owner->name,
-                                           raw(lone.end.peer))
-                             : fmt::format("{} declares it, and {} does not", lone.owner->name, peer->center.name);
+  return peer == cards.end()
+             ? fmt::format("{} declares it to center {}, which has no card here", lone.owner->name, raw(lone.end.peer))
+             : fmt::format("{} declares it, and {} does not", lone.owner->name, peer->center.name);
 }
 
 }  // namespace

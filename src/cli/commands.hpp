@@ -1,8 +1,8 @@
 #pragma once
 
-// Each command lives in the file of its name, but card, place and renew are with init. Its `add_` function declares the subcommand and its options, and sets a
-// callback that does the work. A callback fails by throwing: InputError for the user's input, Exit once it has said
-// all there is to say, and any other exception otherwise.
+// Each command lives in the file of its name, but card, place and renew are with init. Its `add_` function declares the
+// subcommand and its options, and sets a callback that does the work. A callback fails by throwing: InputError for the
+// user's input, Exit once it has said all there is to say, and any other exception otherwise.
 
 #include <CLI/CLI.hpp>
 

@@ -121,17 +121,20 @@ void run_federate(const FederateOptions& options) {
     }
   }
   node::replace_file(*options.out, node::charter_text(next));
-  fmt::print("Wrote {}. {}\n", options.out->string(),
-             present ? "Each center approves it with: tieline approve" : "Each center needs it as FED/federation.toml.");
+  fmt::print(
+      "Wrote {}. {}\n", options.out->string(),
+      present ? "Each center approves it with: tieline approve" : "Each center needs it as FED/federation.toml.");
 }
 
 }  // namespace
 
 void add_federate(CLI::App& app) {
   const auto options = std::make_shared<FederateOptions>();
-  CLI::App& command = *app.add_subcommand("federate", "Compare the centers' cards, and merge them into federation.toml");
+  CLI::App& command =
+      *app.add_subcommand("federate", "Compare the centers' cards, and merge them into federation.toml");
   command.add_option("CARDS", options->cards, "The card of every center")->required();
-  CLI::Option* out = command.add_option("--out", options->out, "The file to write. Without it, only the ties are compared");
+  CLI::Option* out =
+      command.add_option("--out", options->out, "The file to write. Without it, only the ties are compared");
   CLI::Option* amend =
       command.add_option("--amend", options->amend, "A running federation's file: write its next revision")->needs(out);
   command.add_option("--without", options->leaving, "A center that leaves")->allow_extra_args(false)->needs(amend);
@@ -139,8 +142,9 @@ void add_federate(CLI::App& app) {
       ->transform(CLI::IsMember({"shared", "reference"}, CLI::ignore_case))
       ->needs(out);
   command
-      .add_flag_function("--q-limits,!--no-q-limits", [options](std::int64_t votes) { options->q_limits = votes > 0; },
-                         "Whether reactive limits hold. At first: they do")
+      .add_flag_function(
+          "--q-limits,!--no-q-limits", [options](std::int64_t votes) { options->q_limits = votes > 0; },
+          "Whether reactive limits hold. At first: they do")
       ->needs(out);
   command.add_option("--deadline", options->deadline_s, "Seconds until a snapshot is refused. At first: 30")
       ->check(CLI::Range(0.1, 86400.0))

@@ -73,7 +73,8 @@ std::optional<node::FederationConfig> serve(node::NodeConfig config) {
                                           .runtime = node.runtime(),
                                           .post = node.runtime().poster(),
                                           .metrics = [&] { return node.metrics().render(); }});
-  spdlog::info("event=started pid={} url={} threads={} revision={}", getpid(), node.config().url(), node.config().threads, node.config().federation.membership.revision);
+  spdlog::info("event=started pid={} url={} threads={} revision={}", getpid(), node.config().url(),
+               node.config().threads, node.config().federation.membership.revision);
   node.runtime().run();
   return next;
 }

@@ -95,7 +95,9 @@ void start(Local& local, Lifetime lifetime) {
 void list_nodes(const fs::path& federation, const std::vector<Local>& locals, bool keep_others) {
   std::vector<NodeEntry> nodes = keep_others ? read_nodes(federation) : std::vector<NodeEntry>();
   for (const Local& local : locals) {
-    std::erase_if(nodes, [&](const NodeEntry& old) { return old.center == local.config.center().name && old.replica == local.config.self.index; });
+    std::erase_if(nodes, [&](const NodeEntry& old) {
+      return old.center == local.config.center().name && old.replica == local.config.self.index;
+    });
     nodes.push_back({.center = local.config.center().name,
                      .replica = local.config.self.index,
                      .pid = local.process.pid,

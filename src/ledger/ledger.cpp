@@ -190,7 +190,8 @@ class Replica final : public Ledger {
   void synced() {
     follower_.pursue();
     // Until its disk has the entries, a replica has not made up for what it may have lost.
-    if (!enrolled_ && context_.in_force() && context_.seated() && context_.log.synced_position() >= context_.log.seat(context_.self).since) {
+    if (!enrolled_ && context_.in_force() && context_.seated() &&
+        context_.log.synced_position() >= context_.log.seat(context_.self).since) {
       enrolled_ = true;
       events_.enrolled();
     }

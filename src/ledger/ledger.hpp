@@ -26,7 +26,8 @@ struct Entry {
 ///
 /// It keeps its own rules in every slot: an ID has one outcome for good, and published IDs increase strictly.
 ///
-/// One run keeps one membership, and proposes only in the slots that belong to it. Before them it only votes and learns.
+/// One run keeps one membership, and proposes only in the slots that belong to it. Before them it only votes and
+/// learns.
 class Ledger {
  public:
   struct Events {

@@ -260,8 +260,8 @@ FederationConfig parse_federation(std::string_view text, const fs::path& name) {
 
 NodeConfig read_node_config(const fs::path& file, std::optional<FederationConfig> charter) {
   const TomlTable table = versioned(TomlTable::read(file));
-  table.allow_only({"format", "federation", "center", "replica", "address", "data_dir", "http", "certificate", "private_key",
-                    "center_key", "tokens", "threads", "grace_s", "retention"});
+  table.allow_only({"format", "federation", "center", "replica", "address", "data_dir", "http", "certificate",
+                    "private_key", "center_key", "tokens", "threads", "grace_s", "retention"});
   NodeConfig config{.federation_file = table.path("federation")};
   config.federation = charter ? std::move(*charter) : read_federation(config.federation_file);
   config.self = read_self(table, config.federation.membership);

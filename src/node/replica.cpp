@@ -57,7 +57,11 @@ ledger::Ledger::Events Replica::ledger_events() {
                 tell(&Observer::decided, entry);
               },
           .counted = [this](std::string_view what) { tell(&Observer::counted, what); },
-          .superseded = [this] { superseded_ = true; tell(&Observer::superseded); }};
+          .superseded =
+              [this] {
+                superseded_ = true;
+                tell(&Observer::superseded);
+              }};
 }
 
 store::Vault::Events Replica::vault_events() {

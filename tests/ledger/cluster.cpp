@@ -37,7 +37,8 @@ peer::Record approval(CenterId center, const peer::Amendment& amendment) {
   return record;
 }
 
-Cluster::Cluster(std::uint64_t seed, const std::vector<std::uint32_t>& replicas) : world_(seed), network_(world_), adopted_(1) {
+Cluster::Cluster(std::uint64_t seed, const std::vector<std::uint32_t>& replicas)
+    : world_(seed), network_(world_), adopted_(1) {
   for (const std::uint32_t count : replicas) {
     const auto number = static_cast<std::uint32_t>(membership().centers.size() + 1);
     adopted_.back().centers.push_back({CenterId{number}, fmt::format("center{}", number), count});
@@ -91,12 +92,13 @@ void Cluster::superseded(ReplicaId id) {
     return;
   }
   world_.count(next.revision == files_.at(id).revision ? "rival charter replaced" : "charter replaced");
-  world_.after(world_.random().between({}, std::chrono::milliseconds(100)), [this, id, &next, life = machine(id).life()] {
-    if (machine(id).life() == life) {
-      files_.at(id) = next;
-      machine(id).restart();
-    }
-  });
+  world_.after(world_.random().between({}, std::chrono::milliseconds(100)),
+               [this, id, &next, life = machine(id).life()] {
+                 if (machine(id).life() == life) {
+                   files_.at(id) = next;
+                   machine(id).restart();
+                 }
+               });
 }
 
 bool Cluster::count_approval(const peer::Approval& approval) {
@@ -155,7 +157,8 @@ void Cluster::swap_disk(ReplicaId id, simulation::SimulatedDisk::Image image) {
 
 bool Cluster::settled() {
   return std::ranges::all_of(membership().replicas(), [this](ReplicaId id) {
-    return !machine(id).up() || (lives_.at(id).enrolled && ledger(id).enrolled() && lives_.at(id).position == history_.size());
+    return !machine(id).up() ||
+           (lives_.at(id).enrolled && ledger(id).enrolled() && lives_.at(id).position == history_.size());
   });
 }
 

@@ -24,7 +24,11 @@ std::vector<std::uint32_t> draw_shape(std::uint64_t seed) {
 class Storm {
  public:
   Storm(std::uint64_t seed, Planted planted, Members members)
-      : cluster_(seed, draw_shape(seed)), world_(cluster_.world()), random_(world_.random()), planted_(planted), members_(members) {}
+      : cluster_(seed, draw_shape(seed)),
+        world_(cluster_.world()),
+        random_(world_.random()),
+        planted_(planted),
+        members_(members) {}
 
   StormResult run() {
     for (const Center& center : cluster_.membership().centers) {

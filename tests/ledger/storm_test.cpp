@@ -89,7 +89,8 @@ bool breaks_safety(const StormResult& result) {
 TEST(Storm, CatchesPlantedBugs) {
   constexpr std::uint64_t seeds = 3000;
   spdlog::set_level(spdlog::level::off);
-  for (const Planted planted : {Planted::skipped_sync, Planted::reused_boot_id, Planted::majority_of_old_disks, Planted::old_quorums}) {
+  for (const Planted planted :
+       {Planted::skipped_sync, Planted::reused_boot_id, Planted::majority_of_old_disks, Planted::old_quorums}) {
     const Members members = planted == Planted::old_quorums ? Members::changing : Members::fixed;
     std::uint64_t seed = 0;
     while (seed < seeds && !breaks_safety(run_storm(seed, planted, members))) {

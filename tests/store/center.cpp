@@ -30,8 +30,9 @@ std::shared_ptr<SimulatedCenter::Replica> SimulatedCenter::boot(std::uint32_t in
                            },
                        .model = [told](const Digest& model) { told->models.insert(model); },
                        .counted = [this](std::string_view what) { world.count(what); }};
-  life->vault = Vault::create(id(index), {CenterId{1}, "area-1", known_sizes_[index]}, options_.grace, options_.retention,
-                              machine(index), disk(index), network.link(id(index)), std::move(events));
+  life->vault =
+      Vault::create(id(index), {CenterId{1}, "area-1", known_sizes_[index]}, options_.grace, options_.retention,
+                    machine(index), disk(index), network.link(id(index)), std::move(events));
   network.listen(id(index), [told](ReplicaId from, const auto& message) { told->vault->receive(from, message); });
   lives_[index] = life;
   return life;

@@ -59,14 +59,66 @@ TEST_F(RaceOfThree, AnAcknowledgementFromBeforeALostDiskDoesNotCount) {
   });
   center.restart_with(1, {});
   ASSERT_TRUE(center.await_healthy(1));
-  center.network.drop_if([&](ReplicaId from, ReplicaId to, const auto& message) {
-    const bool crosses = message.request().has_write() && to == center.id(from == center.id(0) ? 1 : 2);
-    return crosses || message.request().has_pull();
+  allow([](auto from, auto to, const Message& message) {
+    return message.has_reply() || (from == 1 && to == 0 && !is_pull(message));
   });
-  center.world.run_for(300ms);
-  EXPECT_EQ(center.refuse(1, 2), Saved::yes);
+  ASSERT_EQ(center.refuse(1, 2), Saved::yes);
+  allow(
+      [](auto from, auto, const Message& message) { return message.has_reply() || (from == 0 && !is_pull(message)); });
   center.world.run_for(10s);
   EXPECT_NE(sealed.value(), Saved::yes);
+}
+
+// The same, but the acknowledgement is on its way until replica 1 has caught up and helped to refuse.
+TEST_F(RaceOfThree, AnAcknowledgementThatArrivesAfterALostDiskDoesNotCount) {
+  center.disk(0).set_full(true);
+  ASSERT_EQ(center.submit(0, 1, submission_of(1)), Saved::yes);
+  center.world.run_for(20ms);
+  std::optional<Message> held;
+  allow([&](auto from, auto to, const Message& message) {
+    if (from == 1 && message.reply().verdict() == center::VaultReply::YES) {
+      held = message;
+    }
+    return from == 0 && to == 1 && message.request().has_write();
+  });
+  std::optional<Saved> sealed;
+  center.vault(0).seal(SnapshotId{2}, bundle_of(2), [&](Saved saved) { sealed = saved; });
+  center.world.run_for(20ms);
+  center.disk(0).set_full(false);
+  allow([](auto from, auto, const Message& message) { return from != 0 || !message.request().has_write(); });
+  center.restart_with(1, {});
+  ASSERT_TRUE(center.await_healthy(1));
+  allow([](auto from, auto to, const Message& message) {
+    return message.has_reply() || (from == 1 && to == 0 && !is_pull(message));
+  });
+  ASSERT_EQ(center.refuse(1, 2), Saved::yes);
+  center.network.inject(center.id(1), center.id(0), held.value());
+  allow(
+      [](auto from, auto, const Message& message) { return message.has_reply() || (from == 0 && !is_pull(message)); });
+  center.world.run_for(10s);
+  EXPECT_NE(sealed.value(), Saved::yes);
+}
+
+// Replicas 0 and 1 have not heard that the center has grown, and go on confirming writes between them. If the others
+// took them for witnesses, they would be a majority of five that knows nothing of such a write.
+TEST_F(RaceOfThree, AReplicaOfTheOldSizeIsNoWitnessForTheNew) {
+  center.grow_to(5);
+  center.adopt_size(2);
+  center.machine(2).restart();
+  center.machine(3).start();
+  center.machine(4).start();
+  center.world.run_for(70s);
+  EXPECT_EQ(center.seal(0, 1, bundle_of(1)), Saved::yes);
+  EXPECT_FALSE(center.healthy(2) || center.healthy(3) || center.healthy(4));
+  for (const std::uint32_t index : {0, 1}) {
+    center.adopt_size(index);
+    center.machine(index).restart();
+  }
+  ASSERT_TRUE(center.start_all());
+  EXPECT_GE(center.holders(bundle_of(1).seal), 3);
+  center.machine(0).crash();
+  center.machine(1).crash();
+  EXPECT_NE(center.refuse(3, 1), Saved::yes);
 }
 
 // The writer, 4, casts no vote: its disk is full. Replica 0 acknowledges and loses its disk. It polls 1 and 2 before

@@ -61,6 +61,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"Incomplete.missing_centers", centers},
       {"Incomplete.disputed_ties", ties},
       {"Joined.boots", centers * replicas},
+      {"Amendment.approvers", centers},
       {"Entries.records", entries_at_once},
   };
 }
