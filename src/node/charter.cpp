@@ -91,9 +91,11 @@ void compare_former(const Membership& present, const Membership& next, Changes& 
 
 std::string charter_text(const FederationConfig& federation) {
   const Membership& membership = federation.membership;
-  std::string text =
-      fmt::format("# Public, and the same at every center.\nformat = {}\nrevision = {}\n\n[settings]\n{}\n",
-                  config_format, membership.revision, fmt::join(settings_lines(federation.settings), "\n"));
+  std::string text = fmt::format("# Public, and the same at every center.\nformat = {}\n", config_format);
+  if (membership.revision > 0) {
+    text += fmt::format("revision = {}\n", membership.revision);
+  }
+  text += fmt::format("\n[settings]\n{}\n", fmt::join(settings_lines(federation.settings), "\n"));
   for (const Center& center : membership.centers) {
     text += "\n[[centers]]\n" + member_text(center, federation.cards.at(center.id));
   }

@@ -61,12 +61,12 @@ format = {format}
 federation = {federation}
 center = {center}
 replica = {index}
-address = {address}
 data_dir = "data/{name}"
 http = {http}
 certificate = "keys/{name}.pem"
 private_key = "keys/{name}.key"
 center_key = "keys/center.key"
+address = {address}
 
 [tokens]
 read = "keys/read.token"

@@ -4,11 +4,23 @@ from __future__ import annotations
 
 import json
 import shutil
+import socket
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
+from random import SystemRandom
 
 from harness.federation import Federation, Program
 from harness.replica import wait_until
+
+
+def free_addresses() -> Iterator[str]:
+    """Each with the next port free too, and below those that outgoing connections take."""
+    for port in range(SystemRandom().randrange(12000, 19000, 2), 20000, 2):
+        with suppress(OSError):
+            with socket.create_server(("127.0.0.1", port)), socket.create_server(("127.0.0.1", port + 1)):
+                pass
+            yield f"127.0.0.1:{port}"
 
 
 class ControlRoom(Federation):

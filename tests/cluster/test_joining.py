@@ -4,14 +4,13 @@ from __future__ import annotations
 
 import re
 import shutil
-import socket
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from random import SystemRandom
 
 import pytest
-from control_room import ControlRoom
+from control_room import ControlRoom, free_addresses
 from steps import check
 from tiny import Bus, Line, Network, Unit
 
@@ -19,15 +18,6 @@ from harness.case import PV, REFERENCE
 from harness.checker import Assessment
 from harness.federation import Program, now
 from harness.replica import Refused, at_once, wait_until
-
-
-def free_addresses() -> Iterator[str]:
-    """Each with the next port free too, and below those that outgoing connections take."""
-    for port in range(SystemRandom().randrange(12000, 19000, 2), 20000, 2):
-        with suppress(OSError):
-            with socket.create_server(("127.0.0.1", port)), socket.create_server(("127.0.0.1", port + 1)):
-                pass
-            yield f"127.0.0.1:{port}"
 
 
 def ring(areas: Sequence[int], doubled_ties: int = 0) -> Network:
@@ -88,18 +78,27 @@ class Interconnection:
         return amendment
 
     def adopt(self, amendment: Path, approvers: Sequence[int]) -> None:
+        self.approve(amendment, approvers)
+        self.follow(amendment)
+
+    def approve(self, amendment: Path, approvers: Sequence[int]) -> None:
         for place, number in enumerate(approvers, 1):
             awaited = ", ".join(f"area-{other}" for other in approvers[place:])
             verdict = f"awaits {awaited}" if awaited else "is adopted"
             assert f"Revision {self.revision} {verdict}." in self.rooms[number].approve(amendment)
+
+    def follow(self, amendment: Path) -> None:
         for room in self.rooms.values():
             room.await_charter(amendment)
         self.start_and_load()
-        for replica in (replica for room in self.rooms.values() for replica in room.replicas):
-            wait_until(lambda: self.is_at_revision(replica), f"{replica.url} has the new charter")  # noqa: B023
+        replicas = [replica for room in self.rooms.values() for replica in room.replicas]
+        wait_until(lambda: all(map(self.is_at_revision, replicas)), "every replica serves under the new charter")
 
     def is_at_revision(self, replica) -> bool:
-        return replica.is_healthy() and replica.get("/v1/status")["revision"] == self.revision
+        with suppress(OSError):
+            status = replica.call("GET", "/v1/status").json()
+            return status["healthy"] and status["revision"] == self.revision
+        return False
 
     def submit(self, numbers: Sequence[int], measured_at: str) -> None:
         for number in numbers:
@@ -156,7 +155,12 @@ def admit_a_fourth(grid):
     shutil.copy(amendment, grid.rooms[4].charter)
     preview = grid.rooms[2].approve(amendment, "--dry-run")
     assert "area-4 joins" in preview and "awaits area-1, area-2, area-3" in preview
-    grid.adopt(amendment, [1, 2, 3])
+    with ThreadPoolExecutor() as background:
+        newcomer = background.submit(grid.rooms[4].start)
+        wait_until((grid.rooms[4].center / "data/replica-2/format").exists, "the newcomer is waiting")
+        grid.approve(amendment, [1, 2, 3])
+        newcomer.result()
+    grid.follow(amendment)
 
 
 def replace_a_machine(grid):
