@@ -16,7 +16,7 @@ rule. That found each mismatch in the settings within minutes:
 |---|---|---|
 | PowSyBl 3e-3 pu off a setpoint in case6470rte, not at a limit | Units with a range under 1 Mvar do not regulate | All powers times 100 |
 | pandapower 0.7 Mvar out of balance in case6470rte | Transformers' charging | Moved to bus shunts; then 2e-13 pu from lightsim2grid |
-| lightsim2grid 0.5 MW off the slack rule in case2383wp | Only in its batch | Asked again as a base case: 3e-4 became 1e-6 pu |
+| Both batches 0.5 MW off the slack rule in case2383wp | They share on from the base case's outputs | Asked again as a base case: 3e-4 became 1e-6 pu |
 
 **Let the federation choose the outages.** Reading a state costs far more than solving it, and random outages nearly
 always agree. So the federation solves 1,000, and the peers get those it could not solve, plus a few others.

@@ -37,7 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--outages", type=int, default=1000, help="that each federation solves, at most (%(default)s)")
     add("--sample", type=int, default=6, help="of its solved outages to compare (%(default)s)")
     add("--unsolved", type=int, default=30, help="of its outages without a solution to compare, at most (%(default)s)")
-    add("--powsybl-buses", type=int, default=20_000, help="it takes minutes an outage on larger cases (%(default)s)")
+    add("--powsybl-buses", type=int, default=20_000, help="the largest case for PowSyBl, which is slow (%(default)s)")
     add("--seed", type=int, default=1, help="of the outages and of the random cut (%(default)s)")
     add("--jobs", type=int, default=1, help="cases to run side by side (%(default)s)")
     add("--base-port", type=int, help=f"each job takes {2 * MOST_CENTERS} ports from here (free ones)")
