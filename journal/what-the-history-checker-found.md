@@ -18,6 +18,7 @@ here were on 6 cores of a 32-core machine that other work kept at a load of 45 t
 |---|---|---|
 | Over HTTPS, every answer above about 16 kB stalled for ever after its first 44 bytes | In the first run, with no fault, the largest center never gave its area: 9 kB answers arrived, 20 kB ones did not. curl showed the same. Loopback uses plain HTTP, so only a federation on several machines would have met it. | Fixed in fc257da, with a test of answers up to 5 MB |
 | The API page said that a center that does not submit gives `unreachable` | It gives `late`, with that center in `missing_areas`, as the protocol page says | The page was wrong |
+| A minority that is cut off only in part, from its siblings or from the other centers, stalls snapshot after snapshot | No rule fired, since all were published in time; the column of slowest snapshots showed it. From confirmation to publication took up to 4.7 s at a deadline of 6 s (`--seed 8 --replicas 5`), and a snapshot took 11.6 s at 30 s (`--seed 13`). The stalls come near multiples of a quarter or a fifth of the deadline, so my guess is that such a replica answers probes and only the slow fallbacks get past it. | Open when this was written |
 
 Two things looked like violations and are as documented. Two rival submissions during a replica's restart left the ID
 with no submission, and the snapshot was refused although only a minority was down. I had expected that to be rare, but
@@ -31,3 +32,15 @@ two, the refusal named all four.
 | Reads with equal bodies were merged before they were sorted by outage. A replica that gave the base case for an outage would have passed. | That doctored record was accepted. |
 | Faults struck on a timer. While one snapshot waited out its deadline, up to three in a row met no solve, among them a kill of everything. | The table of snapshots per fault had empty rows. A fault now waits for a publication. |
 | The first process of a PID namespace ignores SIGTERM, so a run could not be stopped. | It outlived its time limit. |
+
+## Second reading of four scripted races
+
+Their authors had rewritten these tests because they did not produce their race. I removed the rule that each guards, and
+looked at how it failed.
+
+| Test | Result |
+|---|---|
+| `AnAcknowledgementFromBeforeALostDiskDoesNotCount` | Without the fence it failed, but on a harmless schedule: the seal finished first and the refusal was rejected. With the refusal ordered first, both marks win without the fence, and only one with it. The fence's other half, which drops an old acknowledgement that arrives late, could be removed with all 81 store tests passing. |
+| `TheSecondPollFindsAWriteThatFinishedDuringTheFirst` | Sound. With one poll, the seal succeeds after the refusal has. |
+| `TwoCombinersAtOnceGiveOneSolution` | Sound for converging: four bases compete, and if a replica keeps its first the snapshot is `late`. It does not script two rival proposals to the ledger. |
+| `LostDetailIsSolvedAgainAndNeverReplaced` | Sound. Both the dropped details and the crash are needed for the fresh attempt, and a substituted detail breaks an invariant. Its audit compares the keys of the saved outage states, not their values. |
