@@ -236,6 +236,16 @@ void check_public_part(const peer::OutageResult& result, const AreaReport& repor
 
 }  // namespace
 
+Audit& Audit::operator+=(const Audit& more) {
+  faults.insert(faults.end(), more.faults.begin(), more.faults.end());
+  both_solved += more.both_solved;
+  neither_solved += more.neither_solved;
+  only_federation_solved += more.only_federation_solved;
+  other_limit_states += more.other_limit_states;
+  largest_difference_pu = std::max(largest_difference_pu, more.largest_difference_pu);
+  return *this;
+}
+
 Audit audit(const Solve& run, const grid::Grid& whole, std::span<const grid::Outage> outages, Conditions conditions) {
   Audit total;
   std::mutex mutex;
@@ -247,12 +257,7 @@ Audit audit(const Solve& run, const grid::Grid& whole, std::span<const grid::Out
       one.faults.push_back(name + ": " + fault.what());
     }
     const std::scoped_lock lock(mutex);
-    total.faults.insert(total.faults.end(), one.faults.begin(), one.faults.end());
-    total.both_solved += one.both_solved;
-    total.neither_solved += one.neither_solved;
-    total.only_federation_solved += one.only_federation_solved;
-    total.other_limit_states += one.other_limit_states;
-    total.largest_difference_pu = std::max(total.largest_difference_pu, one.largest_difference_pu);
+    total += one;
   };
 
   std::optional<Reported> base;

@@ -20,6 +20,8 @@ struct Audit {
   int only_federation_solved = 0;
   int other_limit_states = 0;        ///< Among those that both solved.
   double largest_difference_pu = 0;  ///< Of a complex voltage, with the same limit states.
+
+  Audit& operator+=(const Audit& more);
 };
 
 /// `whole` has the snapshot's values. Judges the base case and `outages`.

@@ -8,6 +8,7 @@
 #include "grid/split.hpp"
 #include "grid/study.hpp"
 #include "solver_support/audit.hpp"
+#include "solver_support/parallel.hpp"
 #include "solver_support/random_grids.hpp"
 
 namespace tieline::solver::testing {
@@ -24,6 +25,7 @@ struct Options {
   std::uint64_t cut_seed = 0;
   std::string audit;
   double load_factor = 1;
+  std::pair<int, int> seeds;  ///< The first, and how many.
 };
 
 void print(std::string_view phase, const Cost& cost) {
@@ -49,6 +51,18 @@ void print(const Solve& run, bool verbose) {
   for (const auto& [reason, each] : hard) {
     print(fmt::format("{} alone, {}", each.first, peer::Reason_Name(reason)), each.second);
   }
+}
+
+/// Returns the number of faults.
+std::size_t print(const Audit& found) {
+  fmt::print(
+      "  solved by both {} (other limit states {}, else within {:.1e} pu), by neither {}, only here {}; faults {}\n",
+      found.both_solved, found.other_limit_states, found.largest_difference_pu, found.neither_solved,
+      found.only_federation_solved, found.faults.size());
+  for (const std::string& fault : found.faults) {
+    fmt::print("  FAULT {}\n", fault);
+  }
+  return found.faults.size();
 }
 
 grid::Study load(const Options& options) {
@@ -79,15 +93,26 @@ std::size_t count_faults(const Solve& run, const grid::Grid& whole, std::vector<
                          const Options& options) {
   std::erase_if(outages,
                 [&](const auto& each) { return options.audit == "hard" && !run.hard_outages.contains(each.id); });
-  const Audit found = audit(run, whole, outages, options.conditions);
-  fmt::print(
-      "  solved by both {} (other limit states {}, else within {:.1e} pu), by neither {}, only here {}; faults {}\n",
-      found.both_solved, found.other_limit_states, found.largest_difference_pu, found.neither_solved,
-      found.only_federation_solved, found.faults.size());
-  for (const std::string& fault : found.faults) {
-    fmt::print("  FAULT {}\n", fault);
-  }
-  return found.faults.size();
+  return print(audit(run, whole, outages, options.conditions));
+}
+
+int run_random(const Options& options) {
+  Audit total;
+  std::mutex mutex;
+  in_parallel(options.seeds.second, options.conditions.threads, [&](std::size_t index) {
+    const int seed = options.seeds.first + static_cast<int>(index);
+    auto [grid, outages, conditions] = random_study(seed);
+    std::erase_if(outages, [&](const auto& outage) { return !options.only.empty() && outage.id != options.only; });
+    conditions.threads = 1;
+    conditions.verbose = options.conditions.verbose;
+    Audit found = audit(*Federation(grid, outages, conditions).solve(), grid, outages, conditions);
+    for (std::string& fault : found.faults) {
+      fault = fmt::format("seed {}, {}", seed, fault);
+    }
+    const std::scoped_lock lock(mutex);
+    total += found;
+  });
+  return print(total) == 0 ? 0 : 1;
 }
 
 int run(const Options& options) {
@@ -123,7 +148,9 @@ int run(const Options& options) {
 int main(int argc, char** argv) try {
   tieline::solver::testing::Options options;
   CLI::App app("Solves a study in one process, and prints what each phase cost.");
-  app.add_option("study", options.study, "A study folder or a case file")->required();
+  CLI::App& input = *app.add_option_group("input")->require_option(1);
+  input.add_option("study", options.study, "A study folder or a case file");
+  input.add_option("--random", options.seeds, "Audit small random networks: the first seed, and how many");
   app.add_option("--areas", options.areas, "Partition the case anew");
   app.add_option("--snapshots", options.snapshots, "At most this many");
   app.add_option("--outages", options.outages, "At most this many");
@@ -139,7 +166,7 @@ int main(int argc, char** argv) try {
   app.add_flag_callback("--reference-slack", [&] { options.conditions.physics.slack = tieline::SlackRule::reference; });
   app.add_flag("--verbose", options.conditions.verbose, "Print each exchange of the general path");
   CLI11_PARSE(app, argc, argv);
-  return tieline::solver::testing::run(options);
+  return options.study.empty() ? run_random(options) : run(options);
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());
   return 2;

@@ -14,42 +14,57 @@ namespace tieline::solver::testing {
 namespace {
 
 constexpr double band_pu = 1e-6;
+constexpr std::size_t least_buses_for_haste = 1000;
 
-/// A sparse matrix whose entries are added in the same order every time.
+/// A sparse matrix that keeps its analysis for as long as its entries are added at the same places.
 class SparseSystem {
  public:
-  explicit SparseSystem(int size) : size_(size) {
+  SparseSystem() {
     klu_defaults(&common_);
     common_.btf = 0;
   }
   SparseSystem(const SparseSystem&) = delete;
   SparseSystem& operator=(const SparseSystem&) = delete;
-  ~SparseSystem() { klu_free_symbolic(&symbolic_, &common_); }
+  ~SparseSystem() { forget(); }
 
   void add(int row, int column, double value) {
-    if (symbolic_ == nullptr) {
-      places_.emplace_back(column, row);
-    }
+    next_places_.emplace_back(column, row);
     added_.push_back(value);
   }
 
   /// Consumes the entries. False if the matrix is singular.
-  bool solve(std::vector<double>& side) {
-    if (symbolic_ == nullptr) {
+  bool factor(int size, bool keep_pivots) {
+    if (size != size_ || next_places_ != places_) {
+      forget();
+      size_ = size;
+      places_.swap(next_places_);
       analyse();
     }
-    std::vector<double> values(rows_.size());
+    values_.assign(rows_.size(), 0);
     for (std::size_t entry = 0; entry < added_.size(); ++entry) {
-      values[slots_[entry]] += added_[entry];
+      values_[slots_[entry]] += added_[entry];
     }
     added_.clear();
-    klu_numeric* numeric = klu_factor(starts_.data(), rows_.data(), values.data(), symbolic_, &common_);
-    const bool solved = numeric != nullptr && klu_solve(symbolic_, numeric, size_, 1, side.data(), &common_) != 0;
-    klu_free_numeric(&numeric, &common_);
-    return solved;
+    next_places_.clear();
+    if (keep_pivots && numeric_ != nullptr) {
+      return klu_refactor(starts_.data(), rows_.data(), values_.data(), symbolic_, numeric_, &common_) != 0;
+    }
+    klu_free_numeric(&numeric_, &common_);
+    numeric_ = klu_factor(starts_.data(), rows_.data(), values_.data(), symbolic_, &common_);
+    return numeric_ != nullptr;
   }
 
+  void solve(std::vector<double>& side) { klu_solve(symbolic_, numeric_, size_, 1, side.data(), &common_); }
+
  private:
+  void forget() {
+    klu_free_numeric(&numeric_, &common_);
+    klu_free_symbolic(&symbolic_, &common_);
+    slots_.clear();
+    rows_.clear();
+    starts_ = {0};
+  }
+
   void analyse() {
     std::vector<std::vector<int>> columns(size_);
     for (const auto& [column, row] : places_) {
@@ -67,10 +82,13 @@ class SparseSystem {
     symbolic_ = klu_analyze(size_, starts_.data(), rows_.data(), &common_);
   }
 
-  int size_;
+  int size_ = 0;
   klu_common common_{};
   klu_symbolic* symbolic_ = nullptr;
+  klu_numeric* numeric_ = nullptr;
   std::vector<std::pair<int, int>> places_;
+  std::vector<std::pair<int, int>> next_places_;
+  std::vector<double> values_;
   std::vector<double> added_;
   std::vector<std::ptrdiff_t> slots_;
   std::vector<int> starts_{0};
@@ -80,8 +98,9 @@ class SparseSystem {
 /// Bus b has equations and unknowns 2b and 2b + 1. The reference bus's angle gives its place to the slack.
 class Newton {
  public:
-  explicit Newton(const WholeNetwork& network)
-      : network_(network), count_(std::ssize(network.sites)), system_(2 * count_) {
+  /// A `hasty` one keeps its pivots, and its factors while each step gains a digit.
+  Newton(const WholeNetwork& network, SparseSystem& system, bool hasty)
+      : network_(network), count_(std::ssize(network.sites)), system_(system), hasty_(hasty) {
     for (const auto& entry : network.entries) {
       tolerance_ = std::max(tolerance_, 3e-14 * std::abs(entry.admittance));
     }
@@ -91,15 +110,21 @@ class Newton {
     for (int bus = 0; bus < count_; ++bus) {
       state.vm[bus] = is_held(state, bus) ? *network_.sites[bus].set_point : state.vm[bus];
     }
+    double before = 0;
     for (int iteration = 0; iteration < 20 && std::ranges::min(state.vm) > 0.05; ++iteration) {
       std::vector<double> step = shortages(state);
       if (std::ranges::all_of(step, [&](double value) { return std::abs(value) < tolerance_; })) {
         return true;
       }
-      differentiate(state);
-      if (!system_.solve(step)) {
-        return false;
+      const double largest = std::max(std::ranges::max(step), -std::ranges::min(step));
+      if (!hasty_ || largest > std::min(0.1 * before, 0.1)) {
+        differentiate(state);
+        if (!system_.factor(2 * count_, hasty_)) {
+          return false;
+        }
       }
+      before = largest;
+      system_.solve(step);
       const double slack_step = std::exchange(step[2 * network_.reference], 0);
       const double length = 0.5 / std::max({0.5, std::ranges::max(step), -std::ranges::min(step)});
       state.slack += length * slack_step;
@@ -174,14 +199,21 @@ class Newton {
       system_.add(2 * bus, 2 * bus, state.energised[bus] ? 0 : 1);
       system_.add(2 * bus + 1, 2 * bus + 1, state.energised[bus] && !is_held(state, bus) ? 0 : 1);
     }
+    std::vector<double> parts(count_);
     for (std::size_t index = 0; index < shares_.size(); ++index) {
-      system_.add(2 * network_.sharers[index].bus, 2 * network_.reference, -shares_[index].part);
+      parts[network_.sharers[index].bus] += shares_[index].part;
+    }
+    for (int bus = 0; bus < count_; ++bus) {
+      if (network_.sites[bus].has_unit) {
+        system_.add(2 * bus, 2 * network_.reference, -parts[bus]);
+      }
     }
   }
 
   const WholeNetwork& network_;
   int count_;
-  SparseSystem system_;
+  SparseSystem& system_;
+  bool hasty_;
   double tolerance_ = 1e-8;
   std::vector<Phasor> voltages_;
   std::vector<Phasor> made_;
@@ -240,16 +272,25 @@ std::optional<CentralState> solve_centrally(const grid::Grid& grid, Physics phys
   if (network.sharers.empty()) {
     return std::nullopt;
   }
-  Newton newton(network);
-  CentralState state = start_of(grid, network, base);
-  if (!solve_with_limits(newton, state)) {
-    state = start_of(grid, network, base);
-    std::ranges::fill(state.limit, 0);
-    if (!solve_with_limits(newton, state)) {
-      return std::nullopt;
+  thread_local SparseSystem system;
+  struct Attempt {
+    bool hasty = false;
+    bool released = false;
+  };
+  for (const Attempt attempt : {Attempt{.hasty = true}, Attempt{}, Attempt{.released = true}}) {
+    if (attempt.hasty && (base == nullptr || grid.buses.size() < least_buses_for_haste)) {
+      continue;
+    }
+    Newton newton(network, system, attempt.hasty);
+    CentralState state = start_of(grid, network, base);
+    if (attempt.released) {
+      std::ranges::fill(state.limit, 0);
+    }
+    if (solve_with_limits(newton, state)) {
+      return std::abs(state.slack) <= network.headroom(state.slack) + band_pu ? std::optional(state) : std::nullopt;
     }
   }
-  return std::abs(state.slack) <= network.headroom(state.slack) + band_pu ? std::optional(state) : std::nullopt;
+  return std::nullopt;
 }
 
 }  // namespace tieline::solver::testing

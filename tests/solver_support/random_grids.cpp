@@ -149,4 +149,16 @@ std::vector<grid::Outage> single_and_busbar_outages(const grid::Grid& grid) {
   return outages;
 }
 
+RandomStudy random_study(int seed) {
+  grid::Grid grid = random_grid(4 + seed % 37, seed);
+  cut_at_random(grid, 1 + seed % 7, seed);
+  std::vector<grid::Outage> outages = single_and_busbar_outages(grid);
+  return {std::move(grid),
+          std::move(outages),
+          {.physics = {seed % 5 == 0 ? SlackRule::reference : SlackRule::shared, seed % 11 != 0},
+           .replicas = 1 + seed % 3,
+           .threads = 1 + seed % 4 / 2,
+           .lanes = seed % 2 == 0}};
+}
+
 }  // namespace tieline::solver::testing

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "grid/model.hpp"
+#include "solver_support/federation.hpp"
 
 namespace tieline::solver::testing {
 
@@ -17,5 +18,14 @@ grid::Grid random_grid(int bus_count, std::uint64_t seed);
 
 /// Every single outage, and for some buses the loss of all their branches at once.
 std::vector<grid::Outage> single_and_busbar_outages(const grid::Grid& grid);
+
+struct RandomStudy {
+  grid::Grid grid;
+  std::vector<grid::Outage> outages;
+  Conditions conditions;
+};
+
+/// The seed also picks the size, the cut, the physics, the path, and the numbers of replicas and threads.
+RandomStudy random_study(int seed);
 
 }  // namespace tieline::solver::testing

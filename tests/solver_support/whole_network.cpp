@@ -122,6 +122,7 @@ WholeNetwork::WholeNetwork(const grid::Grid& grid, Physics physics, const std::v
   }
   std::vector<int> running;
   for (int index = 0; index < std::ssize(grid.generators); ++index) {
+    sites[grid.generators[index].bus].has_unit = true;
     if (const grid::Generator& unit = grid.generators[index]; unit.in_service && energised[unit.bus]) {
       running.push_back(index);
       Site& site = sites[unit.bus];

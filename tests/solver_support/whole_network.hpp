@@ -33,6 +33,7 @@ struct WholeNetwork {
     std::optional<double> set_point;
     double q_min = 0;
     double q_max = 0;
+    bool has_unit = false;  ///< Running or not.
   };
 
   struct Sharer {
