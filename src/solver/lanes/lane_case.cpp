@@ -76,8 +76,9 @@ void LaneCase::note(const LaneArea& area, const Excess& excess) {
   if (is_dark(area.position_of(bus))) {
     return;
   }
-  if (excess.kind == center::VIOLATION_KIND_LOW_VOLTAGE &&
-      !(value > deepest_sag * base.state.vm[bus] && value < base.thresholds.vm_low[bus])) {
+  const double ratio = value / base.state.vm[bus];
+  const bool within_thresholds = value >= base.thresholds.vm_low[bus] && value <= base.thresholds.vm_high[bus];
+  if (!is_flow && (ratio <= deepest_sag || ratio >= highest_swell || within_thresholds)) {
     residual_pu.reset();
   }
   violations.push_back({excess.kind, is_flow ? excess.index : bus, value});

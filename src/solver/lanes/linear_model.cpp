@@ -81,7 +81,11 @@ std::vector<const float*> LinearModel::responses(std::span<const Row> rows) cons
 
 void LinearModel::compute(std::span<const Row> rows) const {
   LinearLanes linear(tables_, width_for(rows.size()));
-  linear.halfway.fill(0);
+  // No side lies outside the probed part, and nothing else is read.
+  for (const int bus : probed_) {
+    std::fill_n(&linear.halfway(bus, 0, 0), 2 * linear.width, 0.0F);
+  }
+  std::fill_n(&linear.halfway(tables_.bus_count, 0, 0), tables_.tie_count() * 2 * linear.width, 0.0F);
   std::vector<Side> sides;
   sides.reserve(rows.size());
   for (int lane = 0; lane < std::ssize(rows); ++lane) {

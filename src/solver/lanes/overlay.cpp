@@ -28,9 +28,11 @@ std::vector<EquationLanes::Breaker> breakers_of(const LaneArea& area, std::span<
   std::map<int, PerLane<double>, std::greater<>> by_link{{-1, closed}};
   for (std::size_t lane = 0; lane < cases.size(); ++lane) {
     for (const int line : cases[lane]->cut_lines) {
-      const auto links = area.tables.links[std::ranges::min(area.ends_of({&line, 1}))];
-      const auto link = &*std::ranges::find(links, line, &Tables::Link::line) - area.tables.links.entries.data();
-      by_link.try_emplace(static_cast<int>(link), closed).first->second[lane] = 0;
+      int link = area.tables.links.starts[std::ranges::min(area.ends_of({&line, 1}))];
+      while (area.tables.link_details.at(link).line != line) {
+        ++link;
+      }
+      by_link.try_emplace(link, closed).first->second[lane] = 0;
     }
   }
   std::vector<EquationLanes::Breaker> breakers;

@@ -81,19 +81,22 @@ class Sweep {
  public:
   static PerLane<double> run(const Tables& tables, const PerLane<float>& moving, bool from_base, Voltages& voltages,
                              EquationLanes& equations, LinearLanes& linear, std::vector<Excess>& found) {
-    Solves<Width>::stack_border(tables, linear);
-    std::fill_n(equations.stacked_currents.data(), tables.tie_count() * 2 * Width, 0.0);
     Sweep sweep(tables, voltages, equations, linear, found);
-    const Single slack = Single::load(linear.slack_steps.data());
+    Solves<Width>::stack_border(tables, linear);
+    for (int tie = 0; tie < tables.tie_count(); ++tie) {
+      times(tables.vertices[tables.bus_count + tie].shunt, Phasor::load(sweep.voltages_, tie))
+          .store(sweep.currents_, tie);
+    }
     for (int bus = tables.bus_count - 1; bus >= 0; --bus) {
-      const Step step = Solves<Width>::backward(tables, bus, sweep.halfway_, slack, sweep.steps_);
+      const Step step =
+          Solves<Width>::backward(tables, bus, sweep.halfway_, Single::load(linear.slack_steps.data()), sweep.steps_);
       sweep.add_currents(bus, sweep.move(bus, step * Single::load(moving.data()), from_base));
       const int next_parent = bus == 0 ? -1 : tables.vertices[bus - 1].parent;
       for (int done = bus; done != next_parent; done = tables.vertices[done].parent) {
         sweep.balance(done);
       }
     }
-    return lanes_of(sweep.worst_ + sweep.poison_ * 0.0);
+    return lanes_of(Real::widen(sweep.worst_ + sweep.poison_ * 0.0F));
   }
 
  private:
@@ -148,24 +151,43 @@ class Sweep {
     Phasor current = times(vertex.shunt, voltage);
     for (int index = tables_.links.starts[bus + 1] - 1; index >= tables_.links.starts[bus]; --index) {
       const Tables::Link& link = tables_.links.entries[index];
-      const Phasor far = Phasor::load(voltages_, link.level);
-      Phasor at_near = plus_product(times(link.near_by_near, voltage), link.near_by_far, far);
-      Phasor at_far = plus_product(times(link.far_by_near, voltage), link.far_by_far, far);
-      if (index == breaker_->link) [[unlikely]] {
-        at_near = at_near * Real::load(breaker_->closed.data());
-        at_far = at_far * Real::load(breaker_->closed.data());
-        ++breaker_;
+      const Phasor across = Phasor::load(voltages_, link.level) - voltage;
+      if (across.norm().passes(Real::all(link.calm_squared)) || index == breaker_->link) [[unlikely]] {
+        current = current + look_closely(index, vertex.level);
       }
-      current = current + at_near;
-      (Phasor::load(currents_, link.level) + at_far).store(currents_, link.level);
-      const Real near_flow = at_near.norm() * squared;
-      const Real flow = near_flow.max(at_far.norm() * far.norm());
-      if (flow.passes(Real::all(link.threshold_squared))) [[unlikely]] {
-        list(lanes_of(link.level < tables_.tie_count() ? near_flow : flow), 0, link.threshold_squared,
-             center::VIOLATION_KIND_FLOW, link.line, found_);
-      }
+      const Phasor series = times(link.mutual, across);
+      current = current + series;
+      (Phasor::load(currents_, link.level) - series).store(currents_, link.level);
     }
     current.store(currents_, vertex.level);
+  }
+
+  /// Checks a line's true flows. Adds what its Link misses to the far end's current, and gives that for the near end.
+  HWY_INLINE Phasor look_closely(int index, int near_level) {
+    const Tables::Link& link = tables_.links.entries[index];
+    const Tables::LinkDetail& detail = tables_.link_details[index];
+    const Phasor near = Phasor::load(voltages_, near_level);
+    const Phasor far = Phasor::load(voltages_, link.level);
+    Phasor at_near = plus_product(times(detail.near_by_near, near), link.mutual, far);
+    Phasor at_far = plus_product(times(detail.far_by_near, near), detail.far_by_far, far);
+    Phasor missed{Real::all(0), Real::all(0)};
+    if (detail.far_by_near != link.mutual) {
+      const Phasor skew = times(detail.far_by_near - link.mutual, near - far);
+      (Phasor::load(currents_, link.level) + skew).store(currents_, link.level);
+    }
+    if (index == breaker_->link) {
+      const Real closed = Real::load((breaker_++)->closed.data());
+      missed = at_near * (closed - 1.0);
+      (Phasor::load(currents_, link.level) + at_far * (closed - 1.0)).store(currents_, link.level);
+      at_near = at_near * closed;
+      at_far = at_far * closed;
+    }
+    const Real near_flow = at_near.norm() * near.norm();
+    const Real flow = link.level < tables_.tie_count() ? near_flow : near_flow.max(at_far.norm() * far.norm());
+    if (flow.passes(Real::all(detail.threshold_squared))) {
+      list(lanes_of(flow), 0, detail.threshold_squared, center::VIOLATION_KIND_FLOW, detail.line, found_);
+    }
+    return missed;
   }
 
   /// F = V conj(I) + load - generation, once every line at the bus has been seen.
@@ -183,12 +205,12 @@ class Sweep {
       const double* patch = equations_.patches.data() + equations_.patch_of[bus] * 3 * Width;
       residual = (residual + Phasor::load(patch, 0)) * Real::load(patch + 2 * Width);
     }
-    poison_ = poison_ + (residual.x + residual.y);
     if (vertex.plant >= 0) {
       residual.y = regulate(vertex.plant, voltage, residual.y);
     }
-    worst_ = worst_.max(residual.x.abs().max(residual.y.abs()));
     const Step side{-Single::narrow(residual.x), -Single::narrow(residual.y)};
+    poison_ = poison_ + (side.x + side.y);
+    worst_ = worst_.max(side.x.abs().max(side.y.abs()));
     Solves<Width>::forward(tables_, bus, side, sides_).store(halfway_, bus);
   }
 
@@ -202,7 +224,8 @@ class Sweep {
     const Real counts = Real::load(equations_.in_base_mode.data() + plant * Width);
     const Real beyond = (both.y - tables_.highest[plant]).max(Real::all(tables_.lowest[plant]) - both.y);
     both.store(regulators_, plant);
-    worst_ = worst_.max(both.x.abs().max(beyond) * counts);
+    poison_ = poison_ + Single::narrow(both.y);
+    worst_ = worst_.max(Single::narrow(both.x.abs().max(beyond) * counts));
     return both.x * counts * (holding ? 1 / regulator.stiffness : 1);
   }
 
@@ -227,8 +250,8 @@ class Sweep {
   float* halfway_;
   float* steps_;
   float* sides_;
-  Real worst_ = Real::all(0);
-  Real poison_ = Real::all(0);  ///< Unlike a maximum, a sum keeps a NaN.
+  Single worst_ = Single::all(0);
+  Single poison_ = Single::all(0);  ///< Unlike a maximum, a sum keeps a NaN.
 };
 
 }  // namespace tieline::solver::HWY_NAMESPACE

@@ -26,6 +26,21 @@ double squared(double value) {
   return std::copysign(value * value, value);
 }
 
+/// `y` is near by near, near by far, far by near and far by far. At an end whose voltage is at most v, the flow is at
+/// most v (|leg| v + |mutual| |voltage across|).
+float calm_squared(const std::array<Complex, 4>& y, double threshold_pu, double near_vm, double far_vm) {
+  if (y[1] != y[2]) {
+    return -1;
+  }
+  const auto spare_current = [&](Complex leg, double base_vm) {
+    const double vm = highest_swell * base_vm;
+    return threshold_pu / vm - std::sqrt(std::norm(leg)) * vm;
+  };
+  constexpr double rounding = 1 - 1e-6;
+  const double spare = std::min(spare_current(y[0] + y[1], near_vm), spare_current(y[3] + y[2], far_vm));
+  return static_cast<float>(rounding * squared(spare) / std::norm(y[1]));
+}
+
 /// Groups `items`, each a row and an entry, by row.
 template <typename Entry>
 Rows<Entry> by_row(int row_count, const std::vector<std::pair<int, Entry>>& items) {
@@ -93,7 +108,7 @@ void Tables::add_vertices(const BaseSolution& base) {
       vertex.shunt = bus.shunt;
       vertex.fixed = bus.load - (bus.plant.regulates ? bus.plant.scheduled.real() : bus.plant.scheduled);
       vertex.low_squared = squared(std::max(base.thresholds.vm_low[node], deepest_sag * base.state.vm[node]));
-      vertex.high_squared = squared(base.thresholds.vm_high[node]);
+      vertex.high_squared = squared(std::min(base.thresholds.vm_high[node], highest_swell * base.state.vm[node]));
     }
     level_count = std::max(level_count, vertex.level + 1);
   }
@@ -117,13 +132,19 @@ void Tables::add_lines_and_plants(const BaseSolution& base) {
   const Network& network = base.network;
   const Pattern& pattern = base.factors.pattern();
   std::vector<std::pair<int, Link>> listed;
+  std::vector<std::pair<int, LinkDetail>> details;
   std::vector<std::pair<int, Reach>> at_plants;
   listed.reserve(network.lines.size());
+  details.reserve(network.lines.size());
   const auto add_end = [&](int index, Node node, int far, const std::array<Complex, 4>& y) {
     const int near = pattern.position_of(node);
+    vertices[near].shunt += y[0] + y[1];
     if (near < far) {
-      listed.push_back(
-          {near, {y[0], y[1], y[2], y[3], squared(base.thresholds.flow_pu[index]), vertices[far].level, index}});
+      const double threshold_pu = base.thresholds.flow_pu[index];
+      listed.push_back({near,
+                        {y[1], calm_squared(y, threshold_pu, base.state.vm[node], base.state.vm[pattern.node_at(far)]),
+                         vertices[far].level}});
+      details.push_back({near, {y[0], y[2], y[3], squared(threshold_pu), index}});
     }
     if (node < bus_count && network.buses[node].plant.regulates) {
       at_plants.push_back({near, {y[0], y[1], far}});
@@ -136,6 +157,7 @@ void Tables::add_lines_and_plants(const BaseSolution& base) {
     }
   }
   links = by_row(bus_count, listed);
+  link_details = by_row(bus_count, details).entries;
 
   std::vector<std::pair<int, Share>> sharing;
   for (const Unit& unit : network.units) {
@@ -161,7 +183,7 @@ void Tables::add_regulator(const BaseSolution& base, int position, std::span<con
   const Node bus = base.factors.pattern().node_at(position);
   const Plant& plant = base.network.buses[bus].plant;
   Vertex& vertex = vertices[position];
-  Complex self_admittance = vertex.shunt;
+  Complex self_admittance = base.network.buses[bus].shunt;
   for (const Reach& line : lines) {
     self_admittance += line.near_by_near;
   }

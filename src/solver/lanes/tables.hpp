@@ -41,11 +41,19 @@ struct Tables {
     int level = 0;
   };
 
-  /// A live line, listed at its lower end.
+  /// A live line, listed at its lower end, as a pi section whose legs have joined the shunts at its ends.
   struct Link {
-    Complex near_by_near, near_by_far, far_by_near, far_by_far;
-    double threshold_squared = 0;
+    Complex mutual;  ///< The current into the near end is this times (far voltage - near voltage).
+    /// While the squared voltage across the line is below this, that is all there is to it: the line is symmetric,
+    /// and within its threshold at any voltage that the lanes accept.
+    float calm_squared = 0;
     int level = 0;
+  };
+
+  /// The rest of a Link, which is seldom needed.
+  struct LinkDetail {
+    Complex near_by_near, far_by_near, far_by_far;
+    double threshold_squared = 0;
     int line = 0;
   };
 
@@ -57,7 +65,7 @@ struct Tables {
 
   struct Vertex {
     Complex voltage = 1;
-    Complex shunt;
+    Complex shunt;  ///< With the legs of its lines.
     Complex fixed;  ///< Load less scheduled generation, of which a regulating plant has only P.
     double low_squared = 0;
     double high_squared = 0;
@@ -98,6 +106,7 @@ struct Tables {
   std::vector<Vertex> vertices;
   Rows<Coupling> couplings;
   Rows<Link> links;
+  std::vector<LinkDetail> link_details;
   Rows<Share> shares;
 
   std::vector<Regulator> regulators;
@@ -117,8 +126,10 @@ struct Tables {
   void add_regulator(const BaseSolution& base, int position, std::span<const Reach> lines);
 };
 
-/// Below this share of a base voltage, the root that the lanes found could be the low one.
+/// A voltage beyond these shares of its base value sends the outage to the general path. Below the first, the root
+/// could be the low one.
 inline constexpr double deepest_sag = 0.7;
+inline constexpr double highest_swell = 1.2;
 
 /// Power into a line at one end, and its derivatives by the voltage at that end and at the far one.
 struct EndFlow {
