@@ -14,6 +14,8 @@ namespace tieline::solver {
 namespace {
 
 constexpr int most_exchanges = 16;
+/// In a weak network a mismatch within the tolerance can still stand for a larger error of voltage.
+constexpr double voltage_tolerance_pu = 5e-5;
 
 /// One outage on its way.
 struct Attempt {
@@ -241,6 +243,23 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     return worst;
   }
 
+  /// For each attempt, the most that closing its mismatches would move an X-node's angle or magnitude.
+  [[nodiscard]] std::vector<double> voltage_errors(const Matrix& mismatches) const {
+    Matrix steps(rows_ + 1, count());
+    for (int index = 0; index < count(); ++index) {
+      for (int row = 0; row < rows_; ++row) {
+        steps[row][index] = mismatches[index][row];
+      }
+    }
+    owner_->solve_boundary(steps);
+    std::vector<double> errors(count());
+    for (int row = 0; row < rows_; ++row) {
+      std::transform(errors.begin(), errors.end(), steps[row], errors.begin(),
+                     [](double error, double step) { return std::max(error, std::abs(step)); });
+    }
+    return errors;
+  }
+
   void judge(const PerCenter<peer::Answer>& answers, AnswerId own_id, Step& step) {
     Matrix mismatches(count(), rows_);
     Matrix corrections(count(), rows_);
@@ -255,11 +274,12 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
       read(answers.at(owner_->others[party].center).batch(), party, mismatches, corrections);
     }
 
+    const std::vector<double> errors = voltage_errors(mismatches);
     std::vector<std::uint32_t> finished;
     for (int index = 0; index < count(); ++index) {
       Attempt& attempt = *attempts_[index];
       const double mismatch = worst_mismatch(mismatches[index], index);
-      if (!attempt.failed && mismatch < tie_tolerance_pu) {
+      if (!attempt.failed && mismatch < tie_tolerance_pu && errors[index] < voltage_tolerance_pu) {
         finished.push_back(step.finished.outages_size());
         finish(attempt, mismatch, step);
         owner_->memory.keep(attempt.outage, owner_->ties, {corrections[index], corrections[index] + rows_});

@@ -90,6 +90,13 @@ void Correction::mark(EquationLanes& equations, int lane, double in_base_mode) c
   }
 }
 
+bool Correction::loses_all_control() const {
+  const auto held = [this](int plant) { return tables_.regulators[plant].mode == Mode::holding; };
+  const auto before = std::ranges::count(tables_.regulators, Mode::holding, &Tables::Regulator::mode);
+  const auto left = std::ranges::count_if(switches_, held, &Switch::plant) + std::ranges::count_if(ignored_, held);
+  return before > 0 && before == left && std::ranges::count(switches_, Mode::holding, &Switch::mode) == 0;
+}
+
 bool Correction::fixes_input(const Switch& change) const {
   return (change.mode == Mode::holding) == (tables_.regulators[change.plant].mode == Mode::holding);
 }

@@ -47,6 +47,8 @@ class Correction {
 
   [[nodiscard]] bool empty() const { return cuts_.empty() && switches_.empty(); }
   [[nodiscard]] const std::vector<Switch>& switches() const { return switches_; }
+  /// Some bus held its voltage in the base case, and none does now.
+  [[nodiscard]] bool loses_all_control() const;
   /// Writes this lane of `in_base_mode`, for the regulators that it answers for.
   void mark(EquationLanes& equations, int lane, double in_base_mode) const;
   /// The worst error of those regulators at the evaluated state.

@@ -138,6 +138,18 @@ class Group {
     }
   }
 
+  /// How far the remaining residuals would still move a tie flow. Near a series resonance that is far more than they
+  /// are.
+  [[nodiscard]] double pending_flow_pu(int lane) const {
+    float largest = 0;
+    for (int row = 0; row < rows_; ++row) {
+      if (!cases_[lane]->is_dark(tables_.bus_count + tie_of(row))) {
+        largest = std::max(largest, std::abs(linear_.stacked_sides(tie_of(row), row % 2, lane)));
+      }
+    }
+    return largest;
+  }
+
   /// An owner's X-nodes have equations too: its flows must cancel those of its surroundings.
   /// Gives the worse of their residuals and `worst`.
   PerLane<double> add_border_sides(PerLane<double> worst) {
@@ -160,6 +172,7 @@ class Group {
     for (int lane = 0; lane < count(); ++lane) {
       if (moving_[lane] != 0) {
         read_flows(lane);
+        worst[lane] = std::max(worst[lane], pending_flow_pu(lane) * interior_tolerance_pu / tie_tolerance_pu);
       }
     }
     if (is_owner()) {
@@ -239,6 +252,10 @@ class Group {
     for (int lane = 0; lane < count(); ++lane) {
       LaneCase& each = *cases_[lane];
       each.violations.clear();
+      // With nothing left to hold a voltage, the root found could be the low one. The general path decides.
+      if (is_owner() && each.correction.loses_all_control()) {
+        each.residual_pu.reset();
+      }
       if (const auto reference = area_.base->reference) {
         const int bus = area_.position_of(*reference);
         const Complex voltage(voltages_->buses(bus, 0, lane), voltages_->buses(bus, 1, lane));

@@ -70,6 +70,20 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
   surroundings = surroundings_of(own, reduction->equivalent());
 }
 
+void Owner::solve_boundary(Matrix& sides) const {
+  reduction->reduce(sides);
+  Matrix own(surroundings->closed.columns(), sides.columns());
+  Matrix steps(surroundings->closed.rows(), sides.columns());
+  for (int row = 0; row < own.rows(); ++row) {
+    std::copy_n(sides[self.rows[row]], sides.columns(), own[row]);
+  }
+  multiply_add(steps.view(), 1, surroundings->closed.view(), own.view());
+  for (int row = 0; row < steps.rows(); ++row) {
+    std::copy_n(steps[row], sides.columns(), sides[self.rows[row]]);
+  }
+  reduction->expand(sides);
+}
+
 std::shared_ptr<Conductor> Owner::conduct(std::size_t batch) const {
   return conduct_batch(shared_from_this(), batches_.at(batch));
 }

@@ -27,6 +27,8 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
         std::vector<std::vector<int>> batches, GeneralPath general_path, OutageMemory& outage_memory);
 
   [[nodiscard]] std::shared_ptr<Conductor> conduct(std::size_t batch) const override;
+  /// As BoundaryLu::solve.
+  void solve_boundary(Matrix& sides) const;
 
   const std::shared_ptr<const LaneArea> area;
   const std::shared_ptr<const Interconnection> interconnection;
