@@ -1,6 +1,4 @@
-# Messages only. The gRPC services are generated where the transport is built.
 file(GLOB schemas CONFIGURE_DEPENDS *.proto)
-list(FILTER schemas EXCLUDE REGEX "/services\\.proto$")
 set(sources)
 foreach(schema IN LISTS schemas)
   cmake_path(GET schema STEM name)

@@ -52,7 +52,7 @@ Node::Node(NodeConfig config)
 
 Transport::Delivery Node::delivery() {
   const auto receive = [this](ReplicaId from, auto envelope) { replica_.receive(from, std::move(envelope)); };
-  return {.post = runtime_.poster(), .from_peer = receive, .from_sibling = receive};
+  return {.loop = runtime_.context(), .from_peer = receive, .from_sibling = receive};
 }
 
 Replica::Observer Node::reporter() {

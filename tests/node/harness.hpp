@@ -78,7 +78,7 @@ class Station {
       : config_(std::move(config)),
         transport_(Transport::start(
             config_, metrics_,
-            {.post = runtime_.poster(),
+            {.loop = runtime_.context(),
              .from_peer = [heard](ReplicaId from, const wire::PeerEnvelope& in) { heard(from, false, unwrap(in)); },
              .from_sibling = [heard](ReplicaId from,
                                      const wire::CenterEnvelope& in) { heard(from, true, unwrap(in)); }})),

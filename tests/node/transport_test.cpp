@@ -1,20 +1,20 @@
 #include <gmock/gmock.h>
-#include <grpcpp/create_channel.h>
-#include <grpcpp/security/credentials.h>
 
 #include <mutex>
 
 #include "base/check.hpp"
 #include "node/certificates.hpp"
 #include "node/harness.hpp"
-#include "node/transport/terms.hpp"
-#include "proto/services.grpc.pb.h"
+#include "node/transport/connection.hpp"
 
 namespace tieline::node::harness {
 namespace {
 
+namespace asio = boost::asio;
 using testing::ElementsAre;
 using testing::HasSubstr;
+
+constexpr std::string_view hung_up = "hung up";
 
 struct Letter {
   ReplicaId from;
@@ -63,30 +63,46 @@ class TransportTest : public testing::Test {
     return {config.certificate_pem, config.private_key_pem};
   }
 
-  /// Sends one envelope to b1 over a bare gRPC stream, and gives the status that the stream ends with.
-  template <typename Service>
-  grpc::Status call_b1(const Credential& credential, const std::string& payload,
-                       const std::string& version = protocol_version) {
-    const Card card = scratch.config(b1).card();
-    grpc::ChannelArguments arguments;
-    arguments.SetSslTargetNameOverride(certificate_name(b1));
-    arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-    const auto stub = Service::NewStub(grpc::CreateCustomChannel(
-        card.replicas[b1.index].text(),
-        grpc::SslCredentials({card.authority_pem, credential.private_key_pem, credential.certificate_pem}), arguments));
-    grpc::ClientContext context;
-    context.AddMetadata(protocol_header, version);
-    const auto stream = stub->Exchange(&context);
+  /// Sends b1 a greeting, and `bytes` without waiting for the reply. Gives the reply's refusal, or `hung_up` for none.
+  /// With `await_end` it returns only once b1 has hung up.
+  std::string send_to_b1(const Credential& credential, const wire::Frame& first, const std::string& bytes,
+                         bool await_end = false) {
+    asio::ssl::context tls(asio::ssl::context::tlsv13);
+    if (!credential.certificate_pem.empty()) {
+      tls.use_certificate_chain(asio::buffer(credential.certificate_pem));
+      tls.use_private_key(asio::buffer(credential.private_key_pem), asio::ssl::context::pem);
+    }
+    asio::io_context loop;
+    asio::ssl::stream<Tcp::socket> stream(loop, tls);
+    const Address address = scratch.config(b1).card().replicas[b1.index];
+    stream.next_layer().connect({asio::ip::make_address(address.host), address.port});
+    stream.handshake(asio::ssl::stream_base::client);
+    boost::system::error_code failed;
+    asio::write(stream, asio::buffer(encode(first) + bytes), failed);
+    std::array<char, 1024> reply{};
+    const std::size_t size = stream.read_some(asio::buffer(reply), failed);
+    wire::Frame frame;
+    if (failed || !frame.ParseFromArray(reply.data() + 4, static_cast<int>(size) - 4)) {
+      return std::string(hung_up);
+    }
+    while (await_end && !failed) {
+      stream.read_some(asio::buffer(reply), failed);
+    }
+    return frame.greeting().refusal();
+  }
+
+  std::string call_b1(wire::Service service, const Credential& credential, const std::string& payload,
+                      std::uint32_t version = protocol_version) {
+    wire::Frame first = greeting(service);
+    first.mutable_greeting()->set_protocol(version);
     wire::Frame frame;
     frame.add_envelopes(wrap<wire::PeerEnvelope>(payload).SerializeAsString());
-    stream->Write(frame);
-    stream->WritesDone();
-    return stream->Finish();
+    return send_to_b1(credential, first, encode(frame));
   }
 
   /// The same call with a true certificate arrives, and nothing has before it.
   void expect_only_a_true_caller_is_heard() {
-    call_b1<wire::Peer>(own(a0), "true");
+    call_b1(wire::SERVICE_PEER, own(a0), "true");
     EXPECT_THAT(mail[b1].await(1), ElementsAre(Letter{a0, false, "true"}));
   }
 
@@ -160,22 +176,22 @@ TEST_F(TransportTest, APortInUseIsRefused) {
 
 TEST_F(TransportTest, ACallerWithoutACertificateIsRefused) {
   start(b1);
-  EXPECT_EQ(call_b1<wire::Peer>({}, "nobody").error_code(), grpc::UNAVAILABLE);
+  EXPECT_EQ(call_b1(wire::SERVICE_PEER, {}, "nobody"), hung_up);
   expect_only_a_true_caller_is_heard();
 }
 
 TEST_F(TransportTest, AStrangersCertificateIsRefused) {
   start(b1);
   const Credential stranger = issue_certificate(make_authority(a0.center), a0, "127.0.0.1");
-  EXPECT_EQ(call_b1<wire::Peer>(stranger, "stranger").error_code(), grpc::UNAVAILABLE);
+  EXPECT_EQ(call_b1(wire::SERVICE_PEER, stranger, "stranger"), hung_up);
   expect_only_a_true_caller_is_heard();
 }
 
 TEST_F(TransportTest, OneCenterCannotCallInAnothersName) {
   start(b1);
   const Credential forged = issue_certificate(authority(a0.center), b0, "127.0.0.1");
-  EXPECT_EQ(call_b1<wire::Peer>(forged, "forged").error_code(), grpc::UNAUTHENTICATED);
-  EXPECT_EQ(call_b1<wire::Center>(forged, "forged").error_code(), grpc::UNAUTHENTICATED);
+  EXPECT_THAT(call_b1(wire::SERVICE_PEER, forged, "forged"), HasSubstr("not issued"));
+  EXPECT_THAT(call_b1(wire::SERVICE_CENTER, forged, "forged"), HasSubstr("not issued"));
   EXPECT_EQ(stations.at(b1).metrics().refused_peers.Value(), 2);
   expect_only_a_true_caller_is_heard();
 }
@@ -195,15 +211,36 @@ TEST_F(TransportTest, OneCenterCannotAnswerInAnothersName) {
 
 TEST_F(TransportTest, TheCentersServiceRefusesOtherCenters) {
   start(b1);
-  EXPECT_EQ(call_b1<wire::Center>(own(a0), "outsider").error_code(), grpc::PERMISSION_DENIED);
-  call_b1<wire::Center>(own(b0), "sibling");
+  EXPECT_THAT(call_b1(wire::SERVICE_CENTER, own(a0), "outsider"), HasSubstr("own replicas"));
+  call_b1(wire::SERVICE_CENTER, own(b0), "sibling");
   EXPECT_THAT(mail[b1].await(1), ElementsAre(Letter{b0, true, "sibling"}));
 }
 
 TEST_F(TransportTest, AnotherProtocolVersionIsRefusedByName) {
   start(b1);
-  EXPECT_THAT(call_b1<wire::Peer>(own(a0), "future", "77").error_message(), HasSubstr("protocol version 77"));
+  EXPECT_THAT(call_b1(wire::SERVICE_PEER, own(a0), "future", 77), HasSubstr("protocol version 77"));
   expect_only_a_true_caller_is_heard();
+}
+
+TEST_F(TransportTest, AnOverlongOrGarbledFrameEndsOnlyItsConnection) {
+  start(b1);
+  for (const std::string& bytes : {std::string("\xff\xff\xff\xff"), std::string("\x02\0\0\0\xff\xff", 6)}) {
+    EXPECT_EQ(send_to_b1(own(a0), greeting(wire::SERVICE_PEER), bytes, true), "");
+  }
+  expect_only_a_true_caller_is_heard();
+}
+
+TEST_F(TransportTest, ASilentPeerIsDroppedAndAnIdleOneIsKept) {
+  const Station& listener = start(b1);
+  start(b0);
+  ASSERT_TRUE(listener.reaches(b0));
+  EXPECT_EQ(send_to_b1(own(a0), greeting(wire::SERVICE_PEER), "", true), "");
+  EXPECT_TRUE(eventually([&] { return !listener.peers().connected(a0); }));
+  const auto until = std::chrono::steady_clock::now() + std::chrono::seconds(1);
+  EXPECT_TRUE(eventually([&] {
+    EXPECT_TRUE(listener.peers().connected(b0));
+    return std::chrono::steady_clock::now() > until;
+  }));
 }
 
 }  // namespace

@@ -7,14 +7,21 @@ namespace {
 
 // A starting replica speaks before its peers have redialled. Keeping its words this long saves it a round of retries.
 constexpr Duration keep_while_down = std::chrono::seconds(1);
-constexpr Duration pause_when_behind = std::chrono::milliseconds(20);
+/// A living peer sends something at least every second tick. Ticks, unlike a clock, stop while this replica is paused.
+constexpr int most_quiet_ticks = 4;
 
 }  // namespace
 
-void Conduit::open(std::shared_ptr<Stream> stream, Task ended) {
+Conduit::~Conduit() {
+  if (session_) {
+    session_->connection->close();
+  }
+}
+
+void Conduit::open(std::shared_ptr<Connection> connection, Task ended) {
   close();
   drop_stale();
-  session_ = std::make_shared<Session>(Session{.stream = std::move(stream), .ended = std::move(ended)});
+  session_ = std::make_shared<Session>(Session{.connection = std::move(connection), .ended = std::move(ended)});
   connected_ = true;
   events_.changed(true);
   read(session_);
@@ -23,7 +30,7 @@ void Conduit::open(std::shared_ptr<Stream> stream, Task ended) {
 
 void Conduit::close() {
   if (const auto session = std::exchange(session_, nullptr)) {
-    session->stream->cancel();
+    session->connection->close();
     outbox_.rewind();
     drop_stale();
     connected_ = false;
@@ -31,14 +38,13 @@ void Conduit::close() {
   }
 }
 
-void Conduit::send(Outbox::Envelope envelope) {
+void Conduit::queue(Outbox::Envelope envelope) {
   if (!session_) {
     drop_stale();
   }
   if (!outbox_.push(std::move(envelope), std::chrono::steady_clock::now())) {
     events_.dropped(1);
   }
-  flush();
 }
 
 void Conduit::drop_stale() {
@@ -46,34 +52,49 @@ void Conduit::drop_stale() {
 }
 
 void Conduit::flush() {
-  if (!session_ || session_->writing || outbox_.empty()) {
+  if (session_ && !session_->writing && !outbox_.empty()) {
+    const wire::Frame frame = outbox_.next_frame();
+    events_.sent(frame);
+    write(frame);
+  }
+}
+
+void Conduit::tick() {
+  if (!session_) {
     return;
   }
-  const wire::Frame frame = outbox_.next_frame();
-  session_->writing = true;
-  session_->stream->write(frame, loop_.tag([this, session = session_](bool ok) {
+  if (session_->connection->tick() >= most_quiet_ticks) {
+    close();
+  } else if (!std::exchange(session_->wrote_since_tick, false) && !session_->writing) {
+    write({});
+  }
+}
+
+void Conduit::write(const wire::Frame& frame) {
+  session_->writing = session_->wrote_since_tick = true;
+  session_->connection->write(frame, [this, session = session_](bool ok) {
     session->writing = !ok;  // After a failure the read fails too, and ends the session.
     flush();
-  }));
-  events_.sent(frame);
+  });
 }
 
 void Conduit::read(const std::shared_ptr<Session>& session) {
-  session->stream->read(session->incoming, loop_.tag([this, session](bool ok) { take_frame(session, ok); }));
+  session->connection->read([this, session](auto frame) { take_frame(session, std::move(frame)); });
 }
 
-void Conduit::take_frame(const std::shared_ptr<Session>& session, bool ok) {
-  auto envelopes = ok && session == session_ ? session->inbox.take(std::move(session->incoming)) : std::nullopt;
+void Conduit::take_frame(const std::shared_ptr<Session>& session, std::optional<wire::Frame> frame) {
+  const auto envelopes = frame && session == session_ ? session->inbox.take(std::move(*frame)) : std::nullopt;
   if (!envelopes) {
     if (session == session_) {
       close();
     }
     session->ended();
-  } else if (envelopes->empty() || events_.received(std::move(*envelopes))) {
-    read(session);
-  } else {
-    loop_.after(pause_when_behind, [this, session] { read(session); });
+    return;
   }
+  for (const std::string& envelope : *envelopes) {
+    events_.received(envelope);
+  }
+  read(session);
 }
 
 }  // namespace tieline::node

@@ -1,64 +1,60 @@
 #pragma once
 
-#include <grpcpp/support/async_stream.h>
-
 #include <atomic>
 #include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "node/transport/connection.hpp"
 #include "node/transport/framing.hpp"
-#include "node/transport/network_loop.hpp"
 
 namespace tieline::node {
 
-/// Either end of one gRPC stream.
-class Stream {
- public:
-  virtual ~Stream() = default;
-  virtual void read(wire::Frame& frame, void* tag) = 0;
-  virtual void write(const wire::Frame& frame, void* tag) = 0;
-  virtual void cancel() = 0;
-};
-
-/// One service's traffic with one peer, over whichever stream is open at the time. Only `connected` may be called
-/// off the network thread.
+/// One service's traffic with one peer, over whichever connection is open at the time. Only `connected` may be called
+/// off the protocol thread.
 class Conduit {
  public:
+  static constexpr Duration tick_period = std::chrono::seconds(5);
+
   struct Events {
     std::function<void(bool connected)> changed;
-    /// Answers false while the protocol thread is behind, which slows the reading.
-    std::function<bool(std::vector<std::string> envelopes)> received;
+    std::function<void(const std::string& envelope)> received;
     std::function<void(const wire::Frame&)> sent;
     std::function<void(std::size_t envelopes)> dropped;
   };
 
-  Conduit(NetworkLoop& loop, Events events) : loop_(loop), events_(std::move(events)) {}
+  explicit Conduit(Events events) : events_(std::move(events)) {}
+  Conduit(const Conduit&) = delete;
+  Conduit& operator=(const Conduit&) = delete;
+  ~Conduit();
 
-  /// Replaces any earlier stream. `ended` is called once this one has ended.
-  void open(std::shared_ptr<Stream> stream, Task ended);
-  void close();
+  /// Replaces any earlier connection. `ended` is called once this one has ended.
+  void open(std::shared_ptr<Connection> connection, Task ended);
   [[nodiscard]] bool connected() const { return connected_; }
 
-  /// Envelopes that come while a frame is being written share the next one.
-  void send(Outbox::Envelope envelope);
+  /// Envelopes that come before `flush`, or while a frame is being written, share the next one.
+  void queue(Outbox::Envelope envelope);
+  void flush();
+  /// A paused or vanished peer's socket stays open. Empty frames show a peer that this end lives, and their absence
+  /// ends the connection.
+  void tick();
 
  private:
   struct Session {
-    std::shared_ptr<Stream> stream;
+    std::shared_ptr<Connection> connection;
     Task ended;
     Inbox inbox;
-    wire::Frame incoming;
     bool writing = false;
+    bool wrote_since_tick = true;
   };
 
+  void close();
   void read(const std::shared_ptr<Session>& session);
-  void take_frame(const std::shared_ptr<Session>& session, bool ok);
-  void flush();
+  void take_frame(const std::shared_ptr<Session>& session, std::optional<wire::Frame> frame);
+  void write(const wire::Frame& frame);
   void drop_stale();
 
-  NetworkLoop& loop_;
   Events events_;
   Outbox outbox_;
   std::shared_ptr<Session> session_;

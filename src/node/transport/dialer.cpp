@@ -1,95 +1,107 @@
 #include "node/transport/dialer.hpp"
 
-#include <grpcpp/create_channel.h>
-#include <grpcpp/security/credentials.h>
 #include <spdlog/spdlog.h>
 
-#include "node/certificates.hpp"
-#include "proto/services.grpc.pb.h"
+#include <boost/asio/connect.hpp>
+#include <boost/asio/post.hpp>
 
 namespace tieline::node {
 namespace {
 
-// gRPC's own backoff grows to minutes, and would keep a returning center waiting.
-constexpr int redial_ms = 200;
-constexpr int connect_timeout_ms = 5000;
-constexpr int name_lookup_gap_ms = 1000;
+namespace asio = boost::asio;
+using namespace std::chrono_literals;
+using boost::system::error_code;
+
+constexpr Duration redial_gap = 200ms;
+constexpr Duration attempt_limit = 5s;
+constexpr Duration lookup_gap = 1s;
+constexpr std::size_t longest_cause = 200;
 
 }  // namespace
 
-std::shared_ptr<grpc::Channel> make_channel(const NodeConfig& config, ReplicaId peer) {
-  grpc::ChannelArguments arguments;
-  for (const auto& [name, value] : connection_options) {
-    arguments.SetInt(name, value);
-  }
-  arguments.SetSslTargetNameOverride(certificate_name(peer));
-  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, redial_ms / 2);
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, redial_ms);
-  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, connect_timeout_ms);  // Despite its name.
-  arguments.SetInt(GRPC_ARG_DNS_MIN_TIME_BETWEEN_RESOLUTIONS_MS, name_lookup_gap_ms);
-  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
-  arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
-  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
-  const Card& card = config.federation.cards.at(peer.center);
-  const auto credentials = grpc::SslCredentials({card.authority_pem, config.private_key_pem, config.certificate_pem});
-  return grpc::CreateCustomChannel("dns:///" + card.replicas.at(peer.index).text(), credentials, arguments);
+Dialer::Dialer(asio::io_context& loop, asio::ssl::context& tls, const FederationConfig& federation, ReplicaId peer,
+               wire::Service service, Conduit& conduit)
+    : loop_(loop), tls_(tls), federation_(federation), peer_(peer), service_(service), conduit_(conduit), timer_(loop) {
+  dial_after({});
 }
 
-class Dialer::Call final : public Stream {
- public:
-  void read(wire::Frame& frame, void* tag) override { stream->Read(&frame, tag); }
-  void write(const wire::Frame& frame, void* tag) override { stream->Write(frame, tag); }
-  void cancel() override { context.TryCancel(); }
+void Dialer::dial_after(Duration delay) {
+  timer_.expires_after(delay);
+  timer_.async_wait([this](error_code cancelled) {
+    if (!cancelled) {
+      dial();
+    }
+  });
+}
 
-  grpc::ClientContext context;
-  std::unique_ptr<grpc::ClientAsyncReaderWriter<wire::Frame, wire::Frame>> stream;
-  grpc::Status status;
-};
-
+// Each lookup has its own thread. Asio's share one, where a lost center's name would hold up all the others.
 void Dialer::dial() {
-  if (loop_.stopping()) {
+  if (std::chrono::steady_clock::now() < next_lookup_) {
+    connect();
     return;
   }
-  const auto call = std::make_shared<Call>();
-  call_ = call;
-  call->context.set_wait_for_ready(true);
-  call->context.AddMetadata(protocol_header, protocol_version);
-  call->stream = service_ == Service::peer
-                     ? wire::Peer::Stub(channel_).PrepareAsyncExchange(&call->context, loop_.queue())
-                     : wire::Center::Stub(channel_).PrepareAsyncExchange(&call->context, loop_.queue());
-  call->stream->StartCall(loop_.tag([this, call](bool ok) { ok ? await_welcome(call) : finish(call); }));
+  lookup_ = std::async(std::launch::async, [this] {
+    const Address& address = federation_.cards.at(peer_.center).replicas.at(peer_.index);
+    error_code failed;
+    auto found = Tcp::resolver(loop_).resolve(address.host, std::to_string(address.port), {}, failed);
+    asio::post(loop_, [this, failed, found = std::move(found)] {
+      next_lookup_ = std::chrono::steady_clock::now() + lookup_gap;
+      if (!failed) {
+        endpoints_ = found;
+      }
+      connect();
+    });
+  });
 }
 
-void Dialer::cancel() {
-  if (const auto call = call_.lock()) {
-    call->cancel();
+void Dialer::connect() {
+  const auto connection = std::make_shared<Connection>(loop_, tls_);
+  timer_.expires_after(attempt_limit);
+  timer_.async_wait([connection](error_code cancelled) {
+    if (!cancelled) {
+      connection->close();
+    }
+  });
+  asio::async_connect(connection->socket(), endpoints_, [this, connection](error_code failed, const Tcp::endpoint&) {
+    if (failed) {
+      dial_after(redial_gap);
+      return;
+    }
+    connection->handshake(asio::ssl::stream_base::client,
+                          [this, connection](bool ok) { ok ? greet(connection) : dial_after(redial_gap); });
+  });
+}
+
+void Dialer::greet(const std::shared_ptr<Connection>& connection) {
+  if (connection->peer(federation_) != peer_) {
+    complain("its address answers with another's certificate");
+    return;
+  }
+  connection->write(greeting(service_), [this, connection](bool) {
+    connection->read([this, connection](const auto& frame) {
+      frame ? take_reply(connection, frame->greeting()) : dial_after(redial_gap);
+    });
+  });
+}
+
+void Dialer::take_reply(const std::shared_ptr<Connection>& connection, const wire::Greeting& reply) {
+  if (!reply.refusal().empty()) {
+    complain(reply.refusal().substr(0, longest_cause));
+  } else if (reply.protocol() != protocol_version) {
+    complain(
+        fmt::format("it speaks protocol version {}, and this replica version {}", reply.protocol(), protocol_version));
+  } else {
+    timer_.cancel();
+    last_complaint_.clear();
+    conduit_.open(connection, [this] { dial_after(redial_gap / 10); });
   }
 }
 
-void Dialer::await_welcome(const std::shared_ptr<Call>& call) {
-  call->stream->ReadInitialMetadata(loop_.tag([this, call](bool ok) {
-    if (ok && !loop_.stopping() && stated_version(call->context.GetServerInitialMetadata()) == protocol_version) {
-      last_refusal_.clear();
-      conduit_.open(call, [this, call] { finish(call); });
-    } else {
-      finish(call);
-    }
-  }));
-}
-
-void Dialer::finish(const std::shared_ptr<Call>& call) {
-  call->stream->Finish(&call->status, loop_.tag([this, call](bool) {
-    const grpc::StatusCode code = call->status.error_code();
-    const bool refused = code != grpc::UNAVAILABLE && code != grpc::CANCELLED;
-    if (refused && call->status.error_message() != last_refusal_) {
-      last_refusal_ = call->status.error_message();
-      spdlog::error("event=refused_by_peer peer={} cause=\"{}\"", peer_name_, last_refusal_);
-    }
-    if (!loop_.stopping()) {
-      loop_.after(std::chrono::milliseconds(refused ? redial_ms : redial_ms / 10), [this] { dial(); });
-    }
-  }));
+void Dialer::complain(const std::string& cause) {
+  if (std::exchange(last_complaint_, cause) != cause) {
+    spdlog::error("event=refused_by_peer peer={} cause={:?}", federation_.name_of(peer_), cause);
+  }
+  dial_after(redial_gap);
 }
 
 }  // namespace tieline::node

@@ -1,46 +1,41 @@
 #pragma once
 
-#include <grpcpp/channel.h>
+#include <utility>  // Boost 1.74 uses std::exchange without including it.
 
+#include <boost/asio/steady_timer.hpp>
+#include <future>
 #include <memory>
 #include <string>
 
-#include "node/config.hpp"
 #include "node/transport/conduit.hpp"
-#include "node/transport/terms.hpp"
 
 namespace tieline::node {
 
-/// A connection that accepts only `peer` at its other end, vouched for by the authority of the peer's own center.
-std::shared_ptr<grpc::Channel> make_channel(const NodeConfig& config, ReplicaId peer);
-
-/// Keeps a conduit supplied with a stream to one peer, until the loop stops. For the network thread only.
+/// Keeps a conduit supplied with a connection whose other end is `peer`, vouched for by the peer's own center.
 class Dialer {
  public:
-  Dialer(NetworkLoop& loop, std::shared_ptr<grpc::Channel> channel, Service service, Conduit& conduit,
-         std::string peer_name)
-      : loop_(loop),
-        channel_(std::move(channel)),
-        service_(service),
-        conduit_(conduit),
-        peer_name_(std::move(peer_name)) {}
-
-  void dial();
-  void cancel();
+  Dialer(boost::asio::io_context& loop, boost::asio::ssl::context& tls, const FederationConfig& federation,
+         ReplicaId peer, wire::Service service, Conduit& conduit);
 
  private:
-  class Call;
+  void dial();
+  void connect();
+  void greet(const std::shared_ptr<Connection>& connection);
+  void take_reply(const std::shared_ptr<Connection>& connection, const wire::Greeting& reply);
+  void complain(const std::string& cause);
+  void dial_after(Duration delay);
 
-  void await_welcome(const std::shared_ptr<Call>& call);
-  void finish(const std::shared_ptr<Call>& call);
-
-  NetworkLoop& loop_;
-  std::shared_ptr<grpc::Channel> channel_;
-  Service service_;
+  boost::asio::io_context& loop_;
+  boost::asio::ssl::context& tls_;
+  const FederationConfig& federation_;
+  ReplicaId peer_;
+  wire::Service service_;
   Conduit& conduit_;
-  std::string peer_name_;
-  std::weak_ptr<Call> call_;
-  std::string last_refusal_;  ///< Logged once, not at every attempt.
+  boost::asio::steady_timer timer_;  ///< Limits an attempt, or the pause after one.
+  Tcp::resolver::results_type endpoints_;
+  Instant next_lookup_;
+  std::future<void> lookup_;
+  std::string last_complaint_;  ///< Logged once, not at every attempt.
 };
 
 }  // namespace tieline::node

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/ports.hpp"
-#include "proto/services.pb.h"
+#include "proto/frame.pb.h"
 
 namespace tieline::node {
 

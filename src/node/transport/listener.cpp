@@ -1,118 +1,124 @@
 #include "node/transport/listener.hpp"
 
 #include <fmt/format.h>
-#include <grpc/grpc_security_constants.h>
-#include <grpcpp/security/server_credentials.h>
-#include <grpcpp/server_builder.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/ip/v6_only.hpp>
+
 #include "base/check.hpp"
-#include "node/certificates.hpp"
 
 namespace tieline::node {
 namespace {
 
+namespace asio = boost::asio;
+using boost::system::error_code;
+
 // A refused peer tries five times a second.
 constexpr Duration complaint_gap = std::chrono::seconds(5);
-constexpr int handshake_timeout_ms = 10000;
+constexpr int most_ticks_unknown = 3;
+constexpr std::size_t most_unknown = 1024;
 
-std::shared_ptr<grpc::ServerCredentials> credentials(const NodeConfig& config) {
-  grpc::SslServerCredentialsOptions options(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
-  for (const auto& [center, card] : config.federation.cards) {
-    options.pem_root_certs += card.authority_pem + "\n";
+Tcp::acceptor listen(asio::io_context& loop, const Address& address) {
+  if (address.is_loopback()) {
+    return {loop, *Tcp::resolver(loop).resolve(address.host, std::to_string(address.port), {}).begin()};
   }
-  options.pem_key_cert_pairs.push_back({config.private_key_pem, config.certificate_pem});
-  return grpc::SslServerCredentials(options);
-}
-
-std::optional<ReplicaId> caller(const FederationConfig& federation, const grpc::ServerContext& context) {
-  const auto certificates = context.auth_context()->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
-  return certificates.size() == 1 ? identify(federation, {certificates[0].data(), certificates[0].size()})
-                                  : std::nullopt;
+  // The name that peers use may be a gateway's, or resolve to loopback on this machine.
+  Tcp::acceptor acceptor(loop);
+  if (error_code no_ipv6; acceptor.open(Tcp::v6(), no_ipv6)) {
+    return {loop, {Tcp::v4(), address.port}};
+  }
+  acceptor.set_option(asio::ip::v6_only(false));
+  acceptor.set_option(Tcp::acceptor::reuse_address(true));
+  acceptor.bind({Tcp::v6(), address.port});
+  acceptor.listen();
+  return acceptor;
 }
 
 }  // namespace
 
-class Listener::Call final : public Stream {
- public:
-  void read(wire::Frame& frame, void* tag) override { stream.Read(&frame, tag); }
-  void write(const wire::Frame& frame, void* tag) override { stream.Write(frame, tag); }
-  void cancel() override { context.TryCancel(); }
-
-  grpc::ServerContext context;
-  grpc::ServerAsyncReaderWriter<wire::Frame, wire::Frame> stream{&context};
-};
-
-Listener::Listener(const NodeConfig& config, Events events) : config_(config), events_(std::move(events)) {
-  Address address = config.card().replicas.at(config.self.index);
-  if (!address.is_loopback()) {
-    address.host = "::";  // The name that peers use may be a gateway's, or resolve to loopback on this machine.
+Listener::Listener(asio::io_context& loop, asio::ssl::context& tls, const NodeConfig& config, Events events)
+    : loop_(loop), tls_(tls), config_(config), events_(std::move(events)), acceptor_(loop), pause_(loop) {
+  const Address& address = config.card().replicas.at(config.self.index);
+  try {
+    acceptor_ = listen(loop, address);
+  } catch (const boost::system::system_error& error) {
+    throw InputError(
+        fmt::format("cannot listen for peers on {} ({}); is the port in use?", address.text(), error.code().message()));
   }
-  grpc::ServerBuilder builder;
-  for (const auto& [name, value] : connection_options) {
-    builder.AddChannelArgument(name, value);
-  }
-  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);  // Or a replica started twice would share its port.
-  builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, handshake_timeout_ms);
-  builder.AddListeningPort(address.text(), credentials(config));
-  builder.RegisterService(&peer_service_);
-  builder.RegisterService(&center_service_);
-  loop_ = std::make_unique<NetworkLoop>(builder.AddCompletionQueue());
-  server_ = builder.BuildAndStart();
-  if (!server_) {
-    throw InputError(fmt::format("cannot listen for peers on {}; is the port in use?", address.text()));
-  }
-  await_stream(Service::peer);
-  await_stream(Service::center);
+  close_on_exec(acceptor_.native_handle());
+  accept();
 }
 
-void Listener::shut_down() {
-  server_->Shutdown(gpr_inf_past(GPR_CLOCK_MONOTONIC));
-}
-
-void Listener::await_stream(Service service) {
-  const auto call = std::make_shared<Call>();
-  void* tag = loop_->tag([this, service, call](bool ok) {
-    if (ok && !loop_->stopping()) {
-      await_stream(service);
-      examine(service, call);
+void Listener::accept() {
+  acceptor_.async_accept(loop_, [this](error_code failed, Connection::Socket socket) {
+    if (failed) {  // Out of descriptors, most likely. Trying again at once would spin.
+      pause_.expires_after(std::chrono::milliseconds(100));
+      pause_.async_wait([this](error_code) { accept(); });
+      return;
     }
+    const auto connection = std::make_shared<Connection>(loop_, tls_);
+    connection->socket() = std::move(socket);
+    meet(connection);
+    accept();
   });
-  if (service == Service::peer) {
-    peer_service_.RequestExchange(&call->context, &call->stream, loop_->queue(), loop_->queue(), tag);
-  } else {
-    center_service_.RequestExchange(&call->context, &call->stream, loop_->queue(), loop_->queue(), tag);
-  }
 }
 
-void Listener::examine(Service service, const std::shared_ptr<Call>& call) {
-  const std::optional<ReplicaId> peer = caller(config_.federation, call->context);
-  const std::string version = stated_version(call->context.client_metadata());
-  if (!peer || peer == config_.self) {
-    refuse(call, grpc::UNAUTHENTICATED, "the certificate was not issued to another replica by its own center");
-  } else if (service == Service::center && peer->center != config_.self.center) {
-    refuse(call, grpc::PERMISSION_DENIED, "this service is for the center's own replicas");
-  } else if (version != protocol_version) {
-    refuse(
-        call, grpc::FAILED_PRECONDITION,
-        fmt::format("the caller speaks protocol version {}, and this replica version {}", version, protocol_version));
-  } else {
-    call->context.AddInitialMetadata(protocol_header, protocol_version);
-    call->stream.SendInitialMetadata(loop_->tag([this, from = *peer, service, call](bool ok) {
-      if (ok && !loop_->stopping()) {
-        events_.admitted(from, service, call);
+void Listener::meet(const std::shared_ptr<Connection>& connection) {
+  if (unknown_.size() == most_unknown) {
+    unknown_.front()->close();
+    unknown_.pop_front();
+  }
+  unknown_.push_back(connection);
+  connection->handshake(asio::ssl::stream_base::server, [this, connection](bool ok) {
+    if (!ok) {
+      std::erase(unknown_, connection);
+      return;
+    }
+    connection->read([this, connection](const auto& frame) {
+      std::erase(unknown_, connection);
+      if (frame) {
+        examine(connection, frame->greeting());
       }
-    }));
+    });
+  });
+}
+
+void Listener::tick() {
+  for (const auto& connection : unknown_) {
+    if (connection->tick() >= most_ticks_unknown) {
+      connection->close();
+    }
   }
 }
 
-void Listener::refuse(const std::shared_ptr<Call>& call, grpc::StatusCode code, const std::string& cause) {
+void Listener::examine(const std::shared_ptr<Connection>& connection, const wire::Greeting& caller) {
+  const std::optional<ReplicaId> peer = connection->peer(config_.federation);
+  const wire::Service service = caller.service();
+  if (!peer || peer == config_.self) {
+    refuse(connection, "the certificate was not issued to another replica by its own center");
+  } else if (caller.protocol() != protocol_version) {
+    refuse(connection, fmt::format("the caller speaks protocol version {}, and this replica version {}",
+                                   caller.protocol(), protocol_version));
+  } else if (service != wire::SERVICE_PEER && peer->center != config_.self.center) {
+    refuse(connection, "this service is for the center's own replicas");
+  } else {
+    connection->write(greeting(service), [this, from = *peer, service, connection](bool ok) {
+      if (ok) {
+        events_.admitted(from, service, connection);
+      }
+    });
+  }
+}
+
+void Listener::refuse(const std::shared_ptr<Connection>& connection, const std::string& cause) {
   if (const Instant now = std::chrono::steady_clock::now(); now >= next_complaint_) {
     next_complaint_ = now + complaint_gap;
-    spdlog::warn("event=peer_refused address={} cause=\"{}\"", call->context.peer(), cause);
+    error_code gone;
+    spdlog::warn("event=peer_refused address={} cause=\"{}\"",
+                 connection->socket().remote_endpoint(gone).address().to_string(), cause);
   }
   events_.refused();
-  call->stream.Finish({code, cause}, loop_->tag([call](bool) {}));
+  connection->write(greeting(wire::SERVICE_PEER, cause), [](bool) {});
 }
 
 }  // namespace tieline::node

@@ -1,47 +1,44 @@
 #pragma once
 
-#include <grpcpp/server.h>
+#include <utility>  // Boost 1.74 uses std::exchange without including it.
 
+#include <boost/asio/steady_timer.hpp>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <string>
 
-#include "node/config.hpp"
-#include "node/transport/conduit.hpp"
-#include "node/transport/terms.hpp"
-#include "proto/services.grpc.pb.h"
+#include "node/transport/connection.hpp"
 
 namespace tieline::node {
 
-/// Takes peers' streams, and decides by its certificate alone who is at the other end of each.
+/// Takes peers' connections, and decides by its certificate alone who is at the other end of each.
 class Listener {
  public:
   struct Events {
-    std::function<void(ReplicaId, Service, std::shared_ptr<Stream>)> admitted;
+    std::function<void(ReplicaId, wire::Service, std::shared_ptr<Connection>)> admitted;
     Task refused;
   };
 
   /// Listens before it returns. Throws InputError if the address cannot be used.
-  Listener(const NodeConfig& config, Events events);
+  Listener(boost::asio::io_context& loop, boost::asio::ssl::context& tls, const NodeConfig& config, Events events);
 
-  /// The loop on which the events are called.
-  [[nodiscard]] NetworkLoop& loop() { return *loop_; }
-  /// Off the network thread, once the loop has been told to stop.
-  void shut_down();
+  /// Hangs up on callers that have not said who they are for several ticks.
+  void tick();
 
  private:
-  class Call;
+  void accept();
+  void meet(const std::shared_ptr<Connection>& connection);
+  void examine(const std::shared_ptr<Connection>& connection, const wire::Greeting& caller);
+  void refuse(const std::shared_ptr<Connection>& connection, const std::string& cause);
 
-  void await_stream(Service service);
-  void examine(Service service, const std::shared_ptr<Call>& call);
-  void refuse(const std::shared_ptr<Call>& call, grpc::StatusCode code, const std::string& cause);
-
+  boost::asio::io_context& loop_;
+  boost::asio::ssl::context& tls_;
   const NodeConfig& config_;
   Events events_;
-  wire::Peer::AsyncService peer_service_;
-  wire::Center::AsyncService center_service_;
-  std::unique_ptr<NetworkLoop> loop_;
-  std::unique_ptr<grpc::Server> server_;
+  Tcp::acceptor acceptor_;
+  boost::asio::steady_timer pause_;
+  std::deque<std::shared_ptr<Connection>> unknown_;  ///< Oldest first.
   Instant next_complaint_;
 };
 

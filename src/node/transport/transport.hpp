@@ -1,5 +1,8 @@
 #pragma once
 
+#include <utility>  // Boost 1.74 uses std::exchange without including it.
+
+#include <boost/asio/io_context.hpp>
 #include <functional>
 #include <memory>
 
@@ -10,12 +13,13 @@
 
 namespace tieline::node {
 
-/// The real links: gRPC streams over mutual TLS. One network thread does all the serialising, encrypting and parsing.
+/// The real links: streams of frames over mutual TLS. They run on the protocol thread, since handing a message to
+/// another thread costs more than encrypting it.
 class Transport {
  public:
   struct Delivery {
-    /// Runs a task on the protocol thread. It is called from any thread.
-    std::function<void(Task)> post;
+    /// The protocol thread's.
+    boost::asio::io_context& loop;
     /// These two are called on the protocol thread. The sender is the one that its certificate names.
     std::function<void(ReplicaId from, wire::PeerEnvelope)> from_peer;
     std::function<void(ReplicaId from, wire::CenterEnvelope)> from_sibling;
@@ -24,7 +28,7 @@ class Transport {
   /// Listens before it returns, and throws InputError if it cannot. `config` and `metrics` must outlive it.
   static std::unique_ptr<Transport> start(const NodeConfig& config, Metrics& metrics, Delivery delivery);
 
-  /// No task that it posted may run afterwards.
+  /// The loop must have stopped for good.
   virtual ~Transport() = default;
 
   [[nodiscard]] virtual Link<wire::PeerEnvelope>& peers() = 0;

@@ -1,0 +1,145 @@
+#include "node/transport/connection.hpp"
+
+#include <fcntl.h>
+#include <netinet/tcp.h>
+#include <openssl/pem.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/endian/buffers.hpp>
+#include <cstring>
+
+#include "node/certificates.hpp"
+#include "node/transport/framing.hpp"
+
+namespace tieline::node {
+namespace {
+
+namespace asio = boost::asio;
+using boost::system::error_code;
+using Length = boost::endian::little_uint32_buf_t;
+
+constexpr std::size_t longest_frame_bytes = 4 * piece_bytes;
+
+}  // namespace
+
+asio::ssl::context peer_tls(const NodeConfig& config) {
+  asio::ssl::context tls(asio::ssl::context::tlsv13);
+  tls.use_certificate_chain(asio::buffer(config.certificate_pem));
+  tls.use_private_key(asio::buffer(config.private_key_pem), asio::ssl::context::pem);
+  tls.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
+  for (const auto& [center, card] : config.federation.cards) {
+    tls.add_certificate_authority(asio::buffer(card.authority_pem));
+  }
+  SSL_CTX_set_num_tickets(tls.native_handle(), 0);  // Every connection proves its certificate anew.
+  return tls;
+}
+
+std::string encode(const wire::Frame& frame) {
+  const Length length(static_cast<std::uint32_t>(frame.ByteSizeLong()));
+  std::string bytes(length.data(), length.data() + sizeof length);
+  frame.AppendToString(&bytes);
+  return bytes;
+}
+
+wire::Frame greeting(wire::Service service, const std::string& refusal) {
+  wire::Frame frame;
+  frame.mutable_greeting()->set_protocol(protocol_version);
+  frame.mutable_greeting()->set_service(service);
+  frame.mutable_greeting()->set_refusal(refusal);
+  return frame;
+}
+
+void close_on_exec(int descriptor) {
+  fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+}
+
+void Connection::set_tcp_option(int option, int value) {
+  setsockopt(socket().native_handle(), IPPROTO_TCP, option, &value, sizeof value);
+}
+
+void Connection::handshake(asio::ssl::stream_base::handshake_type side, Done done) {
+  close_on_exec(socket().native_handle());
+  set_tcp_option(TCP_NODELAY, 1);
+  // On a slow link, what waits stays in the outbox, where short envelopes can still pass it.
+  set_tcp_option(TCP_NOTSENT_LOWAT, 2 * piece_bytes);
+  stream_.async_handshake(side, [self = shared_from_this(), done = std::move(done)](error_code failed) {
+    if (failed) {
+      self->close();
+    }
+    done(!failed);
+  });
+}
+
+std::optional<ReplicaId> Connection::peer(const FederationConfig& federation) {
+  const std::unique_ptr<BIO, int (*)(BIO*)> pem(BIO_new(BIO_s_mem()), BIO_free);
+  const X509* certificate = SSL_get0_peer_certificate(stream_.native_handle());
+  if (certificate == nullptr || PEM_write_bio_X509(pem.get(), certificate) != 1) {
+    return std::nullopt;
+  }
+  char* text = nullptr;
+  const auto size = static_cast<std::size_t>(BIO_get_mem_data(pem.get(), &text));
+  return identify(federation, {text, size});
+}
+
+void Connection::close() {
+  error_code ignored;
+  std::ignore = socket().close(ignored);
+}
+
+void Connection::read(Read done) {
+  Length length(0);
+  if (unread_.size() >= sizeof length) {
+    std::memcpy(length.data(), unread_.data(), sizeof length);
+  }
+  const std::size_t end = sizeof length + length.value();
+  if (length.value() <= longest_frame_bytes && unread_.size() < end) {
+    unread_.reserve(end);
+    read_more(std::move(done));
+    return;
+  }
+  std::optional<wire::Frame> frame(std::in_place);
+  if (length.value() > longest_frame_bytes ||
+      !frame->ParseFromArray(unread_.data() + sizeof length, static_cast<int>(length.value()))) {
+    frame.reset();
+    close();
+  }
+  unread_.erase(0, end).shrink_to_fit();
+  asio::post(socket().get_executor(),
+             [done = std::move(done), frame = std::move(frame)]() mutable { done(std::move(frame)); });
+}
+
+void Connection::read_more(Read done) {
+  stream_.async_read_some(asio::buffer(record_), [self = shared_from_this(), done = std::move(done)](
+                                                     error_code failed, std::size_t bytes) mutable {
+    if (failed) {
+      self->close();
+      done(std::nullopt);
+      return;
+    }
+    self->quiet_ticks_ = 0;
+    self->unread_.append(self->record_.data(), bytes);
+    self->read(std::move(done));
+  });
+}
+
+// Each TLS record is a write of its own. The cork makes one packet train of a frame's records, and so one wake-up.
+void Connection::write(const wire::Frame& frame, Done done) {
+  auto bytes = std::make_unique<const std::string>(encode(frame));
+  const asio::const_buffer buffer = asio::buffer(*bytes);
+  if (bytes->size() > record_bytes) {
+    set_tcp_option(TCP_CORK, 1);
+  }
+  asio::async_write(
+      stream_, buffer,
+      [self = shared_from_this(), bytes = std::move(bytes), done = std::move(done)](error_code failed, std::size_t) {
+        if (failed) {
+          self->close();
+        } else if (bytes->size() > record_bytes) {
+          self->set_tcp_option(TCP_CORK, 0);
+        }
+        done(!failed);
+      });
+}
+
+}  // namespace tieline::node

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <utility>  // Boost 1.74 uses std::exchange without including it.
+
+#include <array>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "node/config.hpp"
+#include "proto/frame.pb.h"
+
+namespace tieline::node {
+
+/// Raise it with any change to the messages that an older replica would misread.
+inline constexpr std::uint32_t protocol_version = 1;
+
+using Tcp = boost::asio::ip::tcp;
+
+/// TLS 1.3 that shows this replica's certificate, and requires one from the authority of some member.
+boost::asio::ssl::context peer_tls(const NodeConfig& config);
+
+/// A frame as it goes into the TLS stream.
+std::string encode(const wire::Frame& frame);
+wire::Frame greeting(wire::Service service, const std::string& refusal = {});
+
+/// Frames over one TLS connection. It lives while an operation is under way, and after any failure it is closed and
+/// every operation fails. One read and one write may be under way at a time.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  using Socket = boost::asio::basic_stream_socket<Tcp, boost::asio::io_context::executor_type>;
+  using Done = std::function<void(bool ok)>;
+  using Read = std::function<void(std::optional<wire::Frame>)>;
+
+  Connection(boost::asio::io_context& loop, boost::asio::ssl::context& tls) : stream_(loop, tls) {}
+
+  [[nodiscard]] Socket& socket() { return stream_.next_layer(); }
+  /// Once the socket is connected.
+  void handshake(boost::asio::ssl::stream_base::handshake_type side, Done done);
+  /// The replica at the other end, if the authority of its own center vouches for it.
+  [[nodiscard]] std::optional<ReplicaId> peer(const FederationConfig& federation);
+
+  void read(Read done);
+  void write(const wire::Frame& frame, Done done);
+  void close();
+
+  /// Counts a tick of its owner's clock, and gives the number since anything last arrived.
+  int tick() { return ++quiet_ticks_; }
+
+ private:
+  static constexpr std::size_t record_bytes = 16384;
+
+  void read_more(Read done);
+  void set_tcp_option(int option, int value);
+
+  boost::asio::ssl::stream<Socket> stream_;
+  std::array<char, record_bytes> record_{};
+  std::string unread_;
+  int quiet_ticks_ = 0;
+};
+
+/// Keeps a socket from a program that this process starts or becomes.
+void close_on_exec(int descriptor);
+
+}  // namespace tieline::node
