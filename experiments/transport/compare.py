@@ -1,58 +1,72 @@
-"""Runs one split federation under several programs and environments in turn, and prints a line for each.
+"""Runs one study under several programs and environments in turn, and prints each one's costs and slowest snapshot.
 
-compare.py FEDERATION SNAPSHOTS 'LABEL [NAME=VALUE...] PROGRAM'...
+python3 -m experiments.transport.compare STUDY FEDERATION SNAPSHOTS 'LABEL [NAME=VALUE...] PROGRAM'...
 """
 
-import json
+import os
 import re
 import shutil
 import statistics
-import subprocess
 import sys
 from collections import defaultdict
 from pathlib import Path
+from unittest.mock import patch
+
+from bench.workload import Workload
+from harness.federation import Federation, Program
 
 
-def usage(pids: list[int]) -> dict[str, float]:
-    """CPU seconds by thread name, and page faults in thousands."""
-    totals: dict[str, float] = defaultdict(float)
-    for pid in pids:
-        totals["kfaults"] += int(Path(f"/proc/{pid}/stat").read_text().split()[9]) / 1e3
-        for task in Path(f"/proc/{pid}/task").iterdir():
-            name = (task / "comm").read_text().strip()
+def totals(federation: Federation) -> dict[str, float]:
+    """CPU seconds by kind of thread, and the counts of events."""
+    found: dict[str, float] = defaultdict(float)
+    for replica in federation.replicas:
+        for task in Path(f"/proc/{replica.pid}/task").iterdir():
+            name = "protocol" if int(task.name) == replica.pid else (task / "comm").read_text().strip()
             seconds = int((task / "schedstat").read_text().split()[0]) / 1e9
-            totals[name if name in ("worker", "network") else "other"] += seconds
-    return totals
+            found[name if name in ("worker", "network", "protocol") else "other"] += seconds
+        metrics = replica.succeed("GET", "/metrics").body.decode()
+        for event, count in re.findall(r'event="(hard_outage|hedge\w+|fresh_attempt)"\} (\S+)', metrics):
+            found[event.split("_")[0]] += float(count)
+    return found
 
 
-def memory_gb(pid: int) -> float:
-    return int(re.findall(r"Pss: +(\d+)", Path(f"/proc/{pid}/smaps_rollup").read_text())[0]) / 1e6
+def phase_ends_ms(folder: Path) -> dict[int, dict[str, float]]:
+    """By snapshot, at the replica where each is latest."""
+    ends: dict[int, dict[str, float]] = defaultdict(lambda: defaultdict(float))
+    for log in folder.glob("centers/*/logs/*.log"):
+        for snapshot, phases in re.findall(r"event=timeline snapshot=(\d+)(.*)", log.read_text()):
+            for phase, at in re.findall(r"(pinned|base|owned|outages|sealed|decided)_ms=(\S+)", phases):
+                ends[int(snapshot)][phase] = max(ends[int(snapshot)][phase], float(at))
+    return ends
 
 
-def measure(federation: Path, count: int, program: list[str]) -> str:
-    def run(command: str, *options: str) -> str:
-        return subprocess.check_output(["env", *program, command, str(federation), *options], text=True)
+def measure(study: Path, federation: Federation, count: int) -> str:
+    for old in [*federation.folder.glob("centers/*/data"), *federation.folder.glob("centers/*/logs")]:
+        shutil.rmtree(old)
+    latencies, costs = {}, {}
+    with federation.running():
+        workload = Workload(study, federation, 1)
+        federation.publish(1, workload.files(1))
+        before = totals(federation)
+        for snapshot in range(2, count + 2):
+            latencies[snapshot] = federation.publish(snapshot, workload.files(snapshot)).latency_s
+            after = totals(federation)
+            costs[snapshot], before = {name: total - before[name] for name, total in after.items()}, after
+        memory_gb = sum(replica.memory_bytes() for replica in federation.replicas) / 1e9
+    ends = phase_ends_ms(federation.folder)
 
-    def replay(snapshots: int) -> list[float]:
-        lines = run("replay", "--period", "0", "--json", "--count", str(snapshots)).splitlines()
-        return [json.loads(line)["latency_s"] for line in lines]
+    def medians(snapshots: list[int]) -> str:
+        spent = [f"{name} {statistics.median(costs[s].get(name, 0) for s in snapshots):.2f}" for name in before]
+        phases = [f"{statistics.median(ends[s][name] for s in snapshots):.0f}" for name in ends[snapshots[0]]]
+        return f"{statistics.median(latencies[s] for s in snapshots):.3f} s {' '.join(spent)} ms {'/'.join(phases)}"
 
-    for data in federation.glob("centers/*/data"):
-        shutil.rmtree(data)
-    run("up")
-    try:
-        pids = [node["pid"] for node in json.loads((federation / "nodes.json").read_text())]
-        first_s = replay(2)[0]
-        before = usage(pids)
-        latencies = replay(count)
-        spent = " ".join(f"{name} {(total - before[name]) / count:.1f}" for name, total in sorted(usage(pids).items()))
-        times = f"first {first_s:.2f} median {statistics.median(latencies):.2f} max {max(latencies):.2f}"
-        return f"{times} {spent} GB {sum(map(memory_gb, pids)):.2f}"
-    finally:
-        run("down")
+    slowest = max(latencies, key=latencies.__getitem__)
+    return f"{memory_gb:.2f} GB {medians(list(latencies))}\n  #{slowest} {medians([slowest])}"
 
 
 if __name__ == "__main__":
-    for variant in sys.argv[3:]:
-        label, *words = variant.split()
-        print(label, measure(Path(sys.argv[1]), int(sys.argv[2]), words), flush=True)
+    for variant in sys.argv[4:]:
+        label, *settings, program = variant.split()
+        with patch.dict(os.environ, [setting.split("=", 1) for setting in settings]):
+            cluster = Federation(Program(Path(program)), Path(sys.argv[2]))
+            print(label, measure(Path(sys.argv[1]), cluster, int(sys.argv[3])), flush=True)
