@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/pending/disjoint_sets.hpp>
+#include <set>
 
 #include "base/check.hpp"
 #include "grid/fields.hpp"
@@ -37,7 +39,7 @@ void add_ties(const Grid& whole, const Branch& branch, std::span<const BusIndex>
 std::map<CenterId, Model> split_grid(const Grid& whole) {
   std::map<CenterId, Model> models;
   std::vector<BusIndex> local;
-  for (const Bus& bus : whole.buses) {
+  for (const Bus& bus : with_one_reference_each(whole)) {
     if (bus.area < 1) {
       throw InputError(fmt::format("bus {} has BUS_AREA {}; number the areas from 1, or choose them with --areas",
                                    bus.number, bus.area));
@@ -106,6 +108,24 @@ Outage localise(const Grid& whole, const Outage& outage, const Grid& part) {
 }
 
 }  // namespace
+
+std::vector<Bus> with_one_reference_each(const Grid& whole) {
+  boost::disjoint_sets_with_storage<> islands(whole.buses.size());
+  const auto is_there = [&](BusIndex bus) { return whole.buses[bus].type != BusType::isolated; };
+  for (const Branch& branch : whole.branches) {
+    if (branch.circuit.in_service && is_there(branch.from) && is_there(branch.to)) {
+      islands.union_set<std::size_t>(branch.from, branch.to);
+    }
+  }
+  std::vector<Bus> buses = whole.buses;
+  std::set<std::size_t> served;
+  for (std::size_t bus = 0; bus < buses.size(); ++bus) {
+    if (buses[bus].type == BusType::reference && !served.insert(islands.find_set(bus)).second) {
+      buses[bus].type = BusType::pv;
+    }
+  }
+  return buses;
+}
 
 std::map<CenterId, Model> split(const Grid& whole, std::span<const Outage> outages) {
   if (!whole.ties.empty()) {

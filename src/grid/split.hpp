@@ -18,4 +18,8 @@ std::map<CenterId, Model> split(const Grid& whole, std::span<const Outage> outag
 /// One center's share of a study snapshot, with every load and running unit stated.
 Snapshot split_snapshot(const Grid& whole, const Snapshot& snapshot, const Grid& part);
 
+/// The buses, with only the first reference bus of each island kept as one. Centers cannot compare their rows, so
+/// which of several is the reference would otherwise depend on the cut.
+std::vector<Bus> with_one_reference_each(const Grid& whole);
+
 }  // namespace tieline::grid

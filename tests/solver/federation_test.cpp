@@ -88,6 +88,42 @@ TEST(Slack, AUnitWithNoMaximumSharesAsOneOfTenGigawatts) {
   EXPECT_NEAR(output_of(solve(grid)->report(), 1).real(), 120, 1e-3);
 }
 
+TEST(Slack, TheFirstOfSeveralReferenceBusesWinsHoweverTheCaseIsCut) {
+  SmallGrid grid = one_line(100, 3);
+  grid.line(2, 3);
+  grid.bus(3).type = grid::BusType::reference;
+  grid.bus(3).va_deg = 20;
+  grid.unit(3, 10, 5000);
+  for (const std::vector<int>& areas : {std::vector{1, 1, 1}, {1, 2, 3}, {3, 2, 1}, {2, 2, 1}}) {
+    grid.set_areas(areas);
+    const AreaReport report = Federation(grid, {}, {.physics = {SlackRule::reference}}).solve()->report();
+    EXPECT_NEAR(bus_of(report, 1).va_deg, 0, 1e-6);
+    EXPECT_NEAR(output_of(report, 1).real(), 90, 1e-3);
+  }
+}
+
+TEST(Slack, AnIslandKeepsItsOwnReferenceBus) {
+  SmallGrid grid = one_line(10, 4);
+  grid.line(3, 4);
+  grid.bus(3).type = grid::BusType::reference;
+  grid.unit(3, 0);
+  grid.unit(4, 50, 5000);
+  grid.bus(4).pd_mw = 150;
+  EXPECT_NEAR(output_of(solve(grid, {}, {.physics = {SlackRule::reference}})->report(), 2).real(), 100, 1e-3);
+}
+
+TEST(Injections, ADispatchableLoadKeepsItsScheduleAndTakesNoSlack) {
+  SmallGrid grid = one_line(0);
+  grid.generators[0].pg_mw = 60;
+  grid::Generator& load = grid.unit(2, -100, 0);
+  load.pmin_mw = -200;
+  load.qmax_mvar = load.qmin_mvar = 0;
+  const auto run = solve(grid, {unit_outage(2)});
+  expect_one_line_result(run->report());
+  EXPECT_NEAR(output_of(run->report(), 2).real(), -100, 1e-6);
+  EXPECT_NEAR(output_of(run->report("unit-2"), 1).real(), 0, 1e-2);
+}
+
 TEST(Injections, ADcLineBetweenCentersIsScheduledAtBothEnds) {
   SmallGrid grid = one_line(140);
   grid.dc_terminals = {{.element = 1, .bus = 0, .p_mw = -40}, {.element = 1, .bus = 1, .p_mw = 40}};

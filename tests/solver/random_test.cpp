@@ -10,18 +10,15 @@ class RandomNetworks : public ::testing::TestWithParam<int> {};
 
 constexpr int seeds_per_test = 25;
 
-/// The seed also picks the size, the cut, the physics, the path, and the numbers of replicas and threads.
+Audit audit_seed(int seed) {
+  const auto [grid, outages, conditions] = random_study(seed);
+  return audit(*Federation(grid, outages, conditions).solve(), grid, outages, conditions);
+}
+
 TEST_P(RandomNetworks, SatisfyTheRulesAndMatchTheCentralSolver) {
   int solved = 0;
   for (int seed = GetParam() * seeds_per_test; seed < (GetParam() + 1) * seeds_per_test; ++seed) {
-    grid::Grid grid = random_grid(4 + seed % 37, seed);
-    cut_at_random(grid, 1 + seed % 7, seed);
-    const Conditions conditions{.physics = {seed % 5 == 0 ? SlackRule::reference : SlackRule::shared, seed % 11 != 0},
-                                .replicas = 1 + seed % 3,
-                                .threads = 1 + seed % 4 / 2,
-                                .lanes = seed % 2 == 0};
-    const auto outages = single_and_busbar_outages(grid);
-    const Audit found = audit(*Federation(grid, outages, conditions).solve(), grid, outages, conditions);
+    const Audit found = audit_seed(seed);
     EXPECT_THAT(found.faults, ::testing::IsEmpty()) << "seed " << seed;
     solved += found.both_solved;
   }
@@ -29,6 +26,19 @@ TEST_P(RandomNetworks, SatisfyTheRulesAndMatchTheCentralSolver) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomNetworks, ::testing::Range(0, 16));
+
+class RareNetwork : public ::testing::TestWithParam<int> {};
+
+TEST_P(RareNetwork, SatisfiesTheRulesAndMatchesTheCentralSolver) {
+  const Audit found = audit_seed(GetParam());
+  EXPECT_THAT(found.faults, ::testing::IsEmpty());
+  EXPECT_GT(found.both_solved + found.only_federation_solved, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(LowRootWithEveryPlantAtALimit, RareNetwork, ::testing::Values(2339, 3445, 4292, 5330, 6330));
+INSTANTIATE_TEST_SUITE_P(TangledLimits, RareNetwork,
+                         ::testing::Values(3812, 4218, 5773, 6081, 9850, 11328, 11927, 11998));
+INSTANTIATE_TEST_SUITE_P(HeadroomOnlyTheOtherWay, RareNetwork, ::testing::Values(2782));
 
 }  // namespace
 }  // namespace tieline::solver::testing

@@ -68,6 +68,7 @@ std::size_t print(const Audit& found) {
 grid::Study load(const Options& options) {
   grid::Study study = std::filesystem::is_directory(options.study) ? grid::read_study(options.study)
                                                                    : grid::Study{grid::read_case_file(options.study)};
+  study.grid.buses = grid::with_one_reference_each(study.grid);
   if (study.outages.empty()) {
     study.outages = grid::all_single_outages(study.grid);
   }

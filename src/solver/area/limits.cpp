@@ -58,10 +58,16 @@ void fit_modes(const Network& network, std::vector<Mode>& modes) {
 }
 
 void switch_worst(std::vector<Breach> breaches, double share, peer::Move::Resort resort, std::vector<Mode>& modes) {
-  if (resort == peer::Move::RELEASE_OTHERS) {
-    std::ranges::replace_if(modes, [](Mode mode) { return mode != Mode::scheduled; }, Mode::holding);
+  if (resort == peer::Move::RELEASE_OTHERS || resort == peer::Move::RELEASE_MINIMA) {
+    std::ranges::replace(modes, Mode::at_q_min, Mode::holding);
+  }
+  if (resort == peer::Move::RELEASE_OTHERS || resort == peer::Move::RELEASE_MAXIMA) {
+    std::ranges::replace(modes, Mode::at_q_max, Mode::holding);
   }
   std::ranges::stable_sort(breaches, std::greater{}, &Breach::size);
+  if (resort == peer::Move::MILDEST_FIRST) {
+    std::ranges::reverse(breaches);
+  }
   breaches.resize(static_cast<std::size_t>(std::ceil(share * static_cast<double>(breaches.size()))));
   for (const Breach& breach : breaches) {
     modes[breach.bus] = resort == peer::Move::OTHER_LIMIT ? breach.other_limit : breach.wanted;

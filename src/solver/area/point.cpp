@@ -63,6 +63,12 @@ Point::Point(std::shared_ptr<const Problem> problem, Tangent tangent, std::share
   labels_.label(state_.modes);
 }
 
+Point Point::at_start(std::shared_ptr<const Problem> problem) {
+  Point point(std::move(problem));
+  point.evaluate();
+  return point;
+}
+
 Point Point::after(const peer::Move& move) const {
   check(move.voltages_size() == 2 * std::ssize(ties_), "a move covers the area's live halves");
   Point next = *this;
@@ -316,6 +322,7 @@ peer::NewtonAnswer Point::answer(std::uint64_t known_jacobian) const {
   answer.set_has_headroom(total(slack_slopes(*network_, state_.slack, false)) != 0);
   answer.set_overdrawn(is_overdrawn());
   answer.set_doubtful(is_doubtful());
+  answer.set_holds_voltage(std::ranges::count(state_.modes, Mode::holding) > 0);
   if (jacobian_->id() != known_jacobian) {
     *answer.mutable_jacobian() = *jacobian_;
   }

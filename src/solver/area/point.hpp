@@ -40,6 +40,9 @@ class Point {
   explicit Point(std::shared_ptr<const Problem> problem, Tangent tangent = {},
                  std::shared_ptr<const peer::Jacobian> jacobian = {});
 
+  /// The start, evaluated as it is.
+  static Point at_start(std::shared_ptr<const Problem> problem);
+
   [[nodiscard]] Point after(const peer::Move& move) const;
 
   /// Everything but what only a final answer has.

@@ -15,9 +15,10 @@ namespace tieline::solver {
 namespace {
 
 constexpr double outage_tolerance_pu = interior_tolerance_pu / 10;
-/// Newton's method finds a state again unaided when it is within this distance of the base solution.
-constexpr double hintless_distance = 0.1;
-constexpr double hint_unit = 1e-5;
+/// A state this far from the base solution is saved whole, without trying whether less would do.
+constexpr double far_distance = 0.1;
+constexpr double same_state_distance = 1e-5;
+constexpr double same_flow_pu = 1e-5;
 constexpr int rebuilding_stages = 16;
 
 /// Numbers the live X-nodes as the whole interconnection does.
@@ -35,24 +36,20 @@ std::vector<int> number_x_nodes(const grid::Grid& grid, const Network& network, 
   return numbers;
 }
 
-center::SavedState save_outage(const Point& point, const Change& change, const State& base) {
+/// With the voltages of the X-nodes alone, or of every node.
+center::SavedState save_outage(const Point& point, const Change& change, const State& base, bool whole) {
   const State& state = point.state();
   const int bus_count = point.problem().network->bus_count();
   center::SavedState saved;
   *saved.mutable_scope() = point.problem().scope;
   saved.set_slack(state.slack);
-  saved.mutable_vm()->Add(state.vm.begin() + bus_count, state.vm.end());
-  saved.mutable_va()->Add(state.va.begin() + bus_count, state.va.end());
+  saved.mutable_vm()->Add(state.vm.begin() + (whole ? 0 : bus_count), state.vm.end());
+  saved.mutable_va()->Add(state.va.begin() + (whole ? 0 : bus_count), state.va.end());
   saved.mutable_lines()->Add(change.lines.begin(), change.lines.end());
   saved.mutable_units()->Add(change.units.begin(), change.units.end());
-  const bool hinted = point.distance_from(base) > hintless_distance;
   for (Node bus = 0; bus < bus_count; ++bus) {
     if (state.modes[bus] != base.modes[bus]) {
       saved.add_switches(4 * bus + raw(state.modes[bus]));
-    }
-    if (hinted) {
-      saved.add_hints(static_cast<std::int32_t>(std::lround((state.va[bus] - base.va[bus]) / hint_unit)));
-      saved.add_hints(static_cast<std::int32_t>(std::lround((state.vm[bus] - base.vm[bus]) / hint_unit)));
     }
   }
   return saved;
@@ -64,10 +61,6 @@ std::pair<Change, State> load_outage(const center::SavedState& saved, State stat
   std::ranges::copy(saved.va(), state.va.end() - saved.va_size());
   for (const std::uint32_t code : saved.switches()) {
     state.modes.at(code / 4) = static_cast<Mode>(code % 4);
-  }
-  for (Node bus = 0; 2 * bus < saved.hints_size(); ++bus) {
-    state.va.at(bus) += saved.hints(2 * bus) * hint_unit;
-    state.vm.at(bus) += saved.hints(2 * bus + 1) * hint_unit;
   }
   return {Change{.lines = {saved.lines().begin(), saved.lines().end()},
                  .units = {saved.units().begin(), saved.units().end()}},
@@ -86,6 +79,17 @@ peer::Move move_between(const State& from, const State& to, const Network& netwo
   move.set_ramp(part);
   move.set_length(1);
   return move;
+}
+
+bool is_same(const Point& one, const Point& other) {
+  const Network& network = *one.problem().network;
+  return one.distance_from(other.state()) < same_state_distance &&
+         std::ranges::all_of(
+             std::span(network.lines).subspan(network.branch_count),
+             [&](const Line& line) {
+               return std::abs(line_flows(line, one.voltages()).second - line_flows(line, other.voltages()).second) <
+                      same_flow_pu;
+             });
 }
 
 }  // namespace
@@ -267,37 +271,52 @@ center::Detail Settled::conclude(const Point& point, const Change& change, Outag
   center::Detail detail;
   center::OutageState& state = *detail.add_states();
   state.set_key(raw(key));
-  *state.mutable_saved() = save_outage(point, change, base_->state);
+  // Held at its X-nodes, an area may have other roots, or be near resonance. So the short form is tried out first.
+  *state.mutable_saved() = save_outage(point, change, base_->state, false);
+  const std::optional<Point> again =
+      point.distance_from(base_->state) < far_distance ? recover(state, 1) : std::nullopt;
+  if (!again || !is_same(point, *again)) {
+    *state.mutable_saved() = save_outage(point, change, base_->state, true);
+  }
   if (findings.violations_size() > 0 || findings.dark_buses() > 0) {
     *detail.add_findings() = std::move(findings);
   }
   return detail;
 }
 
-Point Settled::rebuild(const center::OutageState& saved) const {
+std::optional<Point> Settled::recover(const center::OutageState& saved, int stages) const {
   const auto [change, target] =
       saved.has_batch() ? unpack(saved.batch(), *base_) : load_outage(saved.saved(), base_->state);
   const std::shared_ptr<Problem> problem = pose(change, saved.has_batch() ? nullptr : &saved.saved().scope());
   const Network& network = *problem->network;
-  if (saved.saved().hints_size() > 0) {
+  if (saved.saved().vm_size() == network.node_count()) {
     problem->start = target;
+    return Point::at_start(problem);
   }
   problem->start.modes = target.modes;
   fit_modes(network, problem->start.modes);
-  problem->relief = relief_for(network, problem->start);
+  if (stages > 1) {
+    problem->relief = relief_for(network, problem->start);
+  }
   // With the slack given, an anchor is left with the sum of the residuals that the solve allowed.
   problem->tolerance_pu = problem->anchor ? interior_tolerance_pu : 1e-8;
 
-  const bool keeps_factors =
-      change.lines.empty() && change.dark.empty() && saved.has_batch() && problem->start.modes == base_->state.modes;
-  for (const int stages : {1, rebuilding_stages}) {
-    Point point(problem, keeps_factors ? base_tangent() : Tangent{});
-    bool solved = true;
-    for (int stage = 1; stage <= stages && solved; ++stage) {
-      solved = point.solve_interior(move_between(problem->start, target, network, 1.0 * stage / stages));
+  const bool keeps_factors = change.lines.empty() && change.dark.empty() &&
+                             (saved.has_batch() || leaves_alone(problem->scope, equivalent_)) &&
+                             problem->start.modes == base_->state.modes;
+  Point point(problem, keeps_factors ? base_tangent() : Tangent{});
+  for (int stage = 1; stage <= stages; ++stage) {
+    if (!point.solve_interior(move_between(problem->start, target, network, 1.0 * stage / stages))) {
+      return std::nullopt;
     }
-    if (solved) {
-      return point;
+  }
+  return point;
+}
+
+Point Settled::rebuild(const center::OutageState& saved) const {
+  for (const int stages : {1, rebuilding_stages}) {
+    if (std::optional<Point> point = recover(saved, stages)) {
+      return std::move(*point);
     }
   }
   throw std::runtime_error("the state after this outage could not be rebuilt from what was saved");

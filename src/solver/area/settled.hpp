@@ -46,6 +46,7 @@ class Settled {
   [[nodiscard]] Point rebuild(const center::OutageState& saved) const;
 
  private:
+  [[nodiscard]] std::optional<Point> recover(const center::OutageState& saved, int stages) const;
   void describe(std::span<const Complex> voltages);
   [[nodiscard]] Tangent base_tangent() const { return {{base_, &base_->factors}, {base_, &base_->state}}; }
   [[nodiscard]] std::shared_ptr<Problem> pose(const Change& change, const peer::Scope* scope) const;

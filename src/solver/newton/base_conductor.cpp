@@ -13,6 +13,7 @@ using Question = peer::NewtonQuestion;
 
 constexpr double tolerance_pu = 5e-7;
 constexpr Walk::Budget budget{.exchanges = 600, .moves = 600};
+constexpr Walk::Budget search_budget{.exchanges = 300, .moves = 300};
 constexpr Goal exact{.tolerance_pu = tolerance_pu};
 
 Step refusal(peer::Reason reason, const TieSet& disputed = {}) {
@@ -61,6 +62,7 @@ class BaseConductor final : public ScriptedConductor {
     Start start{};
     bool by_areas = false;
     bool early_limits = false;  ///< From a flat start, the reactive limits hold all the way up.
+    bool searches = false;
   };
 
   Task<Step> script(Channel& channel) override {
@@ -80,11 +82,17 @@ class BaseConductor final : public ScriptedConductor {
 
     Walk walk(channel, parties(*main), static_cast<int>(x_nodes_.size()) + 1, {}, budget);
     std::optional<Position> found;
+    bool found_from_flat = false;
     for (const Rung rung : ladder()) {
+      if (rung.searches && !walk.is_tangled()) {
+        break;
+      }
       const bool solved = co_await attempt(walk, rung);
-      const bool trusted = solved && (rung.start == Question::FLAT || !walk.verdict().doubtful);
-      if (solved && (trusted || !rung.by_areas || !found)) {
+      const bool trusted =
+          solved && (!walk.verdict().doubtful || (rung.start == Question::FLAT && walk.verdict().holds_voltage));
+      if (solved && (trusted || !found_from_flat)) {
         found = walk.position();
+        found_from_flat = rung.start == Question::FLAT;
       }
       if (trusted) {
         break;
@@ -118,7 +126,8 @@ class BaseConductor final : public ScriptedConductor {
                                {Question::STORED},
                                {Question::FLAT},
                                {Question::FLAT, false, true},
-                               {Question::RELEASED}});
+                               {Question::RELEASED},
+                               {.start = Question::RELEASED, .searches = true}});
     return rungs;
   }
 
@@ -127,12 +136,18 @@ class BaseConductor final : public ScriptedConductor {
     if (rung.start == Question::FLAT) {
       co_return co_await solve_from_flat(walk, rung.early_limits);
     }
+    if (rung.searches) {
+      walk.set_budget(search_budget);
+    }
     const bool held = co_await walk.hold({.solve_interior = rung.by_areas});
     if (!held) {
       co_return false;
     }
     if (rung.by_areas) {
       co_return co_await solve_by_areas(walk, tolerance_pu);
+    }
+    if (rung.searches) {
+      co_return co_await search_limits(walk, tolerance_pu);
     }
     co_return co_await solve_in_lockstep(walk, exact);
   }

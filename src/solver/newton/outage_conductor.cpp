@@ -102,6 +102,7 @@ class OutageConductor final : public ScriptedConductor {
         const peer::Equivalent& equivalent = view_->equivalents.at(party.center);
         peer::NewtonAnswer answer;
         answer.set_balance(peer::NewtonAnswer::NEAR);
+        answer.set_holds_voltage(true);
         answer.set_has_headroom(equivalent.has_headroom());
         *answer.mutable_flows() = *answer.mutable_balanced_flows() = equivalent.flows();
         standing.answer = std::make_shared<const peer::NewtonAnswer>(std::move(answer));

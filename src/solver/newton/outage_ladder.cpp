@@ -16,16 +16,31 @@ constexpr Goal exact{.tolerance_pu = tie_tolerance_pu / 10, .repeats = 3};
 constexpr Goal stubborn{.tolerance_pu = exact.tolerance_pu};
 constexpr Goal rough{.patience = 1, .repeats = 1, .retries = 0};
 constexpr Goal stage{.patience = 0, .repeats = 1, .retries = 0};
+constexpr Walk::Budget search_budget{.exchanges = 150, .moves = 300};
 constexpr double least_rise = 1.0 / 20;
 /// An outage that the ramp takes this far is close enough to a solution to deserve the dear rungs.
 constexpr double close_ramp = 0.9;
 
-/// The whole outage at once.
-Task<bool> solve_directly(Walk& walk, const Position& base, Start start, bool frozen, Goal goal = exact) {
-  Position& position = walk.position() = base;
-  for (Standing& standing : position.standings) {
+void go_to_start(Walk& walk, const Position& base, Start start) {
+  walk.position() = base;
+  for (Standing& standing : walk.position().standings) {
     standing.start = start;
   }
+}
+
+Task<bool> search_from(Walk& walk, const Position& base, Start start) {
+  go_to_start(walk, base, start);
+  walk.set_budget(search_budget);
+  const bool held = co_await walk.hold({.ramp = 1});
+  if (!held) {
+    co_return false;
+  }
+  co_return co_await search_limits(walk, *exact.tolerance_pu);
+}
+
+/// The whole outage at once.
+Task<bool> solve_directly(Walk& walk, const Position& base, Start start, bool frozen, Goal goal = exact) {
+  go_to_start(walk, base, start);
   if (frozen) {
     walk.freeze();
   }
@@ -41,7 +56,7 @@ Task<bool> solve_directly(Walk& walk, const Position& base, Start start, bool fr
 }
 
 /// Takes the outage's relief away in steps, and stays at the last solution of the true network on that way.
-Task<bool> solve_by_ramp(Walk& walk, const Position& base) {
+Task<bool> solve_by_ramp(Walk& walk, const Position& base, bool& misled) {
   Position& position = walk.position() = base;
   walk.freeze();
   bool solved = co_await walk.hold({.ramp = 0});
@@ -58,6 +73,7 @@ Task<bool> solve_by_ramp(Walk& walk, const Position& base) {
     solved = co_await solve_in_lockstep(walk, rough);
     if (!solved) {
       // The trouble is in an area that was frozen.
+      misled = true;
       const double reached = position.ramp;
       position = before;
       walk.thaw();
@@ -106,21 +122,27 @@ Task<bool> solve_outage(Walk& walk, const Position& base) {
     return solved && !walk.verdict().doubtful;
   };
   bool done = is_final(co_await solve_directly(walk, base, Question::SEEDED, true));
+  bool misled = false;
   if (!done) {
-    done = is_final(co_await solve_by_ramp(walk, base));
+    done = is_final(co_await solve_by_ramp(walk, base, misled));
   }
   // A ramp that rises and then ends shows the nose of the curve. Any other failure may be the method's own.
   const double reached = walk.position().ramp;
-  const bool unsure = best || reached == 0 || reached >= close_ramp || walk.has_cycled();
+  const bool unsure = best || reached == 0 || reached >= close_ramp || misled || walk.is_tangled();
   if (!done && unsure) {
-    is_final(co_await solve_directly(walk, base, Question::SEEDED, false));
+    done = is_final(co_await solve_directly(walk, base, Question::SEEDED, false));
   }
   // A plant that starts at its limit can hide a solution in which it holds its voltage.
-  if (!best && unsure) {
-    is_final(co_await solve_directly(walk, base, Question::RELEASED, false));
+  if (!done && unsure) {
+    done = is_final(co_await solve_directly(walk, base, Question::RELEASED, false));
   }
-  if (!best && walk.has_cycled()) {
-    is_final(co_await solve_directly(walk, base, Question::SEEDED, false, stubborn));
+  if (!best && walk.is_tangled()) {
+    done = is_final(co_await solve_directly(walk, base, Question::SEEDED, false, stubborn));
+  }
+  for (const Start start : {Question::SEEDED, Question::RELEASED}) {
+    if (!done && walk.is_tangled()) {
+      done = is_final(co_await search_from(walk, base, start));
+    }
   }
   if (best) {
     walk.position() = *best;

@@ -1,6 +1,7 @@
 #include "solver/newton/rungs.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <map>
 
@@ -12,6 +13,8 @@ using Answer = peer::NewtonAnswer;
 constexpr int most_exchanges_by_areas = 14;
 constexpr int most_newton_steps = 15;
 constexpr int most_rounds = 60;
+constexpr int most_polishing_steps = 6;
+constexpr double one_bus = 1e-9;
 constexpr double near_mismatch_pu = 0.1;
 
 bool is_near(const Verdict& verdict) {
@@ -62,14 +65,61 @@ class Switching {
   [[nodiscard]] int repeats() const { return repeats_; }
 
  private:
-  static constexpr double one_bus = 1e-9;
-
   std::map<std::vector<std::uint32_t>, int> visits_;
   int repeats_ = 0;
   int resorts_ = 0;
   int failures_ = 0;  ///< From the present modes.
   bool retreated_ = false;
 };
+
+/// Newton's method with the modes fixed, to the end.
+Task<bool> converge(Walk& walk, double tolerance_pu) {
+  bool going = co_await approach(walk, 2);
+  for (int steps = 0; going && steps < most_polishing_steps; ++steps) {
+    if (walk.verdict().balance == Answer::EXACT && walk.verdict().mismatch_pu < tolerance_pu) {
+      co_return true;
+    }
+    going = co_await walk.step({.renew_quiet = true, .may_shorten = false});
+  }
+  co_return false;
+}
+
+using Labels = std::vector<std::uint32_t>;
+
+/// A solution of the equations that the search can go on from.
+struct Fork {
+  Position position;
+  std::vector<Labels> lineage;  ///< Labels can be compared only along one path.
+  std::vector<Stride> ways;
+  std::size_t tried = 0;
+
+  /// The fewer areas break the rules, and the fewer ways have failed, the more promising it is.
+  [[nodiscard]] std::size_t remoteness() const {
+    return tried == ways.size() ? std::numeric_limits<std::size_t>::max()
+                                : 4 * position.verdict.switchers.size() + tried;
+  }
+};
+
+bool is_same(const Position& one, const Position& other) {
+  const auto close = [](double a, double b) { return std::abs(a - b) < 1e-6; };
+  return close(one.slack.value(), other.slack.value()) && std::ranges::equal(one.voltages, other.voltages, close);
+}
+
+/// The ways on from a solution that breaks the limit rules, the likeliest first.
+std::vector<Stride> ways_from(const Verdict& verdict) {
+  using Move = peer::Move;
+  std::vector<Stride> ways{{.switching_share = 1}};
+  if (verdict.switchers.empty()) {
+    return {{.resort = Move::RELEASE_MINIMA}, {.resort = Move::RELEASE_MAXIMA}};
+  }
+  for (const auto resort :
+       {Move::NONE, Move::OTHER_LIMIT, Move::RELEASE_MINIMA, Move::RELEASE_MAXIMA, Move::MILDEST_FIRST}) {
+    for (const int party : verdict.switchers) {
+      ways.push_back({.switching_share = one_bus, .only_switcher = party, .resort = resort});
+    }
+  }
+  return ways;
+}
 
 }  // namespace
 
@@ -120,8 +170,7 @@ Task<bool> solve_in_lockstep(Walk& walk, Goal goal) {
       before_other_limit = walk.position();
     }
     if (switching.repeats() > goal.repeats) {
-      walk.note_cycle();
-      co_return false;
+      break;
     }
     const Position before = walk.position();
     near = co_await walk.step(stride);
@@ -132,6 +181,37 @@ Task<bool> solve_in_lockstep(Walk& walk, Goal goal) {
       walk.position() = before;
       switching.retreat();
       near = true;
+    }
+  }
+  if (switching.repeats() > std::min(goal.repeats, 1)) {
+    walk.note_tangle();
+  }
+  co_return false;
+}
+
+Task<bool> search_limits(Walk& walk, double tolerance_pu) {
+  std::vector<Fork> forks;
+  std::vector<Labels> lineage;
+  bool solved = co_await converge(walk, tolerance_pu);
+  while (walk.has_budget()) {
+    if (solved && !walk.verdict().doubtful && walk.verdict().switchers.empty()) {
+      co_return true;
+    }
+    if (solved &&
+        std::ranges::none_of(forks, [&](const Fork& fork) { return is_same(fork.position, walk.position()); })) {
+      lineage.push_back(walk.verdict().mode_labels);
+      forks.insert(forks.begin(), {walk.position(), lineage, ways_from(walk.verdict())});
+    }
+    const auto fork = std::ranges::min_element(forks, {}, &Fork::remoteness);
+    if (fork == forks.end() || fork->tried == fork->ways.size()) {
+      break;
+    }
+    walk.position() = fork->position;
+    lineage = fork->lineage;
+    solved = co_await walk.hold(fork->ways[fork->tried++]);
+    solved = solved && std::ranges::count(lineage, walk.verdict().mode_labels) == 0;
+    if (solved) {
+      solved = co_await converge(walk, tolerance_pu);
     }
   }
   co_return false;

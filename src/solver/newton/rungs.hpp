@@ -22,6 +22,10 @@ Task<bool> solve_by_areas(Walk& walk, double tolerance_pu);
 /// Newton solves of the whole network with the modes fixed, and switching between them.
 Task<bool> solve_in_lockstep(Walk& walk, Goal goal);
 
+/// For when switching goes round in a circle or leads to no solution: a search among the limit states, best first,
+/// that solves each exactly and goes on from none twice. It is bounded by the walk's budget.
+Task<bool> search_limits(Walk& walk, double tolerance_pu);
+
 struct Rise {
   double first = 0;
   double least = 0;

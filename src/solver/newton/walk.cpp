@@ -171,6 +171,7 @@ Verdict Walk::judge() const {
   for (int party = 0; party < std::ssize(parties_); ++party) {
     const Answer& answer = *position_.standings[party].answer;
     verdict.has_headroom = verdict.has_headroom || answer.has_headroom();
+    verdict.holds_voltage = verdict.holds_voltage || answer.holds_voltage();
     verdict.mode_labels.push_back(answer.mode_label());
     if (is_asked(party)) {
       verdict.balance = std::min(verdict.balance, answer.balance());
@@ -182,6 +183,8 @@ Verdict Walk::judge() const {
       }
     }
   }
+  // With every plant at a limit, nothing but losses and shunts sets the level of the voltages.
+  verdict.doubtful = verdict.doubtful || !verdict.holds_voltage;
   verdict.mismatch_pu =
       verdict.balance < Answer::FAR ? std::numeric_limits<double>::infinity() : std::ranges::max(mismatches_pu());
   return verdict;
@@ -205,12 +208,18 @@ Task<bool> Walk::hold(Stride stride) {
 }
 
 Task<bool> Walk::step(Stride stride) {
+  if (position_.frozen && !verdict().has_headroom) {
+    // What the quiet parties said of their headroom was said at another slack.
+    thaw();
+    const bool held = co_await exchange({}, negligible_length);
+    if (!held) {
+      co_return false;
+    }
+  }
   if (!position_.slack.is_spreading() && !verdict().has_headroom) {
     ran_out_ = ran_out_ || !troubled_;
     position_.slack.spread(true);
-    thaw();
-    // If the quiet parties were frozen, they have yet to follow their X-nodes.
-    const bool held = co_await exchange({}, negligible_length);
+    const bool held = co_await hold({});
     if (!held) {
       co_return false;
     }
@@ -338,6 +347,7 @@ Task<bool> Walk::exchange(Stride stride, double length) {
   position_.verdict = judge();
   const bool answered = verdict().balance >= Answer::FAR;
   troubled_ = troubled_ || !answered;
+  tangled_ = tangled_ || (answered && !verdict().holds_voltage);
   co_return answered;
 }
 

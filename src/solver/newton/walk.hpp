@@ -56,6 +56,7 @@ struct Verdict {
   bool has_headroom = false;
   bool overdrawn = false;
   bool doubtful = false;
+  bool holds_voltage = false;
   double mismatch_pu = 0;  ///< The largest at an X-node, of power or of current.
 };
 
@@ -107,9 +108,12 @@ class Walk {
   /// Before anything went wrong, a step asked for more than all headroom.
   [[nodiscard]] bool ran_out_of_headroom() const { return ran_out_; }
 
-  /// The reactive limits went round in a circle at some time.
-  [[nodiscard]] bool has_cycled() const { return cycled_; }
-  void note_cycle() { cycled_ = true; }
+  void set_budget(Budget budget) { budget_ = budget; }
+  [[nodiscard]] bool has_budget() const { return budget_.moves > 0 && budget_.exchanges > 0; }
+
+  /// At some time the reactive limits went round in a circle, or left no voltage held.
+  [[nodiscard]] bool is_tangled() const { return tangled_; }
+  void note_tangle() { tangled_ = true; }
 
   /// Lets the quiet parties' last answers stand in for them.
   void freeze();
@@ -146,7 +150,7 @@ class Walk {
   bool shortened_ = false;
   bool troubled_ = false;
   bool ran_out_ = false;
-  bool cycled_ = false;
+  bool tangled_ = false;
 };
 
 }  // namespace tieline::solver
