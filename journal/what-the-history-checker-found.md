@@ -18,12 +18,27 @@ here were on 6 cores of a 32-core machine that other work kept at a load of 45 t
 |---|---|---|
 | Over HTTPS, every answer above about 16 kB stalled for ever after its first 44 bytes | In the first run, with no fault, the largest center never gave its area: 9 kB answers arrived, 20 kB ones did not. curl showed the same. Loopback uses plain HTTP, so only a federation on several machines would have met it. | Fixed in fc257da, with a test of answers up to 5 MB |
 | The API page said that a center that does not submit gives `unreachable` | It gives `late`, with that center in `missing_areas`, as the protocol page says | The page was wrong |
-| A minority that is cut off only in part, from its siblings or from the other centers, stalls snapshot after snapshot | No rule fired, since all were published in time; the column of slowest snapshots showed it. From confirmation to publication took up to 4.7 s at a deadline of 6 s (`--seed 8 --replicas 5`), and a snapshot took 11.6 s at 30 s (`--seed 13`). The stalls come near multiples of a quarter or a fifth of the deadline, so my guess is that such a replica answers probes and only the slow fallbacks get past it. | Open when this was written |
+| A minority that is cut off only in part, from its siblings or from the other centers, stalls snapshot after snapshot | No rule fired, since all were published in time; the column of slowest snapshots showed it. From confirmation to publication took up to 4.7 s at a deadline of 6 s (`--seed 8 --replicas 5`), and a snapshot took 11.6 s at 30 s (`--seed 13`). The stalls come near multiples of a quarter or a fifth of the deadline, so my guess is that such a replica answers probes and only the slow fallbacks get past it. | The guess was right. Fixed: see below. |
 
 Two things looked like violations and are as documented. Two rival submissions during a replica's restart left the ID
 with no submission, and the snapshot was refused although only a minority was down. I had expected that to be rare, but
 it happened in each of three runs of 80 to 170 s, where 12% of steps have rivals. And with four centers split two against
 two, the refusal named all four.
+
+### The stall under partial cuts
+
+`PartialCut` reproduces it in the simulator: six kinds of cut, at 3 and 5 replicas, beginning in each phase and lasting
+for three snapshots, at a deadline of 30 s and 40 ms between centers. Ten of the twelve cases stalled.
+
+| Change | Worst cost of a snapshot |
+|---|---|
+| None | 18.9 s. A minority that could not send to other centers cost 6 or 12 s in nearly every snapshot. |
+| A probe's reply says `stranded`, and a replica that loses one whole center probes all the others | 3.3 s |
+| A replica that lacks an announcement which others have probes that center too | 2.2 s, and under 0.1 s in most later snapshots of a cut from other centers |
+
+A stranded replica could simply have stopped answering probes, with no new field. I did not build that: after a split of
+the federation everyone is stranded, and each would wait for the others to answer first. A replica that has lost only a
+minority of the other centers is not stranded, and still costs a fifth of the deadline.
 
 ## Bugs in the checker
 

@@ -36,7 +36,7 @@ ReplicaId Calls::first_choice(const Call& call) {
   std::optional<ReplicaId> lagging;
   for (std::uint32_t step = 0; step < replicas; ++step) {
     const ReplicaId replica{call.center, (first + step) % replicas};
-    if (!liveness_.trusted(replica)) {
+    if (!liveness_.fit(replica)) {
       continue;
     }
     if (call.preferred) {
@@ -59,7 +59,9 @@ std::optional<ReplicaId> Calls::next_choice(const Running& call) {
     const auto tried = std::ranges::find(call.legs, replica, &Leg::to);
     const bool open = tried == call.legs.end() || (tried->excuse == peer::EXCUSE_BUSY &&
                                                    context_.runtime.now() - tried->checked_at > ask_again_after);
-    if (!open || !liveness_.trusted(replica)) {
+    // A stranded replica is the last resort, since it may hold what the others have lost.
+    const bool all_declined = std::ranges::count(call.legs, peer::EXCUSE_NONE, &Leg::excuse) == 0;
+    if (!open || !(all_declined ? liveness_.trusted(replica) : liveness_.fit(replica))) {
       continue;
     }
     if (std::ranges::all_of(call.legs, [&](const Leg& leg) {
@@ -165,7 +167,7 @@ void Calls::review(std::uint64_t nonce) {
     return;
   }
   const bool attended = std::ranges::any_of(
-      call.legs, [this](const Leg& leg) { return leg.excuse == peer::EXCUSE_NONE && liveness_.trusted(leg.to); });
+      call.legs, [this](const Leg& leg) { return leg.excuse == peer::EXCUSE_NONE && liveness_.fit(leg.to); });
   // A replica may answer probes and yet be stuck, as when it alone cannot reach some center.
   const bool stuck = post_.stalled_since(call.legs.back().sent_at) > context_.settings.deadline / 5;
   const bool slow = attended && !stuck;

@@ -46,7 +46,7 @@ bool Lead::has_room(std::uint32_t index) const {
   const Site& site = solve_.site;
   const ReplicaId replica{site.self.center, index};
   return workers_[index].running < window &&
-         (replica == site.self || (site.liveness.trusted(replica) && !site.liveness.lagging(replica)));
+         (replica == site.self || (site.liveness.fit(replica) && !site.liveness.lagging(replica)));
 }
 
 void Lead::dispatch() {

@@ -50,6 +50,10 @@ bool Liveness::trusted(ReplicaId replica) const {
   return !peers_.at(replica).silent && post_.connected(replica);
 }
 
+bool Liveness::fit(ReplicaId replica) const {
+  return trusted(replica) && (stranded_ || replica == context_.self || !peers_.at(replica).stranded);
+}
+
 bool Liveness::gone(ReplicaId replica) const {
   const Peer& peer = peers_.at(replica);
   return !post_.connected(replica) ||
@@ -115,7 +119,7 @@ void Liveness::heard(ReplicaId replica) {
   peer.waiting_since.reset();
   if (std::exchange(peer.silent, false)) {
     peer.revived_at = peer.heard_at;
-    report_siblings();
+    take_stock();
   }
 }
 
@@ -134,7 +138,8 @@ void Liveness::reported_silent(ReplicaId replica) {
 }
 
 // A replica that hears too few of its siblings is more likely the one at fault, and keeps its view to itself.
-void Liveness::report_siblings() {
+void Liveness::take_stock() {
+  stranded_ = !reachable(context_.membership.at(context_.self.center)) || !quorum_reachable();
   std::vector<std::uint32_t> silent;
   for (const ReplicaId sibling : post_.siblings()) {
     if (peers_.at(sibling).silent && reachable(context_.membership.at(sibling.center))) {
@@ -164,6 +169,7 @@ Instant Liveness::replied(ReplicaId replica, const peer::Probe& reply) {
     round_trips_.at(replica.center).add(sample);
   }
   heard(replica);
+  peers_.at(replica).stranded = reply.stranded();
   // Counting from the probe's departure, the word only ever ages as it is passed on.
   post_.note_progress_elsewhere(std::min(sent_at, context_.runtime.now()) - microseconds(reply.stalled_us()));
   return sent_at;
@@ -183,7 +189,7 @@ void Liveness::tick(Duration stalled) {
     }
     review(replica, peer);
   }
-  report_siblings();
+  take_stock();
 }
 
 void Liveness::rest() {
@@ -194,6 +200,9 @@ void Liveness::rest() {
 
 void Liveness::review(ReplicaId replica, Peer& peer) {
   if (!peer.waiting_since && !peer.silent) {
+    if (peer.stranded && context_.runtime.now() - peer.probed_at > silent_probe_period) {
+      probe(replica, {});
+    }
     return;
   }
   const Instant now = context_.runtime.now();
@@ -207,6 +216,10 @@ void Liveness::review(ReplicaId replica, Peer& peer) {
   if (!peer.silent && now - *peer.waiting_since > limit) {
     peer.silent = true;
     post_.count("silent_replica");
+    if (!reachable(context_.membership.at(replica.center))) {
+      // Whether that center is away, or this replica is stranded, shows in whether the others answer.
+      watch_all(silent_probe_period);
+    }
   }
   if (now - peer.probed_at > (peer.silent ? silent_probe_period : limit * 2 / 3)) {
     probe(replica, {});

@@ -32,6 +32,10 @@ class Liveness {
   [[nodiscard]] Duration probe_period(Duration age) const;
   /// Connected, and not silent. A silent replica stays so from one snapshot to the next, until it replies.
   [[nodiscard]] bool trusted(ReplicaId replica) const;
+  /// Trusted, and has not said that it is stranded. One that is stranded itself can do no better, and ignores that.
+  [[nodiscard]] bool fit(ReplicaId replica) const;
+  /// This replica reaches no majority of its own center, or of the centers. It answers probes, but cannot finish work.
+  [[nodiscard]] bool stranded() const { return stranded_; }
   /// Down, or silent for much longer than a busy machine explains.
   [[nodiscard]] bool gone(ReplicaId replica) const;
   /// It lately lost a race with a sibling, or declined work.
@@ -71,10 +75,11 @@ class Liveness {
     std::optional<Instant> waiting_since;  ///< The first probe since the last reply.
     Instant lagging_until = Instant::min();
     bool silent = false;
+    bool stranded = false;
   };
 
   [[nodiscard]] bool measures_the_link(ReplicaId replica, Instant sent_at) const;
-  void report_siblings();
+  void take_stock();
   void review(ReplicaId replica, Peer& peer);
 
   const Rounds::Context& context_;
@@ -82,6 +87,7 @@ class Liveness {
   std::map<ReplicaId, Peer> peers_;
   std::map<CenterId, Usual> round_trips_;
   std::optional<Instant> woke_at_;
+  bool stranded_ = false;
 };
 
 }  // namespace tieline::round

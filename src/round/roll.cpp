@@ -71,6 +71,11 @@ void Roll::tick(bool urgent) {
     to.push_back({center, (site_.self.index + times_asked_) % site_.membership.at(center).replicas});
   }
   std::erase(to, site_.self);
+  if (urgent) {  // Others have heard from these centers, so this replica may be stranded.
+    for (const ReplicaId replica : to) {
+      site_.liveness.watch(replica, urgent_period);
+    }
+  }
   peer::RoundMessage message = about(snapshot_);
   message.mutable_want_announcement();
   site_.post.send(to, std::move(message));

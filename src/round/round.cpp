@@ -231,6 +231,7 @@ class ReplicaRounds final : public Rounds {
     message.mutable_probe_reply()->set_sent_us(probe.sent_us());
     const Duration stalled = site_.post.stalled_since(site_.runtime.now() - site_.settings.deadline);
     message.mutable_probe_reply()->set_stalled_us(std::chrono::ceil<std::chrono::microseconds>(stalled).count());
+    message.mutable_probe_reply()->set_stranded(site_.liveness.stranded());
     for (const std::uint64_t nonce : probe.nonces()) {
       if (!site_.post.serving(from, nonce)) {
         message.mutable_probe_reply()->add_nonces(nonce);

@@ -19,8 +19,8 @@ constexpr Duration watcher_joins_after = 300ms;
 Work::Work(Context context)
     : context_(std::move(context)), site_(context_.site), area_(site_), details_(site_), scope_(site_.runtime) {}
 
-ReplicaId Work::first_trusted() const {
-  return *std::ranges::find_if(context_.order, [this](ReplicaId replica) { return site_.liveness.trusted(replica); });
+ReplicaId Work::first_fit() const {
+  return *std::ranges::find_if(context_.order, [this](ReplicaId replica) { return site_.liveness.fit(replica); });
 }
 
 peer::Stamp Work::best_base() const {
@@ -36,7 +36,7 @@ void Work::prepare() {
     peer::RoundMessage message = about(context_.snapshot);
     message.mutable_opened()->set_submission(context_.roll.announcements().at(site_.self.center).submission());
     *message.mutable_opened()->mutable_outline() = open->area_case->outline();
-    site_.post.send(first_trusted(), std::move(message));
+    site_.post.send(first_fit(), std::move(message));
   });
 }
 
@@ -247,13 +247,13 @@ void Work::watch_combiner() {
   const Instant now = site_.runtime.now();
   const Duration age = now - *begun_at_;
   const auto ahead = std::count_if(context_.order.begin(), std::ranges::find(context_.order, site_.self),
-                                   [this](ReplicaId replica) { return site_.liveness.trusted(replica); });
+                                   [this](ReplicaId replica) { return site_.liveness.fit(replica); });
   // Those ahead may answer probes and still get nowhere, as when they cannot reach some center that we can.
   if (site_.post.stalled_since(*begun_at_) >= ahead * Duration(site_.settings.deadline) / 4) {
     combine();
     return;
   }
-  const ReplicaId combiner = first_trusted();
+  const ReplicaId combiner = first_fit();
   const Duration period = std::max(site_.liveness.patience(combiner.center) / 2, site_.liveness.probe_period(age / 2));
   if (age < (ahead - first_watchers) * watcher_joins_after || now - watched_at_ < period) {
     return;

@@ -53,7 +53,7 @@ class Work {
     Instant since;
   };
 
-  [[nodiscard]] ReplicaId first_trusted() const;
+  [[nodiscard]] ReplicaId first_fit() const;
   [[nodiscard]] peer::Stamp best_base() const;
   void serve_base_case(const Duty& duty);
   void serve_held();
