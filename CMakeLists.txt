@@ -24,6 +24,7 @@ find_package(Protobuf REQUIRED)
 
 add_subdirectory(proto)
 tieline_add_folders(src)
+add_subdirectory(packaging)
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)
   include(GoogleTest)

@@ -5,19 +5,24 @@
 #   make test      every test
 #   make planted-bugs  shows, in a scratch copy, that the checks catch bugs; name some with BUGS='...'
 #   make lint      formatting, static analysis and types; `make format` mends the formatting
+#   make fuzz      a short seeded run of each parser; search longer with FUZZ='-max_total_time=600'
+#   make install   the program, its service unit and docs, under PREFIX (/usr/local); DESTDIR works too
+#   make deb       a Debian package in dist/
 #   make package   a bundle in dist/ that runs on a bare Debian 12
 
 JOBS ?= $(shell scripts/job-count)
 CMAKE_FLAGS ?=
 DEMO ?=
+FUZZ ?= -seed=1 -runs=20000
+PREFIX ?= /usr/local
 
 # Debian's interpreter, which sees Debian's numpy, scipy and pytest.
 PYTHON := /usr/bin/python3
-CPP_FILES = $(shell find $(wildcard src tests bench experiments) -name '*.cpp' -o -name '*.hpp')
+CPP_FILES = $(shell find $(wildcard src tests bench experiments fuzz) -name '*.cpp' -o -name '*.hpp')
 
 configure = cmake -S . -B build -G Ninja --log-level=WARNING -DBUILD_TESTING=$(1) $(CMAKE_FLAGS)
 
-.PHONY: build demo test planted-bugs lint format package clean everything
+.PHONY: build demo test planted-bugs fuzz lint format install deb package clean everything
 .NOTPARALLEL:
 
 build:
@@ -41,6 +46,13 @@ planted-bugs:
 	@scripts/install-packages build test
 	$(PYTHON) tests/planted/plant.py --jobs $(JOBS) $(BUGS)
 
+# The fuzzer takes the generated headers from the build.
+fuzz: build
+	@scripts/install-packages fuzz
+	@cmake -S fuzz -B build-fuzz -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER=clang++-19
+	cmake --build build-fuzz --parallel $(JOBS)
+	for parser in $(notdir $(wildcard fuzz/seeds/*)); do fuzz/run build-fuzz $$parser $(FUZZ) || exit; done
+
 # clang-tidy needs the generated headers, and so the build.
 lint: everything .venv/installed
 	@scripts/install-packages lint
@@ -61,9 +73,16 @@ format: .venv/installed
 	.venv/bin/pip install --quiet --requirement $<
 	@touch $@
 
+install: build
+	cmake --install build --strip --prefix $(PREFIX)
+
+deb: build
+	@scripts/install-packages package
+	cpack --config build/CPackConfig.cmake -B dist
+
 package: build
 	@scripts/install-packages package
 	scripts/package build/bin/tieline dist
 
 clean:
-	rm -rf build dist .venv
+	rm -rf build build-fuzz dist .venv

@@ -200,6 +200,18 @@ void Calls::area(Request& request, const Respond& respond) {
        });
 }
 
+void Calls::area_case(Request& request, const Respond& respond) {
+  const std::optional<solver::OutageKey> outage = request.query.key("contingency");
+  read(request, respond,
+       [self = shared_from_this(), outage](const SharedSolution& solution, const node::Answered<Text>& done) {
+         auto render = [self, solution, outage, done](const node::AreaRead& area) {
+           auto work = [=] { return share(render_case(*solution, area, outage, self->identity_.membership)); };
+           node::compute_answer(self->runtime_, Urgency::read, std::move(work), done);
+         };
+         self->desk_.area(solution, outage, node::then<node::AreaRead>(done, std::move(render)));
+       });
+}
+
 void Calls::events(Request& request, const Respond& respond) {
   const ledger::Slot last =
       request.last_event_id ? parse_count(*request.last_event_id, "Last-Event-ID") : desk_.position();

@@ -26,6 +26,7 @@ class Calls : public std::enable_shared_from_this<Calls> {
   void solution(Request& request, const Respond& respond);
   void contingencies(Request& request, const Respond& respond);
   void area(Request& request, const Respond& respond);
+  void area_case(Request& request, const Respond& respond);
   void events(Request& request, const Respond& respond);
   void metrics(Request& request, const Respond& respond);
 

@@ -10,6 +10,7 @@
 
 #include "api/names.hpp"
 #include "base/check.hpp"
+#include "node/desk_case.hpp"
 
 namespace tieline::api {
 namespace {
@@ -144,6 +145,16 @@ AreaChoice read_area_choice(const Query& query) {
 std::string render_area(const node::Solution& solution, const node::AreaRead& area, const AreaChoice& choice,
                         const Membership& membership) {
   return AreaWriter(solution, area, choice, membership).write();
+}
+
+std::string render_case(const node::Solution& solution, const node::AreaRead& area,
+                        std::optional<solver::OutageKey> outage, const Membership& membership) {
+  std::string title = fmt::format("{} in solution {}{}.", membership.name_of(area.solver->center()),
+                                  solution.record.snapshot(), outage ? ", after outage " + key_name(raw(*outage)) : "");
+  JsonWriter json;
+  json.field("snapshot", solution.record.snapshot())
+      .field("case", node::standalone_case(area, outage, std::move(title)));
+  return json.take() + '}';
 }
 
 }  // namespace tieline::api

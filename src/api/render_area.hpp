@@ -21,4 +21,7 @@ AreaChoice read_area_choice(const Query& query);
 std::string render_area(const node::Solution& solution, const node::AreaRead& area, const AreaChoice& choice,
                         const Membership& membership);
 
+std::string render_case(const node::Solution& solution, const node::AreaRead& area,
+                        std::optional<solver::OutageKey> outage, const Membership& membership);
+
 }  // namespace tieline::api

@@ -157,6 +157,7 @@ const std::vector<Route>& routes() {
        0,
        &Calls::contingencies},
       {"GET", "/v1/solutions/{id}/area", Role::read, {"allow_stale", "contingency", "lists"}, 0, &Calls::area},
+      {"GET", "/v1/solutions/{id}/case", Role::admin, {"allow_stale", "contingency"}, 0, &Calls::area_case},
       {"GET", "/v1/events", Role::read, {}, 0, &Calls::events},
       {"GET", "/metrics", Role::read, {}, 0, &Calls::metrics, false},
   };

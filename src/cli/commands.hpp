@@ -37,5 +37,8 @@ void add_submit(CLI::App& app);
 void add_status(CLI::App& app);
 void add_show(CLI::App& app);
 void add_watch(CLI::App& app);
+void add_export(CLI::App& app);
+void add_verify(CLI::App& app);
+void add_backup(CLI::App& app);  ///< And restore.
 
 }  // namespace tieline::cli

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <future>
 #include <thread>
 
 #include "base/check.hpp"
@@ -74,6 +75,19 @@ Response Contact::insist(const std::function<Response(Client&)>& call, const std
 
 Response Contact::get(const std::string& path, Client::Timeout timeout) {
   return ask([&](Client& client) { return client.get(path, timeout); });
+}
+
+std::vector<std::pair<std::string, Response>> Contact::ask_others(const std::string& path, Client::Timeout timeout) {
+  std::vector<std::future<std::pair<std::string, Response>>> calls;
+  for (Client& client : clients_) {
+    if (&client != &clients_[current_]) {
+      calls.push_back(
+          std::async(std::launch::async, [&] { return std::pair(client.endpoint().url, client.get(path, timeout)); }));
+    }
+  }
+  std::vector<std::pair<std::string, Response>> answers;
+  std::ranges::transform(calls, std::back_inserter(answers), [](auto& call) { return call.get(); });
+  return answers;
 }
 
 Response Contact::await_outcome(std::uint64_t snapshot, const std::function<bool()>& keep_trying) {

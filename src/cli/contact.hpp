@@ -25,7 +25,9 @@ class Contact {
 
   /// Makes `call` at the replica that answered last, then at each other one while the failure is transient.
   Response ask(const std::function<Response(Client&)>& call);
-  /// The same, round after round for as long as `keep_trying` says.
+  /// Each other replica's URL and its answer, asked all at once.
+  std::vector<std::pair<std::string, Response>> ask_others(const std::string& path, Client::Timeout timeout);
+  /// `ask`, round after round for as long as `keep_trying` says.
   Response insist(const std::function<Response(Client&)>& call, const std::function<bool()>& keep_trying);
 
   /// The usual timeout is a little over the longest that a replica waits for its siblings.

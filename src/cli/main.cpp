@@ -37,6 +37,11 @@ void add_commands(CLI::App& app) {
   add_status(app);
   add_show(app);
   add_watch(app);
+  add_export(app);
+
+  // Working on a replica's data folder.
+  add_verify(app);
+  add_backup(app);
 }
 
 ExitCode run(int count, char** arguments) {

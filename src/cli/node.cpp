@@ -68,11 +68,15 @@ std::optional<node::FederationConfig> serve(node::NodeConfig config) {
     }
   };
   node.replica().subscribe({.superseded = [&] { node.runtime().after(parting, succeed); }});
+  const auto metrics = [&] {
+    node.metrics().measure_disk(node.config().data_dir);
+    return node.metrics().render();
+  };
   const auto server = api::Server::start({.config = node.config(),
                                           .desk = *desk,
                                           .runtime = node.runtime(),
                                           .post = node.runtime().poster(),
-                                          .metrics = [&] { return node.metrics().render(); }});
+                                          .metrics = metrics});
   spdlog::info("event=started pid={} url={} threads={} revision={}", getpid(), node.config().url(),
                node.config().threads, node.config().federation.membership.revision);
   node.runtime().run();

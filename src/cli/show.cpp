@@ -1,4 +1,3 @@
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -8,6 +7,7 @@
 #include "base/check.hpp"
 #include "cli/commands.hpp"
 #include "cli/contact.hpp"
+#include "cli/outage_names.hpp"
 #include "cli/wording.hpp"
 
 namespace tieline::cli {
@@ -25,9 +25,6 @@ struct ShowOptions {
   bool json = false;
 };
 
-/// This center's outages' names, by key.
-using Names = std::map<std::string, std::string>;
-
 std::string fixed(const Json& number, int decimals) {
   return number.is_null() ? "-" : fmt::format("{:.{}f}", number.get<double>(), decimals);
 }
@@ -43,14 +40,6 @@ std::vector<const Json*> worst_first(const Json& list, const Weight& weight) {
   std::vector<const Json*> items;
   std::ranges::transform(weighed, std::back_inserter(items), [](const auto& pair) { return pair.second; });
   return items;
-}
-
-Names names_in(const Json& area) {
-  Names names;
-  for (const Json& outage : area.at("contingencies")) {
-    names.emplace(outage.at("key"), outage.at("id"));
-  }
-  return names;
 }
 
 std::string outage_text(const Json& key, const Json& center, const Names& names) {
@@ -186,17 +175,6 @@ Json read_solution(Contact& contact, const ShowOptions& options) {
     throw Exit{ExitCode::incomplete};
   }
   return expect(response);
-}
-
-std::string key_of(const std::string& outage, const Names& names) {
-  if (const auto own = std::ranges::find(names, outage, &Names::value_type::second); own != names.end()) {
-    return own->first;
-  }
-  if (outage.size() != 16 || !std::ranges::all_of(outage, absl::ascii_isxdigit)) {
-    throw InputError(
-        fmt::format("\"{}\" is neither one of this center's outages nor a key of 16 hexadecimal digits", outage));
-  }
-  return outage;
 }
 
 void show(const ShowOptions& options) {

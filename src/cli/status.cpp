@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "cli/commands.hpp"
 #include "cli/contact.hpp"
 #include "cli/wording.hpp"
@@ -14,6 +16,10 @@ struct StatusOptions {
   std::size_t rows = 10;
   bool json = false;
 };
+
+std::string name_in(const Json& status) {
+  return text_of(status.at("center")) + "/" + text_of(status.at("replica"));
+}
 
 void print_centers(const Json& centers) {
   std::vector<std::string> cut_off;
@@ -57,7 +63,7 @@ void print_snapshots(const Json& status, std::size_t rows) {
 
 void print_status(const Json& status, const std::string& url, std::size_t rows) {
   const bool healthy = status.at("healthy");
-  fmt::print("Replica   {}/{}, {}\n", text_of(status.at("center")), text_of(status.at("replica")),
+  fmt::print("Replica   {}, {}\n", name_in(status),
              healthy ? "healthy" : "NOT SERVING: it has not caught up since it started");
   print_centers(status.at("centers"));
   if (healthy) {
@@ -74,10 +80,55 @@ void print_status(const Json& status, const std::string& url, std::size_t rows) 
   }
 }
 
+/// A replica that is starting describes itself with a 503.
+Json status_in(const Response& response) {
+  const Json status = Json::parse(response.body, nullptr, false);
+  return status.contains("centers") ? status : Json();
+}
+
+/// What no one replica can say: who is silent or behind, and the state of the others' disks and certificates.
+std::vector<std::string> compare_replicas(Contact& contact, const Json& first) {
+  // One snapshot's record, and a model's, may be on their way.
+  constexpr std::uint64_t usual_lag = 2;
+  std::vector<std::string> warnings;
+  std::vector<Json> serving;
+  for (const auto& [url, response] : contact.ask_others("/v1/status", std::chrono::seconds(3))) {
+    const Json status = status_in(response);
+    if (status.is_null()) {
+      warnings.push_back(fmt::format("the replica at {} does not answer: {}", url, response.message()));
+      continue;
+    }
+    for (const Json& warning : status.at("warnings")) {
+      if (text_of(warning).starts_with("this replica")) {
+        warnings.push_back(name_in(status) + ": " + text_of(warning));
+      }
+    }
+    if (status.at("healthy") == true) {
+      serving.push_back(status);
+    } else {
+      warnings.push_back(name_in(status) + " has not caught up since it started");
+    }
+  }
+  serving.push_back(first);
+  const auto position = [](const Json& status) { return status.at("position").get<std::uint64_t>(); };
+  const std::uint64_t newest = position(*std::ranges::max_element(serving, {}, position));
+  for (const Json& status : serving) {
+    if (const std::uint64_t lag = newest - position(status); lag > usual_lag) {
+      warnings.push_back(fmt::format("{} is lagging: it is {} records behind in the ledger", name_in(status), lag));
+    }
+  }
+  return warnings;
+}
+
 void status_of_replica(Contact& contact, const StatusOptions& options) {
   const Response response = contact.get("/v1/status");
-  const Json starting = response.status == 503 ? Json::parse(response.body, nullptr, false) : Json();
-  const Json status = starting.contains("centers") ? starting : expect(response);
+  Json status = status_in(response);
+  if (status.is_null()) {
+    status = expect(response);
+  }
+  for (std::string& warning : compare_replicas(contact, status)) {
+    status.at("warnings").push_back(std::move(warning));
+  }
   if (options.json) {
     fmt::print("{}\n", status.dump());
   } else {

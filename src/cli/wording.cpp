@@ -63,7 +63,7 @@ std::string explain(const Json& state) {
   } else if (reason == "superseded") {
     cause = "a later snapshot took its place";
   }
-  return fmt::format("{}: {}{}", reason, cause, missing.empty() ? "" : "; missing: " + missing);
+  return fmt::format("{}: {}{}", reason, cause, missing.empty() ? "" : "; missing: " + missing + "; call them first");
 }
 
 std::string state_line(const Json& state) {

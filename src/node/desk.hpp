@@ -90,6 +90,7 @@ struct SolutionRead {
 struct AreaRead {
   std::shared_ptr<const solver::AreaSolver> solver;
   std::shared_ptr<const solver::AreaReport> report;
+  std::shared_ptr<const grid::Snapshot> readings;
 };
 
 struct Overview {

@@ -123,8 +123,10 @@ void Archive::report_outage(const SharedPart& part, SnapshotId snapshot, const p
       if (state == states->states().end()) {
         throw std::runtime_error(fmt::format("this center saved no state for outage {:016x}", outage.key()));
       }
-      return AreaRead{part->solver, std::make_shared<const solver::AreaReport>(solver::report_outage(
-                                        *part->solver, part->readings, part->results, outage, *state))};
+      return AreaRead{part->solver,
+                      std::make_shared<const solver::AreaReport>(
+                          solver::report_outage(*part->solver, part->readings, part->results, outage, *state)),
+                      {part, &part->readings}};
     };
     compute_answer(context_.runtime, Urgency::read, std::move(rebuild), done);
   };
@@ -156,8 +158,10 @@ void Archive::area(const std::shared_ptr<const Solution>& solution, std::optiona
       return;
     }
     auto rebuild = [part] {
-      return AreaRead{part->solver, std::make_shared<const solver::AreaReport>(
-                                        solver::report_base(*part->solver, part->readings, part->results))};
+      return AreaRead{
+          part->solver,
+          std::make_shared<const solver::AreaReport>(solver::report_base(*part->solver, part->readings, part->results)),
+          {part, &part->readings}};
     };
     compute_answer(context_.runtime, Urgency::read, std::move(rebuild), done);
   };

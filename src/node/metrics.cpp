@@ -32,6 +32,8 @@ Metrics::Metrics()
       connected_peers(gauge(registry_, "connected_peers", "Other replicas, of any center, that are connected.")),
       ready(gauge(registry_, "ready", "1 once this replica has caught up.")),
       certificate_expiry_s(gauge(registry_, "certificate_expiry_timestamp_seconds", "When the certificate expires.")),
+      disk_free_bytes_(gauge(registry_, "disk_free_bytes", "Room left on the data folder's file system.")),
+      disk_size_bytes_(gauge(registry_, "disk_size_bytes", "The size of that file system.")),
       ledger_position_(gauge(registry_, "ledger_position", "The highest ledger slot known here.")),
       latest_published_(gauge(registry_, "latest_published_snapshot", "The ID that this run last saw published.")),
       published_(counter(registry_, "snapshots_published", "Snapshots that this run saw published.")),
@@ -60,6 +62,14 @@ void Metrics::record(const round::Timeline& timeline) {
   static const prometheus::Histogram::BucketBoundaries bounds_s = {0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30};
   for (const auto& [name, at] : timeline.phases) {
     phases_.Add({{"phase", std::string(name)}}, bounds_s).Observe(std::chrono::duration<double>(at).count());
+  }
+}
+
+void Metrics::measure_disk(const std::filesystem::path& data_dir) {
+  std::error_code error;
+  if (const std::filesystem::space_info disk = std::filesystem::space(data_dir, error); !error) {
+    disk_free_bytes_.Set(static_cast<double>(disk.available));
+    disk_size_bytes_.Set(static_cast<double>(disk.capacity));
   }
 }
 

@@ -5,6 +5,7 @@
 #include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 
+#include <filesystem>
 #include <string>
 #include <string_view>
 
@@ -28,6 +29,7 @@ class Metrics {
   void record(const ledger::Entry& entry);
   void record(const round::Timeline& timeline);
   void count(std::string_view event);
+  void measure_disk(const std::filesystem::path& data_dir);
 
   prometheus::Counter& federation_sent_bytes;
   prometheus::Counter& federation_sent_messages;
@@ -39,6 +41,8 @@ class Metrics {
   prometheus::Gauge& certificate_expiry_s;
 
  private:
+  prometheus::Gauge& disk_free_bytes_;
+  prometheus::Gauge& disk_size_bytes_;
   prometheus::Gauge& ledger_position_;
   prometheus::Gauge& latest_published_;
   prometheus::Counter& published_;

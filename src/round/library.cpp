@@ -29,26 +29,6 @@ solver::OutageKey outage_key(std::string_view center_key, const grid::Outage& ou
   return solver::OutageKey{key};
 }
 
-Solver prepare(CenterId center, std::string_view center_key, Physics physics, const Blob& blob) {
-  grid::Model model;
-  try {
-    center::StoredModel stored;
-    if (!stored.ParseFromString(*blob.content)) {
-      throw std::runtime_error("it is not a stored model");
-    }
-    model = grid::decode_model(stored.model());
-  } catch (const std::runtime_error& error) {
-    spdlog::error("model {} cannot be read: {}", model_version(blob.digest), error.what());
-    return nullptr;
-  }
-  std::vector<solver::OutageKey> keys;
-  keys.reserve(model.outages.size());
-  for (const grid::Outage& outage : model.outages) {
-    keys.push_back(outage_key(center_key, outage));
-  }
-  return solver::AreaSolver::create(center, std::move(model), std::move(keys), physics);
-}
-
 class RecentModels final : public Library {
  public:
   RecentModels(CenterId center, std::string center_key, Physics physics, Runtime& runtime, store::Vault& vault)
@@ -76,7 +56,7 @@ class RecentModels final : public Library {
       scope_.compute(
           Urgency::critical,
           [center = center_, key = center_key_, physics = physics_, blob = fetched.blob] {
-            return blob ? prepare(center, key, physics, *blob) : nullptr;
+            return blob ? prepare_model(center, key, physics, *blob) : nullptr;
           },
           [this, model](const Solver& solver) { finish(model, solver); });
     }));
@@ -107,6 +87,26 @@ class RecentModels final : public Library {
 };
 
 }  // namespace
+
+Solver prepare_model(CenterId center, std::string_view center_key, Physics physics, const Blob& blob) {
+  grid::Model model;
+  try {
+    center::StoredModel stored;
+    if (!stored.ParseFromString(*blob.content)) {
+      throw std::runtime_error("it is not a stored model");
+    }
+    model = grid::decode_model(stored.model());
+  } catch (const std::runtime_error& error) {
+    spdlog::error("model {} cannot be read: {}", model_version(blob.digest), error.what());
+    return nullptr;
+  }
+  std::vector<solver::OutageKey> keys;
+  keys.reserve(model.outages.size());
+  for (const grid::Outage& outage : model.outages) {
+    keys.push_back(outage_key(center_key, outage));
+  }
+  return solver::AreaSolver::create(center, std::move(model), std::move(keys), physics);
+}
 
 std::string model_version(const Digest& model) {
   return model.hex().substr(0, version_digits);

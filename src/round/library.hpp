@@ -20,6 +20,10 @@ Blob model_blob(std::string_view center_key, const grid::Model& model);
 Blob submission_blob(std::string_view center_key, SnapshotId snapshot, const Digest& model, WallTime measured_at,
                      bool partial, const grid::Snapshot& readings);
 
+/// Null if the blob is not a stored model.
+std::shared_ptr<const solver::AreaSolver> prepare_model(CenterId center, std::string_view center_key, Physics physics,
+                                                        const Blob& blob);
+
 /// This center's recently used models, ready to solve.
 class Library {
  public:

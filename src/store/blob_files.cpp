@@ -52,7 +52,7 @@ BlobFiles::BlobFiles(fs::path folder, fs::path damaged) : folder_(std::move(fold
 }
 
 bool BlobFiles::put(const Blob& blob) const {
-  const fs::path path = path_of(blob.digest);
+  const fs::path path = blob_path(folder_, blob.digest);
   // A good file is never rewritten, since it may be a confirmed copy. It may still be unsynced, left by a killed
   // process. A new file needs no temporary name: a torn one fails its digest.
   if (get(blob.digest)) {
@@ -70,15 +70,13 @@ bool BlobFiles::put(const Blob& blob) const {
 }
 
 std::optional<Blob> BlobFiles::get(const Digest& digest) const {
-  const fs::path path = path_of(digest);
+  const fs::path path = blob_path(folder_, digest);
   const File file(path, O_RDONLY);
   if (!file.is_open()) {
     return std::nullopt;
   }
-  if (auto content = decompress(file.read().value_or(""))) {
-    if (Blob blob = Blob::of(std::move(*content)); blob.digest == digest) {
-      return blob;
-    }
+  if (auto blob = unpack_blob(file.read().value_or("")); blob && blob->digest == digest) {
+    return blob;
   }
   spdlog::warn("{} is damaged, and is set aside in {}", path.string(), damaged_.string());
   std::error_code failure;
@@ -91,12 +89,17 @@ std::optional<Blob> BlobFiles::get(const Digest& digest) const {
 
 void BlobFiles::erase(const Digest& digest) const {
   std::error_code ignored;
-  fs::remove(path_of(digest), ignored);
+  fs::remove(blob_path(folder_, digest), ignored);
 }
 
-fs::path BlobFiles::path_of(const Digest& digest) const {
+fs::path blob_path(const fs::path& folder, const Digest& digest) {
   const std::string name = digest.hex();
-  return folder_ / name.substr(0, 1) / name;
+  return folder / name.substr(0, 1) / name;
+}
+
+std::optional<Blob> unpack_blob(std::string_view packed) {
+  std::optional<std::string> content = decompress(packed);
+  return content ? std::optional(Blob::of(std::move(*content))) : std::nullopt;
 }
 
 }  // namespace tieline::store

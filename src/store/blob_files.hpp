@@ -7,6 +7,10 @@
 
 namespace tieline::store {
 
+std::filesystem::path blob_path(const std::filesystem::path& folder, const Digest& digest);
+/// What a blob's file holds, named by the digest that it really has.
+std::optional<Blob> unpack_blob(std::string_view packed);
+
 /// Blobs as one zstd file each. Calls block, and may run side by side for different digests.
 class BlobFiles {
  public:
@@ -19,8 +23,6 @@ class BlobFiles {
   void erase(const Digest& digest) const;
 
  private:
-  [[nodiscard]] std::filesystem::path path_of(const Digest& digest) const;
-
   std::filesystem::path folder_;
   std::filesystem::path damaged_;
 };

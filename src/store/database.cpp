@@ -52,17 +52,20 @@ void Database::Close::operator()(sqlite3_stmt* statement) const {
   sqlite3_finalize(statement);
 }
 
-Database::Database(const std::filesystem::path& file) {
+Database::Database(const std::filesystem::path& file, Access access) {
+  const int mode = access == Access::write ? SQLITE_OPEN_READWRITE : SQLITE_OPEN_READONLY;
   sqlite3* opened = nullptr;
-  const int code = sqlite3_open_v2(file.c_str(), &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, nullptr);
+  const int code = sqlite3_open_v2(file.c_str(), &opened, mode | SQLITE_OPEN_NOMUTEX, nullptr);
   connection_.reset(opened);
   require(code);
   sqlite3_busy_timeout(opened, busy_timeout_ms);
-  sqlite3_wal_hook(opened, note_log_pages, &log_pages_);
-  require(sqlite3_exec(opened,
-                       "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
-                       "CREATE TABLE IF NOT EXISTS rows (key BLOB PRIMARY KEY, value BLOB, checksum) WITHOUT ROWID",
-                       nullptr, nullptr, nullptr));
+  if (access == Access::write) {
+    sqlite3_wal_hook(opened, note_log_pages, &log_pages_);
+    require(sqlite3_exec(opened,
+                         "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
+                         "CREATE TABLE IF NOT EXISTS rows (key BLOB PRIMARY KEY, value BLOB, checksum) WITHOUT ROWID",
+                         nullptr, nullptr, nullptr));
+  }
   put_ = prepare("REPLACE INTO rows (key, value, checksum) VALUES (?, ?, ?)");
   erase_ = prepare("DELETE FROM rows WHERE key = ?");
   scan_ = prepare("SELECT key, value, checksum FROM rows WHERE key >= ? AND key < ? ORDER BY key");
@@ -72,6 +75,16 @@ void Database::verify() {
   if (sqlite3_db_readonly(connection_.get(), "main") != 0) {
     throw Damaged("its header forbids writing");
   }
+  verify_content();
+}
+
+void Database::copy_to(const std::filesystem::path& file) {
+  const Statement copy = prepare("VACUUM INTO ?");
+  sqlite3_bind_text(copy.get(), 1, file.c_str(), -1, SQLITE_STATIC);
+  require(sqlite3_step(copy.get()));
+}
+
+void Database::verify_content() {
   const Statement structure = prepare("PRAGMA quick_check(1)");
   require(sqlite3_step(structure.get()));
   if (const auto verdict = column(structure.get(), 0); verdict != "ok") {

@@ -24,10 +24,15 @@ class Damaged : public std::runtime_error {
 /// every row carries a checksum. Any call may throw Damaged.
 class Database {
  public:
-  explicit Database(const std::filesystem::path& file);
+  enum class Access { read, write };
 
-  /// Reads every page and every row.
+  explicit Database(const std::filesystem::path& file, Access access = Access::write);
+
+  /// Reads every page and every row. The first also requires that the file can be written.
   void verify();
+  void verify_content();
+  /// Writes a new file with the rows as of one moment, whatever other connections write meanwhile.
+  void copy_to(const std::filesystem::path& file);
   /// False if the disk refused. Nothing has changed then.
   [[nodiscard]] bool commit(std::span<const Disk::Write> writes);
   /// Empties the write-ahead log if it is long. SQLite would do so inside a commit that someone waits for.

@@ -35,16 +35,22 @@ void require(bool succeeded, const fs::path& path) {
   }
 }
 
-/// A file that names no version is new or damaged. The rows and blobs have checks of their own.
-void settle_format(const fs::path& path) {
+/// False for a file that names no version, being new or damaged. The rows and blobs have checks of their own.
+bool has_format(const fs::path& path) {
   const std::string text = File(path, O_RDONLY).read().value_or("").substr(0, 100);
   std::smatch match;
-  if (!std::regex_search(text, match, std::regex("^tieline-store ([0-9]+)"))) {
+  const bool named = std::regex_search(text, match, std::regex("^tieline-store ([0-9]+)"));
+  if (named && match.str(1) != format_version) {
+    throw InputError(
+        fmt::format("it has storage format {}, and this program reads format {}", match.str(1), format_version));
+  }
+  return named;
+}
+
+void settle_format(const fs::path& path) {
+  if (!has_format(path)) {
     const File file(path, O_WRONLY | O_CREAT | O_TRUNC);
     require(file.write(fmt::format("tieline-store {}\n", format_version)) && file.sync(), path);
-  } else if (match.str(1) != format_version) {
-    throw std::runtime_error(
-        fmt::format("it has storage format {}, and this program reads format {}", match.str(1), format_version));
   }
 }
 
@@ -202,6 +208,17 @@ std::unique_ptr<Disk> open_disk(const fs::path& folder, std::function<void(Task)
   } catch (const std::runtime_error& error) {
     throw InputError(fmt::format("cannot use the data folder {}: {}", folder.string(), error.what()));
   }
+}
+
+std::unique_ptr<Database> read_rows(const fs::path& folder) {
+  try {
+    if (!has_format(folder / "format")) {
+      throw InputError("it is missing or unreadable, or no replica has used it");
+    }
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("cannot read the data folder {}: {}", folder.string(), error.what()));
+  }
+  return std::make_unique<Database>(folder / "rows.db", Database::Access::read);
 }
 
 }  // namespace tieline::store

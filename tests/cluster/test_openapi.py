@@ -44,6 +44,7 @@ def test_every_answer_fits_the_document(program, study, tmp_path):
         check("get", "/v1/snapshots/{id}", 1, "wait=60")
         check("get", "/v1/solutions/{id}", 1, status=404)
         check("get", "/v1/solutions/{id}/area", "latest")
+        check("get", "/v1/solutions/{id}/case")
         islanding = next(outage for outage in outages if outage["islanding"])
         check("get", "/v1/solutions/{id}/area", query=f"contingency={islanding['key']}")
         check("post", "/v1/approvals", body=(tmp_path / "federation.toml").read_bytes())

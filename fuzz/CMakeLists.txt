@@ -1,0 +1,19 @@
+# A project of its own, because libFuzzer needs Clang and only the parsers need instrumenting. `make fuzz` runs it.
+cmake_minimum_required(VERSION 3.25)
+project(tieline_fuzz LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+find_package(absl REQUIRED)
+find_package(CURL REQUIRED)
+find_package(spdlog REQUIRED)
+
+add_executable(fuzz parsers.cpp ../src/base/check.cpp ../src/base/federation.cpp ../src/api/http.cpp
+               ../src/api/json_writer.cpp ../src/api/names.cpp)
+foreach(name csv fields matlab matpower_reader matpower_writer numbering outages review snapshot text)
+  target_sources(fuzz PRIVATE ../src/grid/${name}.cpp)
+endforeach()
+target_include_directories(fuzz PRIVATE ../src ../build)
+target_compile_options(fuzz PRIVATE -O1 -g1 -fsanitize=fuzzer,address,undefined -fno-sanitize-recover=all)
+target_compile_definitions(fuzz PRIVATE _GLIBCXX_ASSERTIONS)
+target_link_options(fuzz PRIVATE -fsanitize=fuzzer,address,undefined)
+target_link_libraries(fuzz PRIVATE absl::strings absl::time CURL::libcurl spdlog::spdlog)

@@ -1,0 +1,47 @@
+# Example alerts for one center's replicas, scraped as the job "tieline", with a snapshot every 30 s.
+groups:
+  - name: tieline
+    rules:
+      - alert: TielineNothingPublished
+        expr: max(increase(tieline_snapshots_published_total[2m])) == 0
+        labels: {severity: critical}
+        annotations: {summary: "No solution for two minutes. `tieline status` says why, and whom to call."}
+      - alert: TielineNoMajority
+        expr: (sum(tieline_ready) or vector(0)) <= count(up{job="tieline"}) / 2
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Too few of this center's replicas serve, so no center can publish."}
+      - alert: TielineSnapshotRefused
+        expr: max(increase(tieline_snapshots_incomplete_total[5m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A snapshot was not published. `tieline status` says why."}
+      - alert: TielineReplicaNotServing
+        expr: up{job="tieline"} == 0 or tieline_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is down, or has not caught up."}
+      - alert: TielineReplicaLagging
+        expr: scalar(max(tieline_ledger_position)) - (tieline_ledger_position > 0) > 2
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is {{ $value }} records behind in the ledger."}
+      - alert: TielineSlow
+        expr: >-
+          histogram_quantile(0.9, sum by (le, phase) (rate(tieline_snapshot_phase_seconds_bucket[15m]))) > 10
+        labels: {severity: warning}
+        annotations: {summary: "The phase {{ $labels.phase }} often ends over 10 s into a snapshot."}
+      - alert: TielineDiskFilling
+        expr: >-
+          tieline_disk_free_bytes / tieline_disk_size_bytes < 0.1
+          or predict_linear(tieline_disk_free_bytes[6h], 86400) < 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} is 90% full, or will be full within a day."}
+      - alert: TielineCertificateExpiring
+        expr: tieline_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} ends within 30 days. Run `tieline renew`."}
+      - alert: TielinePeerRefused
+        expr: increase(tieline_refused_peers_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} refused a peer's certificate or version. Its log says which."}

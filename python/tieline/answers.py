@@ -1,0 +1,106 @@
+"""The API's answers as typed values. A table has its columns even when it has no rows."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Any, Literal
+
+import pandas as pd
+
+COLUMNS = {
+    "areas": "center model_version measured_at partial",
+    "tie_flows": "id from_center to_center p_from_mw q_from_mvar p_to_mw q_to_mvar mismatch_pu from_closed to_closed "
+    "energised base_limit_mva outage_limit_mva",
+    "outages": "key center status reason islanding max_tie_mismatch_pu overloaded_ties",
+    "buses": "bus vm_pu va_deg",
+    "generators": "element p_mw q_mvar",
+    "branches": "element p_from_mw q_from_mvar p_to_mw q_to_mvar",
+    "ties": "id p_mw q_mvar",
+    "violations": "contingency center kind element value base_value limit",
+    "losses": "contingency center lost_load_mw dark_buses",
+    "no_solution": "contingency center reason",
+}
+
+
+def table(kind: str, rows: list[Any]) -> pd.DataFrame:
+    return pd.DataFrame(rows, columns=COLUMNS[kind].split())
+
+
+def own_keys(area: Any) -> dict[str, str]:
+    """The keys of this center's outages, by name."""
+    return {outage["id"]: outage["key"] for outage in area["contingencies"]}
+
+
+@dataclass(frozen=True)
+class Outcome:
+    snapshot: int
+    state: Literal["pending", "published", "incomplete"]
+    reason: str | None
+    missing_areas: tuple[str, ...]
+    disputed_ties: tuple[int, ...]
+    event_id: int | None = None
+    """Set on an event. `Client.events(after=event_id)` resumes from it."""
+
+    @property
+    def published(self) -> bool:
+        return self.state == "published"
+
+    @classmethod
+    def of(cls, answer: Any, event_id: int | None = None) -> Outcome:
+        missing, disputed = tuple(answer["missing_areas"]), tuple(answer["disputed_ties"])
+        return cls(answer["snapshot"], answer["state"], answer["reason"], missing, disputed, event_id)
+
+
+@dataclass(frozen=True, eq=False)
+class Solution:
+    """The public part, which is the same at every center."""
+
+    snapshot: int
+    digest: str
+    measured_at: datetime
+    age_s: float
+    contingency_counts: dict[str, int]
+    areas: pd.DataFrame
+    ties: pd.DataFrame
+
+    @classmethod
+    def of(cls, answer: Any) -> Solution:
+        solution = answer["solution"]
+        return cls(
+            snapshot=solution["snapshot"],
+            digest=solution["digest"],
+            measured_at=datetime.fromisoformat(solution["measured_at"]),
+            age_s=answer["age_s"],
+            contingency_counts=solution["contingencies"],
+            areas=table("areas", solution["areas"]),
+            ties=table("tie_flows", solution["ties"]).set_index("id"),
+        )
+
+
+@dataclass(frozen=True, eq=False)
+class Area:
+    """This center's part. In the last three tables, `name` is that of an outage of its own."""
+
+    snapshot: int
+    age_s: float
+    lost_load_mw: float
+    buses: pd.DataFrame
+    generators: pd.DataFrame
+    branches: pd.DataFrame
+    ties: pd.DataFrame
+    violations: pd.DataFrame
+    losses: pd.DataFrame
+    no_solution: pd.DataFrame
+
+    @classmethod
+    def of(cls, answer: Any) -> Area:
+        names = {key: name for name, key in own_keys(answer).items()}
+        tables = {}
+        for kind in ("buses", "generators", "branches", "ties"):
+            state = table(kind, answer[kind])
+            tables[kind] = state.set_index(state.columns[0]).astype(float)
+        for kind in ("violations", "losses", "no_solution"):
+            tables[kind] = table(kind, answer[kind])
+            tables[kind].insert(1, "name", tables[kind]["contingency"].map(names.get))
+        return cls(answer["snapshot"], answer["age_s"], answer["lost_load_mw"], **tables)

@@ -1,0 +1,136 @@
+from __future__ import annotations
+
+import json
+import time
+import tomllib
+from collections.abc import Iterator, Sequence
+from datetime import datetime
+from os import PathLike
+from pathlib import Path
+from typing import Any, Literal, Self
+
+import pandas as pd
+
+from tieline.answers import Area, Outcome, Solution, own_keys, table
+from tieline.replicas import Refused, Replicas, is_loopback
+
+File = str | PathLike[str]
+SolutionId = int | Literal["latest"]
+
+SNAPSHOT_COLUMNS = ["table", "element", "field", "value"]
+MODEL_SILENCE_S = 60
+
+
+def _snapshot_text(readings: pd.DataFrame) -> bytes:
+    named = readings.rename(columns=lambda column: str(column).strip().lower())
+    if missing := [column for column in SNAPSHOT_COLUMNS if column not in named]:
+        raise ValueError(f"the DataFrame lacks the columns {', '.join(missing)}")
+    rows = named.loc[named["table"].astype(str).str.lower() != "end", SNAPSHOT_COLUMNS]
+    # The end marker's empty cell makes pandas read a file's elements as floats. A fraction is refused here.
+    rows = rows.assign(element=pd.to_numeric(rows["element"]).astype("Int64"))
+    return f"{rows.to_csv(index=False)}end,,,\n".encode()
+
+
+class Client:
+    """One center, through any of its replicas. Use one per thread.
+
+    A call moves to another replica when one is down, silent or catching up. It raises `Unavailable` after
+    `patience_s`, and `Refused` when the center says no.
+    """
+
+    def __init__(
+        self, urls: str | Sequence[str], token: str, *, authority: File | None = None, patience_s: float = 30
+    ) -> None:
+        """`authority` is the center's `authority.pem`, for HTTPS."""
+        self._replicas = Replicas([urls] if isinstance(urls, str) else urls, token, authority, patience_s)
+
+    @classmethod
+    def from_folder(
+        cls, center: File, role: Literal["read", "submit", "admin"] = "submit", *, patience_s: float = 30
+    ) -> Self:
+        """Takes the addresses, token and authority from a center's folder, `FED/centers/NAME`."""
+        folder = Path(center)
+        settings = [tomllib.loads(file.read_text()) for file in sorted(folder.glob("replica-*.toml"))]
+        if not settings:
+            raise ValueError(f"{folder} is not a center's folder: it has no replica-I.toml")
+        addresses = [each["http"] for each in settings]
+        urls = [f"{'http' if is_loopback(f'http://{address}') else 'https'}://{address}" for address in addresses]
+        token = (folder / settings[0]["tokens"][role]).read_text()
+        return cls(urls, token, authority=folder / "keys/authority.pem", patience_s=patience_s)
+
+    def close(self) -> None:
+        self._replicas.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def status(self) -> dict[str, Any]:
+        return dict(self._replicas.get("/v1/status"))
+
+    def register_model(self, case: File, contingencies: File | None = None) -> str:
+        """Gives the model's version. Needs the admin token. Without a list, every single outage is studied."""
+        files = {"case": Path(case)} | ({"contingencies": Path(contingencies)} if contingencies else {})
+        body = {name: file.read_text(encoding="utf-8-sig") for name, file in files.items()}
+        body |= {f"{name}_name": file.name for name, file in files.items()}
+        answer = self._replicas.open("POST", "/v1/models", body=json.dumps(body).encode(), silence_s=MODEL_SILENCE_S)
+        return str(answer.json()["model_version"])
+
+    def submit(
+        self,
+        snapshot: int,
+        readings: File | pd.DataFrame,
+        *,
+        measured_at: datetime,
+        model_version: str | None = None,
+        partial: bool = False,
+    ) -> None:
+        """Returns once a majority of the center's replicas has saved it. The same call again is harmless.
+
+        `readings` is a snapshot file, or a DataFrame with its columns: table, element, field and value.
+        """
+        if measured_at.utcoffset() is None:
+            raise ValueError("measured_at needs a time zone")
+        body = _snapshot_text(readings) if isinstance(readings, pd.DataFrame) else Path(readings).read_bytes()
+        parameters = {"measured_at": measured_at.isoformat(), "model_version": model_version}
+        parameters["partial"] = "true" if partial else None
+        self._replicas.open("PUT", f"/v1/snapshots/{snapshot:d}", parameters, body=body)
+
+    def wait(self, snapshot: int, timeout_s: float = 60) -> Outcome:
+        """The outcome, published or incomplete. Raises TimeoutError if there is none in time."""
+        deadline = time.monotonic() + timeout_s
+        while True:
+            try:
+                # Short waits, so that a paused replica is soon left for another.
+                outcome = Outcome.of(self._replicas.get(f"/v1/snapshots/{snapshot:d}", wait=min(1, timeout_s)))
+                if outcome.state != "pending":
+                    return outcome
+                cause = f"it waits for {', '.join(outcome.missing_areas) or 'the solve'}"
+            except Refused as refusal:
+                if refusal.error != "not_found":
+                    raise
+                cause = str(refusal)
+            if time.monotonic() >= deadline:
+                raise TimeoutError(f"snapshot {snapshot} has no outcome after {timeout_s} s: {cause}")
+
+    def events(self, after: int | None = None) -> Iterator[Outcome]:
+        """Every outcome from this call on, or after the event `after`; 0 gives all. None is skipped or repeated."""
+        start = self.status()["position"] if after is None else after
+        return (Outcome.of(json.loads(data), event_id) for event_id, data in self._replicas.events(start))
+
+    def solution(self, snapshot: SolutionId = "latest") -> Solution:
+        return Solution.of(self._replicas.get(f"/v1/solutions/{snapshot}"))
+
+    def contingencies(self, snapshot: SolutionId = "latest") -> pd.DataFrame:
+        """Every center's outages, by key."""
+        answer = self._replicas.get(f"/v1/solutions/{snapshot}/contingencies")
+        return table("outages", answer["contingencies"]).set_index("key")
+
+    def area(self, snapshot: SolutionId = "latest", contingency: str | None = None) -> Area:
+        """This center's base case, or its state after an outage: one of its own by name, or any by key."""
+        if contingency is not None:
+            outline = self._replicas.get(f"/v1/solutions/{snapshot}/area", lists="contingencies")
+            snapshot, contingency = outline["snapshot"], own_keys(outline).get(contingency, contingency)
+        return Area.of(self._replicas.get(f"/v1/solutions/{snapshot}/area", contingency=contingency))

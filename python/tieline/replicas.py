@@ -1,0 +1,147 @@
+"""HTTP calls to whichever of a center's replicas answers."""
+
+from __future__ import annotations
+
+import ipaddress
+import ssl
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from os import PathLike
+from typing import Any
+
+import httpx
+
+TRANSIENT = (503, 507)
+PAUSE_S = 0.2
+LONGEST_SILENCE_S = 15
+"""A replica sends a heartbeat every 5 s, so a stream this quiet comes from a paused or unreachable one."""
+
+
+class TielineError(Exception):
+    pass
+
+
+class Refused(TielineError):
+    """The center answered, and the same call would fail again."""
+
+    def __init__(self, status: int, error: str, message: str) -> None:
+        super().__init__(message)
+        self.status = status
+        self.error = error
+
+
+class Unavailable(TielineError):
+    """No replica served in time. A submission may or may not have been saved, and can be sent again."""
+
+
+def is_loopback(url: str) -> bool:
+    host = httpx.URL(url).host
+    try:
+        return host == "localhost" or ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return False
+
+
+def _checked(url: str) -> str:
+    if not url.startswith("https://") and not (url.startswith("http://") and is_loopback(url)):
+        raise ValueError(f"{url} must start with https://, since the token would travel in the clear")
+    return url.rstrip("/")
+
+
+def _refusal(response: httpx.Response) -> Refused:
+    try:
+        answer = response.json()
+        return Refused(response.status_code, answer["error"], answer["message"])
+    except (ValueError, KeyError, TypeError):
+        return Refused(response.status_code, "unknown", f"{response.url} gave HTTP status {response.status_code}")
+
+
+class Replicas:
+    def __init__(
+        self, urls: Sequence[str], token: str, authority: str | PathLike[str] | None, patience_s: float
+    ) -> None:
+        if not urls:
+            raise ValueError("a center has at least one replica")
+        self._urls = [_checked(url) for url in urls]
+        self._patience_s = patience_s
+        # A proxy from the environment would see the token and the model.
+        self._http = httpx.Client(
+            headers={"Authorization": f"Bearer {token.strip()}"},
+            verify=ssl.create_default_context(cafile=authority),
+            trust_env=False,
+        )
+
+    def close(self) -> None:
+        self._http.close()
+
+    def open(
+        self,
+        method: str,
+        path: str,
+        parameters: Mapping[str, str | float | None] | None = None,
+        *,
+        body: bytes | None = None,
+        headers: Mapping[str, str] | None = None,
+        silence_s: float = 5,
+        stream: bool = False,
+    ) -> httpx.Response:
+        """Tries every replica at least once, starting with the last that answered, until the patience runs out."""
+        given = {name: value for name, value in (parameters or {}).items() if value is not None}
+        timeout = httpx.Timeout(silence_s, connect=3)
+        deadline = time.monotonic() + self._patience_s
+        while True:
+            causes = []
+            for url in list(self._urls):
+                request = self._http.build_request(
+                    method, url + path, params=given, content=body, headers=headers, timeout=timeout
+                )
+                try:
+                    response = self._http.send(request, stream=stream)
+                    if response.is_success:
+                        return response
+                    response.read()
+                    if response.status_code not in TRANSIENT:
+                        raise _refusal(response)
+                    causes.append(f"{url}: {_refusal(response)}")
+                except httpx.TransportError as error:
+                    causes.append(f"{url}: {error}")
+                self._demote(url)
+            if time.monotonic() >= deadline:
+                raise Unavailable("; ".join(causes))
+            time.sleep(PAUSE_S)
+
+    def get(self, path: str, **parameters: str | float | None) -> Any:
+        return self.open("GET", path, parameters).json()
+
+    def events(self, after: int) -> Iterator[tuple[int, str]]:
+        """The ID and data of each event after `after`, resumed at another replica whenever a stream ends."""
+        while True:
+            headers = {"Last-Event-ID": str(after)}
+            response = self.open("GET", "/v1/events", headers=headers, silence_s=LONGEST_SILENCE_S, stream=True)
+            serving = self._urls[0]
+            try:
+                for event in _whole_events(response):
+                    after = int(event["id"])
+                    yield after, event["data"]
+            except httpx.TransportError:
+                pass
+            finally:
+                response.close()
+            self._demote(serving)
+            time.sleep(PAUSE_S)
+
+    def _demote(self, url: str) -> None:
+        self._urls = sorted(self._urls, key=lambda each: each == url)
+
+
+def _whole_events(response: httpx.Response) -> Iterator[dict[str, str]]:
+    """An event counts only once its blank line has come, so one that is cut off is asked for again."""
+    fields: dict[str, str] = {}
+    for line in response.iter_lines():
+        if line.strip():
+            name, _, value = line.partition(":")
+            fields[name] = value.strip()
+        else:
+            if "data" in fields:
+                yield fields
+            fields = {}

@@ -1,0 +1,52 @@
+#include "store/backup.hpp"
+
+#include <fmt/format.h>
+
+#include "cli/commands.hpp"
+#include "node/config.hpp"
+
+namespace tieline::cli {
+namespace {
+
+struct BackupOptions {
+  std::string config;
+  std::string folder;
+};
+
+/// The center's key tells apart federations whose centers have the same names.
+std::string owner_of(const node::NodeConfig& config) {
+  return fmt::format("{} (center key {:.8})", config.federation.name_of(config.self),
+                     Digest::keyed(config.center_key, "backup").hex());
+}
+
+void report(const store::Copied& copied, const std::filesystem::path& to) {
+  for (const std::filesystem::path& file : copied.left_out) {
+    fmt::print(stderr, "Left out {}: it is damaged, or was being written\n", file.string());
+  }
+  fmt::print("Copied the records and {} blobs to {}\n", copied.blobs, to.string());
+}
+
+CLI::App& declare(CLI::App& command, BackupOptions& options, const std::string& folder_help) {
+  command.add_option("--config", options.config, "The replica's settings, replica-I.toml")->required();
+  command.add_option("backup", options.folder, folder_help)->required();
+  return command;
+}
+
+}  // namespace
+
+void add_backup(CLI::App& app) {
+  auto options = std::make_shared<BackupOptions>();
+  declare(*app.add_subcommand("backup", "Copy a replica's data, also while it runs"), *options, "A new folder")
+      .callback([options] {
+        const node::NodeConfig config = node::read_node_config(options->config);
+        report(store::back_up(config.data_dir, options->folder, owner_of(config)), options->folder);
+      });
+  declare(*app.add_subcommand("restore", "Fill a replica's empty data folder from its backup"), *options,
+          "A folder that backup made")
+      .callback([options] {
+        const node::NodeConfig config = node::read_node_config(options->config);
+        report(store::restore(options->folder, config.data_dir, owner_of(config)), config.data_dir);
+      });
+}
+
+}  // namespace tieline::cli

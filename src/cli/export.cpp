@@ -1,0 +1,111 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/check.hpp"
+#include "base/files.hpp"
+#include "cli/commands.hpp"
+#include "cli/contact.hpp"
+#include "cli/outage_names.hpp"
+#include "cli/wording.hpp"
+#include "grid/csv.hpp"
+
+namespace tieline::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct ExportOptions {
+  Whereabouts where;
+  std::uint64_t snapshot = 0;
+  std::string contingency;
+  std::string csv_folder;
+  std::string case_file;
+};
+
+using Columns = std::vector<std::string>;
+
+const std::map<std::string, Columns>& tables() {
+  static const std::map<std::string, Columns> all = {
+      {"buses", {"bus", "vm_pu", "va_deg"}},
+      {"generators", {"element", "p_mw", "q_mvar"}},
+      {"branches", {"element", "p_from_mw", "q_from_mvar", "p_to_mw", "q_to_mvar"}},
+      {"ties", {"id", "p_mw", "q_mvar"}},
+      {"violations", {"contingency", "name", "center", "kind", "element", "value", "base_value", "limit"}},
+      {"losses", {"contingency", "name", "center", "lost_load_mw", "dark_buses"}},
+      {"no_solution", {"contingency", "name", "center", "reason"}}};
+  return all;
+}
+
+/// A spreadsheet runs text that starts like a formula, and makes a number or a date of some that starts with a digit,
+/// such as the key 12345678901234e5. An apostrophe before it keeps it text.
+std::string cell(const Json& value) {
+  if (!value.is_string()) {
+    return value.is_null() ? "" : value.dump();
+  }
+  const auto& text = value.get_ref<const std::string&>();
+  const bool plain = text.find_first_of("=+-@\t\r\n .'0123456789") != 0;
+  // Some spreadsheets also split at semicolons and tabs, which would let a formula start within the text.
+  const std::string marked = plain ? text : '\'' + text;
+  const std::string written = grid::csv_cell(marked);
+  return written == marked && marked.find_first_of(";\t") != std::string::npos ? '"' + marked + '"' : written;
+}
+
+void write_tables(Json area, const fs::path& folder) {
+  const Names names = names_in(area);
+  if (fs::create_directories(folder)) {
+    fs::permissions(folder, fs::perms::owner_all);
+  }
+  for (const auto& [table, columns] : tables()) {
+    // Without a byte-order mark, Excel reads names in the system's own encoding.
+    std::string text = fmt::format("\xEF\xBB\xBF{}\r\n", fmt::join(columns, ","));
+    for (Json& row : area.at(table)) {
+      if (row.contains("contingency")) {
+        const auto own = names.find(text_of(row.at("contingency")));
+        row["name"] = own == names.end() ? Json() : Json(own->second);
+      }
+      for (const std::string& column : columns) {
+        text.append(cell(row.at(column))).append(&column == &columns.back() ? "\r\n" : ",");
+      }
+    }
+    write_file(folder / (table + ".csv"), text, FileMode::owner_only);
+  }
+}
+
+void export_solution(const ExportOptions& options) {
+  const node::Role role = options.case_file.empty() ? node::Role::read : node::Role::admin;
+  Contact contact = options.where.contact(role, Whereabouts::Default::only_center);
+  const std::string wanted = options.snapshot == 0 ? "latest" : std::to_string(options.snapshot);
+  const Json outline =
+      expect(contact.get("/v1/solutions/" + wanted + "/area?lists=contingencies", Client::usual_timeout));
+  const std::string id = text_of(outline.at("snapshot"));
+  const std::string query =
+      options.contingency.empty() ? "" : "?contingency=" + key_of(options.contingency, names_in(outline));
+  const auto get = [&](std::string_view part) {
+    return expect(contact.get(fmt::format("/v1/solutions/{}/{}{}", id, part, query), Client::usual_timeout));
+  };
+  if (options.case_file.empty()) {
+    write_tables(get("area"), options.csv_folder);
+  } else {
+    write_file(options.case_file, get("case").at("case").get<std::string>(), FileMode::owner_only);
+  }
+  fmt::print("Wrote {}'s part of solution {} to {}{}\n", text_of(outline.at("center")), id, options.csv_folder,
+             options.case_file);
+}
+
+}  // namespace
+
+void add_export(CLI::App& app) {
+  auto options = std::make_shared<ExportOptions>();
+  CLI::App& command = *app.add_subcommand("export", "Write a center's part of a solution as CSV or a MATPOWER case");
+  options->where.declare(command);
+  command.add_option("id", options->snapshot, "The solution. Default: the latest")->check(positive_id());
+  command.add_option("--contingency", options->contingency, "The state after this outage: an own name, or any key");
+  CLI::App& format = *command.add_option_group("Format")->require_option(1);
+  format.add_option("--csv", options->csv_folder, "A folder, for one file per table");
+  format.add_option("--matpower", options->case_file,
+                    "A case file, with the ties as injections. Needs the admin token");
+  command.callback([options] { export_solution(*options); });
+}
+
+}  // namespace tieline::cli

@@ -1,0 +1,45 @@
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include "cli/commands.hpp"
+#include "cli/contact.hpp"
+#include "node/audit.hpp"
+
+namespace tieline::cli {
+namespace {
+
+struct VerifyOptions {
+  std::string config;
+  std::string data;
+  std::uint64_t snapshot = 0;
+  node::AuditRequest request{.outages = 100};
+};
+
+void verify(VerifyOptions options) {
+  node::NodeConfig config = node::read_node_config(options.config);
+  if (!options.data.empty()) {
+    config.data_dir = options.data;
+  }
+  if (options.snapshot != 0) {
+    options.request.snapshot = SnapshotId{options.snapshot};
+  }
+  node::audit_solution(config, options.request, [](const std::string& finding) { fmt::print("{}.\n", finding); });
+}
+
+}  // namespace
+
+void add_verify(CLI::App& app) {
+  auto options = std::make_shared<VerifyOptions>();
+  CLI::App& command =
+      *app.add_subcommand("verify", "Check a stored solution offline: the ledger, the inputs and the AC equations");
+  command.add_option("--config", options->config, "The replica's settings, replica-I.toml")->required();
+  command.add_option("id", options->snapshot, "The solution. Default: the latest")->check(positive_id());
+  command.add_option("--data", options->data, "A backup, or another data folder than the settings name");
+  command.add_option("--digest", options->request.digest, "The solution's digest, as another center shows it")
+      ->transform([](const std::string& text) { return absl::AsciiStrToLower(text); });
+  command.add_option("--outages", options->request.outages, "Outages to check, spread over the list; 0 for all")
+      ->capture_default_str();
+  command.callback([options] { verify(*options); });
+}
+
+}  // namespace tieline::cli

@@ -1,0 +1,180 @@
+#include "node/audit.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <stdexcept>
+#include <unordered_map>
+
+#include "base/check.hpp"
+#include "base/files.hpp"
+#include "grid/encoding.hpp"
+#include "ledger/log.hpp"
+#include "ledger/rows.hpp"
+#include "node/audit_equations.hpp"
+#include "proto/stored.pb.h"
+#include "round/library.hpp"
+#include "solver/solved_case.hpp"
+#include "store/blob_files.hpp"
+#include "store/database.hpp"
+#include "store/file_disk.hpp"
+
+namespace tieline::node {
+namespace {
+
+void require(bool holds, const std::string& complaint) {
+  if (!holds) {
+    throw std::runtime_error(complaint);
+  }
+}
+
+class Audit {
+ public:
+  Audit(const NodeConfig& config, const AuditRequest& request, const std::function<void(const std::string&)>& passed)
+      : config_(config), request_(request), passed_(passed) {}
+
+  void run() {
+    follow_chain();
+    read_inputs();
+    check_base();
+    check_outages();
+  }
+
+ private:
+  void follow_chain() {
+    const std::unique_ptr<store::Database> rows = store::read_rows(config_.data_dir);
+    const auto read = [&](std::string_view key, google::protobuf::MessageLite& message) {
+      const std::vector<Disk::Row> found = rows->scan(key, std::string(key) + '\0', 1);
+      return !found.empty() && ledger::decode_row(found.front().second, message);
+    };
+    ledger::rows::Head head;
+    require(read(ledger::head_key, head), "the ledger's head is missing or damaged");
+    Digest chain;
+    std::optional<Digest> at_solution;
+    for (ledger::Slot slot = 1; slot <= head.position(); ++slot) {
+      ledger::rows::Entry entry;
+      require(read(ledger::entry_key(slot), entry), fmt::format("record {} of the ledger is missing or damaged", slot));
+      chain = ledger::extend_chain(chain, entry.record());
+      require(chain.bytes() == entry.chain(), fmt::format("the ledger's chain breaks at record {}", slot));
+      const peer::Published& published = entry.record().published();
+      if (entry.record().has_published() && (!request_.snapshot || raw(*request_.snapshot) == published.snapshot())) {
+        record_ = published;
+        at_solution = chain;
+      }
+    }
+    require(chain.bytes() == head.chain(), "the ledger's chain does not end at its head");
+    if (!at_solution) {
+      throw InputError(fmt::format("the ledger in {} has no such solution", config_.data_dir.string()));
+    }
+    require(
+        !request_.digest || *request_.digest == at_solution->hex(),
+        fmt::format("solution {} has the digest {} here, not the one given", record_.snapshot(), at_solution->hex()));
+    passed_(fmt::format("The ledger's chain holds over {} records; solution {} has the digest {}", head.position(),
+                        record_.snapshot(), at_solution->hex()));
+  }
+
+  [[nodiscard]] std::filesystem::path path_of(const std::string& digest) const {
+    return store::blob_path(config_.data_dir / "blobs", Digest::from_bytes(digest).value_or(Digest{}));
+  }
+
+  [[nodiscard]] Blob blob(const std::string& digest, std::string_view what) const {
+    const std::filesystem::path path = path_of(digest);
+    require(exists(path), fmt::format("the {} is not in this folder; it may have expired: {}", what, path.string()));
+    const std::optional<Blob> found = store::unpack_blob(read_file(path));
+    if (!found || found->digest.bytes() != digest) {
+      throw std::runtime_error(fmt::format("the {} does not match its digest: {}", what, path.string()));
+    }
+    return *found;
+  }
+
+  template <typename Message>
+  [[nodiscard]] Message parsed(const std::string& digest, std::string_view what) const {
+    Message message;
+    require(message.ParseFromString(*blob(digest, what).content), fmt::format("the {} cannot be read", what));
+    return message;
+  }
+
+  void read_inputs() {
+    const auto own = std::ranges::find(record_.areas(), raw(config_.self.center), &peer::SealedArea::center);
+    if (own == record_.areas().end()) {
+      throw InputError(fmt::format("this center had no part in solution {}", record_.snapshot()));
+    }
+    const auto submission = parsed<center::Submission>(own->submission(), "submission");
+    require(submission.snapshot() == record_.snapshot() && submission.model() == own->model() &&
+                submission.measured_at_us() == own->measured_at_us() && submission.partial() == own->partial(),
+            "the submission is not the one that the ledger describes");
+    seal_ = parsed<center::Seal>(own->seal(), "seal");
+    require(seal_.pin() == record_.pin() && seal_.assessment() == record_.assessment(),
+            "this center sealed another solution than the ledger names");
+    solver_ = round::prepare_model(config_.self.center, config_.center_key, config_.federation.settings.physics,
+                                   blob(own->model(), "model"));
+    require(solver_ != nullptr, "the model cannot be read");
+    readings_ = grid::decode_snapshot(submission.readings());
+    assessment_ = parsed<peer::Assessment>(record_.assessment(), "public part");
+    results_ = parsed<center::AreaResults>(seal_.results(), "area's result");
+    passed_("The model, submission, seal and results are those that the ledger names");
+  }
+
+  void check_base() const {
+    const solver::AreaReport report = solver::report_base(*solver_, readings_, results_);
+    const double balance_pu = audit_balance(solver::solved_case(*solver_, readings_, report, {}), report);
+    const double ties_pu = audit_ties(grid::with_snapshot(solver_->model().grid, readings_), report, assessment_);
+    passed_(fmt::format("The base case meets the AC equations: {} buses within {:.1e} pu, {} ties within {:.1e} pu",
+                        report.buses.size(), balance_pu, report.ties.size(), ties_pu));
+  }
+
+  [[nodiscard]] double check_outage(const peer::OutageResult& outage, const center::OutageState& state) const {
+    const solver::AreaReport report = solver::report_outage(*solver_, readings_, results_, outage, state);
+    try {
+      return audit_balance(solver::solved_case(*solver_, readings_, report, solver::OutageKey{outage.key()}), report);
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(fmt::format("after outage {:016x}, {}", outage.key(), error.what()));
+    }
+  }
+
+  void check_outages() const {
+    if (!exists(path_of(seal_.outage_states()))) {
+      passed_("NOT CHECKED: the states after outages, which are not in this folder; they may have expired");
+      return;
+    }
+    const auto stored = parsed<center::OutageStates>(seal_.outage_states(), "outages' detail");
+    std::unordered_map<std::uint64_t, const center::OutageState*> states;
+    for (const center::OutageState& state : stored.states()) {
+      states.emplace(state.key(), &state);
+    }
+    std::vector<const peer::OutageResult*> solved;
+    for (const peer::OutageResult& outage : assessment_.outages()) {
+      if (outage.no_solution() == peer::REASON_NONE) {
+        require(states.contains(outage.key()), fmt::format("outage {:016x} has no stored state", outage.key()));
+        solved.push_back(&outage);
+      }
+    }
+    const std::size_t count = request_.outages == 0 ? solved.size() : std::min(request_.outages, solved.size());
+    double worst_pu = 0;
+    for (std::size_t turn = 0; turn < count; ++turn) {
+      const peer::OutageResult& outage = *solved[turn * solved.size() / count];
+      worst_pu = std::max(worst_pu, check_outage(outage, *states.at(outage.key())));
+    }
+    passed_(fmt::format("The states after {} of {} solved outages meet them within {:.1e} pu", count, solved.size(),
+                        worst_pu));
+  }
+
+  const NodeConfig& config_;
+  const AuditRequest& request_;
+  const std::function<void(const std::string&)>& passed_;
+  peer::Published record_;
+  center::Seal seal_;
+  std::shared_ptr<const solver::AreaSolver> solver_;
+  grid::Snapshot readings_;
+  peer::Assessment assessment_;
+  center::AreaResults results_;
+};
+
+}  // namespace
+
+void audit_solution(const NodeConfig& config, const AuditRequest& request,
+                    const std::function<void(const std::string&)>& passed) {
+  Audit(config, request, passed).run();
+}
+
+}  // namespace tieline::node

@@ -1,0 +1,17 @@
+#pragma once
+
+// The AC equations, written apart from the solver's so that they can judge its results. Each function throws
+// std::runtime_error, naming what fails, and otherwise gives the largest error that it found, in pu.
+
+#include "proto/outcome.pb.h"
+#include "solver/report.hpp"
+
+namespace tieline::node {
+
+/// The power balance of every energised bus of a `solver::solved_case`.
+double audit_balance(const grid::Grid& solved, const solver::AreaReport& report);
+
+/// The published flows at both ends of this area's ties follow from its own state.
+double audit_ties(const grid::Grid& area, const solver::AreaReport& report, const peer::Assessment& assessment);
+
+}  // namespace tieline::node

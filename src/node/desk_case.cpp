@@ -1,0 +1,22 @@
+#include "node/desk_case.hpp"
+
+#include <fmt/format.h>
+
+#include "grid/matpower.hpp"
+#include "solver/solved_case.hpp"
+
+namespace tieline::node {
+
+std::string standalone_case(const AreaRead& area, std::optional<solver::OutageKey> outage, std::string title) {
+  const grid::Grid& model = area.solver->model().grid;
+  std::size_t row = model.generators.size();
+  for (const grid::HalfTie& tie : model.ties) {
+    title += fmt::format("\nRow {} of mpc.gen is the power from tie {}.", ++row, raw(tie.id));
+  }
+  for (const grid::DcTerminal& terminal : model.dc_terminals) {
+    title += fmt::format("\nRow {} of mpc.gen is the power from DC line {}.", ++row, terminal.element);
+  }
+  return grid::write_matpower(solver::solved_case(*area.solver, *area.readings, *area.report, outage), title);
+}
+
+}  // namespace tieline::node

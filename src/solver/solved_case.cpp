@@ -1,0 +1,119 @@
+#include "solver/solved_case.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <tuple>
+
+#include "solver/area/disjoint_sets.hpp"
+
+namespace tieline::solver {
+namespace {
+
+using grid::BusType;
+
+constexpr double at_set_point_pu = 1e-6;
+
+void apply_outage(grid::Grid& area, const grid::Outage& outage) {
+  for (const std::int32_t branch : outage.branches) {
+    area.branches[branch].circuit.in_service = false;
+  }
+  for (const std::int32_t unit : outage.generators) {
+    area.generators[unit].in_service = false;
+  }
+}
+
+void take_state(grid::Grid& area, const AreaReport& report) {
+  const auto lit = [&](grid::BusIndex bus) { return report.buses[bus].energised; };
+  std::vector<bool> holding(area.buses.size());
+  for (std::size_t index = 0; index < area.generators.size(); ++index) {
+    grid::Generator& unit = area.generators[index];
+    unit.in_service = unit.in_service && lit(unit.bus);
+    unit.pg_mw = report.generators[index].power_mva.real();
+    unit.qg_mvar = report.generators[index].power_mva.imag();
+    if (unit.in_service && std::abs(report.buses[unit.bus].vm_pu - unit.vg_pu) < at_set_point_pu) {
+      holding[unit.bus] = true;
+    }
+  }
+  for (grid::BusIndex index = 0; index < std::ssize(area.buses); ++index) {
+    grid::Bus& bus = area.buses[index];
+    bus.type = !lit(index) ? BusType::isolated : holding[index] ? bus.type : BusType::pq;
+    bus.vm_pu = lit(index) ? report.buses[index].vm_pu : 1;
+    bus.va_deg = report.buses[index].va_deg;
+  }
+  for (grid::Branch& branch : area.branches) {
+    branch.circuit.in_service = branch.circuit.in_service && lit(branch.from) && lit(branch.to);
+  }
+}
+
+void add_injections(grid::Grid& area, const AreaReport& report) {
+  const auto inject = [&](grid::BusIndex bus, std::complex<double> mva) {
+    area.generators.push_back({.element = area.generators.empty() ? 1 : area.generators.back().element + 1,
+                               .bus = bus,
+                               .pg_mw = mva.real(),
+                               .qg_mvar = mva.imag(),
+                               .qmax_mvar = mva.imag(),
+                               .qmin_mvar = mva.imag(),
+                               .vg_pu = area.buses[bus].vm_pu,
+                               .in_service = report.buses[bus].energised,
+                               .pmax_mw = mva.real(),
+                               .pmin_mw = mva.real()});
+  };
+  for (std::size_t index = 0; index < area.ties.size(); ++index) {
+    inject(area.ties[index].bus, -report.ties[index].power_mva);
+  }
+  for (const grid::DcTerminal& terminal : area.dc_terminals) {
+    inject(terminal.bus, terminal.in_service ? std::complex(terminal.p_mw, terminal.q_mvar) : 0);
+  }
+  area.ties.clear();
+  area.dc_terminals.clear();
+}
+
+/// An energised island has a unit or a tie, and so a generator.
+void choose_references(grid::Grid& area) {
+  DisjointSets islands(static_cast<int>(area.buses.size()));
+  for (const grid::Branch& branch : area.branches) {
+    if (branch.circuit.in_service) {
+      islands.join(branch.from, branch.to);
+    }
+  }
+  const auto merit = [&](const grid::Generator* unit) {
+    return std::tuple(area.buses[unit->bus].type, std::abs(unit->pmax_mw));
+  };
+  std::map<int, const grid::Generator*> best;
+  for (const grid::Generator& unit : area.generators) {
+    if (unit.in_service) {
+      const grid::Generator*& chosen = best.try_emplace(islands.find(unit.bus), &unit).first->second;
+      chosen = merit(&unit) > merit(chosen) ? &unit : chosen;
+    }
+  }
+  for (grid::Bus& bus : area.buses) {
+    bus.type = bus.type == BusType::reference ? BusType::pv : bus.type;
+  }
+  for (const auto& [island, unit] : best) {
+    area.buses[unit->bus].type = BusType::reference;
+  }
+  // Programs differ on which of a bus's units gives its set point.
+  for (grid::Generator& unit : area.generators) {
+    if (const grid::Bus& bus = area.buses[unit.bus]; unit.in_service && bus.type != BusType::pq) {
+      unit.vg_pu = bus.vm_pu;
+    }
+  }
+}
+
+}  // namespace
+
+grid::Grid solved_case(const AreaSolver& solver, const grid::Snapshot& snapshot, const AreaReport& report,
+                       std::optional<OutageKey> outage) {
+  grid::Grid area = grid::with_snapshot(solver.model().grid, snapshot);
+  const auto& keys = solver.keys();
+  if (const auto own = std::ranges::find(keys, outage); own != keys.end()) {
+    apply_outage(area, solver.model().outages[own - keys.begin()]);
+  }
+  take_state(area, report);
+  add_injections(area, report);
+  choose_references(area);
+  return area;
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,111 @@
+#include "store/backup.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <system_error>
+
+#include "base/check.hpp"
+#include "base/files.hpp"
+#include "store/blob_files.hpp"
+#include "store/database.hpp"
+#include "store/file.hpp"
+#include "store/file_disk.hpp"
+
+namespace tieline::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view owner_file = "backup-of";
+
+void require(bool succeeded, const fs::path& path) {
+  if (!succeeded) {
+    throw std::system_error(errno, std::generic_category(), path);
+  }
+}
+
+/// One call for the whole file system, since a sync for each of many small blobs takes minutes.
+void sync_everything(const fs::path& folder) {
+  const int descriptor = open(folder.c_str(), O_RDONLY | O_CLOEXEC);
+  const bool synced = descriptor >= 0 && syncfs(descriptor) == 0;
+  close(descriptor);
+  require(synced, folder);
+}
+
+Copied copy_blobs(const fs::path& from, const fs::path& to) {
+  Copied copied;
+  fs::create_directory(to);
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(from)) {
+    const fs::path target = to / entry.path().lexically_relative(from);
+    if (entry.is_directory()) {
+      fs::create_directory(target);
+      continue;
+    }
+    const std::string packed = File(entry.path(), O_RDONLY).read().value_or("");
+    if (const auto blob = unpack_blob(packed); blob && blob->digest.hex() == target.filename()) {
+      write_file(target, packed, FileMode::owner_only);
+      ++copied.blobs;
+    } else if (fs::exists(entry.path())) {
+      copied.left_out.push_back(entry.path());
+    }
+  }
+  return copied;
+}
+
+/// The rows go first, as of one moment, so each blob that they name is either copied or has been erased since.
+Copied copy_data(const fs::path& from, const fs::path& to) {
+  const std::unique_ptr<Database> rows = read_rows(from);
+  rows->copy_to(to / "rows.db");
+  fs::permissions(to / "rows.db", fs::perms::owner_read | fs::perms::owner_write);
+  Database(to / "rows.db", Database::Access::read).verify_content();
+  fs::copy_file(from / "format", to / "format");
+  return copy_blobs(from / "blobs", to / "blobs");
+}
+
+Copied copy_whole(const fs::path& from, const fs::path& destination, std::string_view owner) {
+  const fs::path to = (fs::absolute(destination) / "").lexically_normal().parent_path();
+  if (fs::exists(to) && !(fs::is_directory(to) && fs::is_empty(to))) {
+    throw InputError(fmt::format("{} is not empty, and nothing is ever overwritten: move it aside", to.string()));
+  }
+  if (!fs::weakly_canonical(to).lexically_relative(fs::weakly_canonical(from)).string().starts_with("..")) {
+    throw InputError(fmt::format("{} lies inside {}", to.string(), from.string()));
+  }
+  fs::create_directories(to.parent_path());
+  std::string draft = to.string() + ".unfinished-XXXXXX";
+  require(mkdtemp(draft.data()) != nullptr, draft);
+  try {
+    Copied copied = copy_data(from, draft);
+    if (!owner.empty()) {
+      write_file(fs::path(draft) / owner_file, owner, FileMode::owner_only);
+    }
+    sync_everything(draft);
+    fs::rename(draft, to);
+    require(sync_path(to.parent_path()), to);
+    return copied;
+  } catch (...) {
+    fs::remove_all(draft);
+    throw;
+  }
+}
+
+}  // namespace
+
+Copied back_up(const fs::path& data, const fs::path& backup, std::string_view owner) {
+  return copy_whole(data, backup, owner);
+}
+
+Copied restore(const fs::path& backup, const fs::path& data, std::string_view owner) {
+  if (!fs::exists(backup / owner_file)) {
+    throw InputError(fmt::format("{} is not a folder that `tieline backup` made", backup.string()));
+  }
+  if (const std::string stated = read_file(backup / owner_file); stated != owner) {
+    throw InputError(fmt::format("{} is a backup of {}, and this is {}", backup.string(), stated, owner));
+  }
+  return copy_whole(backup, data, "");
+}
+
+}  // namespace tieline::store

@@ -1,0 +1,160 @@
+"""A backup taken under load restores a replica, and `verify` tells a true copy from a doctored one."""
+
+import shutil
+import sqlite3
+import struct
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from hashlib import sha256
+from pathlib import Path
+
+import pytest
+import zstandard
+from steps import publish, told
+
+from harness.checker import Assessment
+from harness.federation import split
+
+FAILURE, BAD_INPUT = 1, 2
+
+
+@pytest.fixture(scope="module")
+def federation(program, study, tmp_path_factory):
+    with split(program, study, tmp_path_factory.mktemp("federation")).running() as started:
+        yield started
+
+
+@pytest.fixture(scope="module")
+def first(federation):
+    return publish(federation, 1, through=federation.one_per_center())
+
+
+def settings(federation, replica=0):
+    return "--config", federation.folder / f"centers/area-1/replica-{replica}.toml"
+
+
+@pytest.fixture
+def backup(program, federation, first, tmp_path):
+    program.succeed("backup", *settings(federation), tmp_path / "backup")
+    return tmp_path / "backup"
+
+
+def digest(content):
+    return sha256(content).digest()
+
+
+def blobs(folder):
+    return {path: zstandard.decompress(path.read_bytes()) for path in folder.glob("blobs/*/*")}
+
+
+def blob_holding(folder, part):
+    return next((path, content) for path, content in blobs(folder).items() if part in content)
+
+
+def forge_blob(folder, old, new):
+    """Stores a changed copy of the blob that holds `old`. Gives its digest before and after."""
+    _, content = blob_holding(folder, old)
+    forged = content.replace(old, new)
+    name = digest(forged).hex()
+    (folder / "blobs" / name[0] / name).write_bytes(zstandard.compress(forged))
+    return digest(content), digest(forged)
+
+
+def forge_ledger(folder, old, new, rechain):
+    """Changes the records, with right checksums. An entry is a checksum, the chain and the record."""
+    with closing(sqlite3.connect(folder / "rows.db")) as database, database:
+
+        def put(key, content):
+            value = digest(content)[:8] + content
+            checksum = zlib.crc32(key + bytes([len(key)]) + value)
+            database.execute("REPLACE INTO rows VALUES (?, ?, ?)", (key, value, checksum))
+
+        rows = {key: value[8:] for key, value in database.execute("SELECT key, value FROM rows ORDER BY key")}
+        chain = bytes(32)
+        for key in filter(lambda key: key.startswith(b"ledger/entry/"), rows):
+            entry, stated = rows[key].replace(old, new), rows[key][2:34]
+            record = entry[36 if entry[35] < 128 else 37 :]
+            chain = digest(chain + record) if rechain else stated
+            put(key, entry.replace(stated, chain))
+        put(b"ledger/head", rows[b"ledger/head"].replace(stated, chain))
+
+
+def voltage_bytes(first, change_pu=0):
+    buses = first.areas[0]["buses"]
+    return struct.pack("<d", next(bus["vm_pu"] for bus in buses if len(str(bus["vm_pu"])) > 12) + change_pu)
+
+
+def forge_voltage(folder, first, change_pu, rechain):
+    results = forge_blob(folder, voltage_bytes(first), voltage_bytes(first, change_pu))
+    forge_ledger(folder, *forge_blob(folder, *results), rechain)
+
+
+def complaint(program, federation, folder, *options):
+    result = program.run("verify", *settings(federation), 1, "--data", folder, *options)
+    assert result.returncode == FAILURE, result
+    return result.stderr
+
+
+def test_a_running_replica_and_its_backup_verify(program, federation, first, backup):
+    solved = len(first.solved())
+    before = {path: path.read_bytes() for path in backup.rglob("*") if path.is_file()}
+    for data in ((), ("--data", backup)):
+        options = "--outages", 0, "--digest", first.solution["digest"]
+        assert f"{solved} of {solved} solved" in program.succeed("verify", *settings(federation), 1, *data, *options)
+    assert before == {path: path.read_bytes() for path in backup.rglob("*") if path.is_file()}
+    assert program.run("verify", *settings(federation), 999).returncode == BAD_INPUT
+
+
+def test_a_changed_file_is_caught_and_left_in_place(program, federation, first, backup):
+    path, content = blob_holding(backup, voltage_bytes(first))
+    path.write_bytes(zstandard.compress(content.replace(voltage_bytes(first), voltage_bytes(first, 1e-9))))
+    assert "does not match its digest" in complaint(program, federation, backup)
+    assert path.exists()
+
+
+def test_a_changed_record_breaks_the_chain(program, federation, first, backup):
+    forge_voltage(backup, first, 1e-9, rechain=False)
+    assert "chain breaks" in complaint(program, federation, backup)
+
+
+def test_a_rewritten_chain_differs_from_a_neighbours(program, federation, first, backup):
+    forge_voltage(backup, first, 1e-9, rechain=True)
+    assert "not the one given" in complaint(program, federation, backup, "--digest", first.solution["digest"])
+
+
+def test_a_wrong_voltage_fails_the_equations_though_every_digest_fits(program, federation, first, backup):
+    forge_voltage(backup, first, 1e-3, rechain=True)
+    assert "the power balance of bus" in complaint(program, federation, backup)
+
+
+def test_restore_overwrites_nothing_and_takes_only_its_own_backup(program, federation, backup, tmp_path):
+    for replica, folder, cause in ((0, backup, "not empty"), (1, backup, "of area-1/0"), (0, tmp_path, "not a folder")):
+        result = program.run("restore", *settings(federation, replica), folder)
+        assert (result.returncode, cause in result.stderr) == (BAD_INPUT, True), result
+    assert backup.stat().st_mode & 0o077 == 0
+
+
+def test_a_replica_restored_from_a_backup_taken_under_load_catches_up(program, federation, first, tmp_path):
+    replica = federation.replicas[0]
+    with ThreadPoolExecutor(1) as pool:
+        publishing = pool.submit(lambda: [publish(federation, snapshot) for snapshot in range(2, 8)])
+        backups = []
+        while len(backups) < 2 or not publishing.done():
+            backups.append(tmp_path / str(len(backups)))
+            program.succeed("backup", *settings(federation), backups[-1])
+        publishing.result()
+    for backup in backups[:: len(backups) // 4 + 1]:
+        program.succeed("verify", *settings(federation), 1, "--data", backup, "--outages", 1)
+    federation.kill(replica)
+    shutil.rmtree(replica.data_dir)
+    missed = publish(federation, 8, through=federation.one_per_center(1))
+
+    program.succeed("restore", *settings(federation), backups[len(backups) // 2])
+    assert blobs(Path(replica.data_dir))
+    program.succeed("verify", *settings(federation), 1)
+    federation.restart([replica])
+    through = federation.one_per_center()
+    assert replica.get("/v1/solutions/latest")["solution"]["snapshot"] == 8
+    assert [told(Assessment(through, snapshot)) for snapshot in (1, 8)] == [told(first), told(missed)]
+    publish(federation, 9, through=through)

@@ -1,0 +1,79 @@
+"""What `status` and the example alerts tell an operator."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+from threading import Thread
+
+import pytest
+from steps import publish
+
+from harness.federation import split
+
+ALERTS = Path(__file__).parents[2] / "packaging/alerts.yml"
+
+
+@pytest.fixture(scope="module")
+def federation(program, study, tmp_path_factory):
+    with split(program, study, tmp_path_factory.mktemp("federation")).running() as started:
+        publish(started, 1)
+        yield started
+
+
+@contextmanager
+def replica_saying(status):
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps(status).encode())
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_status_names_a_sibling_that_lags_and_passes_on_its_warnings(program, federation):
+    replica, sibling, _ = federation.centers["area-1"]
+    disk = "this replica's disk is nearly full"
+    status = sibling.get("/v1/status") | {"position": replica.get("/v1/status")["position"] - 3, "warnings": [disk]}
+    with replica_saying(status) as url:
+        token = federation.folder / "centers/area-1/keys/read.token"
+        said = program.succeed("status", f"{replica.url},{url}", "--token-file", token)
+    assert "area-1/1 is lagging" in said
+    assert f"area-1/1: {disk}" in said
+    assert "area-1/0 is lagging" not in said
+
+
+def test_status_names_a_paused_sibling_which_still_looks_connected(program, federation):
+    paused = federation.centers["area-1"][2]
+    os.kill(paused.pid, signal.SIGSTOP)
+    try:
+        said = program.succeed("status", federation.folder / "centers/area-1")
+    finally:
+        os.kill(paused.pid, signal.SIGCONT)
+    assert f"{paused.url} does not answer" in said
+
+
+def test_the_alerts_use_metrics_that_replicas_serve(federation):
+    served = {}
+    for replica in federation.replicas:
+        served |= re.findall(r"^(\w+)\S* (\S+)$", replica.succeed("GET", "/metrics").body.decode(), re.M)
+    used = set(re.findall(r"\btieline_\w+", ALERTS.read_text()))
+    assert len(used) > 5
+    assert used - set(served) == set()
+    assert float(served["tieline_disk_size_bytes"]) == shutil.disk_usage(federation.folder).total
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="promtool comes with Debian's prometheus, which is a server")
+def test_the_alerts_fire_when_they_should():
+    subprocess.run(["promtool", "test", "rules", Path(__file__).with_name("alerts_test.yml")], check=True)

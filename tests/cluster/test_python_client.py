@@ -1,0 +1,132 @@
+"""The Python client against real replicas, and as pip installs it."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from datetime import UTC, datetime
+from itertools import islice
+from pathlib import Path
+
+import pandas as pd
+import pytest
+
+import tieline
+from harness.federation import split
+
+ROOT = Path(__file__).parents[2]
+
+
+@pytest.fixture(scope="module")
+def federation(program, study, tmp_path_factory):
+    with split(program, study, tmp_path_factory.mktemp("federation")).running() as started:
+        yield started
+
+
+@pytest.fixture
+def clients(federation):
+    made = {folder: tieline.Client.from_folder(folder) for folder in sorted(federation.folder.glob("centers/*"))}
+    yield made
+    for client in made.values():
+        client.close()
+
+
+def first(clients):
+    return next(iter(clients.values()))
+
+
+def unused_id(clients):
+    return first(clients).status()["position"] * 100
+
+
+def publish(clients, snapshot):
+    measured_at = datetime.now(UTC)
+    for folder, client in clients.items():
+        client.submit(snapshot, folder / "snapshots/1.csv", measured_at=measured_at)
+    assert first(clients).wait(snapshot).published
+    return measured_at
+
+
+def test_tables_are_the_apis_answers(federation, clients):
+    snapshot, client, replica = unused_id(clients), first(clients), federation.replicas[0]
+    measured_at = publish(clients, snapshot)
+    solution = client.solution()
+    assert (solution.snapshot, solution.contingency_counts["total"]) == (snapshot, len(client.contingencies()))
+    assert abs(solution.measured_at - measured_at).total_seconds() < 0.001
+    ties = pd.DataFrame(replica.get("/v1/solutions/latest")["solution"]["ties"])
+    pd.testing.assert_frame_equal(solution.ties.reset_index(), ties, check_exact=True)
+    outage = replica.get("/v1/solutions/latest/area")["contingencies"][0]
+    for name, query in ((None, ""), (outage["id"], f"contingency={outage['key']}")):
+        area, answer = client.area(contingency=name), replica.get(f"/v1/solutions/latest/area?{query}")
+        for kind in ("generators", "branches", "ties"):
+            assert getattr(area, kind).reset_index().to_dict("records") == answer[kind]
+        assert area.buses["vm_pu"].fillna(0).tolist() == [bus["vm_pu"] or 0 for bus in answer["buses"]]
+        assert area.violations["value"].tolist() == [violation["value"] for violation in answer["violations"]]
+
+
+def test_a_dataframe_is_the_same_submission_as_its_file(clients):
+    snapshot, folder, client = unused_id(clients), next(iter(clients)), first(clients)
+    measured_at = publish(clients, snapshot)
+    readings = pd.read_csv(folder / "snapshots/1.csv", float_precision="round_trip")
+    client.submit(snapshot, readings.rename(columns=str.upper).iloc[::-1, ::-1], measured_at=measured_at)
+    readings.loc[0, "value"] += 1
+    with pytest.raises(tieline.Refused) as refusal:
+        client.submit(snapshot, readings, measured_at=measured_at)
+    assert refusal.value.error == "conflict"
+    readings.loc[0, "value"] = None
+    with pytest.raises(tieline.Refused, match="value"):
+        client.submit(snapshot + 1, readings, measured_at=measured_at)
+
+
+def test_mistakes_are_named(federation, clients):
+    folder, client = next(iter(clients)), first(clients)
+    with pytest.raises(ValueError, match="time zone"):
+        client.submit(1, folder / "snapshots/1.csv", measured_at=datetime.now())
+    with pytest.raises(ValueError, match="https://"):
+        tieline.Client("http://replica.invalid:7401", "token")
+    with pytest.raises(tieline.Refused, match="admin token"):
+        client.register_model(folder / "model.m")
+    with pytest.raises(TimeoutError, match="no center has announced"):
+        client.wait(10**12, timeout_s=0.1)
+    with tieline.Client.from_folder(folder, "admin") as admin:
+        version = admin.register_model(folder / "model.m", folder / "contingencies.csv")
+    assert client.status()["model_versions"] == [version]
+
+
+def test_calls_and_events_move_to_another_replica(federation, clients):
+    snapshot, (killed, paused, _) = unused_id(clients), federation.centers["area-1"]
+    with tieline.Client.from_folder(next(iter(clients)), "read") as listener:
+        events = listener.events()
+        publish(clients, snapshot)
+        seen = [next(events)]
+        federation.kill(killed)
+        with tieline.Client(killed.url, killed.token, patience_s=0) as lone, pytest.raises(tieline.Unavailable):
+            lone.status()
+        publish(clients, snapshot + 1)
+        federation.restart([killed])
+        publish(clients, snapshot + 2)
+        seen += islice(events, 2)
+        assert [event.snapshot for event in seen] == [snapshot, snapshot + 1, snapshot + 2]
+        assert next(listener.events(after=seen[0].event_id)) == seen[1]
+    os.kill(paused.pid, signal.SIGSTOP)
+    try:
+        with tieline.Client([paused.url, killed.url], killed.token) as client:
+            assert client.wait(snapshot).published
+    finally:
+        os.kill(paused.pid, signal.SIGCONT)
+
+
+def test_the_example_runs_on_a_client_that_pip_took_from_git(federation, tmp_path):
+    def run(*words, **options):
+        return subprocess.run(words, check=True, stdout=subprocess.PIPE, text=True, cwd=tmp_path, **options).stdout
+
+    shutil.copytree(ROOT / "python", tmp_path / "python")
+    run("git", "init")
+    run("git", "add", "python")
+    run("git", "-c", "user.name=Test", "-c", "user.email=test@invalid", "commit", "--message=Add the client")
+    offline = "--no-index", "--no-deps", "--no-build-isolation"
+    run(sys.executable, "-m", "pip", "install", *offline, "-t", "site", f"git+file://{tmp_path}#subdirectory=python")
+    assert (tmp_path / "site/tieline/py.typed").exists()
+    output = run(sys.executable, "python/examples/publish.py", federation.folder, env={"PYTHONPATH": "site"})
+    assert "is published" in output
