@@ -12,6 +12,7 @@
 #include "ledger/log.hpp"
 #include "ledger/rows.hpp"
 #include "node/audit_equations.hpp"
+#include "node/desk_archive.hpp"
 #include "proto/stored.pb.h"
 #include "round/library.hpp"
 #include "solver/solved_case.hpp"
@@ -106,8 +107,8 @@ class Audit {
     seal_ = parsed<center::Seal>(own->seal(), "seal");
     require(seal_.pin() == record_.pin() && seal_.assessment() == record_.assessment(),
             "this center sealed another solution than the ledger names");
-    solver_ = round::prepare_model(config_.self.center, config_.center_key, config_.federation.settings.physics,
-                                   blob(own->model(), "model"));
+    solver_ =
+        round::prepare_model(config_.self.center, config_.center_key, physics_of(seal_), blob(own->model(), "model"));
     require(solver_ != nullptr, "the model cannot be read");
     readings_ = grid::decode_snapshot(submission.readings());
     assessment_ = parsed<peer::Assessment>(record_.assessment(), "public part");

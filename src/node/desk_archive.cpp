@@ -22,7 +22,20 @@ Message parse(const Blob& blob) {
   return message;
 }
 
+std::shared_ptr<const solver::AreaSolver> with_physics(std::shared_ptr<const solver::AreaSolver> present,
+                                                       Physics physics) {
+  if (present->physics().slack == physics.slack && present->physics().q_limits == physics.q_limits) {
+    return present;
+  }
+  return solver::AreaSolver::create(present->center(), present->model(),
+                                    {present->keys().begin(), present->keys().end()}, physics);
+}
+
 }  // namespace
+
+Physics physics_of(const center::Seal& seal) {
+  return {seal.slack_at_reference() ? SlackRule::reference : SlackRule::shared, !seal.without_q_limits()};
+}
 
 Archive::Archive(const Desk::Context& context)
     : context_(context), solutions_(context.runtime, 3), parts_(context.runtime, 2), states_(context.runtime, 1) {}
@@ -97,6 +110,7 @@ void Archive::load_results(const peer::SealedArea& area, const std::string& what
   fetch(area.submission(), what, then<Blob>(done, [this, what, part = std::move(part), done](const Blob& submission) {
           fetch(part->seal.results(), what, then<Blob>(done, [=, this](const Blob& results) {
                   auto decode = [part, submission, results] {
+                    part->solver = with_physics(part->solver, physics_of(part->seal));
                     part->readings = grid::decode_snapshot(parse<center::Submission>(submission).readings());
                     part->results = parse<center::AreaResults>(results);
                     return SharedPart(part);

@@ -9,6 +9,9 @@
 
 namespace tieline::node {
 
+/// The physics that a seal's results were solved with.
+Physics physics_of(const center::Seal& seal);
+
 /// Reads published solutions back from the vault, by the digests that the ledger names.
 class Archive {
  public:

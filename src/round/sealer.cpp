@@ -7,7 +7,7 @@ namespace tieline::round {
 namespace {
 
 /// The assessment comes first among the kept blobs.
-store::Bundle bundle_of(CenterId center, std::string_view center_key, const peer::Base& base,
+store::Bundle bundle_of(CenterId center, std::string_view center_key, Physics physics, const peer::Base& base,
                         std::span<const peer::Manifest> manifests, const Details::Held& details) {
   const SnapshotId snapshot{base.stamp().snapshot()};
   const solver::AreaRecord record = solver::collect(
@@ -20,6 +20,8 @@ store::Bundle bundle_of(CenterId center, std::string_view center_key, const peer
   seal.set_assessment(assessment.digest.bytes());
   seal.set_results(results.digest.bytes());
   seal.set_outage_states(states.digest.bytes());
+  seal.set_slack_at_reference(physics.slack == SlackRule::reference);
+  seal.set_without_q_limits(!physics.q_limits);
   return {.seal = salted(center_key, std::move(seal)), .kept = {assessment, results}, .expiring = {states}};
 }
 
@@ -80,14 +82,14 @@ void Sealer::gather_details(Job& job) {
 void Sealer::pack(Job& job, Details::Held details) {
   solve_.scope.compute(
       Urgency::critical,
-      [center = solve_.site.self.center, key = solve_.site.center_key, base = solve_.base, named = job.manifests,
-       details = std::move(details)] {
+      [center = solve_.site.self.center, key = solve_.site.center_key, physics = solve_.site.settings.physics,
+       base = solve_.base, named = job.manifests, details = std::move(details)] {
         std::vector<peer::Manifest> manifests;
         manifests.reserve(named.size());
         for (const auto& [owner, each] : named) {
           manifests.push_back(each->manifest());
         }
-        return bundle_of(center, key, *base, manifests, details);
+        return bundle_of(center, key, physics, *base, manifests, details);
       },
       [this, &job](store::Bundle bundle) { store(job, std::move(bundle)); });
 }
