@@ -172,7 +172,7 @@ AreaReport report_outage(const AreaSolver& solver, const grid::Snapshot& snapsho
   const auto& model = dynamic_cast<const ModelSolver&>(solver);
   const Baseline base(solver, snapshot, results);
   const Settled area(model.shared_from_this(), model.layout(), base.grid, build_network(base.grid, solver.physics()),
-                     base.result, results.base());
+                     base.result, results.base(), Settled::Purpose::reading);
   const Point point = area.rebuild(state);
   const Problem& problem = point.problem();
   // An area that is the whole island has no X-node to keep it in the gauge that it was solved in.

@@ -37,7 +37,10 @@ TEST_P(RareNetwork, SatisfiesTheRulesAndMatchesTheCentralSolver) {
 
 INSTANTIATE_TEST_SUITE_P(LowRootWithEveryPlantAtALimit, RareNetwork, ::testing::Values(2339, 3445, 4292, 5330, 6330));
 INSTANTIATE_TEST_SUITE_P(TangledLimits, RareNetwork,
-                         ::testing::Values(3812, 4218, 5773, 6081, 9850, 11328, 11927, 11998));
+                         ::testing::Values(3812, 4218, 5773, 6081, 9850, 10876, 11328, 11927, 11998));
+INSTANTIATE_TEST_SUITE_P(LowRootInTheLanes, RareNetwork, ::testing::Values(2966));
+INSTANTIATE_TEST_SUITE_P(WeakNetwork, RareNetwork, ::testing::Values(2074, 3972, 5336, 9434, 11720));
+INSTANTIATE_TEST_SUITE_P(Resonance, RareNetwork, ::testing::Values(1200, 2848, 8906, 8980, 11344));
 INSTANTIATE_TEST_SUITE_P(HeadroomOnlyTheOtherWay, RareNetwork, ::testing::Values(2782));
 
 }  // namespace

@@ -23,6 +23,8 @@ constexpr double negligible_residual_pu = 1e-8;
 constexpr double renewed_tangent_distance = 3e-3;
 constexpr double lazy_tangent_distance = 0.02;
 constexpr double chord_stride = 0.1;
+/// No voltage of a network of inductances moves much further than the X-nodes do.
+constexpr double resonant_gain = 2;
 constexpr int most_interior_steps = 80;
 /// A bus that has moved this far, to an unusual voltage, may have gone to another root.
 constexpr double doubtful_change_pu = 0.08;
@@ -240,6 +242,32 @@ bool Point::solve_interior(const peer::Move& move) {
     tangent_ = {};
   }
   return converge(false);
+}
+
+void Point::follow_resonance(const std::vector<Pair>& weights, double change_pu) {
+  refactor();
+  // The Jacobian is nearly symmetric, so the residuals that move that sum most are like the interior's response to
+  // the same pattern of X-node voltages.
+  std::vector<Pair> step = weights;
+  tangent_.factors->backward(step);
+  std::fill(step.begin() + network_->bus_count(), step.end(), Pair{});
+  double gain = 0;
+  for (const Pair& response : step) {
+    gain = std::max({gain, std::abs(response.p), std::abs(response.q)});
+  }
+  if (gain < resonant_gain) {
+    return;
+  }
+  tangent_.factors->forward(step);
+  double slope = 0;
+  for (Node node = network_->bus_count(); node < network_->node_count(); ++node) {
+    slope -= weights[node].p * step[node].p + weights[node].q * step[node].q;
+    step[node] = {};
+  }
+  tangent_.factors->backward(step);
+  const double longest = interior_tolerance_pu / gain;
+  take(step, std::clamp(change_pu / slope, -longest, longest));
+  evaluate();
 }
 
 bool Point::converge(bool switching) {

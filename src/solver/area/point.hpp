@@ -61,6 +61,10 @@ class Point {
   /// Goes to the move's X-node voltages, slack and ramp, and solves the interior there with the modes as they are.
   bool solve_interior(const peer::Move& move);
 
+  /// If the area is near a resonance, moves its interior along that until the sum of the flows into the half ties,
+  /// times `weights` (by node), has changed by `change_pu`. No residual grows past the tolerance of a result.
+  void follow_resonance(const std::vector<Pair>& weights, double change_pu);
+
  private:
   using Balance = peer::NewtonAnswer::Balance;
 

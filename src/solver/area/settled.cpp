@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "base/check.hpp"
+#include "solver/area/flow_sketch.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/area/pieces.hpp"
 #include "solver/area/starts.hpp"
@@ -92,6 +93,33 @@ bool is_same(const Point& one, const Point& other) {
              });
 }
 
+/// Brings a rebuilt state's tie flows back to those that the lanes checked.
+void match_sketch(Point& point, const center::BatchState& saved, const BaseSolution& base) {
+  const std::vector<int> ties = live_ties(base.network);
+  const std::vector<Complex> base_voltages = phasors(base.state);
+  const Network& network = *point.problem().network;
+  std::vector<double> changes;
+  for (const int tie : ties) {
+    const int line = network.branch_count + tie;
+    const Complex change = line_flows(network.lines[line], point.voltages()).second -
+                           line_flows(base.network.lines[line], base_voltages).second;
+    changes.insert(changes.end(), {change.real(), change.imag()});
+  }
+  FlowSketch gaps = sketch_of(changes);
+  check(saved.flow_sketch_size() == std::ssize(gaps), "a batch's state has a sketch");
+  std::ranges::transform(saved.flow_sketch(), gaps, gaps.begin(), std::minus{});
+  const std::size_t widest = std::ranges::max_element(gaps, {}, [](float gap) { return std::abs(gap); }) - gaps.begin();
+  if (std::abs(gaps[widest]) < tie_tolerance_pu / 2) {
+    return;
+  }
+  std::vector<Pair> weights(network.node_count());
+  for (std::size_t place = 0; place < ties.size(); ++place) {
+    weights[network.bus_count() + ties[place]] = {sketch_weight(widest, 2 * place),
+                                                  sketch_weight(widest, 2 * place + 1)};
+  }
+  point.follow_resonance(weights, gaps[widest]);
+}
+
 }  // namespace
 
 center::SavedState save_base(const Point& point) {
@@ -132,11 +160,20 @@ bool leaves_alone(const peer::Scope& scope, const peer::Equivalent& equivalent) 
 }
 
 Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const Layout> layout, const grid::Grid& grid,
-                 Network network, const peer::BaseResult& result, const center::SavedState& saved)
-    : layout_(std::move(layout)), base_mismatch_pu_(result.max_tie_mismatch_pu()) {
+                 Network network, const peer::BaseResult& result, const center::SavedState& saved, Purpose purpose)
+    : layout_(std::move(layout)), base_mismatch_pu_(result.max_tie_mismatch_pu()), purpose_(purpose) {
   const peer::Scope& scope = saved.scope();
   confine(network, scope, grid, solver->physics());
   State state = load_base(saved, network);
+  if (purpose == Purpose::reading) {
+    std::vector<int> x_nodes = number_x_nodes(grid, network, result);
+    base_ = std::make_shared<BaseSolution>(BaseSolution{.solver = std::move(solver),
+                                                        .network = std::move(network),
+                                                        .state = std::move(state),
+                                                        .factors = BorderedLu(layout_->pattern),
+                                                        .x_node_of_tie = std::move(x_nodes)});
+    return;
+  }
   const std::vector<Complex> voltages = phasors(state);
   BorderedLu factors = factor_jacobian(*layout_, network, state, voltages, anchor_of(network, scope));
   auto base = std::make_shared<BaseSolution>(
@@ -301,7 +338,7 @@ std::optional<Point> Settled::recover(const center::OutageState& saved, int stag
   // With the slack given, an anchor is left with the sum of the residuals that the solve allowed.
   problem->tolerance_pu = problem->anchor ? interior_tolerance_pu : 1e-8;
 
-  const bool keeps_factors = change.lines.empty() && change.dark.empty() &&
+  const bool keeps_factors = purpose_ == Purpose::solving && change.lines.empty() && change.dark.empty() &&
                              (saved.has_batch() || leaves_alone(problem->scope, equivalent_)) &&
                              problem->start.modes == base_->state.modes;
   Point point(problem, keeps_factors ? base_tangent() : Tangent{});
@@ -316,6 +353,9 @@ std::optional<Point> Settled::recover(const center::OutageState& saved, int stag
 Point Settled::rebuild(const center::OutageState& saved) const {
   for (const int stages : {1, rebuilding_stages}) {
     if (std::optional<Point> point = recover(saved, stages)) {
+      if (saved.has_batch()) {
+        match_sketch(*point, saved.batch(), *base_);
+      }
       return std::move(*point);
     }
   }

@@ -24,9 +24,13 @@ bool leaves_alone(const peer::Scope& scope, const peer::Equivalent& equivalent);
 
 class Settled {
  public:
+  /// One made for `reading` can only rebuild outages, which spares it the base factors and the equivalent.
+  enum class Purpose : std::uint8_t { solving, reading };
+
   /// `grid` has the snapshot's values, and `network` is built from it.
   Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const Layout> layout, const grid::Grid& grid,
-          Network network, const peer::BaseResult& result, const center::SavedState& saved);
+          Network network, const peer::BaseResult& result, const center::SavedState& saved,
+          Purpose purpose = Purpose::solving);
 
   [[nodiscard]] const std::shared_ptr<const BaseSolution>& base() const { return base_; }
   [[nodiscard]] const peer::Equivalent& equivalent() const { return equivalent_; }
@@ -56,6 +60,7 @@ class Settled {
   std::shared_ptr<const BaseSolution> base_;
   peer::Equivalent equivalent_;
   double base_mismatch_pu_;
+  Purpose purpose_;
 };
 
 }  // namespace tieline::solver

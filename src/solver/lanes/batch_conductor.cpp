@@ -16,6 +16,10 @@ namespace {
 constexpr int most_exchanges = 16;
 /// In a weak network a mismatch within the tolerance can still stand for a larger error of voltage.
 constexpr double voltage_tolerance_pu = 5e-5;
+/// That error is estimated from the base equivalents. An outage that takes this many exchanges has shown that they are
+/// far from true, and the estimate can then be thirty times too small.
+constexpr int slow_exchanges = 5;
+constexpr double slow_voltage_tolerance_pu = 2e-6;
 
 /// One outage on its way.
 struct Attempt {
@@ -275,11 +279,12 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     }
 
     const std::vector<double> errors = voltage_errors(mismatches);
+    const double tolerance_pu = exchanges_ < slow_exchanges ? voltage_tolerance_pu : slow_voltage_tolerance_pu;
     std::vector<std::uint32_t> finished;
     for (int index = 0; index < count(); ++index) {
       Attempt& attempt = *attempts_[index];
       const double mismatch = worst_mismatch(mismatches[index], index);
-      if (!attempt.failed && mismatch < tie_tolerance_pu && errors[index] < voltage_tolerance_pu) {
+      if (!attempt.failed && mismatch < tie_tolerance_pu && errors[index] < tolerance_pu) {
         finished.push_back(step.finished.outages_size());
         finish(attempt, mismatch, step);
         owner_->memory.keep(attempt.outage, owner_->ties, {corrections[index], corrections[index] + rows_});

@@ -252,8 +252,9 @@ class Group {
     for (int lane = 0; lane < count(); ++lane) {
       LaneCase& each = *cases_[lane];
       each.violations.clear();
+      each.flow_sketch = sketch_of(each.flow_changes_pu);
       // With nothing left to hold a voltage, the root found could be the low one. The general path decides.
-      if (is_owner() && each.correction.loses_all_control()) {
+      if (each.correction.loses_all_control()) {
         each.residual_pu.reset();
       }
       if (const auto reference = area_.base->reference) {

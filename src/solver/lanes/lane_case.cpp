@@ -93,6 +93,7 @@ void LaneCase::record(const LaneArea& area, const VoltageGrid& grid, std::string
   for (const Correction::Switch& each : correction.switches()) {
     saved.add_switches(mode_count * area.tables.regulators[each.plant].bus + raw(each.mode));
   }
+  saved.mutable_flow_sketch()->Assign(flow_sketch.begin(), flow_sketch.end());
   saved.mutable_lines()->Assign(change.lines.begin(), change.lines.end());
   saved.mutable_units()->Assign(change.units.begin(), change.units.end());
   saved.mutable_dark()->Assign(change.dark.begin(), change.dark.end());

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "solver/area/flow_sketch.hpp"
 #include "solver/lanes/boundary_code.hpp"
 #include "solver/lanes/correction.hpp"
 #include "solver/lanes/lane_area.hpp"
@@ -46,6 +47,7 @@ struct LaneCase {
   /// The worst residual at the end, unless the solve failed. The fields below go with it.
   std::optional<double> residual_pu;
   std::vector<double> flow_changes_pu;
+  FlowSketch flow_sketch{};
   std::vector<Violation> violations;
   double reference_turn_rad = 0;
 };

@@ -13,7 +13,7 @@ using Question = peer::NewtonQuestion;
 
 constexpr double tolerance_pu = 5e-7;
 constexpr Walk::Budget budget{.exchanges = 600, .moves = 600};
-constexpr Walk::Budget search_budget{.exchanges = 300, .moves = 300};
+constexpr Walk::Budget search_budget{.exchanges = 150, .moves = 150};
 constexpr Goal exact{.tolerance_pu = tolerance_pu};
 
 Step refusal(peer::Reason reason, const TieSet& disputed = {}) {
@@ -127,6 +127,7 @@ class BaseConductor final : public ScriptedConductor {
                                {Question::FLAT},
                                {Question::FLAT, false, true},
                                {Question::RELEASED},
+                               {.start = Question::STORED, .searches = true},
                                {.start = Question::RELEASED, .searches = true}});
     return rungs;
   }

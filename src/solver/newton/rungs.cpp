@@ -73,8 +73,8 @@ class Switching {
 };
 
 /// Newton's method with the modes fixed, to the end.
-Task<bool> converge(Walk& walk, double tolerance_pu) {
-  bool going = co_await approach(walk, 2);
+Task<bool> converge(Walk& walk, double tolerance_pu, int patience) {
+  bool going = co_await approach(walk, patience);
   for (int steps = 0; going && steps < most_polishing_steps; ++steps) {
     if (walk.verdict().balance == Answer::EXACT && walk.verdict().mismatch_pu < tolerance_pu) {
       co_return true;
@@ -192,7 +192,7 @@ Task<bool> solve_in_lockstep(Walk& walk, Goal goal) {
 Task<bool> search_limits(Walk& walk, double tolerance_pu) {
   std::vector<Fork> forks;
   std::vector<Labels> lineage;
-  bool solved = co_await converge(walk, tolerance_pu);
+  bool solved = co_await converge(walk, tolerance_pu, most_newton_steps);
   while (walk.has_budget()) {
     if (solved && !walk.verdict().doubtful && walk.verdict().switchers.empty()) {
       co_return true;
@@ -211,14 +211,14 @@ Task<bool> search_limits(Walk& walk, double tolerance_pu) {
     solved = co_await walk.hold(fork->ways[fork->tried++]);
     solved = solved && std::ranges::count(lineage, walk.verdict().mode_labels) == 0;
     if (solved) {
-      solved = co_await converge(walk, tolerance_pu);
+      solved = co_await converge(walk, tolerance_pu, 2);
     }
   }
   co_return false;
 }
 
 Task<bool> climb(Walk& walk, Goal goal, Rise rises) {
-  bool has_failed = rises.has_failed;
+  double failed_at = rises.has_failed ? walk.position().ramp + 2 * rises.first : 0;
   for (double rise = rises.first; walk.position().ramp < 1 && rise >= rises.least;) {
     const Position before = walk.position();
     const Stride stride{.ramp = std::min(1.0, before.ramp + rise)};
@@ -227,13 +227,13 @@ Task<bool> climb(Walk& walk, Goal goal, Rise rises) {
       solved = co_await solve_in_lockstep(walk, goal);
     }
     if (solved) {
-      // After a failure, close in on it before trying it again.
-      rise = has_failed ? std::max(rise / 2, rises.least) : 2 * rise;
+      // Close in on a failure before trying it again, and gather speed once it is behind.
+      rise = walk.position().ramp < failed_at + rises.least ? std::max(rise / 2, rises.least) : 2 * rise;
     } else {
       walk.position() = before;
+      failed_at = *stride.ramp;
       rise = (*stride.ramp - before.ramp) / 2;
     }
-    has_failed = has_failed || !solved;
   }
   co_return walk.position().ramp == 1;
 }
