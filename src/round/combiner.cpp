@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "solver/results.hpp"
+
 namespace tieline::round {
 namespace {
 
@@ -104,7 +106,7 @@ void Combiner::conclude(peer::BaseResult result, const Delegates& answerers) {
   peer::Base base;
   *base.mutable_stamp() = *roll_.pin();
   base.mutable_stamp()->set_attempt((generation(base_) + 1) << rank_bits | rank_);
-  base.mutable_stamp()->set_base(Digest::of(result.SerializeAsString()).bytes());
+  base.mutable_stamp()->set_base(Digest::of(solver::stable_bytes(result)).bytes());
   *base.mutable_result() = std::move(result);
   std::vector<ReplicaId> leads;
   for (const auto& [center, replica] : answerers) {

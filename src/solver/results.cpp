@@ -1,5 +1,8 @@
 #include "solver/results.hpp"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+
 #include <algorithm>
 #include <tuple>
 #include <unordered_set>
@@ -26,6 +29,17 @@ void sort_by_key(google::protobuf::RepeatedPtrField<Item>& items) {
 }
 
 }  // namespace
+
+std::string stable_bytes(const peer::BaseResult& base) {
+  std::string bytes;
+  {
+    google::protobuf::io::StringOutputStream sink(&bytes);
+    google::protobuf::io::CodedOutputStream stream(&sink);
+    stream.SetSerializationDeterministic(true);
+    base.SerializeToCodedStream(&stream);
+  }
+  return bytes;
+}
 
 void merge(peer::Manifest& manifest, const peer::Manifest& more) {
   const auto offset = static_cast<std::uint32_t>(manifest.outages_size());
@@ -71,7 +85,7 @@ AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<cons
   }
 
   AreaRecord record;
-  record.results.set_base_result(base.SerializeAsString());
+  record.results.set_base_result(stable_bytes(base));
   *record.results.mutable_base() = find(AnswerId{base.answers().at(raw(center))}).base();
   for (const auto& [answer, keys] : wanted) {
     center::Detail detail = find(answer);

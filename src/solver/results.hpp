@@ -9,6 +9,9 @@
 
 namespace tieline::solver {
 
+/// The same at every replica. Protobuf's usual serialization writes a map in an order that changes from run to run.
+std::string stable_bytes(const peer::BaseResult& base);
+
 /// Appends `more` to `manifest`.
 void merge(peer::Manifest& manifest, const peer::Manifest& more);
 
