@@ -1,6 +1,7 @@
 #include "round/federation.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/check.hpp"
 #include "proto/stored.pb.h"
@@ -19,7 +20,9 @@ Federation::Federation(std::uint64_t seed, Shape shape)
       settings_{.deadline = shape.deadline},
       world_(seed) {
   for (const auto& [center, model] : inputs_.models()) {
-    membership_.centers.push_back({center, "area-" + std::to_string(raw(center)), shape.replicas});
+    const std::size_t index = membership_.centers.size();
+    membership_.centers.push_back({center, "area-" + std::to_string(raw(center)),
+                                   index < shape.sizes.size() ? shape.sizes[index] : shape.replicas});
   }
   peers_.tap([this](ReplicaId from, ReplicaId to, const wire::PeerEnvelope& envelope) {
     messages_sent_ += envelope.has_round() ? 1 : 0;
@@ -57,7 +60,8 @@ void Federation::install(ReplicaId id) {
     peers_.listen(id, receive);
     siblings_.listen(id, receive);
     replica->subscribe(
-        {.decided = [this, latest = SnapshotId{}](const ledger::Entry& entry) mutable { decided(entry, latest); },
+        {.ready = [this, id] { amnesiacs_.erase(id); },
+         .decided = [this, latest = SnapshotId{}](const ledger::Entry& entry) mutable { decided(entry, latest); },
          .refused =
              [this, id](SnapshotId snapshot) {
                refused_.emplace(snapshot, id.center);
@@ -84,18 +88,30 @@ void Federation::decided(const ledger::Entry& entry, SnapshotId& latest) {
   if (!record.has_published()) {
     return;
   }
-  for (const peer::SealedArea& area : record.published().areas()) {
-    const Center& center = membership_.at(CenterId{area.center()});
-    const auto holders = std::ranges::count_if(membership_.replicas_of(center.id), [&](ReplicaId id) {
-      return machine(id).disk().holds(*Digest::from_bytes(area.seal())) || emptied_.contains(id);
-    });
-    EXPECT_GE(holders, center.majority()) << "P2: published before it was saved";
-  }
+  expect_saved(record.published());
   EXPECT_GT(snapshot, latest) << "P3: solutions out of order";
   latest = snapshot;
   for (const Center& center : membership_.centers) {
     EXPECT_FALSE(refused_.contains({snapshot, center.id})) << "P4: a refused snapshot was published";
   }
+}
+
+// A disk that was lost since the snapshot began may have held the seal.
+void Federation::expect_saved(const peer::Published& published) {
+  const auto began = first_submitted_at_.find(SnapshotId{published.snapshot()});
+  for (const peer::SealedArea& area : published.areas()) {
+    const Center& center = membership_.at(CenterId{area.center()});
+    const auto holders = std::ranges::count_if(membership_.replicas_of(center.id), [&](ReplicaId id) {
+      return machine(id).disk().holds(*Digest::from_bytes(area.seal())) ||
+             (disk_lost_at_.contains(id) &&
+              (began == first_submitted_at_.end() || disk_lost_at_.at(id) >= began->second));
+    });
+    EXPECT_GE(holders, center.majority()) << "P2: published before it was saved";
+  }
+}
+
+bool Federation::serves(ReplicaId id) {
+  return replica(id) != nullptr && replica(id)->ready() && !machine(id).paused();
 }
 
 node::Replica* Federation::replica(ReplicaId id) {
@@ -110,32 +126,60 @@ bool Federation::await_ready(Duration limit) {
 }
 
 void Federation::add_model(CenterId center, const grid::Model& model) {
-  const Blob blob = model_blob(center_key(center), model);
-  std::optional<store::Saved> saved;
-  replica({center, 0})->vault().add_model(blob, [&](store::Saved result) { saved = result; });
-  check(world_.run_until([&] { return saved.has_value(); }, 60s) && saved == store::Saved::yes, "the model is saved");
-  models_[center] = blob.digest;
+  models_.erase(center);
+  offer_model({center, 0}, model);
+  check(world_.run_until([&] { return models_.contains(center); }, 60s), "the model is saved");
+}
+
+void Federation::offer_model(ReplicaId at, const grid::Model& model) {
+  const Blob blob = model_blob(center_key(at.center), model);
+  const Model offered{blob.digest, std::make_shared<const grid::Model>(model)};
+  replica(at)->vault().add_model(blob, [this, at, offered](store::Saved saved) {
+    if (saved == store::Saved::yes) {
+      world_.count("model saved");
+      models_[at.center] = offered;
+    }
+  });
 }
 
 void Federation::submit(int snapshot, CenterId center, Duration measured_ago) {
-  const WallTime measured_at = WallTime(snapshot * 30s) - measured_ago;
-  const Blob submission = submission_blob(center_key(center), id_of(snapshot), models_.at(center), measured_at, false,
-                                          inputs_.readings(center, snapshot));
-  submitted_[{id_of(snapshot), center}] = {models_.at(center), submission.digest};
-  offer({center, snapshot % membership_.at(center).replicas}, id_of(snapshot), submission);
+  send({center, snapshot % membership_.at(center).replicas}, snapshot, measured_ago,
+       inputs_.readings(center, snapshot));
+}
+
+void Federation::submit_rival(int snapshot, CenterId center, grid::Snapshot readings) {
+  send({center, (snapshot + 1) % membership_.at(center).replicas}, snapshot, {}, std::move(readings));
+}
+
+void Federation::send(ReplicaId first, int snapshot, Duration measured_ago, grid::Snapshot readings) {
+  const Model& model = models_.at(first.center);
+  const Blob submission = submission_blob(center_key(first.center), id_of(snapshot), model.digest,
+                                          WallTime(snapshot * 30s) - measured_ago, false, readings);
+  submitted_[{id_of(snapshot), first.center}].emplace(submission.digest,
+                                                      Submission{model.digest, {model.model, std::move(readings)}});
+  first_submitted_at_.emplace(id_of(snapshot), world_.elapsed());
+  offer(first, id_of(snapshot), submission);
 }
 
 void Federation::offer(ReplicaId at, SnapshotId snapshot, const Blob& submission) {
-  const auto confirmed = std::make_shared<bool>(false);
-  const bool listening = replica(at) != nullptr && replica(at)->ready() && !machine(at).paused();
+  const auto answered = std::make_shared<bool>(false);
+  const bool listening = serves(at);
   if (listening) {
-    replica(at)->vault().submit(snapshot, submission, [confirmed](store::Saved saved) {
-      EXPECT_NE(saved, store::Saved::conflict);
-      *confirmed = saved == store::Saved::yes;
-    });
+    Drafts& drafts = submitted_.at({snapshot, at.center});
+    replica(at)->vault().submit(
+        snapshot, submission, [this, answered, &drafts, &own = drafts.at(submission.digest)](store::Saved saved) {
+          *answered = saved == store::Saved::yes || saved == store::Saved::conflict;
+          own.confirmed |= saved == store::Saved::yes;
+          if (saved == store::Saved::conflict) {
+            world_.count("submission in conflict");
+            EXPECT_TRUE(drafts.size() > 1 && !own.confirmed) << "P1: a false conflict";
+          }
+          EXPECT_LE(std::ranges::count(drafts | std::views::values, true, &Submission::confirmed), 1)
+              << "P1: two contents were confirmed for one ID";
+        });
   }
   world_.after(listening ? 500ms : 20ms, [=, this] {
-    if (!*confirmed && !outcomes_.contains(snapshot)) {
+    if (!*answered && !outcomes_.contains(snapshot)) {
       offer({at.center, (at.index + 1) % membership_.at(at.center).replicas}, snapshot, submission);
     }
   });
@@ -153,10 +197,11 @@ void Federation::each_replica_of(CenterId center, void (simulation::Machine::*ac
   }
 }
 
-void Federation::lose_disk(ReplicaId id) {
+void Federation::lose_disk(ReplicaId id, simulation::SimulatedDisk::Image image) {
   machine(id).crash();
-  machine(id).disk().restore({});
-  emptied_.insert(id);
+  machine(id).disk().restore(std::move(image));
+  disk_lost_at_[id] = world_.elapsed();
+  amnesiacs_.insert(id);
   world_.count("disk lost");
 }
 
@@ -203,25 +248,33 @@ void Federation::audit(int snapshot) {
   const peer::Record record = outcome(snapshot);
   ASSERT_TRUE(record.has_published()) << "snapshot " << snapshot << ": " << record.ShortDebugString();
   ASSERT_EQ(record.published().areas_size(), membership_.centers.size());
+  std::map<CenterId, Inputs::Sent> sent;
   for (const peer::SealedArea& area : record.published().areas()) {
-    const auto& [model, submission] = submitted_.at({id_of(snapshot), CenterId{area.center()}});
-    EXPECT_EQ(area.model(), model.bytes()) << "P1: another model";
-    EXPECT_EQ(area.submission(), submission.bytes()) << "P1: another submission";
+    const Drafts& drafts = submitted_.at({id_of(snapshot), CenterId{area.center()}});
+    const auto named = drafts.find(*Digest::from_bytes(area.submission()));
+    ASSERT_NE(named, drafts.end()) << "P1: another submission";
+    EXPECT_TRUE(named->second.confirmed || std::ranges::none_of(drafts | std::views::values, &Submission::confirmed))
+        << "P1: not the confirmed submission";
+    EXPECT_EQ(area.model(), named->second.model.bytes()) << "P1: another model";
+    sent[CenterId{area.center()}] = named->second.sent;
+  }
+  const peer::BaseResult reference = Inputs::reference(sent);
+  for (const peer::SealedArea& area : record.published().areas()) {
     for (const ReplicaId id : membership_.replicas_of(CenterId{area.center()})) {
-      if (replica(id) != nullptr && replica(id)->ready() && !machine(id).paused()) {
-        audit_area(id, record.published(), area);
+      if (serves(id)) {
+        audit_area(id, record.published(), area, reference);
       }
     }
   }
 }
 
-void Federation::audit_area(ReplicaId id, const peer::Published& published, const peer::SealedArea& area) {
+void Federation::audit_area(ReplicaId id, const peer::Published& published, const peer::SealedArea& area,
+                            const peer::BaseResult& reference) {
   const auto seal = fetch<center::Seal>(id, area.seal());
   ASSERT_EQ(seal.pin(), published.pin()) << "P1: sealed under another pin";
   ASSERT_EQ(seal.assessment(), published.assessment()) << "P2: centers hold different solutions";
 
   const auto assessment = fetch<peer::Assessment>(id, seal.assessment());
-  const peer::BaseResult& reference = inputs_.reference(static_cast<int>(published.snapshot()));
   ASSERT_EQ(assessment.ties_size(), reference.ties_size());
   for (int tie = 0; tie < reference.ties_size(); ++tie) {
     EXPECT_NEAR(assessment.ties(tie).p_from_mw(), reference.ties(tie).p_from_mw(), 0.02) << "P1: a torn snapshot";

@@ -25,6 +25,8 @@ class Federation {
     int buses = 150;
     int outages = 30;
     std::chrono::milliseconds deadline = 10s;
+    /// The replicas of the first centers, where they differ from `replicas`.
+    std::vector<std::uint32_t> sizes;
   };
   using Match = std::function<bool(ReplicaId from, ReplicaId to, const peer::RoundMessage&)>;
 
@@ -44,10 +46,18 @@ class Federation {
 
   /// As a client would: at one replica after another, until one confirms. Snapshot N has the readings numbered N.
   void submit(int snapshot, CenterId center, Duration measured_ago = {});
+  /// A second client sends other readings under the same ID, beginning at another replica.
+  void submit_rival(int snapshot, CenterId center, grid::Snapshot readings);
   void submit_everywhere(int snapshot);
+  /// Once it is saved, the center's submissions name it. `offer_model` tries once, and does not wait.
   void add_model(CenterId center, const grid::Model& model);
+  void offer_model(ReplicaId at, const grid::Model& model);
   void each_replica_of(CenterId center, void (simulation::Machine::*action)());
-  void lose_disk(ReplicaId id);
+  /// Leaves the machine down, with `image` on its disk.
+  void lose_disk(ReplicaId id, simulation::SimulatedDisk::Image image = {});
+  /// From the loss of its disk until it is ready again.
+  [[nodiscard]] bool has_amnesia(ReplicaId id) const { return amnesiacs_.contains(id); }
+  [[nodiscard]] bool serves(ReplicaId id);
   void cut_off(CenterId center);
   /// Runs `action` just after the first message between centers that `match` accepts has been sent.
   void on_first(Match match, std::function<void(ReplicaId from, ReplicaId to, const peer::RoundMessage&)> action);
@@ -62,10 +72,24 @@ class Federation {
   [[nodiscard]] bool refused_alone(int snapshot, CenterId center) const;
 
  private:
+  struct Model {
+    Digest digest;
+    std::shared_ptr<const grid::Model> model;
+  };
+  struct Submission {
+    Digest model;
+    Inputs::Sent sent;
+    bool confirmed = false;
+  };
+  using Drafts = std::map<Digest, Submission>;
+
   void install(ReplicaId id);
+  void send(ReplicaId first, int snapshot, Duration measured_ago, grid::Snapshot readings);
+  void expect_saved(const peer::Published& published);
   void offer(ReplicaId at, SnapshotId snapshot, const Blob& submission);
   void decided(const ledger::Entry& entry, SnapshotId& latest);
-  void audit_area(ReplicaId id, const peer::Published& published, const peer::SealedArea& area);
+  void audit_area(ReplicaId id, const peer::Published& published, const peer::SealedArea& area,
+                  const peer::BaseResult& reference);
   template <typename Message>
   Message fetch(ReplicaId at, const std::string& digest);
 
@@ -73,12 +97,14 @@ class Federation {
   Membership membership_;
   Settings settings_;
   std::map<ReplicaId, std::weak_ptr<node::Replica>> replicas_;
-  std::map<CenterId, Digest> models_;
-  std::map<std::pair<SnapshotId, CenterId>, std::pair<Digest, Digest>> submitted_;  ///< Model and submission.
+  std::map<CenterId, Model> models_;
+  std::map<std::pair<SnapshotId, CenterId>, Drafts> submitted_;
+  std::map<SnapshotId, Duration> first_submitted_at_;
   std::map<SnapshotId, peer::Record> outcomes_;
   std::set<std::pair<SnapshotId, CenterId>> refused_;
   std::vector<std::pair<Match, std::function<void(ReplicaId, ReplicaId, const peer::RoundMessage&)>>> triggers_;
-  std::set<ReplicaId> emptied_;
+  std::map<ReplicaId, Duration> disk_lost_at_;
+  std::set<ReplicaId> amnesiacs_;
   std::uint64_t messages_sent_ = 0;
   simulation::World world_;
   simulation::Network<wire::PeerEnvelope> peers_{world_};

@@ -28,16 +28,13 @@ grid::Snapshot Inputs::readings(CenterId center, int number) const {
   return grid::split_snapshot(study_.grid, synth::make_snapshot(study_, options_, number), models_.at(center).grid);
 }
 
-const peer::BaseResult& Inputs::reference(int number) const {
-  if (const auto found = references_.find(number); found != references_.end()) {
-    return found->second;
-  }
+peer::BaseResult Inputs::reference(const std::map<CenterId, Sent>& sent) {
   solver::PerCenter<std::shared_ptr<const solver::AreaSolver>> solvers;
   solver::PerCenter<std::shared_ptr<const solver::AreaCase>> cases;
   solver::PerCenter<peer::Outline> outlines;
-  for (const auto& [center, model] : models_) {
-    solvers[center] = solver::AreaSolver::create(center, {.grid = model.grid}, {}, {});
-    cases[center] = solvers[center]->open(readings(center, number));
+  for (const auto& [center, own] : sent) {
+    solvers[center] = solver::AreaSolver::create(center, {.grid = own.model->grid}, {}, {});
+    cases[center] = solvers[center]->open(own.readings);
     outlines[center] = cases[center]->outline();
   }
   const auto conductor = solver::conduct_base(outlines, {});
@@ -50,7 +47,7 @@ const peer::BaseResult& Inputs::reference(int number) const {
     }
     step = conductor->advance(answers, solver::AnswerId{++ids});
   }
-  return references_[number] = *step.base;
+  return *step.base;
 }
 
 }  // namespace tieline::round::testing

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 
 #include "round/library.hpp"
@@ -11,6 +12,12 @@ namespace tieline::round::testing {
 /// A small synthetic interconnection, split among its centers, with different readings in every snapshot.
 class Inputs {
  public:
+  /// What one center sent for a snapshot.
+  struct Sent {
+    std::shared_ptr<const grid::Model> model;
+    grid::Snapshot readings;
+  };
+
   /// Made once for each size.
   static const Inputs& of(int centers, int buses, int outages);
 
@@ -18,7 +25,7 @@ class Inputs {
   [[nodiscard]] std::size_t outages() const { return study_.outages.size(); }
   [[nodiscard]] grid::Snapshot readings(CenterId center, int number) const;
   /// The base case as the solver gives it when it is called directly, with no protocol around it.
-  [[nodiscard]] const peer::BaseResult& reference(int number) const;
+  [[nodiscard]] static peer::BaseResult reference(const std::map<CenterId, Sent>& sent);
 
  private:
   explicit Inputs(const synth::Options& options);
@@ -26,7 +33,6 @@ class Inputs {
   synth::Options options_;
   synth::Study study_;
   std::map<CenterId, grid::Model> models_;
-  mutable std::map<int, peer::BaseResult> references_;
 };
 
 std::string center_key(CenterId center);

@@ -5,6 +5,7 @@
 #include <iostream>
 
 #include "round/federation.hpp"
+#include "round/storm.hpp"
 
 namespace tieline::round::testing {
 namespace {
@@ -18,10 +19,10 @@ std::uint64_t setting(const char* name, std::uint64_t otherwise) {
   return text == nullptr ? otherwise : std::stoull(text);
 }
 
-void for_each_seed(const std::function<simulation::Counters(std::uint64_t)>& run,
-                   const std::vector<std::string>& paths) {
-  const std::uint64_t first = setting("TIELINE_FIRST_SEED", 1);
-  const std::uint64_t seeds = setting("TIELINE_SEEDS", 60);
+void for_each_seed(const std::function<simulation::Counters(std::uint64_t)>& run, const std::vector<std::string>& paths,
+                   std::uint64_t usual_first = 1, std::uint64_t usual_seeds = 60) {
+  const std::uint64_t first = setting("TIELINE_FIRST_SEED", usual_first);
+  const std::uint64_t seeds = setting("TIELINE_SEEDS", usual_seeds);
   simulation::Counters total;
   for (std::uint64_t seed = first; seed < first + seeds && !::testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
@@ -185,6 +186,50 @@ TEST(RandomFaults, BreakNoPromise) {
 
 TEST(RandomFaults, InMinoritiesRefuseNoSnapshot) {
   for_each_seed(run_minorities, {"hedge_for_silence", "combined_in_place_of_another"});
+}
+
+/// In parts, which ctest runs side by side.
+class WholeSystem : public ::testing::TestWithParam<int> {};
+
+TEST_P(WholeSystem, KeepsEveryPromise) {
+  constexpr std::uint64_t seeds = 250;
+  for_each_seed(run_storm,
+                {"published",
+                 "REASON_LATE",
+                 "REASON_SUPERSEDED",
+                 "REASON_UNREACHABLE",
+                 "refused_alone",
+                 "fresh_attempt",
+                 "base_replaced",
+                 "details_fetched",
+                 "submission in conflict",
+                 "submission_taken_over",
+                 "empty disk",
+                 "old disk",
+                 "blob torn",
+                 "blob_damaged",
+                 "unsynced commit lost",
+                 "crash between writes",
+                 "write refused by a full disk",
+                 "power cut everywhere",
+                 "one-way cut",
+                 "clock jump",
+                 "message lost",
+                 "message late",
+                 "message doubled",
+                 "reply_fenced",
+                 "ledger_vote_withheld",
+                 "ledger_record_recovered",
+                 "ledger_record_recovered_cold"},
+                GetParam() * seeds, seeds);
+}
+
+INSTANTIATE_TEST_SUITE_P(RandomFaults, WholeSystem, ::testing::Range(0, 8));
+
+TEST(RandomFaults, ReplayFromTheirSeed) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    EXPECT_EQ(run_storm(seed), run_storm(seed)) << "seed " << seed;
+  }
 }
 
 }  // namespace

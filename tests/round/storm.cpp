@@ -1,0 +1,263 @@
+#include "round/storm.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "round/federation.hpp"
+
+namespace tieline::round::testing {
+namespace {
+
+using simulation::Machine;
+using simulation::Random;
+using Image = simulation::SimulatedDisk::Image;
+
+Federation::Shape draw_shape(std::uint64_t seed) {
+  Random random(~seed);
+  Federation::Shape shape{.centers = random.pick(std::array{2, 3, 3, 4}), .buses = 100, .outages = 12, .deadline = 4s};
+  const bool mixed = random.chance(0.4);
+  for (int center = 0; center < shape.centers; ++center) {
+    shape.sizes.push_back(mixed || center == 0 ? random.pick(std::array{1U, 3U, 3U, 5U}) : shape.sizes.front());
+  }
+  return shape;
+}
+
+class Storm {
+ public:
+  explicit Storm(std::uint64_t seed) : federation_(seed, draw_shape(seed)) {}
+
+  simulation::Counters run() {
+    draw_conditions();
+    world_.run_for(schedule() + longest_fault);
+    world_.conditions() = {};
+    check_recovery();
+    check_without_minorities();
+    return world_.counters();
+  }
+
+ private:
+  /// Strikes at or around a replica, and gives what undoes that.
+  using Fault = Task (Storm::*)(ReplicaId);
+
+  static constexpr int snapshots = 6;
+  /// All faults together are over within the grace, so no replica is passed over as silent.
+  static constexpr Duration longest_fault = 7s;
+
+  void draw_conditions() {
+    const Duration farthest = random_.pick(std::array<Duration, 3>{2ms, 10ms, 30ms});
+    world_.conditions() = {.loss = random_.pick(std::array{0.0, 0.01, 0.05}),
+                           .duplication = random_.pick(std::array{0.0, 0.05}),
+                           .late = random_.pick(std::array{0.0, 0.01}),
+                           .between_centers = {farthest / 10, farthest},
+                           .sync = {100us, random_.pick(std::array<Duration, 2>{3ms, 30ms})}};
+    solve_ = 20 * farthest + 4 * world_.conditions().sync.most;
+    // Each seed favours some faults and lacks others, which reaches further than an even mix.
+    for (const Fault fault :
+         {&Storm::crash, &Storm::crash_between_writes, &Storm::pause, &Storm::isolate, &Storm::cut_one_way,
+          &Storm::crash_center, &Storm::pause_center, &Storm::cut_center, &Storm::cut_power, &Storm::fill_disk,
+          &Storm::empty_disk, &Storm::old_disk, &Storm::damage_blobs, &Storm::jump_clock}) {
+      faults_.insert(faults_.end(), random_.below(3), fault);
+    }
+  }
+
+  /// Gives the time after which no fault begins.
+  Duration schedule() {
+    std::array<int, snapshots> order{1, 2, 3, 4, 5, 6};
+    if (random_.chance(0.3)) {
+      std::swap(order[random_.below(snapshots)], order[random_.below(snapshots)]);
+    }
+    Duration at{};
+    for (const int snapshot : order) {
+      at += random_.chance(0.3) ? random_.between(0s, solve_) : random_.between(solve_, 3s);
+      for (const Center& center : federation_.membership().centers) {
+        world_.after(at + random_.between(0s, solve_ / 4), [this, snapshot, &center] { submit(snapshot, center.id); });
+      }
+      world_.after(at + random_.between(0s, solve_), [this] { back_up(); });
+      if (random_.chance(0.2)) {
+        world_.after(at + random_.between(0s, solve_), [this] { change_model(random_.pick(all_)); });
+      }
+      for (std::uint64_t faults = faults_.empty() ? 0 : random_.below(5); faults > 0; --faults) {
+        world_.after(at + random_.between(0s, 2 * solve_), [this] { strike(); });
+      }
+    }
+    return at + 2 * solve_;
+  }
+
+  void submit(int snapshot, CenterId center) {
+    federation_.submit(snapshot, center);
+    if (random_.chance(0.05)) {
+      federation_.submit_rival(snapshot, center, federation_.inputs().readings(center, snapshot + 2 * snapshots));
+    }
+  }
+
+  void change_model(ReplicaId at) {
+    grid::Model model = federation_.inputs().models().at(at.center);
+    const double scale = 0.99 - 0.01 * static_cast<double>(random_.below(8));
+    for (grid::Branch& branch : model.grid.branches) {
+      branch.circuit.x_pu *= scale;
+    }
+    if (federation_.serves(at)) {
+      federation_.offer_model(at, model);
+    }
+  }
+
+  void back_up() {
+    for (const ReplicaId id : all_) {
+      if (random_.chance(0.5) && !federation_.has_amnesia(id)) {
+        backups_[id].push_back(machine(id).disk().image());
+      }
+    }
+  }
+
+  void strike() {
+    const Duration span = random_.chance(0.15) ? random_.between(3s, longest_fault) : random_.between(1ms, 2 * solve_);
+    const Fault fault = random_.pick(faults_);
+    world_.after(span, (this->*fault)(random_.pick(all_)));
+  }
+
+  Task crash(ReplicaId id) {
+    machine(id).crash();
+    return [this, id] { machine(id).start(); };
+  }
+
+  Task crash_between_writes(ReplicaId id) {
+    machine(id).disk().crash_after_writes(1 + random_.below(6));
+    return [this, id] {
+      machine(id).disk().crash_after_writes(0);
+      machine(id).start();
+    };
+  }
+
+  Task pause(ReplicaId id) {
+    machine(id).pause();
+    return [this, id] { machine(id).resume(); };
+  }
+
+  Task isolate(ReplicaId id) {
+    world_.partition(std::span(&id, 1), random_.chance(0.5) ? all_ : siblings_of(id));
+    return [this] { world_.heal(); };
+  }
+
+  Task cut_one_way(ReplicaId id) {
+    world_.count("one-way cut");
+    const bool deaf = random_.chance(0.5);
+    for (const ReplicaId one : random_.chance(0.5) ? std::vector{id} : siblings_of(id)) {
+      for (const ReplicaId other : all_) {
+        if (other != one && random_.chance(0.7)) {
+          deaf ? world_.cut(other, one) : world_.cut(one, other);
+        }
+      }
+    }
+    return [this] { world_.heal(); };
+  }
+
+  Task crash_center(ReplicaId id) {
+    federation_.each_replica_of(id.center, &Machine::crash);
+    return [this, id] { federation_.each_replica_of(id.center, &Machine::start); };
+  }
+
+  Task pause_center(ReplicaId id) {
+    federation_.each_replica_of(id.center, &Machine::pause);
+    return [this, id] { federation_.each_replica_of(id.center, &Machine::resume); };
+  }
+
+  Task cut_center(ReplicaId id) {
+    federation_.cut_off(id.center);
+    return [this] { world_.heal(); };
+  }
+
+  Task cut_power(ReplicaId victim) {
+    world_.count("power cut everywhere");
+    for (const ReplicaId id : all_) {
+      world_.after(random_.between(0s, 2 * solve_), crash(id));
+    }
+    return old_disk(victim);
+  }
+
+  Task fill_disk(ReplicaId id) {
+    const std::vector<ReplicaId> victims = random_.chance(0.7) ? std::vector{id} : siblings_of(id);
+    const auto set_full = [this, victims](bool full) {
+      for (const ReplicaId victim : victims) {
+        machine(victim).disk().set_full(full);
+      }
+    };
+    set_full(true);
+    return [set_full] { set_full(false); };
+  }
+
+  Task empty_disk(ReplicaId id) { return swap_disk(id, {}); }
+
+  Task old_disk(ReplicaId id) { return swap_disk(id, backups_[id].empty() ? Image() : random_.pick(backups_[id])); }
+
+  Task damage_blobs(ReplicaId id) {
+    Image image = machine(id).disk().image();
+    for (auto& [digest, content] : image.blobs) {
+      content = random_.chance(0.5) ? nullptr : content;
+    }
+    return swap_disk(id, std::move(image));
+  }
+
+  /// Merely a crash, where the center cannot spare the disk.
+  Task swap_disk(ReplicaId id, Image image) {
+    const auto sound = std::ranges::count_if(
+        siblings_of(id), [&](ReplicaId sibling) { return sibling != id && !federation_.has_amnesia(sibling); });
+    if (sound >= federation_.membership().at(id.center).majority()) {
+      federation_.lose_disk(id, std::move(image));
+    }
+    return crash(id);
+  }
+
+  Task jump_clock(ReplicaId id) {
+    world_.count("clock jump");
+    machine(id).jump_wall_clock(random_.between(-1000h, 1000h));
+    return [] {};
+  }
+
+  void check_recovery() {
+    ASSERT_TRUE(federation_.await_ready(20s)) << "P6: a replica did not recover";
+    for (int snapshot = 1; snapshot <= snapshots; ++snapshot) {
+      const peer::Record record = federation_.outcome(snapshot, 20s);
+      ASSERT_NE(record.kind_case(), peer::Record::KIND_NOT_SET) << "P4: snapshot " << snapshot << " has no outcome";
+      if (record.has_published()) {
+        published_.push_back(snapshot);
+        federation_.audit(snapshot);
+      }
+    }
+    federation_.publish(snapshots + 1);
+    published_.push_back(snapshots + 1);
+  }
+
+  void check_without_minorities() {
+    for (const Center& center : federation_.membership().centers) {
+      const auto first = static_cast<std::uint32_t>(random_.below(center.replicas));
+      for (std::uint32_t step = 1; step < center.majority(); ++step) {
+        machine({center.id, (first + step) % center.replicas}).crash();
+      }
+    }
+    for (const int snapshot : published_) {
+      federation_.audit(snapshot);
+    }
+    federation_.publish(snapshots + 2);
+  }
+
+  Machine& machine(ReplicaId id) { return federation_.machine(id); }
+  /// Itself among them.
+  std::vector<ReplicaId> siblings_of(ReplicaId id) { return federation_.membership().replicas_of(id.center); }
+
+  Federation federation_;
+  simulation::World& world_ = federation_.world();
+  Random& random_ = world_.random();
+  std::vector<ReplicaId> all_ = federation_.membership().replicas();
+  Duration solve_{};  ///< About what a snapshot takes.
+  std::vector<Fault> faults_;
+  std::map<ReplicaId, std::vector<Image>> backups_;
+  std::vector<int> published_;
+};
+
+}  // namespace
+
+simulation::Counters run_storm(std::uint64_t seed) {
+  return Storm(seed).run();
+}
+
+}  // namespace tieline::round::testing

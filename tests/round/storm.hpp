@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+
+#include "simulation/world.hpp"
+
+namespace tieline::round::testing {
+
+/// The whole system under every kind of fault at once, within the assumption about disks. The seed draws the
+/// federation's shape, the network, the load and the faults. It fails the running test if a promise is broken.
+simulation::Counters run_storm(std::uint64_t seed);
+
+}  // namespace tieline::round::testing
