@@ -14,7 +14,8 @@ Only the third was built. The others were rejected by reasoning, so there are no
 | **Restart each replica under the new charter** | No part ever sees its membership change, and a restart is the best-tested path that we have | A pause, of up to the grace if a replica is missing |
 
 With 12 real processes on a busy machine, admitting a fourth center took 0.43 s from the last approval until an old
-replica was ready again, of which 0.25 s is a deliberate wait for the news to go out. That is one run, from its log.
+replica was ready again, of which 0.25 s is a deliberate wait for the news to go out. That is one run, from its log. With
+14 centers of 3 on the same machine, at a load of 70 on 32 cores, a changed setting had all 42 ready again after 2.4 s.
 
 A separate "amend" record after the approvals would need someone to propose it, and a rule for when that one dies. So
 there is one kind of record, and the last approval is the change. It carries the list of approvers, because a newcomer
@@ -37,6 +38,9 @@ seeds. Of 60,000 more, seed 101334 did not recover in time: the only replica tha
 new charter and then lost its disk. It was running, but the other two had to wait out the grace for it. An acceptor never
 counts a quorum, so its vote is the same under any charter, and only proposing needs the rule. With that change 180,000
 seeds pass, that one among them, at the same limits.
+
+**A storm that missed the main rule.** With the rule about proposing removed, 1,500 seeds still passed, since a wrong
+quorum seldom decides a second record. The storm now checks the charter of every ballot, and 27 of 200 seeds catch it.
 
 **A flag that did nothing.** `--no-q-limits`, bound to an optional boolean, left the setting as it was. The test of the
 guide found it only because an amendment that changes nothing is refused.

@@ -89,4 +89,5 @@ assumption. No promise had been broken by that point. The storm's length was ran
 
 The test was wrong there, not the ledger: it drew faults outside its own premise. A storm now ends before the step that
 would take it within 2 s of the grace, and is then healed and judged like any other. The guard stays. Every seed that
-passed the guard runs exactly as before.
+passed the guard runs exactly as before. That seed no longer draws so long a storm, with or without the cap, so the cap
+was tried with ten times the steps: all of 999 seeds reached it, and passed.

@@ -113,15 +113,15 @@ TieReview review_ties(std::span<const PublicCard> cards) {
   }
   TieReview review;
   for (const auto& [id, ends] : declared) {
-    const auto about = [id](const std::string& what) { return fmt::format("tie {}: {}", raw(id), what); };
+    const std::string tie = fmt::format("tie {}: ", raw(id));
     if (ends.size() == 1) {
-      (ends[0].end.in_service ? review.faults : review.remarks).push_back(about(lack_of_partner(ends[0], cards)));
+      (ends[0].end.in_service ? review.faults : review.remarks).push_back(tie + lack_of_partner(ends[0], cards));
     } else if (ends.size() > 2) {
       std::vector<std::string> owners;
       std::ranges::transform(ends, std::back_inserter(owners), [](const auto& end) { return end.owner->name; });
-      review.faults.push_back(about(fmt::format("more than two declare it: {}", fmt::join(owners, ", "))));
+      review.faults.push_back(fmt::format("{}more than two declare it: {}", tie, fmt::join(owners, ", ")));
     } else if (const std::vector<std::string> found = differences(ends[0], ends[1]); !found.empty()) {
-      review.faults.push_back(about(fmt::to_string(fmt::join(found, "; "))));
+      review.faults.push_back(fmt::format("{}{}", tie, fmt::join(found, "; ")));
     } else {
       ++review.matched;
     }

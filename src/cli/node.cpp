@@ -63,7 +63,8 @@ std::optional<node::FederationConfig> serve(node::NodeConfig config) {
     node.runtime().stop();
   });
   const auto succeed = [&] {
-    if ((next = node::take_charter(node))) {
+    next = node::take_charter(node);
+    if (next) {
       signals.cancel();
     }
   };

@@ -108,6 +108,7 @@ bool Cluster::count_approval(const peer::Approval& approval) {
                       std::ranges::count(amendment.approvers(), approval.center()) == 1 &&
                       given.insert(approval.center()).second;
   if (lawful && std::ssize(given) == amendment.approvers_size()) {
+    amended_slots_.push_back(history_.size() + 1);
     adopted_.push_back(drafts_.at(amendment.charter()));
   }
   return lawful;
@@ -128,7 +129,10 @@ std::shared_ptr<Ledger> Cluster::boot(ReplicaId id) {
   std::shared_ptr<Ledger> ledger =
       Ledger::create(id, charter, grace, machine(id), machine(id).disk(), network_.link(id), std::move(events));
   network_.listen(id, [raw = ledger.get()](ReplicaId from, const auto& message) { raw->receive(from, message); });
-  lives_[id] = {.ledger = ledger, .position = ledger->position(), .decided_before_start = history_.size()};
+  lives_[id] = {.ledger = ledger,
+                .position = ledger->position(),
+                .decided_before_start = history_.size(),
+                .charter = charter.charter};
   return ledger;
 }
 
@@ -170,6 +174,13 @@ bool Cluster::publish(ReplicaId id, std::uint64_t snapshot, Duration limit) {
   ledger(id).propose(published(snapshot));
   return world_.run_until([&] { return outcomes_.contains(snapshot) && lives_.at(id).position >= outcomes_[snapshot]; },
                           limit);
+}
+
+void Cluster::check_proposer(ReplicaId from, const peer::LedgerMessage& message) {
+  const auto revision = std::ranges::upper_bound(amended_slots_, message.position()) - amended_slots_.begin();
+  if ((message.has_prepare() || message.has_accept()) && lives_.at(from).charter != adopted_[revision].charter) {
+    fail(fmt::format("a ballot in slot {} counts the quorums of another charter", message.position() + 1));
+  }
 }
 
 void Cluster::fail(std::string what) {

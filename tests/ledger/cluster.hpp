@@ -70,6 +70,8 @@ class Cluster {
   [[nodiscard]] const std::vector<Entry>& history() const { return history_; }
   /// Compares what a replica reads back with the history.
   void audit(ReplicaId id);
+  /// For a tap: a ballot may come only from a run that has the charter of its slot.
+  void check_proposer(ReplicaId from, const peer::LedgerMessage& message);
   void fail(std::string what);
   /// The first broken promise, or nothing.
   [[nodiscard]] const std::string& violation() const { return violation_; }
@@ -79,6 +81,7 @@ class Cluster {
     std::weak_ptr<Ledger> ledger;
     Slot position = 0;
     Slot decided_before_start = 0;
+    Digest charter;
     bool enrolled = false;
   };
 
@@ -93,6 +96,7 @@ class Cluster {
   simulation::World world_;
   simulation::Network<peer::LedgerMessage> network_;
   std::vector<Membership> adopted_;
+  std::vector<Slot> amended_slots_;
   std::map<std::string, Membership> drafts_;  ///< By the charter's text.
   std::map<std::string, std::set<std::uint32_t>> approvals_;
   std::map<ReplicaId, Membership> files_;

@@ -36,6 +36,8 @@ class Storm {
     }
     draw_conditions();
     plant();
+    cluster_.network().tap(
+        [this](ReplicaId from, ReplicaId, const auto& sent) { cluster_.check_proposer(from, sent); });
     cluster_.start_all();
     for (std::size_t step = 0; step < steps && cluster_.violation().empty(); ++step) {
       act();
