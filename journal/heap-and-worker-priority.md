@@ -45,3 +45,27 @@ which these runs did not cover.
 
 On two cores that other work was also using, one run with equal priority took 23 s per snapshot. A second one, and two
 at nice 10, failed to publish a snapshot. That says nothing about priority, and two quiet cores remain to be measured.
+
+## Time slices and urgency
+
+I guessed that long computations thrash the caches when they are time-sliced, and that critical steps wait behind other
+processes' bulk work. Neither showed. `experiments/transport/scheduling.patch` on 56459b8 sets each thread's slice
+through `sched_setattr`. `compare.py`, 32 quiet cores, three rounds of ten snapshots. Nothing was kept.
+
+| Workers | Median latency, s | Workers' CPU-s |
+|---|---|---|
+| **Six, `SCHED_BATCH`, the kernel's slice** | 1.06, 1.08, 1.14 | 22.8, 23.7, 25.2 |
+| Slices of 20 ms | 1.03, 1.10, 1.09 | 22.0, 23.6, 23.7 |
+| The same for batch answers, 1 ms for all other steps, 0.3 ms for the protocol thread | 1.11, 1.06, 1.14 | 23.4, 22.8, 24.6 |
+| The same, and nice 8 for batch answers | 1.08, 1.10, 1.12 | 23.5, 24.9, 24.6 |
+| Three | 1.16, 1.10, 1.04 | 24.3, 23.4, 21.2 |
+| The usual policy | 1.08, 1.09, 1.11 | 23.4, 23.5, 24.2 |
+
+malloc and free are 7% of all CPU time. One run each on a busy machine found no allocator clearly better: against
+2.53 GB, a larger `tcache` took 2.69, jemalloc 2.85 and tcmalloc 3.55, all within 4% of the same CPU time.
+
+The slowest snapshot of ten was the third in all 21 runs, at 1.7 to 2.0 s, with the usual CPU time in the workers and
+all of the excess before `outages`. So it comes from that snapshot's data, and not from scheduling.
+`solve_study` on that snapshot at ff5717d shows one outage with no solution, `b19450`, taking 413 exchanges in a row,
+145 MB and 12 CPU-s. In the study's second and third files without drift it takes 2 and 3 exchanges. The search of tangled limits
+is newer than the timed runs, so their excess was smaller.

@@ -4,9 +4,12 @@
 4,000 messages per snapshot. On `stitched-62k` one replica's counter showed about 580 per snapshot on a busy machine,
 which would make over 20,000 in all. So the fixed cost of a message matters more than its size.
 
+The transport was gRPC until b441a25, where the first experiments below build. Its sources are kept in
+`experiments/transport/grpc`. "Leaving gRPC" says why it is now plain TLS streams.
+
 ## One message
 
-`experiments/transport/transport_cost.cpp`: two processes on loopback, 32 virtual cores, load average 8, one run.
+`transport_cost.cpp`: two processes on loopback, 32 virtual cores, load average 8, one run.
 Microseconds of CPU per message, both ends together.
 
 | Carrier | 1 kB | 15 kB | 200 kB |
@@ -27,7 +30,7 @@ two have neither, so they are floors and not rivals.
 
 ## The whole federation
 
-`experiments/transport/bare_tls_transport.cpp` carries the same frames on Boost.Asio's TLS streams, and links as
+`bare_tls_transport.cpp`, since grown into the node's transport, carries the same frames on Boost.Asio's TLS streams, and links as
 `tieline_bare_tls`. `compare.py` on `stitched-62k`, 32 cores with nothing else running, three alternating runs on each
 commit, the same allocator for both carriers. Other tenants of the host moved times by about 15%.
 
@@ -38,12 +41,53 @@ commit, the same allocator for both carriers. Other tenants of the host moved ti
 | d118143 | gRPC | 7.8, 8.3, 7.6 | 1.72, 1.84, 1.65 | 3.48 |
 | d118143 | Bare TLS | 4.0, 4.7, 4.0 | 1.43, 1.68, 1.39 | 3.06 |
 
-**Decision: gRPC streams, for now.** They bring keepalive, name lookup, reconnection and flow control, which the
+**First decision: gRPC streams.** They bring keepalive, name lookup, reconnection and flow control, which the
 experiment lacks. They cost 3.5 CPU-seconds per snapshot and 0.35 GB more, while the solver takes over 30. Even bare
 TLS spends 4, so the number of messages must fall first. If the gap is still large after that, switch: nothing outside
 `src/node/transport` knows of gRPC.
 
+## Where the messages go
+
+`count_by_kind.patch`, `stitched-62k`, a busy machine, snapshots of 1.8 s. About 15,400 messages in 14,600 frames.
+
+| Kind | Messages per snapshot |
+|---|---|
+| Batch questions and answers | 4,290 |
+| Probes and replies, between centers and among siblings | 2,160 and 1,170 |
+| Details, one for each answer | 2,450 |
+| Announcements | 1,180 |
+| Equivalents and their requests, between centers and among siblings | 360 and 730 |
+| Manifests and their requests | 400 |
+| Vault, Newton steps, ledger | 340, 330, 290 |
+
+The plan was to design most of them away. That failed: each large kind buys speed after a fault.
+
+- **Probing a sealer's calls for manifests in turn** (`probes_in_turn.patch`) cut probes from 1,750 to 930 a snapshot,
+  worth some 0.2 to 0.5 CPU-s under gRPC. Every test passed, but the 49 scripted faults of `tests/round` cost 37 ms more on
+  average, and a lead paused while manifests were gathered cost 279 ms instead of 108. Not kept.
+- **Bundling details** was not built. A replica answers about 50 questions a snapshot, so a bundle would have to wait
+  tens of milliseconds to hold two, and a replica killed meanwhile would cost a whole new attempt.
+- **Fewer announcements** would make one paused replica delay the pin. Not built.
+
+## Leaving gRPC
+
+With the probes halved, the Asio experiment still spent 2.6 CPU-s in its network threads against gRPC's 4.0. A profile
+put more of the rest in waking threads and in malloc than in the cipher. So the streams now run on the protocol thread,
+which saves two hand-offs per message. `compare.py`, 32 quiet cores, three alternating runs of ten drifting snapshots,
+the same solver and no change to the probes. Medians per snapshot:
+
+| Transport | Network and protocol threads, CPU-s | Latency, s | From `pinned` to `owned`, ms | Memory, GB |
+|---|---|---|---|---|
+| gRPC, b441a25 | 5.51, 5.48, 5.79 | 1.16, 1.20, 1.25 | 155, 157, 151 | 3.15, 3.14, 3.12 |
+| **TLS on the protocol thread**, 56459b8 | 2.95, 2.96, 3.20 | 1.06, 1.08, 1.14 | 126, 123, 130 | 2.81, 2.84, 2.83 |
+
+What it costs: keepalive, redialling, name lookup and the version check are now ours, in about as many lines as driving
+gRPC took. A frame is parsed and encrypted on the thread that answers probes, so a very long envelope delays those by
+the time to copy it. The limit on the backlog went, since a busy protocol thread simply does not read.
+
 ## Short messages behind long ones
+
+Measured under gRPC, with the same frames. It has not been repeated since.
 
 A long envelope goes in pieces of 64 KiB, and short ones pass between them. `behind_bulk.cpp` sends 8 MB through a
 token bucket on loopback (`tc tbf`, BBR, no added delay, as the kernel had no `netem`):
@@ -57,7 +101,7 @@ token bucket on loopback (`tc tbf`, BBR, no added delay, as the kernel had no `n
 The same runs checked the byte counter. It said 8,020,326. The interface carried 8,461,353 bytes in 8,229 packets, both
 ways, which is 8,033,445 without their 52-byte headers: 0.2% more.
 
-## Smaller choices
+## Smaller choices, made under gRPC
 
 - One connection per pair carries both directions. A heap profile put gRPC and TLS at about 10 MB for 41 peers, so a
   connection each way would have added some 0.4 GB to the federation.
@@ -65,3 +109,5 @@ ways, which is 8,033,445 without their 52-byte headers: 0.2% more.
 - gRPC starts 35 to 80 threads of its own on 32 cores, in every process. They stay asleep.
 - A server must trust all centers' authorities, so TLS alone accepts a certificate that center A issued in B's name.
   The listener therefore checks the signature again, against the named center's authority alone.
+
+With the TLS transport, 42 idle replicas use 0.08 cores (one run of 20 s, busy machine).

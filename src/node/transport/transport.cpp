@@ -36,7 +36,7 @@ class ServiceLink final : public Link<Envelope> {
   using Receive = std::function<void(ReplicaId, Envelope)>;
 
   ServiceLink(Wiring wiring, std::span<const ReplicaId> replicas, Receive receive)
-      : wiring_(std::move(wiring)), self_(wiring_.config.self), receive_(std::move(receive)) {
+      : wiring_(wiring), self_(wiring_.config.self), receive_(std::move(receive)) {
     for (const ReplicaId peer : replicas) {
       if (peer != self_) {
         conduits_.try_emplace(peer, events(peer));
