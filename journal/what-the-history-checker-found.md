@@ -1,6 +1,6 @@
 # What the history checker found
 
-The checker was written from the promises and the docs, before its author had read any of the implementation. All runs
+The checker was written from the promises and the docs, without reading the implementation. All runs
 here were on 6 cores of a 32-core machine that other work kept at a load of 45 to 75.
 
 ## Design

@@ -1,0 +1,61 @@
+# Journal
+
+One file per design decision: the problem, the options with their numbers, and what failed. The figures are those of
+the day of the decision; [docs/](../docs) has the current ones. Designs that lost are in
+[experiments/](../experiments).
+
+## The solver
+
+| Entry | Question |
+|---|---|
+| [Area factors and equivalents](area-factors-and-equivalents.md) | Why a bordered block LU, and not KLU? |
+| [The boundary system](boundary-system.md) | Why merge neighbouring areas, and not factor it whole? |
+| [The base case's ladder](base-case-ladder.md) | What is tried, and in what order, before a snapshot is refused? |
+| [Cycles of reactive limits](cycles-of-reactive-limits.md) | How is a cycle seen and left when no one sees all plants? |
+| [Outages as corrections](outages-as-corrections.md) | How do 3,000 outages share one factorisation? |
+| [The lane kernel](the-lane-kernel.md) | Why one walk of the elimination tree, and not five loops? |
+| [Fewer exchanges per outage](fewer-exchanges-per-outage.md) | What spares the other areas their sweeps? |
+| [Outages with no solution](outages-with-no-solution.md) | How is `no_solution` shown cheaply, and not falsely? |
+
+## A snapshot's protocol
+
+| Entry | Question |
+|---|---|
+| [One kind of call](one-kind-of-call-for-a-snapshot.md) | How does everything that must arrive survive a failed replica? |
+| [Who is missing at the deadline](who-is-missing-at-the-deadline.md) | How does a refusal name exactly the centers at fault? |
+
+## Agreement and storage
+
+| Entry | Question |
+|---|---|
+| [Ballots without a leader](ledger-ballots-without-a-leader.md) | What keeps 42 proposers out of each other's way? |
+| [Changing the members](changing-the-members.md) | How does a running federation admit, lose or grow a center? |
+| [Catching up inside a center](catching-up-inside-a-center.md) | How does a replica return on an old, empty or damaged disk? |
+| [Syncing blobs and rows](syncing-blobs-and-rows.md) | Which layout on disk waits for the fewest syncs? |
+| [Reads that never go backwards](reads-that-never-go-backwards.md) | How does `latest` rise, whichever replica is asked? |
+
+## The node
+
+| Entry | Question |
+|---|---|
+| [The transport](transport-between-replicas.md) | What carries the messages, and at what cost? |
+| [The heap and the workers' priority](heap-and-worker-priority.md) | Which allocator, and who yields to whom? |
+| [Rendering large answers](rendering-large-answers.md) | How are megabytes of JSON served in milliseconds? |
+
+## Files and studies
+
+| Entry | Question |
+|---|---|
+| [Reading files without guessing](reading-files-without-guessing.md) | Which spellings are accepted, and which are refused? |
+| [Where to cut a network](where-to-cut-a-network.md) | Which branches make bad ties? |
+| [A synthetic operating point](synthetic-operating-point.md) | How does a drawn network get a solved state without a solver? |
+
+## The checks
+
+| Entry | Question |
+|---|---|
+| [Comparing with other solvers](comparing-with-other-solvers.md) | When two solvers differ, which is right? |
+| [Auditing what crosses](auditing-what-crosses.md) | How would a leak between centers be noticed? |
+| [Ledger bugs](ledger-bugs-the-checks-found.md) | What did Spin and the simulator find? |
+| [The history checker](what-the-history-checker-found.md) | What did faults on real processes find? |
+| [Planted bugs](planted-bugs.md) | Do the checks notice a bug? |
