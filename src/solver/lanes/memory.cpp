@@ -43,7 +43,11 @@ void OutageMemory::note_failure(int outage) {
 bool OutageMemory::take_skip(int outage) {
   const std::scoped_lock lock(mutex_);
   int& skips = entries_[outage].skips;
-  return skips > 0 && skips-- > 0;
+  if (skips == 0) {
+    return false;
+  }
+  --skips;
+  return true;
 }
 
 }  // namespace tieline::solver

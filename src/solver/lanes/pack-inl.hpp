@@ -10,10 +10,10 @@
 
 #include <hwy/highway.h>
 
-#define TIELINE_EACH_VECTOR(i) _Pragma("GCC unroll 16") for (int i = 0; (i) < count; ++(i))
+#define TIELINE_EACH_VECTOR _Pragma("GCC unroll 16") for (int i = 0; i < count; ++i)
 #define TIELINE_PACK_OF(expression) \
   Pack result;                      \
-  TIELINE_EACH_VECTOR(i) {          \
+  TIELINE_EACH_VECTOR {             \
     result.parts_[i] = expression;  \
   }                                 \
   return result
@@ -36,7 +36,7 @@ class Pack {
   HWY_INLINE static Pack load(const Value* from) { TIELINE_PACK_OF(hn::LoadU(Tag{}, from + i * lanes)); }
 
   HWY_INLINE void store(Value* to) const {
-    TIELINE_EACH_VECTOR(i) {
+    TIELINE_EACH_VECTOR {
       hn::StoreU(parts_[i], Tag{}, to + i * lanes);
     }
   }
@@ -74,7 +74,7 @@ class Pack {
   /// Whether any lane is greater than `other`'s.
   [[nodiscard]] HWY_INLINE bool passes(const Pack& other) const {
     auto any = hn::Gt(parts_[0], other.parts_[0]);
-    TIELINE_EACH_VECTOR(i) {
+    TIELINE_EACH_VECTOR {
       any = i == 0 ? any : hn::Or(any, hn::Gt(parts_[i], other.parts_[i]));
     }
     return !hn::AllFalse(Tag{}, any);
