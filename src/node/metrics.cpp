@@ -23,8 +23,8 @@ prometheus::Gauge& gauge(prometheus::Registry& registry, const std::string& name
 }  // namespace
 
 Metrics::Metrics()
-    : federation_sent_bytes(counter(registry_, "federation_sent_bytes",
-                                    "Bytes sent to other centers, with TLS framing.")),
+    : federation_sent_bytes(
+          counter(registry_, "federation_sent_bytes", "Bytes sent to other centers, with TLS framing.")),
       federation_sent_messages(counter(registry_, "federation_sent_messages", "Messages sent to other centers.")),
       center_sent_bytes(counter(registry_, "center_sent_bytes", "Bytes sent to this center's other replicas.")),
       dropped_messages(counter(registry_, "dropped_messages", "Messages dropped for a peer that is down or behind.")),
