@@ -65,6 +65,23 @@ TEST_P(InEveryPhase, OneReplicaOfEveryCenterMayDie) {
             1000);
 }
 
+TEST_P(InEveryPhase, OneReplicaOfEveryCenterMayPause) {
+  EXPECT_LT(cost_ms([&](ReplicaId sender) {
+              for (const Center& center : federation.membership().centers) {
+                federation.machine({center.id, sender.index}).pause();
+              }
+            }),
+            1000);
+}
+
+TEST_P(InEveryPhase, OwnerOfOutagesMayDieWhileTheCombinerPauses) {
+  EXPECT_LT(cost_ms([&](ReplicaId) {
+              federation.machine(combiner).pause();
+              federation.machine({CenterId{raw(combiner.center) % 3 + 1}, 0}).crash();
+            }),
+            1000);
+}
+
 TEST_P(InEveryPhase, PausedCenterCostsItsPauseOnce) {
   EXPECT_LT(cost_ms([&](ReplicaId sender) {
               federation.each_replica_of(sender.center, &Machine::pause);

@@ -82,6 +82,9 @@ void Federation::decided(const ledger::Entry& entry, SnapshotId& latest) {
   const SnapshotId snapshot{record.has_published() ? record.published().snapshot() : record.incomplete().snapshot()};
   const auto [first, fresh] = outcomes_.emplace(snapshot, record);
   EXPECT_EQ(first->second.SerializeAsString(), record.SerializeAsString()) << "P2: two outcomes of one snapshot";
+  if (fresh && at_outcome_) {
+    world_.after({}, std::exchange(at_outcome_, nullptr));
+  }
   if (fresh) {
     world_.count(record.has_published() ? "published" : peer::Reason_Name(record.incomplete().reason()));
   }

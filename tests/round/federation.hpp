@@ -61,6 +61,8 @@ class Federation {
   void cut_off(CenterId center);
   /// Runs `action` just after the first message between centers that `match` accepts has been sent.
   void on_first(Match match, std::function<void(ReplicaId from, ReplicaId to, const peer::RoundMessage&)> action);
+  /// Runs `action` just after the next outcome is first reported. An empty one cancels that.
+  void on_next_outcome(Task action) { at_outcome_ = std::move(action); }
   bool await_ready(Duration limit);
 
   /// Runs until some replica has learnt the outcome. The record is empty if `limit` passes first.
@@ -105,6 +107,7 @@ class Federation {
   std::vector<std::pair<Match, std::function<void(ReplicaId, ReplicaId, const peer::RoundMessage&)>>> triggers_;
   std::map<ReplicaId, Duration> disk_lost_at_;
   std::set<ReplicaId> amnesiacs_;
+  Task at_outcome_;
   std::uint64_t messages_sent_ = 0;
   simulation::World world_;
   simulation::Network<wire::PeerEnvelope> peers_{world_};

@@ -212,6 +212,7 @@ TEST_P(WholeSystem, KeepsEveryPromise) {
                  "crash between writes",
                  "write refused by a full disk",
                  "power cut everywhere",
+                 "power cut at an outcome",
                  "one-way cut",
                  "clock jump",
                  "message lost",

@@ -28,7 +28,7 @@ class Storm {
 
   simulation::Counters run() {
     draw_conditions();
-    world_.run_for(schedule() + longest_fault);
+    world_.run_for(schedule() + longest_fault + 2 * solve_);
     world_.conditions() = {};
     check_recovery();
     check_without_minorities();
@@ -52,10 +52,10 @@ class Storm {
                            .sync = {100us, random_.pick(std::array<Duration, 2>{3ms, 30ms})}};
     solve_ = 20 * farthest + 4 * world_.conditions().sync.most;
     // Each seed favours some faults and lacks others, which reaches further than an even mix.
-    for (const Fault fault :
-         {&Storm::crash, &Storm::crash_between_writes, &Storm::pause, &Storm::isolate, &Storm::cut_one_way,
-          &Storm::crash_center, &Storm::pause_center, &Storm::cut_center, &Storm::cut_power, &Storm::fill_disk,
-          &Storm::empty_disk, &Storm::old_disk, &Storm::damage_blobs, &Storm::jump_clock}) {
+    for (const Fault fault : {&Storm::crash, &Storm::crash_between_writes, &Storm::pause, &Storm::isolate,
+                              &Storm::cut_one_way, &Storm::crash_center, &Storm::pause_center, &Storm::cut_center,
+                              &Storm::cut_power, &Storm::cut_power_at_outcome, &Storm::fill_disk, &Storm::empty_disk,
+                              &Storm::old_disk, &Storm::damage_blobs, &Storm::jump_clock}) {
       faults_.insert(faults_.end(), random_.below(3), fault);
     }
   }
@@ -172,6 +172,15 @@ class Storm {
       world_.after(random_.between(0s, 2 * solve_), crash(id));
     }
     return old_disk(victim);
+  }
+
+  /// The moment at which a missing sync does harm.
+  Task cut_power_at_outcome(ReplicaId victim) {
+    federation_.on_next_outcome([this, victim] {
+      world_.count("power cut at an outcome");
+      world_.after(solve_, cut_power(victim));
+    });
+    return [this] { federation_.on_next_outcome(nullptr); };
   }
 
   Task fill_disk(ReplicaId id) {
