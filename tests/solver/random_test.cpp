@@ -35,13 +35,18 @@ TEST_P(RareNetwork, SatisfiesTheRulesAndMatchesTheCentralSolver) {
   EXPECT_GT(found.both_solved + found.only_federation_solved, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(LowRootWithEveryPlantAtALimit, RareNetwork, ::testing::Values(2339, 3445, 4292, 5330, 6330));
+INSTANTIATE_TEST_SUITE_P(LowRootWithEveryPlantAtALimit, RareNetwork,
+                         ::testing::Values(2339, 3445, 4292, 5330, 6330, 27306));
 INSTANTIATE_TEST_SUITE_P(TangledLimits, RareNetwork,
-                         ::testing::Values(3812, 4218, 5773, 6081, 9850, 10876, 11328, 11927, 11998));
+                         ::testing::Values(3812, 4218, 5773, 6081, 9850, 10876, 11328, 11927, 11998, 13113, 15186,
+                                           33150, 35388));
 INSTANTIATE_TEST_SUITE_P(LowRootInTheLanes, RareNetwork, ::testing::Values(2966));
-INSTANTIATE_TEST_SUITE_P(WeakNetwork, RareNetwork, ::testing::Values(2074, 3972, 5336, 9434, 11720));
+INSTANTIATE_TEST_SUITE_P(WeakNetwork, RareNetwork,
+                         ::testing::Values(2074, 3972, 5336, 9434, 11720, 24792, 32358, 35370));
 INSTANTIATE_TEST_SUITE_P(Resonance, RareNetwork, ::testing::Values(1200, 2848, 8906, 8980, 11344));
-INSTANTIATE_TEST_SUITE_P(HeadroomOnlyTheOtherWay, RareNetwork, ::testing::Values(2782));
+INSTANTIATE_TEST_SUITE_P(TwinRootAtTheSameXNodes, RareNetwork, ::testing::Values(17446, 23846));
+INSTANTIATE_TEST_SUITE_P(HeadroomOnlyTheOtherWay, RareNetwork, ::testing::Values(2782, 17134, 19871));
+INSTANTIATE_TEST_SUITE_P(FalseNose, RareNetwork, ::testing::Values(33581));
 
 }  // namespace
 }  // namespace tieline::solver::testing

@@ -71,7 +71,8 @@ class Reported {
     }
     require(std::abs(lost_mw - report.lost_load_mw) < 1e-6, "the lost load is wrong");
     const grid::Bus& reference = grid.buses[network_.reference];
-    require(std::abs(rows[reference.number]->va_deg - reference.va_deg) < 5e-4, "the reference bus has turned");
+    require(std::abs(rows[reference.number]->va_deg - reference.va_deg) < 5e-4,
+            "the reference bus has turned by {:.1e} degrees", rows[reference.number]->va_deg - reference.va_deg);
   }
 
   void check_units(const AreaReport& report, const grid::Grid& grid, Physics physics) {
@@ -190,8 +191,8 @@ class Reported {
 };
 
 void compare(const CentralState* ours, const std::optional<CentralState>& central, double tolerance_pu, Audit& audit) {
-  require(ours != nullptr || !central, "only the central solver solves it, with {:.3f} pu at its lowest",
-          central ? std::ranges::min(central->vm) : 0);
+  require(ours != nullptr || !central, "only the central solver solves it, between {:.3f} and {:.3f} pu",
+          central ? std::ranges::min(central->vm) : 0, central ? std::ranges::max(central->vm) : 0);
   if (!central) {
     ++(ours != nullptr ? audit.only_federation_solved : audit.neither_solved);
     return;

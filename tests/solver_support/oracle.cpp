@@ -14,6 +14,9 @@ namespace tieline::solver::testing {
 namespace {
 
 constexpr double band_pu = 1e-6;
+/// The equations have roots at a small part of rated voltage and at several times it. Those are not answers.
+constexpr double highest_vm_pu = 1.5;
+constexpr double lowest_vm_pu = 0.25;
 constexpr std::size_t least_buses_for_haste = 1000;
 
 /// A sparse matrix that keeps its analysis for as long as its entries are added at the same places.
@@ -286,7 +289,8 @@ std::optional<CentralState> solve_centrally(const grid::Grid& grid, Physics phys
     if (attempt.released) {
       std::ranges::fill(state.limit, 0);
     }
-    if (solve_with_limits(newton, state)) {
+    if (solve_with_limits(newton, state) && std::ranges::max(state.vm) < highest_vm_pu &&
+        std::ranges::min(state.vm) > lowest_vm_pu) {
       return std::abs(state.slack) <= network.headroom(state.slack) + band_pu ? std::optional(state) : std::nullopt;
     }
   }

@@ -244,30 +244,50 @@ bool Point::solve_interior(const peer::Move& move) {
   return converge(false);
 }
 
-void Point::follow_resonance(const std::vector<Pair>& weights, double change_pu) {
-  refactor();
+std::vector<Pair> Point::resonance(const std::vector<Pair>& weights) {
+  if (!tangent_.factors) {
+    refactor();
+  }
   // The Jacobian is nearly symmetric, so the residuals that move that sum most are like the interior's response to
   // the same pattern of X-node voltages.
   std::vector<Pair> step = weights;
   tangent_.factors->backward(step);
   std::fill(step.begin() + network_->bus_count(), step.end(), Pair{});
+  return step;
+}
+
+double Point::unfold(std::vector<Pair>& side, const std::vector<Pair>& weights) const {
+  tangent_.factors->forward(side);
+  double slope = 0;
+  for (Node node = network_->bus_count(); node < network_->node_count(); ++node) {
+    slope -= weights[node].p * side[node].p + weights[node].q * side[node].q;
+    side[node] = {};
+  }
+  tangent_.factors->backward(side);
+  return slope;
+}
+
+void Point::follow_resonance(const std::vector<Pair>& weights, double change_pu) {
+  std::vector<Pair> step = resonance(weights);
   double gain = 0;
   for (const Pair& response : step) {
     gain = std::max({gain, std::abs(response.p), std::abs(response.q)});
   }
-  if (gain < resonant_gain) {
-    return;
+  if (gain > resonant_gain) {
+    const double slope = unfold(step, weights);
+    take(step, std::clamp(change_pu / slope, -interior_tolerance_pu / gain, interior_tolerance_pu / gain));
+    evaluate();
   }
-  tangent_.factors->forward(step);
-  double slope = 0;
-  for (Node node = network_->bus_count(); node < network_->node_count(); ++node) {
-    slope -= weights[node].p * step[node].p + weights[node].q * step[node].q;
-    step[node] = {};
-  }
-  tangent_.factors->backward(step);
-  const double longest = interior_tolerance_pu / gain;
-  take(step, std::clamp(change_pu / slope, -longest, longest));
+}
+
+bool Point::cross_resonance(const std::vector<Pair>& weights, double change_pu) {
+  tangent_ = {};
+  std::vector<Pair> step = resonance(weights);
+  const double slope = unfold(step, weights);
+  take(step, change_pu / slope);
   evaluate();
+  tangent_ = {};
+  return converge(false);
 }
 
 bool Point::converge(bool switching) {

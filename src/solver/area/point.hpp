@@ -64,12 +64,17 @@ class Point {
   /// If the area is near a resonance, moves its interior along that until the sum of the flows into the half ties,
   /// times `weights` (by node), has changed by `change_pu`. No residual grows past the tolerance of a result.
   void follow_resonance(const std::vector<Pair>& weights, double change_pu);
+  /// The same with no bound, and then solves again: a resonance also makes twin roots, and this goes to the other.
+  bool cross_resonance(const std::vector<Pair>& weights, double change_pu);
 
  private:
   using Balance = peer::NewtonAnswer::Balance;
 
   void follow(const peer::Move& move);
   bool converge(bool switching);
+  [[nodiscard]] std::vector<Pair> resonance(const std::vector<Pair>& weights);
+  /// Turns residuals into the interior's step that causes them, and gives that step's change of the weighted flows.
+  double unfold(std::vector<Pair>& side, const std::vector<Pair>& weights) const;
   [[nodiscard]] std::vector<Pair> newton_side(double length) const;
   [[nodiscard]] double stride_of(std::span<const Pair> step) const;
   void take(std::span<const Pair> step, double length);

@@ -93,33 +93,6 @@ bool is_same(const Point& one, const Point& other) {
              });
 }
 
-/// Brings a rebuilt state's tie flows back to those that the lanes checked.
-void match_sketch(Point& point, const center::BatchState& saved, const BaseSolution& base) {
-  const std::vector<int> ties = live_ties(base.network);
-  const std::vector<Complex> base_voltages = phasors(base.state);
-  const Network& network = *point.problem().network;
-  std::vector<double> changes;
-  for (const int tie : ties) {
-    const int line = network.branch_count + tie;
-    const Complex change = line_flows(network.lines[line], point.voltages()).second -
-                           line_flows(base.network.lines[line], base_voltages).second;
-    changes.insert(changes.end(), {change.real(), change.imag()});
-  }
-  FlowSketch gaps = sketch_of(changes);
-  check(saved.flow_sketch_size() == std::ssize(gaps), "a batch's state has a sketch");
-  std::ranges::transform(saved.flow_sketch(), gaps, gaps.begin(), std::minus{});
-  const std::size_t widest = std::ranges::max_element(gaps, {}, [](float gap) { return std::abs(gap); }) - gaps.begin();
-  if (std::abs(gaps[widest]) < tie_tolerance_pu / 2) {
-    return;
-  }
-  std::vector<Pair> weights(network.node_count());
-  for (std::size_t place = 0; place < ties.size(); ++place) {
-    weights[network.bus_count() + ties[place]] = {sketch_weight(widest, 2 * place),
-                                                  sketch_weight(widest, 2 * place + 1)};
-  }
-  point.follow_resonance(weights, gaps[widest]);
-}
-
 }  // namespace
 
 center::SavedState save_base(const Point& point) {
@@ -352,10 +325,8 @@ std::optional<Point> Settled::recover(const center::OutageState& saved, int stag
 
 Point Settled::rebuild(const center::OutageState& saved) const {
   for (const int stages : {1, rebuilding_stages}) {
-    if (std::optional<Point> point = recover(saved, stages)) {
-      if (saved.has_batch()) {
-        match_sketch(*point, saved.batch(), *base_);
-      }
+    std::optional<Point> point = recover(saved, stages);
+    if (point && (!saved.has_batch() || match_sketch(*point, saved.batch(), *base_))) {
       return std::move(*point);
     }
   }

@@ -13,12 +13,12 @@
 namespace tieline::solver {
 namespace {
 
-constexpr int most_exchanges = 16;
+constexpr int most_exchanges = 9;
 /// In a weak network a mismatch within the tolerance can still stand for a larger error of voltage.
 constexpr double voltage_tolerance_pu = 5e-5;
 /// That error is estimated from the base equivalents. An outage that takes this many exchanges has shown that they are
 /// far from true, and the estimate can then be thirty times too small.
-constexpr int slow_exchanges = 5;
+constexpr int slow_exchanges = 4;
 constexpr double slow_voltage_tolerance_pu = 2e-6;
 
 /// One outage on its way.

@@ -15,8 +15,9 @@ using Question = peer::NewtonQuestion;
 constexpr Goal exact{.tolerance_pu = tie_tolerance_pu / 10, .repeats = 3};
 constexpr Goal stubborn{.tolerance_pu = exact.tolerance_pu};
 constexpr Goal rough{.patience = 1, .repeats = 1, .retries = 0};
+constexpr Goal patient{.patience = 3, .repeats = 1, .retries = 0};
 constexpr Goal stage{.patience = 0, .repeats = 1, .retries = 0};
-constexpr Walk::Budget search_budget{.exchanges = 150, .moves = 300};
+constexpr Walk::Budget search_budget{.exchanges = 250, .moves = 400};
 constexpr double least_rise = 1.0 / 20;
 /// An outage that the ramp takes this far is close enough to a solution to deserve the dear rungs.
 constexpr double close_ramp = 0.9;
@@ -38,15 +39,16 @@ Task<bool> search_from(Walk& walk, const Position& base, Start start) {
   co_return co_await search_limits(walk, *exact.tolerance_pu);
 }
 
-/// The whole outage at once.
-Task<bool> solve_directly(Walk& walk, const Position& base, Start start, bool frozen, Goal goal = exact) {
+/// The whole outage at once, and first with the quiet areas frozen if there is a goal for that.
+Task<bool> solve_directly(Walk& walk, const Position& base, Start start, std::optional<Goal> frozen,
+                          Goal goal = exact) {
   go_to_start(walk, base, start);
   if (frozen) {
     walk.freeze();
   }
   bool solved = co_await walk.hold({.ramp = 1});
   if (solved && frozen) {
-    solved = co_await solve_in_lockstep(walk, rough);
+    solved = co_await solve_in_lockstep(walk, *frozen);
     walk.thaw();
   }
   if (solved) {
@@ -92,8 +94,9 @@ Task<bool> solve_by_ramp(Walk& walk, const Position& base, bool& misled) {
   co_return solved;
 }
 
-/// Of two solutions, the one with the higher voltages, as far as the owner can see them.
-void keep_higher(std::optional<Position>& best, const Position& other) {
+/// Of two solutions, the one with the higher voltages, as far as the owner can
+/// see them.
+void keep_better(std::optional<Position>& best, const Position& other) {
   const auto height = [](const Position& position) {
     double sum = 0;
     for (std::size_t place = 1; place < position.voltages.size(); place += 2) {
@@ -106,7 +109,8 @@ void keep_higher(std::optional<Position>& best, const Position& other) {
     }
     return sum;
   };
-  if (!best || height(other) > height(*best)) {
+  // A doubtful solution is no proof of a shortfall.
+  if (!best || (best->verdict.overdrawn && !other.verdict.doubtful) || height(other) > height(*best)) {
     best = other;
   }
 }
@@ -117,11 +121,11 @@ Task<bool> solve_outage(Walk& walk, const Position& base) {
   std::optional<Position> best;
   const auto is_final = [&](bool solved) {
     if (solved) {
-      keep_higher(best, walk.position());
+      keep_better(best, walk.position());
     }
     return solved && !walk.verdict().doubtful;
   };
-  bool done = is_final(co_await solve_directly(walk, base, Question::SEEDED, true));
+  bool done = is_final(co_await solve_directly(walk, base, Question::SEEDED, rough));
   bool misled = false;
   if (!done) {
     done = is_final(co_await solve_by_ramp(walk, base, misled));
@@ -129,18 +133,22 @@ Task<bool> solve_outage(Walk& walk, const Position& base) {
   // A ramp that rises and then ends shows the nose of the curve. Any other failure may be the method's own.
   const double reached = walk.position().ramp;
   const bool unsure = best || reached == 0 || reached >= close_ramp || misled || walk.is_tangled();
+  // A nose that a switch led to can be false: a plant nearby may have had to leave its limit at the same time.
+  if (!done && !unsure && walk.has_failed_after_switching()) {
+    done = is_final(co_await solve_directly(walk, base, Question::RELEASED, patient));
+  }
   if (!done && unsure) {
-    done = is_final(co_await solve_directly(walk, base, Question::SEEDED, false));
+    done = is_final(co_await solve_directly(walk, base, Question::SEEDED, {}));
   }
   // A plant that starts at its limit can hide a solution in which it holds its voltage.
   if (!done && unsure) {
-    done = is_final(co_await solve_directly(walk, base, Question::RELEASED, false));
+    done = is_final(co_await solve_directly(walk, base, Question::RELEASED, {}));
   }
   if (!best && walk.is_tangled()) {
-    done = is_final(co_await solve_directly(walk, base, Question::SEEDED, false, stubborn));
+    done = is_final(co_await solve_directly(walk, base, Question::SEEDED, {}, stubborn));
   }
   for (const Start start : {Question::SEEDED, Question::RELEASED}) {
-    if (!done && walk.is_tangled()) {
+    if (!done && walk.is_tangled() && !(best && best->verdict.holds_voltage)) {
       done = is_final(co_await search_from(walk, base, start));
     }
   }

@@ -34,7 +34,7 @@ Task<bool> approach(Walk& walk, int patience) {
     // The first step is long because the equations have changed, and says nothing about convergence.
     patience -= walk.was_shortened() || (steps > 0 && walk.verdict().stalled) ? 1 : 0;
   }
-  co_return false;
+  co_return is_near(walk.verdict());
 }
 
 /// Chooses who switches. All do at first. Each time the same modes come up again, or lead to no solution, fewer do.
@@ -90,6 +90,7 @@ using Labels = std::vector<std::uint32_t>;
 struct Fork {
   Position position;
   std::vector<Labels> lineage;  ///< Labels can be compared only along one path.
+  bool natural = true;          ///< No bus was sent to its other limit on the way.
   std::vector<Stride> ways;
   std::size_t tried = 0;
 
@@ -108,14 +109,17 @@ bool is_same(const Position& one, const Position& other) {
 /// The ways on from a solution that breaks the limit rules, the likeliest first.
 std::vector<Stride> ways_from(const Verdict& verdict) {
   using Move = peer::Move;
-  std::vector<Stride> ways{{.switching_share = 1}};
   if (verdict.switchers.empty()) {
     return {{.resort = Move::RELEASE_MINIMA}, {.resort = Move::RELEASE_MAXIMA}};
   }
+  std::vector<Stride> ways{{.switching_share = 1}};
   for (const auto resort :
        {Move::NONE, Move::OTHER_LIMIT, Move::RELEASE_MINIMA, Move::RELEASE_MAXIMA, Move::MILDEST_FIRST}) {
     for (const int party : verdict.switchers) {
       ways.push_back({.switching_share = one_bus, .only_switcher = party, .resort = resort});
+    }
+    if (resort == Move::RELEASE_MINIMA || resort == Move::RELEASE_MAXIMA) {
+      ways.push_back({.switching_share = 1, .resort = resort});
     }
   }
   return ways;
@@ -177,10 +181,13 @@ Task<bool> solve_in_lockstep(Walk& walk, Goal goal) {
     if (near) {
       near = co_await approach(walk, goal.patience);
     }
-    if (!near && !polishing && goal.retries-- > 0) {
-      walk.position() = before;
-      switching.retreat();
-      near = true;
+    if (!near && !polishing) {
+      walk.note_failure_after_switching();
+      if (goal.retries-- > 0) {
+        walk.position() = before;
+        switching.retreat();
+        near = true;
+      }
     }
   }
   if (switching.repeats() > std::min(goal.repeats, 1)) {
@@ -192,15 +199,22 @@ Task<bool> solve_in_lockstep(Walk& walk, Goal goal) {
 Task<bool> search_limits(Walk& walk, double tolerance_pu) {
   std::vector<Fork> forks;
   std::vector<Labels> lineage;
+  bool natural = true;
+  std::optional<Position> fallback;
   bool solved = co_await converge(walk, tolerance_pu, most_newton_steps);
   while (walk.has_budget()) {
-    if (solved && !walk.verdict().doubtful && walk.verdict().switchers.empty()) {
-      co_return true;
+    if (solved && walk.verdict().switchers.empty()) {
+      if (!walk.verdict().doubtful) {
+        co_return true;
+      }
+      if (natural && walk.verdict().holds_voltage && !fallback) {
+        fallback = walk.position();
+      }
     }
     if (solved &&
         std::ranges::none_of(forks, [&](const Fork& fork) { return is_same(fork.position, walk.position()); })) {
       lineage.push_back(walk.verdict().mode_labels);
-      forks.insert(forks.begin(), {walk.position(), lineage, ways_from(walk.verdict())});
+      forks.insert(forks.begin(), {walk.position(), lineage, natural, ways_from(walk.verdict())});
     }
     const auto fork = std::ranges::min_element(forks, {}, &Fork::remoteness);
     if (fork == forks.end() || fork->tried == fork->ways.size()) {
@@ -208,13 +222,18 @@ Task<bool> search_limits(Walk& walk, double tolerance_pu) {
     }
     walk.position() = fork->position;
     lineage = fork->lineage;
-    solved = co_await walk.hold(fork->ways[fork->tried++]);
-    solved = solved && std::ranges::count(lineage, walk.verdict().mode_labels) == 0;
+    const Stride way = fork->ways[fork->tried++];
+    natural = fork->natural && way.resort != peer::Move::OTHER_LIMIT;
+    solved = co_await walk.hold(way);
+    solved = solved && walk.verdict().holds_voltage && std::ranges::count(lineage, walk.verdict().mode_labels) == 0;
     if (solved) {
       solved = co_await converge(walk, tolerance_pu, 2);
     }
   }
-  co_return false;
+  if (fallback) {
+    walk.position() = *fallback;
+  }
+  co_return fallback.has_value();
 }
 
 Task<bool> climb(Walk& walk, Goal goal, Rise rises) {

@@ -111,6 +111,7 @@ void Walk::thaw() {
     }
   }
   position_.verdict.balance = Answer::FAR;
+  position_.verdict.predicted = true;
 }
 
 std::shared_ptr<const Answer> Walk::predict(int party, const Matrix& steps) const {
@@ -208,7 +209,7 @@ Task<bool> Walk::hold(Stride stride) {
 }
 
 Task<bool> Walk::step(Stride stride) {
-  if (position_.frozen && !verdict().has_headroom) {
+  if ((position_.frozen || verdict().predicted) && !verdict().has_headroom) {
     // What the quiet parties said of their headroom was said at another slack.
     thaw();
     const bool held = co_await exchange({}, negligible_length);

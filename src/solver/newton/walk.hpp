@@ -57,6 +57,7 @@ struct Verdict {
   bool overdrawn = false;
   bool doubtful = false;
   bool holds_voltage = false;
+  bool predicted = false;  ///< The quiet parties have not been asked at this position.
   double mismatch_pu = 0;  ///< The largest at an X-node, of power or of current.
 };
 
@@ -114,6 +115,9 @@ class Walk {
   /// At some time the reactive limits went round in a circle, or left no voltage held.
   [[nodiscard]] bool is_tangled() const { return tangled_; }
   void note_tangle() { tangled_ = true; }
+  /// At some time there was a solution until buses switched.
+  [[nodiscard]] bool has_failed_after_switching() const { return failed_after_switching_; }
+  void note_failure_after_switching() { failed_after_switching_ = true; }
 
   /// Lets the quiet parties' last answers stand in for them.
   void freeze();
@@ -151,6 +155,7 @@ class Walk {
   bool troubled_ = false;
   bool ran_out_ = false;
   bool tangled_ = false;
+  bool failed_after_switching_ = false;
 };
 
 }  // namespace tieline::solver

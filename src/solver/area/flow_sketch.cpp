@@ -1,0 +1,86 @@
+#include "solver/area/flow_sketch.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <cstdint>
+
+#include "base/check.hpp"
+
+namespace tieline::solver {
+namespace {
+
+constexpr double negligible_gap_pu = 1e-5;
+constexpr int most_crossings = 4;
+
+/// Scattered between -1 and 1. They are part of the stored format.
+double weight_of(std::size_t sum, std::size_t row) {
+  constexpr std::array<std::uint32_t, 3> multipliers{0x9E3779B9, 0x6A09E667, 0xBB67AE85};
+  const auto place = static_cast<std::uint32_t>(row + 1);
+  return static_cast<std::int32_t>(place * place * multipliers[sum]) * 0x1p-31;
+}
+
+/// Of the sum in which a state is furthest from a sketch.
+struct Gap {
+  double size_pu = 0;
+  std::vector<Pair> weights;  ///< By node.
+};
+
+Gap widest_gap(const Point& point, std::span<const float> sketch, const BaseSolution& base) {
+  const std::vector<int> ties = live_ties(base.network);
+  const std::vector<Complex> base_voltages = phasors(base.state);
+  const Network& network = *point.problem().network;
+  std::vector<double> changes;
+  for (const int tie : ties) {
+    const int line = network.branch_count + tie;
+    const Complex change = line_flows(network.lines[line], point.voltages()).second -
+                           line_flows(base.network.lines[line], base_voltages).second;
+    changes.insert(changes.end(), {change.real(), change.imag()});
+  }
+  FlowSketch gaps = sketch_of(changes);
+  check(sketch.size() == gaps.size(), "a batch's state has a sketch");
+  std::ranges::transform(sketch, gaps, gaps.begin(), std::minus{});
+  const std::size_t sum = std::ranges::max_element(gaps, {}, [](float gap) { return std::abs(gap); }) - gaps.begin();
+  Gap gap{gaps[sum], std::vector<Pair>(network.node_count())};
+  for (std::size_t place = 0; place < ties.size(); ++place) {
+    if (network.lines[network.branch_count + ties[place]].live) {
+      gap.weights[network.bus_count() + ties[place]] = {weight_of(sum, 2 * place), weight_of(sum, 2 * place + 1)};
+    }
+  }
+  return gap;
+}
+
+}  // namespace
+
+FlowSketch sketch_of(std::span<const double> flow_changes_pu) {
+  std::array<double, 3> totals{};
+  for (std::size_t row = 0; row < flow_changes_pu.size(); ++row) {
+    for (std::size_t sum = 0; sum < totals.size(); ++sum) {
+      totals[sum] += weight_of(sum, row) * flow_changes_pu[row];
+    }
+  }
+  return {static_cast<float>(totals[0]), static_cast<float>(totals[1]), static_cast<float>(totals[2])};
+}
+
+bool match_sketch(Point& point, const center::BatchState& saved, const BaseSolution& base) {
+  const std::span<const float> sketch(saved.flow_sketch().data(), saved.flow_sketch_size());
+  // As much as if every tie flow were out by the whole tolerance, and all the same way.
+  const double allowed_pu = tie_tolerance_pu * (10 + 2 * base.network.tie_count());
+  for (int crossings = 0; crossings <= most_crossings; ++crossings) {
+    const Gap gap = widest_gap(point, sketch, base);
+    if (std::abs(gap.size_pu) < negligible_gap_pu) {
+      return true;
+    }
+    Point nudged = point;
+    nudged.follow_resonance(gap.weights, gap.size_pu);
+    if (std::abs(widest_gap(nudged, sketch, base).size_pu) < allowed_pu) {
+      point = std::move(nudged);
+      return true;
+    }
+    if (!point.cross_resonance(gap.weights, gap.size_pu)) {
+      return false;
+    }
+  }
+  return false;
+}
+
+}  // namespace tieline::solver
