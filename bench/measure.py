@@ -39,9 +39,10 @@ class Run:
     workload: Workload
     period_s: float
     publications: dict[int, Publication] = field(default_factory=dict)
+    first_snapshot: int = 1
 
     def publish_next(self) -> Publication:
-        snapshot, due = len(self.publications) + 1, time.monotonic() + self.period_s
+        snapshot, due = self.first_snapshot + len(self.publications), time.monotonic() + self.period_s
         publication = self.federation.publish(snapshot, self.workload.files(snapshot))
         if publication.solution is None:
             print(f"snapshot {snapshot}: {publication.outcome}", file=sys.stderr)
@@ -101,6 +102,10 @@ class Run:
             "memory_mb": {"after_first": before[-1] / 1e6, "after_last": after[-1] / 1e6},
         }
 
+    def readers(self, snapshot: int) -> list[Replica]:
+        """Other replicas than those that took the submissions."""
+        return self.federation.one_per_center(snapshot + 1)
+
     def check_answers(self, rules: Rules, every_outage: bool, snapshots: int, outages_each: int) -> Figures:
         """Takes the newest snapshots, whose detail cannot have expired. Raises WrongAnswer."""
         model = read_case(self.study / "case.m")
@@ -108,7 +113,7 @@ class Run:
         checked: Counter[str] = Counter()
         for snapshot in self.published()[-snapshots:]:
             print(f"checking snapshot {snapshot}", file=sys.stderr)
-            assessment = Assessment(self.federation.one_per_center(snapshot + 1), snapshot)
+            assessment = Assessment(self.readers(snapshot), snapshot)
             names = assessment.sample(outages_each, snapshot)
             check_assessment(assessment, self.workload.case(model, snapshot), outages, rules, names)
             checked.update(base_cases=1, outages=len(names))

@@ -98,21 +98,21 @@ class Federation:
             name: (self.folder / "centers" / name / f"snapshots/{number}.csv").read_bytes() for name in self.centers
         }
 
+    def submit_and_read(self, replica: Replica, snapshot: int, measured_at: str, body: bytes) -> tuple[Any, bytes]:
+        replica.submit(snapshot, measured_at, body)
+        outcome = replica.outcome(snapshot)
+        return outcome, replica.solution(snapshot, outcome)
+
     def publish(self, snapshot: int, files: Mapping[str, bytes], through: Sequence[Replica] = ()) -> Publication:
         """Submits each center's file at once, through one of its replicas, and reads the result there."""
         measured_at = now()
 
-        def submit_and_read(replica: Replica) -> tuple[float, float, Any, bytes]:
+        def timed(replica: Replica) -> tuple[float, float, Any, bytes]:
             started = time.perf_counter()
-            replica.submit(snapshot, measured_at, files[replica.center])
-            outcome = replica.outcome(snapshot)
-            published = outcome["state"] == "published"
-            body = replica.succeed("GET", f"/v1/solutions/{snapshot}").body if published else b'{"solution": null}'
+            outcome, body = self.submit_and_read(replica, snapshot, measured_at, files[replica.center])
             return started, time.perf_counter(), outcome, body
 
-        starts, ends, outcomes, bodies = zip(
-            *at_once(through or self.one_per_center(snapshot), submit_and_read), strict=True
-        )
+        starts, ends, outcomes, bodies = zip(*at_once(through or self.one_per_center(snapshot), timed), strict=True)
         solutions = [json.loads(body)["solution"] for body in bodies]
         expect(all(each == solutions[0] for each in solutions), f"centers differ on snapshot {snapshot}: {outcomes}")
         expect(solutions[0] is None or int(solutions[0]["snapshot"]) == snapshot, f"solution {snapshot} names another")

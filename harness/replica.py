@@ -103,6 +103,11 @@ class Replica:
         """Waits for the decision."""
         return self.get(f"/v1/snapshots/{snapshot}?wait={PATIENCE_S // 2}")
 
+    def solution(self, snapshot: int, outcome: Any) -> bytes:
+        """Left unparsed, since a caller may be timing this."""
+        published = outcome["state"] == "published"
+        return self.succeed("GET", f"/v1/solutions/{snapshot}").body if published else b'{"solution": null}'
+
     def is_healthy(self) -> bool:
         try:
             return self.call("GET", "/v1/health").status == 200

@@ -1,6 +1,7 @@
 #include "node/metrics.hpp"
 
 #include <prometheus/text_serializer.h>
+#include <sys/resource.h>
 
 #include <chrono>
 
@@ -38,6 +39,8 @@ Metrics::Metrics()
       latest_published_(gauge(registry_, "latest_published_snapshot", "The ID that this run last saw published.")),
       published_(counter(registry_, "snapshots_published", "Snapshots that this run saw published.")),
       incomplete_(counter(registry_, "snapshots_incomplete", "Snapshots that this run saw refused.")),
+      cpu_s_(gauge(registry_, "cpu_seconds", "User and system time of this run.")),
+      peak_memory_bytes_(gauge(registry_, "peak_memory_bytes", "The most that this run has had resident.")),
       events_(counters(registry_, "events", "Hedges, dropped messages and other events in solving snapshots.")),
       phases_(prometheus::BuildHistogram()
                   .Name("tieline_snapshot_phase_seconds")
@@ -45,6 +48,14 @@ Metrics::Metrics()
                   .Register(registry_)) {}
 
 std::string Metrics::render() const {
+  constexpr double bytes_per_kib = 1024;
+  const auto seconds = [](const timeval& time) {
+    return static_cast<double>(time.tv_sec) + 1e-6 * static_cast<double>(time.tv_usec);
+  };
+  if (rusage usage{}; getrusage(RUSAGE_SELF, &usage) == 0) {
+    cpu_s_.Set(seconds(usage.ru_utime) + seconds(usage.ru_stime));
+    peak_memory_bytes_.Set(bytes_per_kib * static_cast<double>(usage.ru_maxrss));
+  }
   return prometheus::TextSerializer().Serialize(registry_.Collect());
 }
 

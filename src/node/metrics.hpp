@@ -47,6 +47,8 @@ class Metrics {
   prometheus::Gauge& latest_published_;
   prometheus::Counter& published_;
   prometheus::Counter& incomplete_;
+  prometheus::Gauge& cpu_s_;
+  prometheus::Gauge& peak_memory_bytes_;
   prometheus::Family<prometheus::Counter>& events_;
   prometheus::Family<prometheus::Histogram>& phases_;
 };

@@ -1,0 +1,63 @@
+"""Publishes snapshots with new data in each on a running federation, and checks the answers. A wrong one fails."""
+
+from __future__ import annotations
+
+import argparse
+import json
+import sys
+import tomllib
+from pathlib import Path
+
+from bench.__main__ import positive, shown
+from bench.measure import Figures
+from bench.wide.measure import RemoteRun, heavy_reading
+from bench.wide.remote import RemoteFederation
+from bench.workload import Workload
+from harness.physics import Rules, WrongAnswer
+from harness.replica import Refused
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser("python3 -m bench.wide", description=__doc__)
+    parser.add_argument("study", type=Path, help="the study folder")
+    parser.add_argument("federation", type=Path, help="the folder that split made of it, with every center's keys")
+    parser.add_argument("--snapshots", type=positive, default=100, help="to time, after the first (%(default)s)")
+    parser.add_argument("--seconds", type=float, default=float("inf"), help="start no snapshot after this long")
+    parser.add_argument("--first", type=positive, default=1, help="the first snapshot ID, unused so far (%(default)s)")
+    parser.add_argument("--period", type=float, default=0, help="least seconds between snapshots (%(default)s)")
+    parser.add_argument("--overload", action="store_true", help="submit every --period, without waiting for results")
+    parser.add_argument("--readers", type=int, default=0, help="clients that read at one center without pause")
+    parser.add_argument("--every-outage", action="store_true", help="the split had --contingencies all")
+    parser.add_argument("--checks", type=positive, default=2, help="snapshots whose answers to check (%(default)s)")
+    parser.add_argument("--sample", type=int, default=12, help="outages to check in each (%(default)s)")
+    parser.add_argument("--json", action="store_true", help="print one JSON object")
+    return parser.parse_args()
+
+
+def benchmark(arguments: argparse.Namespace) -> Figures:
+    federation = RemoteFederation(arguments.federation)
+    settings = tomllib.loads((arguments.federation / "federation.toml").read_text())["settings"]
+    rules = Rules(shared_slack=settings["slack"] == "shared", q_limits=settings["q_limits"])
+    workload = Workload(arguments.study, federation, seed=1)
+    run = RemoteRun(arguments.study, federation, workload, arguments.period, first_snapshot=arguments.first)
+    with heavy_reading(federation, arguments.readers):
+        if arguments.overload:
+            figures = run.time_overload(arguments.snapshots, arguments.period)
+        else:
+            figures = run.time_in_turn(arguments.snapshots, arguments.seconds)
+    return figures | run.check_answers(rules, arguments.every_outage, arguments.checks, arguments.sample)
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    try:
+        figures = benchmark(arguments)
+    except (WrongAnswer, Refused, OSError) as failure:
+        print(f"FAILED: {failure}", file=sys.stderr)
+        return 1
+    print(json.dumps(figures) if arguments.json else "\n".join(f"{k:<24}{shown(v)}" for k, v in figures.items()))
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
