@@ -16,14 +16,24 @@ bool is_acknowledged(const Request& request) {
   return request.has_write() || request.has_raise_position();
 }
 
+std::int64_t blob_bytes(const Calls::Call& call) {
+  std::int64_t bytes = 0;
+  for (const Blob& blob : call.blobs) {
+    bytes += std::ssize(*blob.content);
+  }
+  return bytes;
+}
+
 /// Blobs take their time, and a retry that overtook them would have them sent twice.
 Duration first_retry_of(const Calls::Call& call) {
   constexpr auto time_per_byte = 50ns;
-  Duration delay = call.request.has_get() ? longest_retry : first_retry;
-  for (const Blob& blob : call.blobs) {
-    delay += time_per_byte * std::ssize(*blob.content);
-  }
-  return delay;
+  return (call.request.has_get() ? longest_retry : first_retry) + time_per_byte * blob_bytes(call);
+}
+
+/// A seal is large, and giving up on one that is still crossing a slow link would only have it sent again.
+Duration time_to_cross(const Calls::Call& call) {
+  constexpr auto slowest_byte = 30us;
+  return call.request.write().has_mark() ? slowest_byte * blob_bytes(call) : Duration();
 }
 
 }  // namespace
@@ -44,7 +54,8 @@ void Calls::start(Call call) {
   const std::uint64_t id = ++last_id_;
   const std::vector<std::uint32_t> targets = call.targets;
   const Duration delay = targets.empty() ? Duration() : first_retry_of(call);
-  open_.emplace(id, Open{.call = std::move(call), .deadline = context_.runtime.now() + context_.patience});
+  const Instant deadline = context_.runtime.now() + context_.patience + time_to_cross(call);
+  open_.emplace(id, Open{.call = std::move(call), .deadline = deadline});
   transmit(id, targets, true);
   retry_after(id, delay);
 }

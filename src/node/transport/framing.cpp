@@ -17,8 +17,8 @@ void Outbox::Queue::pop() {
   entries.pop_front();
 }
 
-bool Outbox::push(Envelope envelope, Instant now) {
-  const bool is_long = envelope->size() > piece_bytes;
+bool Outbox::push(Envelope envelope, Instant now, bool patient) {
+  const bool is_long = patient || envelope->size() > piece_bytes;
   Queue& queue = is_long ? long_ : short_;
   // On a slow link a sender may repeat itself before its first copy has left. Queuing both would slow the link more.
   if (is_long && std::ranges::any_of(queue.entries, [&](const auto& entry) { return *entry.envelope == *envelope; })) {

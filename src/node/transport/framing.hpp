@@ -28,7 +28,8 @@ class Outbox {
   static constexpr std::size_t long_limit_bytes = std::size_t{128} << 20;
 
   /// False if the envelope was dropped because the peer is too far behind.
-  bool push(Envelope envelope, Instant now);
+  /// An envelope that is `patient` waits behind long ones, however short it is.
+  bool push(Envelope envelope, Instant now, bool patient = false);
   /// Drops what was queued before `limit`, and says how many envelopes that was.
   std::size_t drop_older(Instant limit);
   /// For a new stream, which has not seen the pieces sent so far.

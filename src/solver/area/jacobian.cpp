@@ -1,10 +1,13 @@
 #include "solver/area/jacobian.hpp"
 
+#include <algorithm>
+#include <bit>
 #include <cmath>
 #include <functional>
 #include <string_view>
 
 #include "base/check.hpp"
+#include "solver/lanes/bit_stream.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -21,6 +24,50 @@ bool differ(const float* old, const float* fresh, int count, int stride, double 
     size += std::abs(fresh[place]);
   }
   return !(change <= share * size);
+}
+
+/// A row's step is this many bits below its median coupling: a sum or a mean would be ruled by parallel ties.
+constexpr int rounding_bits = 5;
+/// A step is never finer than this many bits below the row's largest coupling.
+constexpr int most_bits = 19;
+constexpr int float_bits = 32;
+
+void put_float(BitWriter& writer, float value) {
+  writer.put(std::bit_cast<std::uint32_t>(value), float_bits);
+}
+
+float get_float(BitReader& reader) {
+  return std::bit_cast<float>(static_cast<std::uint32_t>(reader.get(float_bits)));
+}
+
+/// A power of two, so that every replica reads the same bits. `sizes` is left in another order.
+float step_for(std::span<float> sizes) {
+  const float largest = std::ranges::max(sizes);
+  const auto middle = sizes.begin() + std::ssize(sizes) / 2;
+  std::ranges::nth_element(sizes, middle);
+  const float step = std::max({std::ldexp(*middle, -rounding_bits), std::ldexp(largest, -most_bits), 1e-20F});
+  return std::ldexp(1.0F, std::ilogb(step));
+}
+
+std::vector<float> unround(std::string_view bytes, int x_count) {
+  const int size = 2 * x_count;
+  std::vector<float> values(static_cast<std::size_t>(size) * (size + 1));
+  std::vector<std::int64_t> counts(x_count);
+  BitReader reader(bytes);
+  for (int row = 0; row < size; ++row) {
+    float* target = &values[static_cast<std::size_t>(row) * (size + 1)];
+    const float step = get_float(reader);
+    for (const int part : {0, 1}) {
+      reader.get_run(counts);
+      for (int x_node = 0; x_node < x_count; ++x_node) {
+        target[2 * x_node + part] = static_cast<float>(counts[x_node]) * step;
+      }
+    }
+    target[row / 2 * 2 + 1] = get_float(reader);
+    target[size] = get_float(reader);
+  }
+  check(reader.at_end(), "a rounded Jacobian covers its area's live halves");
+  return values;
 }
 
 }  // namespace
@@ -69,13 +116,51 @@ peer::Jacobian pack(const Matrix& jacobian) {
   return packed;
 }
 
+peer::Jacobian rounded(const peer::Jacobian& packed, int x_count) {
+  constexpr int least_x_count = 16;  // Below it there is little to save.
+  if (x_count < least_x_count ||
+      !std::ranges::all_of(packed.values(), [](float each) { return std::isfinite(each); })) {
+    return packed;
+  }
+  const int size = 2 * x_count;
+  std::vector<float> sizes(x_count);
+  std::vector<std::int64_t> counts(x_count);
+  BitWriter writer;
+  for (int row = 0; row < size; ++row) {
+    const float* source = packed.values().data() + row * (size + 1);
+    const auto coupling = [&](int x_node, int part) { return x_node == row / 2 ? 0 : source[2 * x_node + part]; };
+    for (int x_node = 0; x_node < x_count; ++x_node) {
+      sizes[x_node] = std::max(std::abs(coupling(x_node, 0)), std::abs(coupling(x_node, 1)));
+    }
+    const float step = step_for(sizes);
+    put_float(writer, step);
+    for (const int part : {0, 1}) {
+      for (int x_node = 0; x_node < x_count; ++x_node) {
+        const float steps = coupling(x_node, part) / step;
+        counts[x_node] = static_cast<std::int64_t>(steps + std::copysign(0.5F, steps));
+      }
+      writer.put_run(counts);
+    }
+    put_float(writer, source[row / 2 * 2 + 1]);
+    put_float(writer, source[size]);
+  }
+  peer::Jacobian result;
+  result.set_id(packed.id());
+  result.set_rounded(writer.finish());
+  return result;
+}
+
 Matrix unpack(const peer::Jacobian& packed, int x_count) {
   const int size = 2 * x_count;
-  check(packed.values_size() == size * (size + 1), "a Jacobian covers its area's live halves");
+  const std::vector<float> unrounded =
+      packed.rounded().empty() ? std::vector<float>() : unround(packed.rounded(), x_count);
+  const std::span<const float> values =
+      unrounded.empty() ? std::span(packed.values().data(), packed.values_size()) : std::span(unrounded);
+  check(std::ssize(values) == size * (size + 1), "a Jacobian covers its area's live halves");
   Matrix jacobian(size, size + 1);
   for (int row = 0; row < size; ++row) {
     double* target = jacobian[row];
-    std::copy_n(packed.values().data() + row * (size + 1), size + 1, target);
+    std::copy_n(values.data() + row * (size + 1), size + 1, target);
     const int own = row / 2 * 2;
     Pair others;
     for (int column = 0; column < size; column += 2) {

@@ -14,6 +14,8 @@ namespace tieline::solver {
 Matrix boundary_jacobian(const BorderedLu& factors, std::span<const int> ties, std::span<const double> p_by_slack);
 
 peer::Jacobian pack(const Matrix& jacobian);
+/// The same in about a third of the bytes. It only steers the iteration, so no result is less exact for it.
+peer::Jacobian rounded(const peer::Jacobian& packed, int x_count);
 Matrix unpack(const peer::Jacobian& packed, int x_count);
 
 /// Whether Newton's method would converge noticeably faster with `fresh`.

@@ -163,7 +163,8 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
   for (const int tie : ties) {
     base->part.x_nodes.push_back(base->x_node_of_tie[tie]);
   }
-  *equivalent_.mutable_jacobian() = pack(boundary_jacobian(base->factors, ties, base->p_by_slack));
+  jacobian_ = std::make_shared<const peer::Jacobian>(pack(boundary_jacobian(base->factors, ties, base->p_by_slack)));
+  *equivalent_.mutable_jacobian() = rounded(*jacobian_, static_cast<int>(ties.size()));
   base->part.jacobian = unpack(equivalent_.jacobian(), static_cast<int>(ties.size()));
   base_ = std::move(base);
 
@@ -246,8 +247,7 @@ Point Settled::start(const Change& change, const peer::Scope& scope, peer::Newto
   if (change.lines.empty() && change.units.empty() && how == peer::NewtonQuestion::SEEDED &&
       leaves_alone(scope, equivalent_)) {
     const Problem problem{layout_, {base_, &base_->network}, base_->state, scope, {}, outage_tolerance_pu};
-    return Point(std::make_shared<const Problem>(problem), base_tangent(),
-                 std::make_shared<const peer::Jacobian>(equivalent_.jacobian()));
+    return Point(std::make_shared<const Problem>(problem), base_tangent(), jacobian_);
   }
   const std::shared_ptr<Problem> problem = pose(change, &scope);
   if (how == peer::NewtonQuestion::RELEASED) {

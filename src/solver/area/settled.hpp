@@ -59,6 +59,7 @@ class Settled {
   std::shared_ptr<const Layout> layout_;
   std::shared_ptr<const BaseSolution> base_;
   peer::Equivalent equivalent_;
+  std::shared_ptr<const peer::Jacobian> jacobian_;  ///< The equivalent's, before rounding.
   double base_mismatch_pu_;
   Purpose purpose_;
 };
