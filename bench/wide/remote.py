@@ -92,21 +92,15 @@ class RemoteFederation(Federation):
 
         first_success(self.from_replica(first), submit_at, TURN_TO_SIBLING_AFTER_S)
 
-    def decision(self, first: Replica, snapshot: int) -> tuple[Replica, Any]:
-        """Waits at all of the center's replicas, and names the one that knew first."""
+    def submit_and_read(self, replica: Replica, snapshot: int, measured_at: str, body: bytes) -> tuple[Any, bytes]:
+        """Waits and reads at all of the center's replicas, and takes the first answer."""
 
-        def decided_at(replica: Replica) -> tuple[Replica, Any]:
+        def read_at(replica: Replica) -> tuple[Any, bytes]:
             give_up = time.monotonic() + 3 * PATIENCE_S
             while (outcome := replica.outcome(snapshot))["state"] not in ("published", "incomplete"):
                 if time.monotonic() > give_up:
                     raise Refused(f"{replica.center}/{replica.replica}: snapshot {snapshot} stays {outcome['state']}")
-            return replica, outcome
+            return outcome, replica.solution(snapshot, outcome)
 
-        return first_success(self.from_replica(first), decided_at, 0)
-
-    def submit_and_read(self, replica: Replica, snapshot: int, measured_at: str, body: bytes) -> tuple[Any, bytes]:
         self.submit(replica, snapshot, measured_at, body)
-        knowing, outcome = self.decision(replica, snapshot)
-        return outcome, first_success(
-            self.from_replica(knowing), lambda each: each.solution(snapshot, outcome), TURN_TO_SIBLING_AFTER_S
-        )
+        return first_success(self.from_replica(replica), read_at, 0)

@@ -10,6 +10,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration first_retry = 50ms;
 constexpr Duration longest_retry = 250ms;
+/// A longer reply is not repeated while it may still be on its way.
+constexpr std::int64_t long_reply_bytes = 64 << 10;
+constexpr Duration slow_byte = 5us;
 
 /// Whether a reply promises that something is on the replier's disk.
 bool is_acknowledged(const Request& request) {
@@ -82,12 +85,19 @@ void Calls::serve(std::uint32_t from, const center::VaultMessage& message) {
   if (message.request().pull().starting()) {
     fence(from);
   }
+  std::erase_if(crossing_, [this](const auto& entry) { return entry.second <= context_.runtime.now(); });
+  if (crossing_.contains({from, message.call()})) {
+    return;
+  }
   std::vector<Blob> blobs;
   for (const auto& blob : message.request().blobs()) {
     blobs.push_back({to_digest(blob.digest()), std::make_shared<const std::string>(blob.content())});
   }
   serve_(message.request(), blobs,
          [this, from, id = message.call(), transmission = message.transmission()](Reply reply) {
+           if (const auto bytes = std::ssize(reply.content()); bytes > long_reply_bytes) {
+             crossing_[{from, id}] = context_.runtime.now() + slow_byte * bytes;
+           }
            auto answer = envelope(id, transmission);
            *answer.mutable_reply() = std::move(reply);
            link_.send(ReplicaId{context_.self.center, from}, std::move(answer));

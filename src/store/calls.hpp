@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "store/context.hpp"
@@ -69,6 +70,7 @@ class Calls {
   std::map<std::uint64_t, Open> open_;
   std::uint64_t last_id_;
   std::uint64_t transmissions_ = 0;
+  std::map<std::pair<std::uint32_t, std::uint64_t>, Instant> crossing_;  ///< Long replies, by sibling and call.
   std::vector<Contact> contacts_;
   std::vector<std::uint64_t> fences_;  ///< The last transmission whose acknowledgement is void, by replica.
 };
