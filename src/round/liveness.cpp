@@ -16,10 +16,14 @@ constexpr Duration silent_probe_period = 400ms;
 constexpr Duration gone_after = 1s;
 constexpr Duration lagging_for = 3s;
 constexpr Duration long_pause = 500ms;
+constexpr Duration wide_area_round_trip = 10ms;
+constexpr int longest_queue_round_trips = 12;
+constexpr Duration queueing_remembered = 5min;
 
 }  // namespace
 
 void Usual::add(Duration sample) {
+  least = samples == 0 ? sample : std::min(least, sample);
   if (samples++ == 0) {
     mean = sample;
     spread = sample / 4;
@@ -38,8 +42,10 @@ Liveness::Liveness(const Rounds::Context& context, Post& post) : context_(contex
 
 Duration Liveness::patience(CenterId center) const {
   const Usual& round_trip = round_trips_.at(center);
-  return round_trip.samples == 0 ? first_patience
-                                 : std::min(least_patience + round_trip.mean + 4 * round_trip.spread, most_patience);
+  const Duration usual =
+      round_trip.samples == 0 ? first_patience : least_patience + round_trip.mean + 4 * round_trip.spread;
+  const bool queues = context_.runtime.now() < queueing_until_ && round_trip.least >= wide_area_round_trip;
+  return std::min(std::max(usual, queues ? queueing_ : Duration()), most_patience);
 }
 
 Duration Liveness::probe_period(Duration age) const {
@@ -116,10 +122,23 @@ void Liveness::watch_all(Duration recently) {
 void Liveness::heard(ReplicaId replica) {
   Peer& peer = peers_.at(replica);
   peer.heard_at = context_.runtime.now();
-  peer.waiting_since.reset();
+  if (const auto since = std::exchange(peer.waiting_since, std::nullopt); since && peer.silent) {
+    note_false_alarm(replica.center, peer.heard_at - *since);
+  }
   if (std::exchange(peer.silent, false)) {
     peer.revived_at = peer.heard_at;
     take_stock();
+  }
+}
+
+// A snapshot's traffic comes in bursts, which fill a link's queue faster than a mean can follow. Turning to a sibling
+// then only adds to the queue. A much longer silence was a pause, and teaches nothing.
+void Liveness::note_false_alarm(CenterId center, Duration waited) {
+  const Duration longest = longest_queue_round_trips * round_trips_.at(center).least;
+  if (waited < 2 * longest) {
+    const Instant now = context_.runtime.now();
+    queueing_ = std::max(now < queueing_until_ ? queueing_ : Duration(), std::min(waited * 3 / 2, longest));
+    queueing_until_ = now + queueing_remembered;
   }
 }
 

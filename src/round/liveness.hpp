@@ -14,6 +14,7 @@ namespace tieline::round {
 struct Usual {
   Duration mean{};
   Duration spread{};
+  Duration least{};
   int samples = 0;
 
   void add(Duration sample);
@@ -80,12 +81,15 @@ class Liveness {
 
   [[nodiscard]] bool measures_the_link(ReplicaId replica, Instant sent_at) const;
   void take_stock();
+  void note_false_alarm(CenterId center, Duration waited);
   void review(ReplicaId replica, Peer& peer);
 
   const Rounds::Context& context_;
   Post& post_;
   std::map<ReplicaId, Peer> peers_;
   std::map<CenterId, Usual> round_trips_;
+  Duration queueing_{};  ///< What a probe may spend in the queues of a busy link.
+  Instant queueing_until_ = Instant::min();
   std::optional<Instant> woke_at_;
   bool stranded_ = false;
 };

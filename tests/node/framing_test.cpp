@@ -73,5 +73,19 @@ TEST(Framing, APeerThatTakesNothingCostsBoundedMemory) {
   EXPECT_TRUE(push(outbox, "room again"));
 }
 
+TEST(Framing, APatientEnvelopeWaitsBehindALongOne) {
+  Outbox outbox;
+  Inbox inbox;
+  push(outbox, long_text('a'));
+  outbox.push(std::make_shared<const std::string>("patient"), {}, true);
+  push(outbox, "hasty");
+  std::vector<std::string> arrived;
+  while (!outbox.empty()) {
+    std::ranges::copy(inbox.take(outbox.next_frame()).value_or(std::vector<std::string>()),
+                      std::back_inserter(arrived));
+  }
+  EXPECT_EQ(arrived, (std::vector<std::string>{"hasty", long_text('a'), "patient"}));
+}
+
 }  // namespace
 }  // namespace tieline::node

@@ -38,11 +38,11 @@ void Conduit::close() {
   }
 }
 
-void Conduit::queue(Outbox::Envelope envelope) {
+void Conduit::queue(Outbox::Envelope envelope, bool patient) {
   if (!session_) {
     drop_stale();
   }
-  if (!outbox_.push(std::move(envelope), std::chrono::steady_clock::now())) {
+  if (!outbox_.push(std::move(envelope), std::chrono::steady_clock::now(), patient)) {
     events_.dropped(1);
   }
 }

@@ -34,7 +34,7 @@ class Conduit {
   [[nodiscard]] bool connected() const { return connected_; }
 
   /// Envelopes that come before `flush`, or while a frame is being written, share the next one.
-  void queue(Outbox::Envelope envelope);
+  void queue(Outbox::Envelope envelope, bool patient);
   void flush();
   /// A paused or vanished peer's socket stays open. Empty frames show a peer that this end lives, and their absence
   /// ends the connection.

@@ -10,6 +10,7 @@
 
 #include "base/check.hpp"
 #include "node/transport/dialer.hpp"
+#include "node/transport/envelopes.hpp"
 #include "node/transport/listener.hpp"
 
 namespace tieline::node {
@@ -54,7 +55,7 @@ class ServiceLink final : public Link<Envelope> {
     }
     const bool to_self = conduits.size() < to.size();
     if (!conduits.empty()) {
-      enqueue(std::move(conduits), std::make_shared<const std::string>(envelope.SerializeAsString()));
+      enqueue(std::move(conduits), envelope);
     }
     if (to_self) {
       boost::asio::post(wiring_.loop,
@@ -73,12 +74,15 @@ class ServiceLink final : public Link<Envelope> {
   struct Outgoing {
     std::vector<Conduit*> conduits;
     Outbox::Envelope envelope;
+    bool patient;
   };
 
   // What the tasks now waiting send to one peer shares a frame.
-  void enqueue(std::vector<Conduit*> conduits, Outbox::Envelope envelope) {
+  void enqueue(std::vector<Conduit*> conduits, const Envelope& envelope) {
+    const bool remote = !wiring_.config.card().replicas.at(self_.index).is_loopback();
+    auto bytes = std::make_shared<const std::string>(serialise(envelope, remote));
     const std::scoped_lock lock(mutex_);
-    outgoing_.push_back({std::move(conduits), std::move(envelope)});
+    outgoing_.push_back({std::move(conduits), std::move(bytes), is_patient(envelope)});
     if (outgoing_.size() == 1) {
       boost::asio::post(wiring_.loop, [this] { flush(); });
     }
@@ -88,9 +92,9 @@ class ServiceLink final : public Link<Envelope> {
     std::unique_lock lock(mutex_);
     const std::vector<Outgoing> outgoing = std::exchange(outgoing_, {});
     lock.unlock();
-    for (const auto& [conduits, envelope] : outgoing) {
+    for (const auto& [conduits, envelope, patient] : outgoing) {
       for (Conduit* conduit : conduits) {
-        conduit->queue(envelope);
+        conduit->queue(envelope, patient);
       }
     }
     for (const Outgoing& each : outgoing) {
@@ -99,7 +103,7 @@ class ServiceLink final : public Link<Envelope> {
   }
 
   void deliver(ReplicaId from, const std::string& serialised) {
-    if (Envelope envelope; envelope.ParseFromString(serialised)) {
+    if (Envelope envelope; parse(serialised, envelope)) {
       receive_(from, std::move(envelope));
     } else {
       wiring_.metrics.count("unreadable_message");
