@@ -57,7 +57,7 @@ def costs(replicas: Sequence[Replica], before: Metrics, after: Metrics, snapshot
 class RemoteRun(Run):
     federation: RemoteFederation
 
-    def readers(self, snapshot: int) -> list[Replica]:  # noqa: ARG002
+    def readers(self, snapshot: int) -> list[Replica]:
         return self.federation.one_healthy_per_center()
 
     def _metrics(self) -> Metrics:
