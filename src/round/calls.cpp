@@ -78,7 +78,17 @@ void Calls::send(Running& call, ReplicaId to) {
   const Instant now = context_.runtime.now();
   std::erase_if(call.legs, [&](const Leg& leg) { return leg.to == to; });
   call.legs.push_back({.to = to, .sent_at = now, .checked_at = now});
-  post_.send(to, call.request);
+  auto abridged = std::exchange(call.abridged, std::nullopt);
+  if (!abridged || call.preferred != to.index) {
+    post_.send(to, call.request);
+    return;
+  }
+  center::Request request;
+  request.mutable_common()->set_nonce(call.request.common().nonce());
+  *request.mutable_common()->mutable_stamp() = call.request.common().stamp();
+  *request.mutable_common()->mutable_question()->mutable_newton() = std::move(*abridged);
+  post_.count("question_abridged");
+  post_.send(to, std::move(request));
 }
 
 void Calls::receive(ReplicaId from, center::Response response) {

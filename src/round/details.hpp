@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "round/paths.hpp"
 #include "round/site.hpp"
 
 namespace tieline::round {
@@ -40,10 +41,15 @@ class Details {
   template <typename Area>
   void answer(const Scope& scope, const Duty& duty, std::shared_ptr<const Area> area) {
     const solver::AnswerId id{site_.runtime.random()};
+    const peer::Question& asked = duty->common().question();
+    auto question = asked.has_newton() ? paths_.complete(asked, raw(id)) : duty.keep(asked);
+    if (!question) {
+      return;
+    }
     scope.compute(
         Urgency::critical,
-        [area = std::move(area), duty, id] {
-          solver::Reply reply = area->answer(duty->common().question(), id);
+        [area = std::move(area), question = std::move(question), id] {
+          solver::Reply reply = area->answer(*question, id);
           return std::pair(std::move(reply.answer), pack(reply.detail));
         },
         [this, duty, id](auto reply) {
@@ -60,6 +66,7 @@ class Details {
   Site& site_;
   std::uint32_t lead_ = 0;
   Held held_;
+  HeardPaths paths_;
 };
 
 }  // namespace tieline::round

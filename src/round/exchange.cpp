@@ -56,12 +56,16 @@ class Driver : public std::enable_shared_from_this<Driver> {
     } else if (center == site_.self.center) {
       call.preferred = site_.self.index;
     }
+    if (question.has_newton()) {
+      call.abridged = paths_[center].abridge(question.newton());
+    }
     *call.request.mutable_common()->mutable_question() = std::move(question);
     site_.calls.start(scope_, exchange_.stamp, std::move(call));
   }
 
   void answered(const Result& result) {
     exchange_.answerers[result.from().center] = result.from().index;
+    paths_[result.from().center].answered(result->common().answer().id());
     results_.push_back(result);
     if (results_.size() == asked_) {
       advance();
@@ -74,6 +78,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
   Exchange exchange_;
   std::size_t asked_ = 0;
   std::vector<Result> results_;
+  solver::PerCenter<SentPath> paths_;
 };
 
 }  // namespace

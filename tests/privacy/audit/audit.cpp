@@ -71,7 +71,7 @@ std::string name_of(const Field& field) {
 
 bool holds_digests(const Field& field) {
   static const std::set<std::string> codes{"BatchQuestion.boundaries", "BatchQuestion.exponents",
-                                           "BatchAnswer.corrections"};
+                                           "BatchAnswer.corrections", "Jacobian.rounded"};
   return field.cpp_type() == Field::CPPTYPE_STRING && !codes.contains(name_of(field));
 }
 
