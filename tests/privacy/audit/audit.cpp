@@ -169,6 +169,8 @@ void Audit::inspect_scalar(const Message& message, const Field& field, int index
     case Field::CPPTYPE_STRING:
       if (holds_digests(field)) {
         inspect_digest(name, get(&Reflection::GetString, &Reflection::GetRepeatedString));
+      } else if (name == "Jacobian.rounded") {
+        inspect_rounded(get(&Reflection::GetString, &Reflection::GetRepeatedString));
       }
       break;
     default:
@@ -199,6 +201,29 @@ void Audit::inspect_boundaries(const peer::BatchQuestion& question) {
       expect(!marks_.has_integer(std::llround(steps)), "BatchQuestion.boundaries", "a marked value");
     }
   }
+}
+
+// Written again from what was read, the bytes must come out the same for some number of half ties.
+void Audit::inspect_rounded(const std::string& bytes) {
+  constexpr int float_bits = 32;
+  bool fits = false;
+  for (std::size_t halves = 1; halves <= halves_ && !fits; ++halves) {
+    solver::BitReader reader(bytes);
+    solver::BitWriter writer;
+    std::vector<std::int64_t> counts(halves);
+    for (std::size_t row = 0; row < 2 * halves; ++row) {
+      writer.put(reader.get(float_bits), float_bits);
+      for (int run = 0; run < 2; ++run) {
+        reader.get_run(counts);
+        std::ranges::transform(counts, counts.begin(), [](std::int64_t count) { return count % (1 << 24); });
+        writer.put_run(counts);
+      }
+      writer.put(reader.get(float_bits), float_bits);
+      writer.put(reader.get(float_bits), float_bits);
+    }
+    fits = writer.finish() == bytes;
+  }
+  expect(fits, "Jacobian.rounded", "bytes that are not a Jacobian");
 }
 
 void Audit::inspect_corrections(const peer::Response& response) {

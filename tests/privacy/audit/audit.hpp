@@ -45,6 +45,7 @@ class Audit {
   void inspect_scalar(const Message& message, const Field& field, int index);
   void inspect_digest(const std::string& field, std::string_view bytes);
   void inspect_boundaries(const peer::BatchQuestion& question);
+  void inspect_rounded(const std::string& bytes);
   void inspect_corrections(const peer::Response& response);
   void expect(bool holds, std::string_view field, std::string_view problem);
 
