@@ -57,5 +57,6 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Comparing with other solvers](comparing-with-other-solvers.md) | When two solvers differ, which is right? |
 | [Auditing what crosses](auditing-what-crosses.md) | How would a leak between centers be noticed? |
 | [Ledger bugs](ledger-bugs-the-checks-found.md) | What did Spin and the simulator find? |
+| [The whole system, simulated](one-simulator-for-the-whole-system.md) | What did all faults at once find, and what do they miss? |
 | [The history checker](what-the-history-checker-found.md) | What did faults on real processes find? |
 | [Planted bugs](planted-bugs.md) | Do the checks notice a bug? |

@@ -93,7 +93,7 @@ BUGS = (
         "src/ledger/acceptor.cpp",
         "context.log.sync([&context, to, reply = std::move(reply)] { context.send(to, reply); });",
         "context.log.sync(); context.send(to, std::move(reply));",
-        (ledger("Storm.KeepsEveryPromise"),),
+        (ledger("Storm.KeepsEveryPromise"), gtest("simulator", "round", "*WholeSystem*", "P2: two outcomes")),
     ),
     Bug(
         "store-acknowledges-before-sync",
