@@ -7,7 +7,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import pairwise
 from multiprocessing import Process
 from pathlib import Path
@@ -17,7 +17,7 @@ import numpy as np
 from bench.measure import Figures, Run, percentiles
 from bench.wide.remote import RemoteFederation, RemoteReplica, read_replica
 from harness.federation import Publication
-from harness.physics import expect
+from harness.physics import Rules, expect
 from harness.replica import Replica, at_once
 
 COSTS = {
@@ -59,6 +59,13 @@ class RemoteRun(Run):
 
     def readers(self, snapshot: int) -> list[Replica]:
         return self.federation.one_healthy_per_center()
+
+    def check_answers(self, rules: Rules, every_outage: bool, snapshots: int, outages_each: int) -> Figures:
+        """Starts again if a replica goes down while it is being read. A wrong answer is never tried again."""
+        for _ in range(3):
+            with suppress(OSError):
+                return super().check_answers(rules, every_outage, snapshots, outages_each)
+        return super().check_answers(rules, every_outage, snapshots, outages_each)
 
     def _metrics(self) -> Metrics:
         return at_once(self.federation.remotes, RemoteReplica.metrics)

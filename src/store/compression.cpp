@@ -2,9 +2,7 @@
 
 #include <zstd.h>
 
-#include <climits>
 #include <cstdint>
-#include <limits>
 
 #include "base/check.hpp"
 
