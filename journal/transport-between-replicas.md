@@ -81,6 +81,9 @@ the same solver and no change to the probes. Medians per snapshot:
 | gRPC, b441a25 | 5.51, 5.48, 5.79 | 1.16, 1.20, 1.25 | 155, 157, 151 | 3.15, 3.14, 3.12 |
 | **TLS on the protocol thread**, 56459b8 | 2.95, 2.96, 3.20 | 1.06, 1.08, 1.14 | 126, 123, 130 | 2.81, 2.84, 2.83 |
 
+On two quiet cores (`taskset -c 0,2`, the client on them too, the second snapshot of each of three runs) gRPC took 10.9,
+11.4 and 10.6 s, and TLS 9.3, 8.4 and 8.0 s. Either way 18 to 32 of some 3,500 calls were hedged.
+
 What it costs: keepalive, redialling, name lookup and the version check are now ours, in about as many lines as driving
 gRPC took. A frame is parsed and encrypted on the thread that answers probes, so a very long envelope delays those by
 the time to copy it. The limit on the backlog went, since a busy protocol thread simply does not read.
