@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <future>
 #include <stdexcept>
 #include <unordered_map>
 
@@ -27,6 +28,25 @@ void require(bool holds, const std::string& complaint) {
   if (!holds) {
     throw std::runtime_error(complaint);
   }
+}
+
+double largest_of(std::size_t count, unsigned threads, const std::function<double(std::size_t)>& measure) {
+  std::vector<std::future<double>> shares;
+  shares.reserve(threads);
+  for (std::size_t first = 0; first < threads; ++first) {
+    shares.push_back(std::async(std::launch::async, [&, first] {
+      double largest = 0;
+      for (std::size_t turn = first; turn < count; turn += threads) {
+        largest = std::max(largest, measure(turn));
+      }
+      return largest;
+    }));
+  }
+  double largest = 0;
+  for (std::future<double>& share : shares) {
+    largest = std::max(largest, share.get());
+  }
+  return largest;
 }
 
 class Audit {
@@ -124,8 +144,7 @@ class Audit {
                         report.buses.size(), balance_pu, report.ties.size(), ties_pu));
   }
 
-  [[nodiscard]] double check_outage(const peer::OutageResult& outage, const center::OutageState& state) const {
-    const solver::AreaReport report = solver::report_outage(*solver_, readings_, results_, outage, state);
+  [[nodiscard]] double check_outage(const peer::OutageResult& outage, const solver::AreaReport& report) const {
     try {
       return audit_balance(solver::solved_case(*solver_, readings_, report, solver::OutageKey{outage.key()}), report);
     } catch (const std::runtime_error& error) {
@@ -151,11 +170,11 @@ class Audit {
       }
     }
     const std::size_t count = request_.outages == 0 ? solved.size() : std::min(request_.outages, solved.size());
-    double worst_pu = 0;
-    for (std::size_t turn = 0; turn < count; ++turn) {
+    const solver::OutageReporter report = solver::outage_reporter(*solver_, readings_, results_);
+    const double worst_pu = largest_of(count, config_.threads, [&](std::size_t turn) {
       const peer::OutageResult& outage = *solved[turn * solved.size() / count];
-      worst_pu = std::max(worst_pu, check_outage(outage, *states.at(outage.key())));
-    }
+      return check_outage(outage, report(outage, *states.at(outage.key())));
+    });
     passed_(fmt::format("The states after {} of {} solved outages meet them within {:.1e} pu", count, solved.size(),
                         worst_pu));
   }

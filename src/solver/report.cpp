@@ -169,23 +169,31 @@ AreaReport report_base(const AreaSolver& solver, const grid::Snapshot& snapshot,
 
 AreaReport report_outage(const AreaSolver& solver, const grid::Snapshot& snapshot, const center::AreaResults& results,
                          const peer::OutageResult& outage, const center::OutageState& state) {
+  return outage_reporter(solver, snapshot, results)(outage, state);
+}
+
+OutageReporter outage_reporter(const AreaSolver& solver, const grid::Snapshot& snapshot,
+                               const center::AreaResults& results) {
   const auto& model = dynamic_cast<const ModelSolver&>(solver);
-  const Baseline base(solver, snapshot, results);
-  const Settled area(model.shared_from_this(), model.layout(), base.grid, build_network(base.grid, solver.physics()),
-                     base.result, results.base(), Settled::Purpose::reading);
-  const Point point = area.rebuild(state);
-  const Problem& problem = point.problem();
-  // An area that is the whole island has no X-node to keep it in the gauge that it was solved in.
-  const double rotation_rad =
-      problem.anchor ? rotation_to_reference(*problem.network, point.state(), base.grid) : outage.rotation_rad();
-  AreaReport report = describe(base.grid, *problem.network, point.state(), rotation_rad);
-  report.unrated_branches = base.unrated_branches();
-  for (const center::OutageFindings& findings : results.findings()) {
-    if (findings.key() == outage.key()) {
-      base.add(findings, report);
+  const auto base = std::make_shared<const Baseline>(solver, snapshot, results);
+  const auto area = std::make_shared<const Settled>(model.shared_from_this(), model.layout(), base->grid,
+                                                    build_network(base->grid, solver.physics()), base->result,
+                                                    results.base(), Settled::Purpose::reading);
+  return [base, area, &results](const peer::OutageResult& outage, const center::OutageState& state) {
+    const Point point = area->rebuild(state);
+    const Problem& problem = point.problem();
+    // An area that is the whole island has no X-node to keep it in the gauge that it was solved in.
+    const double rotation_rad =
+        problem.anchor ? rotation_to_reference(*problem.network, point.state(), base->grid) : outage.rotation_rad();
+    AreaReport report = describe(base->grid, *problem.network, point.state(), rotation_rad);
+    report.unrated_branches = base->unrated_branches();
+    for (const center::OutageFindings& findings : results.findings()) {
+      if (findings.key() == outage.key()) {
+        base->add(findings, report);
+      }
     }
-  }
-  return report;
+    return report;
+  };
 }
 
 }  // namespace tieline::solver

@@ -4,6 +4,7 @@
 
 #include <complex>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -67,5 +68,10 @@ AreaReport report_base(const AreaSolver& solver, const grid::Snapshot& snapshot,
 /// The state after one solved outage of any center, rebuilt from `state`, with that outage's violations and losses.
 AreaReport report_outage(const AreaSolver& solver, const grid::Snapshot& snapshot, const center::AreaResults& results,
                          const peer::OutageResult& outage, const center::OutageState& state);
+
+/// The same for many outages, with the base case prepared once. Any thread may call it, while `results` lasts.
+using OutageReporter = std::function<AreaReport(const peer::OutageResult&, const center::OutageState&)>;
+OutageReporter outage_reporter(const AreaSolver& solver, const grid::Snapshot& snapshot,
+                               const center::AreaResults& results);
 
 }  // namespace tieline::solver
