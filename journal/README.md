@@ -60,3 +60,4 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [The whole system, simulated](one-simulator-for-the-whole-system.md) | What did all faults at once find, and what do they miss? |
 | [The history checker](what-the-history-checker-found.md) | What did faults on real processes find? |
 | [Planted bugs](planted-bugs.md) | Do the checks notice a bug? |
+| [Checking and copying stored data](checking-and-copying-stored-data.md) | What can `verify` catch, and is a live backup safe? |
