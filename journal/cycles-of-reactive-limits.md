@@ -25,12 +25,32 @@ setpoint. Those obey every rule, so they are discarded by their voltages.
 how often these very modes have come up removed one of 10 faults in 2,500 networks and is simpler, though it solves
 0.3% fewer cases in all. This and the other rules were chosen on seeds below 3,000.
 
-**What is left.** Seeds 3,000 to 5,999, which nothing was tuned on, gave 9 faults among 159,500 cases: four solved only
+**What was left then.** Seeds 3,000 to 5,999, which nothing was tuned on, gave 9 faults among 159,500 cases: four solved only
 centrally, three where the central solver's voltages are more than 0.6 pu higher somewhere, and two that differ by 1.1e-4
-pu. I have not traced those.
+pu. They are traced below.
 The last miss that I traced had two pairs of plants, each coupled by a series capacitor, where the
 central solver reached a legal state by luck. It also goes the other way: several hundred cases are solved only here.
 Another kind is a read, not a solve: an area near resonance at fixed X-nodes rebuilt a tie's flow up to 1e-3 pu out.
 
 **A setpoint must be held exactly.** A bus 1e-9 pu off its setpoint is well within tolerance, but a read puts it on the
 setpoint, and across a tie of no impedance that moved 7.7e-3 pu. The error now counts as the flow it could drive.
+
+## Tracing the rest
+
+Seeds 0 to 11,999 had 70 faults. With those cured, each further 12,000 fresh seeds showed new ones: 17, then 10.
+
+| Kind | Cause | Cure |
+|---|---|---|
+| A root at 0.4 pu with the only plant at QMAX | The released start ran only if nothing had been found | It also runs after a doubtful solution, and holding no voltage is doubtful |
+| False `shortfall` | A frozen area's word on its headroom was from the base slack, of the other sign | It is asked again first. My first fix missed areas that were thawed but not yet asked |
+| False nose | The collapse was in a frozen area near resonance, or followed a switch | The dear rungs run; a released try |
+| False `diverged` | The flat ramp crept on at its least rise after one early failure, until the budget was gone | Rises grow again once the failed height is passed |
+| False `diverged` | Tangled limits | A search |
+| The central solver's root is at 0.16, 1.7 or 4 to 5 pu | The oracle took any root | It takes 0.25 to 1.5 pu |
+
+**Depth first was the wrong search.** On seed 6081 it went down one branch until its budget was gone. Going on from the
+state in which the fewest areas break the rules solved it. The order of the moves then traded one seed for another,
+three times, which showed that the budget was the limit. Skipping states that hold no voltage, with 250 exchanges for
+150, solved all of those.
+
+**Preferring a solution that is not doubtful to a higher one** looked safe, and gave 16 faults in 3,000 networks.
