@@ -18,6 +18,9 @@ constexpr Goal rough{.patience = 1, .repeats = 1, .retries = 0};
 constexpr Goal patient{.patience = 3, .repeats = 1, .retries = 0};
 constexpr Goal stage{.patience = 0, .repeats = 1, .retries = 0};
 constexpr Walk::Budget search_budget{.exchanges = 250, .moves = 400};
+/// A search among limit states takes hundreds of exchanges in a row, each with bytes for every X-node. Past this many
+/// X-nodes, one outage's search would cost its snapshot the deadline.
+constexpr std::size_t most_x_nodes_to_search = 100;
 constexpr double least_rise = 1.0 / 20;
 /// An outage that the ramp takes this far is close enough to a solution to deserve the dear rungs.
 constexpr double close_ramp = 0.9;
@@ -144,11 +147,12 @@ Task<bool> solve_outage(Walk& walk, const Position& base) {
   if (!done && unsure) {
     done = is_final(co_await solve_directly(walk, base, Question::RELEASED, {}));
   }
-  if (!best && walk.is_tangled()) {
+  const bool can_search = base.voltages.size() / 2 <= most_x_nodes_to_search;
+  if (can_search && !best && walk.is_tangled()) {
     done = is_final(co_await solve_directly(walk, base, Question::SEEDED, {}, stubborn));
   }
   for (const Start start : {Question::SEEDED, Question::RELEASED}) {
-    if (!done && walk.is_tangled() && !(best && best->verdict.holds_voltage)) {
+    if (can_search && !done && walk.is_tangled() && !(best && best->verdict.holds_voltage)) {
       done = is_final(co_await search_from(walk, base, start));
     }
   }
