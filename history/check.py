@@ -5,6 +5,7 @@ from __future__ import annotations
 import multiprocessing
 import os
 from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from history import liveness, safety
@@ -26,8 +27,9 @@ def violations(record: Record, equations: Equations) -> list[Violation]:
     found = [violation for check in (*safety.CHECKS, *liveness.CHECKS) for violation in check(record)]
     if not equations.snapshots:
         found.append(Violation("equations", record.calls[-1].end_s, "no solution was read at every center"))
-    with multiprocessing.get_context("fork").Pool(min(6, len(os.sched_getaffinity(0)))) as workers:
-        found += [violation for each in workers.map(_check_equations, equations.snapshots, 1) for violation in each]
+    # Not a Pool: that ends its workers by SIGTERM, which one with an inherited handler can sleep through.
+    with ProcessPoolExecutor(min(6, len(os.sched_getaffinity(0))), multiprocessing.get_context("fork")) as workers:
+        found += [violation for each in workers.map(_check_equations, equations.snapshots) for violation in each]
     return sorted(found, key=lambda violation: violation.at_s)
 
 
