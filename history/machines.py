@@ -13,6 +13,7 @@ import signal
 import subprocess
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 from history.client import Node
@@ -58,6 +59,14 @@ def cut(links: Iterable[tuple[Machine, Machine]]) -> None:
     _run("nft", "-f", "-", text=rules)
 
 
+@cache
+def _clock_libraries() -> str:
+    """What to preload into a replica, so that its wall clock is wrong and nothing else."""
+    timers = "/run/monotonic_timers.so"
+    _run("gcc", "-shared", "-fPIC", "-o", timers, Path(__file__).with_name("monotonic_timers.c"))
+    return f"{timers} {next(Path('/usr/lib').glob('*/faketime/libfaketimeMT.so.1'))}"
+
+
 class Machine:
     def __init__(self, program: Path, federation: Path, node: Node, can_fill: bool) -> None:
         """A disk that can fill is held in memory."""
@@ -85,8 +94,7 @@ class Machine:
             return
         environment = dict(os.environ)
         if clock_offset_s:
-            library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-            environment |= {"LD_PRELOAD": str(library), "FAKETIME": f"{clock_offset_s:+}"}
+            environment |= {"LD_PRELOAD": _clock_libraries(), "FAKETIME": f"{clock_offset_s:+}"}
             environment |= {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
         with self._log.open("ab") as log:
             self._process = subprocess.Popen(self._command, stdout=log, stderr=log, env=environment)

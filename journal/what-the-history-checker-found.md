@@ -59,3 +59,10 @@ looked at how it failed.
 | `TheSecondPollFindsAWriteThatFinishedDuringTheFirst` | Sound. With one poll, the seal succeeds after the refusal has. |
 | `TwoCombinersAtOnceGiveOneSolution` | Sound for converging: four bases compete, and if a replica keeps its first the snapshot is `late`. It does not script two rival proposals to the ledger. |
 | `LostDetailIsSolvedAgainAndNeverReplaced` | Sound. Both the dropped details and the crash are needed for the fresh attempt, and a substituted detail breaks an invariant. Its audit compares the keys of the saved outage states, not their values. |
+
+## A fault of the checker's own
+
+With the transport on Asio, every replica whose clock was set ahead stayed unhealthy, and one set back did not. `strace`
+showed the cause: Asio arms a timer that is already due at the absolute monotonic time of 1 ns, libfaketime subtracts its
+offset from that in spite of `FAKETIME_DONT_FAKE_MONOTONIC`, and the kernel refuses the negative time. No real clock does
+so. `history/monotonic_timers.c` now passes that one call to the kernel unchanged. The offsets and the rules are as before.
