@@ -9,7 +9,7 @@
 
 #include "api/json_writer.hpp"
 #include "base/federation.hpp"
-#include "proto/outcome.pb.h"
+#include "proto/peer.pb.h"
 
 namespace tieline::api {
 

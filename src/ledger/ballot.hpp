@@ -5,7 +5,7 @@
 #include <tuple>
 
 #include "base/ids.hpp"
-#include "proto/ledger.pb.h"
+#include "proto/peer.pb.h"
 
 namespace tieline::ledger {
 

@@ -9,7 +9,7 @@
 
 #include "base/federation.hpp"
 #include "base/ports.hpp"
-#include "proto/ledger.pb.h"
+#include "proto/peer.pb.h"
 
 namespace tieline::ledger {
 

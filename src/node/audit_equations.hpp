@@ -3,7 +3,7 @@
 // The AC equations, written apart from the solver's so that they can judge its results. Each function throws
 // std::runtime_error, naming what fails, and otherwise gives the largest error that it found, in pu.
 
-#include "proto/outcome.pb.h"
+#include "proto/peer.pb.h"
 #include "solver/report.hpp"
 
 namespace tieline::node {

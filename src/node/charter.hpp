@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "node/config.hpp"
-#include "proto/ledger.pb.h"
+#include "proto/peer.pb.h"
 
 namespace tieline::node {
 

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/federation.hpp"
-#include "proto/round.pb.h"
+#include "proto/peer.pb.h"
 
 namespace tieline::round {
 

@@ -11,7 +11,7 @@
 #include <string>
 #include <vector>
 
-#include "proto/solve.pb.h"
+#include "proto/peer.pb.h"
 
 namespace tieline::round {
 

@@ -12,7 +12,7 @@
 #include "base/ports.hpp"
 #include "ledger/ledger.hpp"
 #include "proto/crew.pb.h"
-#include "proto/round.pb.h"
+#include "proto/peer.pb.h"
 #include "round/library.hpp"
 #include "store/vault.hpp"
 

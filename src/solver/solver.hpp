@@ -22,8 +22,8 @@
 #include "base/federation.hpp"
 #include "grid/model.hpp"
 #include "grid/snapshot.hpp"
+#include "proto/peer.pb.h"
 #include "proto/results.pb.h"
-#include "proto/solve.pb.h"
 
 namespace tieline::solver {
 

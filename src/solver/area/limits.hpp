@@ -6,7 +6,7 @@
 #include <cstddef>
 #include <vector>
 
-#include "proto/newton.pb.h"
+#include "proto/peer.pb.h"
 #include "solver/area/network.hpp"
 
 namespace tieline::solver {

@@ -7,7 +7,7 @@
 #include <tuple>
 #include <vector>
 
-#include "proto/newton.pb.h"
+#include "proto/peer.pb.h"
 #include "solver/area/network.hpp"
 
 namespace tieline::solver {

@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "proto/newton.pb.h"
+#include "proto/peer.pb.h"
 #include "solver/area/equations.hpp"
 #include "solver/area/limits.hpp"
 

@@ -6,7 +6,7 @@
 #include <memory>
 #include <mutex>
 
-#include "proto/newton.pb.h"
+#include "proto/peer.pb.h"
 #include "solver/area/point.hpp"
 
 namespace tieline::solver {
