@@ -46,7 +46,7 @@ Seeds 0 to 11,999 had 70 faults. With those cured, each further 12,000 fresh see
 | False nose | The collapse was in a frozen area near resonance, or followed a switch | The dear rungs run; a released try |
 | False `diverged` | The flat ramp crept on at its least rise after one early failure, until the budget was gone | Rises grow again once the failed height is passed |
 | False `diverged` | Tangled limits | A search |
-| The central solver's root is at 0.16, 1.7 or 4 to 5 pu | The oracle took any root | It takes 0.25 to 1.5 pu |
+| The central solver's root is at 0.16, 1.7 or 4 to 5 pu | The oracle took any root | Outside 0.25 to 1.5 pu a root can only confirm ours. Discarding it outright lost a real comparison: case9241pegase reaches 2.0 pu without branch 17 |
 
 **Depth first was the wrong search.** On seed 6081 it went down one branch until its budget was gone. Going on from the
 state in which the fewest areas break the rules solved it. The order of the moves then traded one seed for another,

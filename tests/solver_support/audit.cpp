@@ -190,7 +190,12 @@ class Reported {
   std::vector<std::pair<double, double>> flows_;
 };
 
-void compare(const CentralState* ours, const std::optional<CentralState>& central, double tolerance_pu, Audit& audit) {
+void compare(const CentralState* ours, std::optional<CentralState> central, double tolerance_pu, Audit& audit) {
+  // An implausible root can confirm ours, but is no reason to expect it.
+  if (central && !central->is_plausible() &&
+      (ours == nullptr || std::abs(std::ranges::max(ours->vm) - std::ranges::max(central->vm)) > same_root_pu)) {
+    central.reset();
+  }
   require(ours != nullptr || !central, "only the central solver solves it, between {:.3f} and {:.3f} pu",
           central ? std::ranges::min(central->vm) : 0, central ? std::ranges::max(central->vm) : 0);
   if (!central) {

@@ -14,9 +14,6 @@ namespace tieline::solver::testing {
 namespace {
 
 constexpr double band_pu = 1e-6;
-/// The equations have roots at a small part of rated voltage and at several times it. Those are not answers.
-constexpr double highest_vm_pu = 1.5;
-constexpr double lowest_vm_pu = 0.25;
 constexpr std::size_t least_buses_for_haste = 1000;
 
 /// A sparse matrix that keeps its analysis for as long as its entries are added at the same places.
@@ -276,6 +273,7 @@ std::optional<CentralState> solve_centrally(const grid::Grid& grid, Physics phys
     return std::nullopt;
   }
   thread_local SparseSystem system;
+  std::optional<CentralState> found;
   struct Attempt {
     bool hasty = false;
     bool released = false;
@@ -289,12 +287,14 @@ std::optional<CentralState> solve_centrally(const grid::Grid& grid, Physics phys
     if (attempt.released) {
       std::ranges::fill(state.limit, 0);
     }
-    if (solve_with_limits(newton, state) && std::ranges::max(state.vm) < highest_vm_pu &&
-        std::ranges::min(state.vm) > lowest_vm_pu) {
-      return std::abs(state.slack) <= network.headroom(state.slack) + band_pu ? std::optional(state) : std::nullopt;
+    if (solve_with_limits(newton, state) && (!found || state.is_plausible())) {
+      found = std::move(state);
+    }
+    if (found && found->is_plausible()) {
+      break;
     }
   }
-  return std::nullopt;
+  return found && std::abs(found->slack) <= network.headroom(found->slack) + band_pu ? found : std::nullopt;
 }
 
 }  // namespace tieline::solver::testing

@@ -2,6 +2,7 @@
 
 // A plain central power flow: full Newton on KLU, with reactive limits switched between solves.
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -16,6 +17,9 @@ struct CentralState {
   std::vector<double> va;
   std::vector<int> limit;  ///< 1 at QMAX, -1 at QMIN.
   double slack = 0;
+
+  /// The equations also have roots at a small part of rated voltage and at several times it.
+  [[nodiscard]] bool is_plausible() const { return std::ranges::min(vm) > 0.25 && std::ranges::max(vm) < 1.5; }
 };
 
 /// From the stored voltages or, for an outage, from `base`. Nothing if it finds no solution within the headroom.

@@ -21,6 +21,7 @@ constexpr Walk::Budget search_budget{.exchanges = 250, .moves = 400};
 /// A search among limit states takes hundreds of exchanges in a row, each with bytes for every X-node. Past this many
 /// X-nodes, one outage's search would cost its snapshot the deadline.
 constexpr std::size_t most_x_nodes_to_search = 100;
+constexpr double same_height_pu = 0.01;
 constexpr double least_rise = 1.0 / 20;
 /// An outage that the ramp takes this far is close enough to a solution to deserve the dear rungs.
 constexpr double close_ramp = 0.9;
@@ -112,8 +113,10 @@ void keep_better(std::optional<Position>& best, const Position& other) {
     }
     return sum;
   };
-  // A doubtful solution is no proof of a shortfall.
-  if (!best || (best->verdict.overdrawn && !other.verdict.doubtful) || height(other) > height(*best)) {
+  // A doubtful solution is no proof of a shortfall. It also loses if the owner sees no difference, as when the main
+  // island lies inside another area.
+  const bool trusted = !other.verdict.doubtful;
+  if (!best || (trusted && best->verdict.overdrawn) || height(other) + (trusted ? same_height_pu : 0) > height(*best)) {
     best = other;
   }
 }
