@@ -54,3 +54,10 @@ three times, which showed that the budget was the limit. Skipping states that ho
 150, solved all of those.
 
 **Preferring a solution that is not doubtful to a higher one** looked safe, and gave 16 faults in 3,000 networks.
+
+**The search does not scale.** I tuned it on small networks and the undrifted snapshots of `stitched-62k`, where it never
+ran. In one drifted snapshot a diverging outage counted as tangled, and took 613 exchanges and 278 MB. It now runs only
+with at most 100 X-nodes, and that outage takes 76.
+
+**Fresh seeds still fail.** Seeds 36,000 to 47,999 gave 5 faults, of which one was cured: the owner could not see which
+of two roots was higher, since the island lay inside another area. Seeds 48,000 to 59,999 then gave 8.
