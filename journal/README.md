@@ -16,6 +16,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [The lane kernel](the-lane-kernel.md) | Why one walk of the elimination tree, and not five loops? |
 | [Fewer exchanges per outage](fewer-exchanges-per-outage.md) | What spares the other areas their sweeps? |
 | [Outages with no solution](outages-with-no-solution.md) | How is `no_solution` shown cheaply, and not falsely? |
+| [Reading an outage back](reading-an-outage-back.md) | How does a read find the very state that was checked? |
 
 ## A snapshot's protocol
 
@@ -39,6 +40,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | Entry | Question |
 |---|---|
 | [The transport](transport-between-replicas.md) | What carries the messages, and at what cost? |
+| [Bytes and queues on a wide-area link](bytes-and-queues-on-a-wide-area-link.md) | Where does the time go when links are slow? |
 | [The heap and the workers' priority](heap-and-worker-priority.md) | Which allocator, and who yields to whom? |
 | [Rendering large answers](rendering-large-answers.md) | How are megabytes of JSON served in milliseconds? |
 
