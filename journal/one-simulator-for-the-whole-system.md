@@ -13,6 +13,18 @@ once. A seed costs about 50 ms on a busy machine.
 
 No answer was wrong because of it, since the ledger names one seal and the others are erased.
 
+### A million seeds
+
+They took about 4 minutes on 200 cores, at 5849a8f. Eight failed, all with "has no outcome": 189389, 249041, 392609,
+536320, 605694, 740129, 788025 and 908276. Each has two centers, and both got two rival submissions of one ID that reached
+no majority. The docs said that such an ID ends `incomplete`, but that takes a deadline, and a deadline begins with a
+confirmed submission somewhere. Clients that go on trying are told `unavailable` for ever. Later snapshots published.
+
+**This is open**, and the test still fails on those seeds. The guarantees now list it as an assumption. A fix would have
+a vault that sees two contents for an ID start that snapshot's deadline.
+
+The rarest paths were an abridged question (460 times) and a second seal for a rival manifest (34,528).
+
 ## What it catches
 
 Six bugs of `tests/planted`, each against 500 seeds:

@@ -40,6 +40,19 @@ A stranded replica could simply have stopped answering probes, with no new field
 the federation everyone is stranded, and each would wait for the others to answer first. A replica that has lost only a
 minority of the other centers is not stranded, and still costs a fifth of the deadline.
 
+### The long runs
+
+The 30 minutes on one machine and the two runs on 42 machines broke no rule; `docs/guarantees.md` has their figures. The
+offline check of 20 minutes' record took 28 s. Two things in their tables looked wrong and were not:
+
+- With a minority cut off, one snapshot took 17.6 s. Two rival submissions held one replica each, and nothing could break
+  the tie until the third came back. It was published under a second after its confirmation.
+- After a kill of every replica, one was published 51 s after its submission, with a deadline of 30 s. A deadline runs on
+  a replica's monotonic clock, and so begins again at a restart.
+
+With `--outside-faults any` refusals are not judged, so I read the three by hand. One named the center that was cut off
+for 40 s. The other two were `late`, and named exactly the center whose submission was withheld or tied.
+
 ## Bugs in the checker
 
 | Bug | How it showed |
