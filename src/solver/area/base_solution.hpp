@@ -33,8 +33,7 @@ struct BaseSolution {
   std::optional<Node> reference;  ///< The reference bus, if it is in this area.
   double rotation_rad = 0;        ///< Added to every angle, it puts that bus at its angle in the case.
 
-  std::vector<int> x_node_of_tie;     ///< Its number in the interconnection, or -1 for a half that is not live.
-  std::vector<double> admittance_pu;  ///< By half tie: as in Interconnection::XNode.
+  std::vector<int> x_node_of_tie;  ///< Its number in the interconnection, or -1 for a half that is not live.
   /// This area's J, over its live halves in their order, rounded exactly as in its peer::Equivalent.
   BoundaryPart part;
 };
@@ -50,7 +49,6 @@ struct Interconnection {
 
   std::vector<XNode> x_nodes;     ///< The live ones, in order of ID.
   PerCenter<BoundaryPart> parts;  ///< Of every area, the owner's too. An area with no live half has an empty one.
-  CenterId reference_center{};
   double base_mismatch_pu = 0;
 };
 

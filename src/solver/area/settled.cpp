@@ -156,9 +156,6 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
   base->reference = scope.gives_reference() ? reference_bus(base->network) : std::nullopt;
   base->rotation_rad = result.rotation_rad();
   base->x_node_of_tie = number_x_nodes(grid, base->network, result);
-  for (const Line& line : std::span(base->network.lines).subspan(base->network.branch_count)) {
-    base->admittance_pu.push_back(static_cast<float>(std::abs(line.y_tt)));
-  }
   const std::vector<int> ties = live_ties(base->network);
   for (const int tie : ties) {
     base->part.x_nodes.push_back(base->x_node_of_tie[tie]);
@@ -183,7 +180,7 @@ void Settled::describe(std::span<const Complex> voltages) {
     equivalent_.add_voltages(base_->state.vm[line.to]);
     equivalent_.add_flows(flow.real());
     equivalent_.add_flows(flow.imag());
-    equivalent_.add_admittances_pu(static_cast<float>(base_->admittance_pu[tie]));
+    equivalent_.add_admittances_pu(static_cast<float>(std::abs(line.y_tt)));
   }
 }
 

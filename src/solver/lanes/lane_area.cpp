@@ -10,16 +10,6 @@
 namespace tieline::solver {
 namespace {
 
-std::vector<int> live_ties_of(const BaseSolution& base) {
-  std::vector<int> ties;
-  for (int tie = 0; tie < base.network.tie_count(); ++tie) {
-    if (base.x_node_of_tie[tie] >= 0) {
-      ties.push_back(tie);
-    }
-  }
-  return ties;
-}
-
 std::vector<int> half_ties_of(const Network& network) {
   std::vector<int> lines(network.tie_count());
   std::iota(lines.begin(), lines.end(), network.branch_count);
@@ -31,7 +21,7 @@ std::vector<int> half_ties_of(const Network& network) {
 LaneArea::LaneArea(std::shared_ptr<const BaseSolution> solution)
     : base(std::move(solution)),
       tables(*base),
-      live_ties(live_ties_of(*base)),
+      live_ties(solver::live_ties(base->network)),
       fingerprint(fingerprint_of(base->part)),
       held(tables, live_ties, nullptr, ends_of(half_ties_of(base->network))) {
   for (const int tie : live_ties) {

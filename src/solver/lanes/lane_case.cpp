@@ -126,18 +126,14 @@ std::vector<TieId> overloaded_ties(const LaneArea& area, const LaneCase& solved)
 }
 
 std::pair<Change, State> unpack(const center::BatchState& saved, const BaseSolution& base) {
-  std::vector<Node> x_nodes;
-  for (int tie = 0; tie < base.network.tie_count(); ++tie) {
-    if (base.x_node_of_tie[tie] >= 0) {
-      x_nodes.push_back(base.network.bus_count() + tie);
-    }
-  }
+  const std::vector<int> ties = live_ties(base.network);
   const std::vector<double> boundary = VoltageGrid(saved.exponents()).unpack(saved.boundary());
   State state = base.state;
   state.slack += boundary.back();
-  for (std::size_t index = 0; index < x_nodes.size(); ++index) {
-    state.va[x_nodes[index]] += boundary[2 * index];
-    state.vm[x_nodes[index]] += boundary[2 * index + 1];
+  for (std::size_t index = 0; index < ties.size(); ++index) {
+    const Node x_node = base.network.bus_count() + ties[index];
+    state.va[x_node] += boundary[2 * index];
+    state.vm[x_node] += boundary[2 * index + 1];
   }
   for (const std::uint32_t each : saved.switches()) {
     state.modes.at(each / mode_count) = static_cast<Mode>(each % mode_count);

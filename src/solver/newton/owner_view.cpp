@@ -47,9 +47,6 @@ std::shared_ptr<const OwnerView> view_interconnection(std::shared_ptr<const Sett
       part.x_nodes.push_back(static_cast<int>(found - whole->x_nodes.begin()));
     }
     part.jacobian = unpack(equivalent->jacobian(), static_cast<int>(part.x_nodes.size()));
-    if (equivalent->scope().gives_reference()) {
-      whole->reference_center = center;
-    }
     view->equivalents[center] = without_values(*equivalent);
   }
   whole->base_mismatch_pu = area->base_mismatch_pu();
