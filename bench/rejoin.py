@@ -12,7 +12,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from bench.__main__ import positive, study_folder
+from bench.cli import positive, study_folder
 from bench.workload import Workload
 from harness.federation import Federation, Program, split
 from harness.physics import expect

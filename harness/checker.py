@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import random
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -31,6 +31,10 @@ class Assessment:
         own = [entry for area in self.areas for entry in area["contingencies"]]
         expect(sorted(by_key) == sorted(entry["key"] for entry in own), "the public outages are not the centers' own")
         self.outages: dict[str, Any] = {str(entry["id"]): by_key[entry["key"]] for entry in own}
+        self._violations: dict[str | None, list[list[Any]]] = defaultdict(lambda: [[] for _ in self.areas])
+        for holder, area in enumerate(self.areas):
+            for entry in area["violations"]:
+                self._violations[entry["contingency"]][holder].append(entry)
 
     def _read(self, tail: str) -> list[Any]:
         return at_once(self.replicas, lambda replica: replica.get(f"/v1/solutions/{self.snapshot}{tail}"))
@@ -45,8 +49,7 @@ class Assessment:
 
     def violations(self, outage: str | None) -> list[list[Any]]:
         """Each center's entries for one outage, or for the base case."""
-        key = None if outage is None else self.outages[outage]["key"]
-        return [[entry for entry in area["violations"] if entry["contingency"] == key] for area in self.areas]
+        return self._violations[None if outage is None else self.outages[outage]["key"]]
 
     def solved(self) -> list[str]:
         return [name for name, entry in self.outages.items() if entry["status"] == "solved"]

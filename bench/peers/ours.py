@@ -27,14 +27,14 @@ class Ours:
 
     def __init__(self, federation: Federation, snapshot: int, problem: Problem, outages: dict[str, Outage]) -> None:
         self.assessment = Assessment(federation.one_per_center(), snapshot)
-        self._problem, self._outages = problem, outages
+        self.problem, self.outages = problem, outages
         self.base = check_assessment(self.assessment, problem.case, outages, problem.rules, [])
 
     def unsolved(self) -> list[str]:
-        return sorted(self._outages.keys() - self.assessment.solved())
+        return sorted(self.outages.keys() - self.assessment.solved())
 
     def after(self, name: str) -> Voltages:
         if self.assessment.outages[name]["status"] != "solved":
             return None
-        case = self._problem.case.without(self._outages[name])
-        return check_outage(self.assessment, name, case, self._problem.rules, self.base).voltage
+        case = self.problem.case.without(self.outages[name])
+        return check_outage(self.assessment, name, case, self.problem.rules, self.base).voltage

@@ -19,7 +19,12 @@ from bench.peers.verdict import OUTAGE_TOLERANCE_PU, Finding, Verdict, compare
 from harness.case import Outage
 from harness.physics import expect
 
-TRIAL_CPU_S = 240
+
+class Trial(NamedTuple):
+    """How each of a peer's modes is tried."""
+
+    outages: int
+    most_cpu_s: int
 
 
 class Timing(NamedTuple):
@@ -45,17 +50,17 @@ def _outages_alone(peer: Peer, outages: Sequence[Outage], threads: int, repeats:
     return [Timing(run.wall_s - fixed.wall_s, run.cpu_s - fixed.cpu_s, run.solved) for run in runs]
 
 
-def _try(build: Callable[[Any], Peer], outages: Sequence[Outage], mode: object) -> Timing:
+def _try(build: Callable[[Any], Peer], outages: Sequence[Outage], most_cpu_s: int, mode: object) -> Timing:
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    resource.setrlimit(resource.RLIMIT_CPU, (TRIAL_CPU_S, TRIAL_CPU_S))
+    resource.setrlimit(resource.RLIMIT_CPU, (most_cpu_s, most_cpu_s))
     return _outages_alone(build(mode), outages, 1, 1)[0]
 
 
-def _try_apart(build: Callable[[Any], Peer], outages: Sequence[Outage], mode: object) -> Timing:
+def _try_apart(build: Callable[[Any], Peer], outages: Sequence[Outage], most_cpu_s: int, mode: object) -> Timing:
     """In a process of its own, since a mode that does not suit the network can run on and cannot be interrupted."""
     try:
         with ProcessPoolExecutor(1, get_context("spawn")) as process:
-            run = process.submit(_try, build, outages, mode).result()
+            run = process.submit(_try, build, outages, most_cpu_s, mode).result()
     except RuntimeError as failure:
         print(f"{mode}: given up: {failure}", file=sys.stderr)
         return Timing(0, 0, [False])
@@ -79,10 +84,10 @@ class Race:
     def _first(self, count: int) -> list[Outage]:
         return list(self.outages.values())[:count]
 
-    def fastest(self, build: Callable[[Any], Peer], modes: Sequence[Any], outages: int) -> tuple[Any, float]:
+    def fastest(self, build: Callable[[Any], Peer], modes: Sequence[Any], trial: Trial) -> tuple[Any, float]:
         """Of the modes that solve the most, with its seconds for an outage on one core."""
         with ThreadPoolExecutor(self.cores) as pool:
-            runs = list(pool.map(partial(_try_apart, build, self._first(outages)), modes))
+            runs = list(pool.map(partial(_try_apart, build, self._first(trial.outages), trial.most_cpu_s), modes))
         ranked = [(-sum(run.solved), run.cpu_s / len(run.solved), mode) for run, mode in zip(runs, modes, strict=True)]
         unsolved, seconds, mode = min(ranked, key=lambda each: each[:2])
         expect(unsolved < 0, "the peer solves none of the sample")

@@ -3,21 +3,19 @@
 from __future__ import annotations
 
 import argparse
-import json
 import sys
 import tomllib
 from pathlib import Path
 
-from bench.__main__ import positive, shown
+from bench.cli import positive, run_command
 from bench.measure import Figures
 from bench.wide.measure import RemoteRun, heavy_reading
 from bench.wide.remote import RemoteFederation
 from bench.workload import Workload
-from harness.physics import Rules, WrongAnswer
-from harness.replica import Refused
+from harness.physics import Rules
 
 
-def parse_arguments() -> argparse.Namespace:
+def options() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser("python3 -m bench.wide", description=__doc__)
     parser.add_argument("study", type=Path, help="the study folder")
     parser.add_argument("federation", type=Path, help="the folder that split made of it, with every center's keys")
@@ -30,11 +28,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--every-outage", action="store_true", help="the split had --contingencies all")
     parser.add_argument("--checks", type=positive, default=2, help="snapshots whose answers to check (%(default)s)")
     parser.add_argument("--sample", type=int, default=12, help="outages to check in each (%(default)s)")
-    parser.add_argument("--json", action="store_true", help="print one JSON object")
-    return parser.parse_args()
+    return parser
 
 
-def benchmark(arguments: argparse.Namespace) -> Figures:
+def benchmark(arguments: argparse.Namespace, _scratch: Path) -> Figures:
     federation = RemoteFederation(arguments.federation)
     settings = tomllib.loads((arguments.federation / "federation.toml").read_text())["settings"]
     rules = Rules(shared_slack=settings["slack"] == "shared", q_limits=settings["q_limits"])
@@ -48,16 +45,5 @@ def benchmark(arguments: argparse.Namespace) -> Figures:
     return figures | run.check_answers(rules, arguments.every_outage, arguments.checks, arguments.sample)
 
 
-def main() -> int:
-    arguments = parse_arguments()
-    try:
-        figures = benchmark(arguments)
-    except (WrongAnswer, Refused, OSError) as failure:
-        print(f"FAILED: {failure}", file=sys.stderr)
-        return 1
-    print(json.dumps(figures) if arguments.json else "\n".join(f"{k:<24}{shown(v)}" for k, v in figures.items()))
-    return 0
-
-
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(run_command(options(), benchmark))

@@ -1,0 +1,42 @@
+"""Every outage of a running federation against the central oracle, and that the comparison can fail."""
+
+from pathlib import Path
+
+import pytest
+
+from bench.oracle import central_states, compare_all
+from bench.peers.ours import Ours, publish_first
+from bench.peers.problem import Problem
+from harness.case import read_case, read_outages
+from harness.federation import split
+from harness.physics import Rules, WrongAnswer
+
+ORACLE = Path(__file__).parents[2] / "build/bin/central_states"
+
+
+@pytest.fixture(scope="module")
+def ours(program, study, tmp_path_factory):
+    model = read_case(study / "case.m")
+    problem = Problem(model.with_snapshot((study / "snapshots/1.csv").read_text()), Rules())
+    with split(program, study, tmp_path_factory.mktemp("oracle") / "federation").running() as federation:
+        assert publish_first(federation) is None
+        yield Ours(federation, 1, problem, read_outages(study, model))
+
+
+def test_statuses_and_violations_equal_the_oracles(ours, study):
+    figures = compare_all(ours, central_states(ORACLE, study), sample=6)
+    assert figures["outages"] == {"equal": 60}
+    assert figures["violations"] > 0
+
+
+def test_a_missed_violation_is_a_fault(ours, study, monkeypatch):
+    listed = ours.assessment.violations
+    monkeypatch.setattr(ours.assessment, "violations", lambda outage: [] if outage else listed(None))
+    with pytest.raises(WrongAnswer, match="violations were missed"):
+        compare_all(ours, central_states(ORACLE, study), sample=0)
+
+
+def test_a_false_no_solution_is_a_fault(ours, study, monkeypatch):
+    monkeypatch.setitem(next(iter(ours.assessment.outages.values())), "status", "no_solution")
+    with pytest.raises(WrongAnswer, match="only the peer solves"):
+        compare_all(ours, central_states(ORACLE, study), sample=0)
