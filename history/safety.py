@@ -201,7 +201,7 @@ def _has_wrong_clock(record: Record, call: Call) -> bool:
 def check_errors(record: Record) -> Iterator[Violation]:
     """Every request of the workload is well formed, and names only models that its center has confirmed."""
     for call in record.calls:
-        allowed = {"submit": (409, 507), "model": (507,), "area": (404, 410)}.get(call.what, (404,))
+        allowed = {"submit": (409, 410, 507), "model": (507,), "area": (404, 410)}.get(call.what, (404,))
         in_future = call.status == 400 and "future" in call.answer["message"] and _has_wrong_clock(record, call)
         if not (call.ok or call.status in (0, 503, *allowed) or in_future):
             yield Violation("no false error", call.end_s, str(call))

@@ -129,7 +129,7 @@ class Workload:
         recipe = {"draft": draft, "fingerprint": fingerprint(body)}
         for node in self._in_turn(center, first, 2 * self._run.deadline_s):
             call = node.call(self._recorder, "submit", snapshot, self._run.deadline_s / 6, query, body, recipe)
-            if call.ok or call.status == 409:
+            if call.ok or call.status in (409, 410):
                 return call.ok
         return False
 

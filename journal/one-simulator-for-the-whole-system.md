@@ -20,8 +20,7 @@ They took about 4 minutes on 200 cores, at 5849a8f. Eight failed, all with "has 
 no majority. The docs said that such an ID ends `incomplete`, but that takes a deadline, and a deadline begins with a
 confirmed submission somewhere. Clients that go on trying are told `unavailable` for ever. Later snapshots published.
 
-**This is open**, and the test still fails on those seeds. The guarantees now list it as an assumption. A fix would have
-a vault that sees two contents for an ID start that snapshot's deadline.
+[an-id-that-nobody-confirms.md](an-id-that-nobody-confirms.md) has the fix.
 
 The rarest paths were an abridged question (460 times) and a second seal for a rival manifest (34,528).
 

@@ -60,6 +60,7 @@ class RealCenter {
         vault = Vault::create(self, {self.center, "", replicas}, std::chrono::minutes(1), {}, *this, *disk, *this,
                               {.healthy = [this] { healthy.set_value(); },
                                .confirmed = [](SnapshotId, const Digest&) {},
+                               .unconfirmed = [](SnapshotId) {},
                                .model = [](const Digest&) {}});
       });
     }

@@ -36,6 +36,9 @@ Answer<std::string> receipt(store::Saved saved, std::string_view what, const Dig
                      fmt::format("{} was already submitted with other readings, or another measured_at, model_version "
                                  "or partial; a submission never changes, so use a new ID",
                                  what)};
+    case store::Saved::tied:
+      return Refusal{Obstacle::expired,
+                     fmt::format("{} has ended while rival submissions of it were tied; use a new ID", what)};
     case store::Saved::disk_full:
       return Refusal{Obstacle::disk_full, fmt::format("{} is not saved: a replica's disk is full", what)};
     case store::Saved::unavailable:

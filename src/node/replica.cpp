@@ -68,6 +68,7 @@ store::Vault::Events Replica::vault_events() {
   return {
       .healthy = [this] { start_when_caught_up(); },
       .confirmed = [this](SnapshotId snapshot, const Digest& submission) { rounds_->confirmed(snapshot, submission); },
+      .unconfirmed = [this](SnapshotId snapshot) { rounds_->unconfirmed(snapshot); },
       .model = [this](const Digest& model) { rounds_->model(model); },
       .counted = [this](std::string_view what) { tell(&Observer::counted, what); }};
 }

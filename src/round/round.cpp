@@ -109,13 +109,19 @@ class ReplicaRounds final : public Rounds {
   void confirmed(SnapshotId snapshot, const Digest& submission) override {
     if (!started_) {
       before_start_.emplace_back([this, snapshot, submission] { confirmed(snapshot, submission); });
-    } else if (SnapshotRound* round = open(snapshot, true)) {
+    } else if (SnapshotRound* round = open_or_settle(snapshot)) {
       round->confirmed(submission);
       if (std::ranges::count_if(rounds_, [](const auto& each) { return !each.second.over(); }) <= most_prepared) {
         round->prepare();
       }
-    } else if (const auto outcome = site_.ledger.outcome(snapshot)) {
-      site_.vault.settle(snapshot, seal_of(site_.self.center, outcome->record));
+    }
+  }
+
+  void unconfirmed(SnapshotId snapshot) override {
+    if (started_) {
+      open_or_settle(snapshot);
+    } else {
+      before_start_.emplace_back([this, snapshot] { open_or_settle(snapshot); });
     }
   }
 
@@ -194,6 +200,15 @@ class ReplicaRounds final : public Rounds {
       schedule_tick();
     }
     return &round;
+  }
+
+  /// For a snapshot that the vault takes to be undecided.
+  SnapshotRound* open_or_settle(SnapshotId snapshot) {
+    SnapshotRound* round = open(snapshot, true);
+    if (const auto outcome = round == nullptr ? site_.ledger.outcome(snapshot) : std::nullopt) {
+      site_.vault.settle(snapshot, seal_of(site_.self.center, outcome->record));
+    }
+    return round;
   }
 
   /// The snapshot in hand finishes first. Then the highest that all have announced starts, and overtakes the others.

@@ -74,6 +74,8 @@ class Rounds {
   virtual void receive(ReplicaId from, center::CrewMessage message) = 0;
   /// From Vault::Events::confirmed.
   virtual void confirmed(SnapshotId snapshot, const Digest& submission) = 0;
+  /// From Vault::Events::unconfirmed. It starts the deadline, so that the ID has an outcome even if no center confirms.
+  virtual void unconfirmed(SnapshotId snapshot) = 0;
   /// From Vault::Events::model. The model is made ready to solve, and registered in the ledger.
   virtual void model(const Digest& model) = 0;
   /// From Ledger::Events::decided. It settles the snapshot in the vault.

@@ -128,6 +128,9 @@ std::optional<Saved> Majority::result_of(const Replies& replies) const {
   if (count_of(replies, Reply::OVERRULED) > 0 || count_of(replies, Reply::NO) > spare) {
     return Saved::conflict;
   }
+  if (count_of(replies, Reply::TIED) > spare) {
+    return Saved::tied;
+  }
   if (count_of(replies, Reply::DISK_FULL) > spare) {
     return Saved::disk_full;
   }

@@ -146,6 +146,9 @@ class ReplicatedVault final : public Vault {
   void take_over(SnapshotId snapshot, Duration delay) {
     context_.runtime.after(delay, [this, snapshot, delay] {
       const Record record = catalog_.get(name_of(snapshot));
+      if (delay == first_takeover_delay && !record.decided() && record.content().seen_size() > 0) {
+        events_.unconfirmed(snapshot);
+      }
       const auto vote = vote_of(record.content(), context_.boot);
       if (!vote || record.decided()) {
         unconfirmed_.erase(snapshot);

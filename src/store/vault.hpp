@@ -16,6 +16,7 @@ namespace tieline::store {
 enum class Saved {
   yes,          ///< Synced on a majority of the center's replicas.
   conflict,     ///< The write-once value is already something else.
+  tied,         ///< The snapshot has been decided while rival submissions of it split the votes.
   unavailable,  ///< No majority answered in time. The write may still take effect.
   disk_full,
 };
@@ -48,6 +49,8 @@ class Vault {
     /// A submission is known to be on a majority. Called at every replica that learns of it, and again after a
     /// restart for each one that is undecided.
     std::function<void(SnapshotId, const Digest& submission)> confirmed;
+    /// A submission has waited here unconfirmed, and may do so for ever. Called again after a restart.
+    std::function<void(SnapshotId)> unconfirmed;
     /// A model is known here, whether new, copied from a sibling, or found on the disk at the start.
     std::function<void(const Digest& model)> model;
     /// Something happened that operators count, such as a damaged blob. May be left empty.

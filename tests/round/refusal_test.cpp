@@ -90,6 +90,51 @@ TEST(Refusal, CenterThatSubmitsNothingIsLate) {
   expect_refusal(federation, 1, peer::REASON_LATE, {2});
 }
 
+/// In every center, two rivals get one vote each. The third replica then starts, finds both, and abstains.
+void tie_everywhere(Federation& federation) {
+  for (const Center& center : federation.membership().centers) {
+    federation.machine({center.id, 2}).crash();
+    for (const std::uint32_t index : {0, 1}) {
+      federation.replica({center.id, index})->vault().submit(SnapshotId{1}, Blob::of(std::to_string(index)), [](auto) {
+      });
+    }
+  }
+  federation.world().run_for(100ms);
+  for (const Center& center : federation.membership().centers) {
+    federation.machine({center.id, 2}).start();
+  }
+}
+
+void expect_tie_to_end(Federation& federation) {
+  expect_refusal(federation, 1, peer::REASON_LATE, {1, 2, 3});
+  federation.world().run_for(4s);
+  federation.machine({absent, 2}).crash();
+  std::vector<store::Saved> answers;
+  for (const std::uint32_t index : {0, 1}) {
+    federation.replica({absent, index})
+        ->vault()
+        .submit(SnapshotId{1}, Blob::of(std::to_string(index)), [&](auto saved) { answers.push_back(saved); });
+  }
+  federation.world().run_for(1s);
+  EXPECT_THAT(answers, ElementsAre(store::Saved::tied, store::Saved::tied));
+  federation.publish(2);
+}
+
+TEST(Refusal, RivalsThatTieInEveryCenterEndAtTheDeadlineAndAreToldSo) {
+  Federation federation(1, {});
+  tie_everywhere(federation);
+  expect_tie_to_end(federation);
+}
+
+TEST(Refusal, ATieEndsAlsoAfterAPowerCutEverywhere) {
+  Federation federation(1, {});
+  tie_everywhere(federation);
+  for (const Center& center : federation.membership().centers) {
+    federation.each_replica_of(center.id, &Machine::restart);
+  }
+  expect_tie_to_end(federation);
+}
+
 TEST(Refusal, MistypedIdCostsOnlyThatId) {
   Federation federation(1, {});
   federation.submit(900, absent);

@@ -28,6 +28,7 @@ std::shared_ptr<SimulatedCenter::Replica> SimulatedCenter::boot(std::uint32_t in
                              told->confirmed[snapshot] = submission;
                              ever_confirmed[snapshot].insert(submission);
                            },
+                       .unconfirmed = [](SnapshotId) {},
                        .model = [told](const Digest& model) { told->models.insert(model); },
                        .counted = [this](std::string_view what) { world.count(what); }};
   life->vault =

@@ -48,8 +48,9 @@ void Workload::step() {
 
 void Workload::submit(std::uint32_t at, std::uint64_t snapshot) {
   const std::uint64_t variant = center_.world.random().below(2);
-  const auto check = [this, snapshot, variant](Saved saved) {
+  const auto check = [this, snapshot, variant, settled = snapshots_[snapshot].submitted.has_value()](Saved saved) {
     Snapshot& known = snapshots_[snapshot];
+    require(saved != Saved::tied || (known.decided && !settled), "only a decided ID with none saved is tied", snapshot);
     if (saved == Saved::yes) {
       require(known.submitted.value_or(variant) == variant, "one submission is saved", snapshot);
       known.submitted = variant;
@@ -201,6 +202,11 @@ void Workload::check_at_rest() {
   }
   require(center_.read_position(0, 0) >= position_, "the read position lasts", position_);
   check_expiry();
+  for (const auto& [snapshot, known] : snapshots_) {
+    require(!known.decided || center_.submit(0, snapshot, submission_of(snapshot)) != Saved::unavailable,
+            "a decided ID gives a final answer", snapshot);
+  }
+  center_.world.run_for(1s);
   check_kept(center_.size());
 }
 
