@@ -1,6 +1,7 @@
 #include "round/liveness.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace tieline::round {
 namespace {
@@ -84,6 +85,11 @@ bool Liveness::reachable(const Center& center) const {
   return answering >= center.majority();
 }
 
+bool Liveness::lost(const Center& center) const {
+  return std::ranges::none_of(std::views::iota(0U, center.replicas),
+                              [&](std::uint32_t index) { return trusted({center.id, index}); });
+}
+
 bool Liveness::quorum_reachable() const {
   const auto& centers = context_.membership.centers;
   return 2 * std::ranges::count_if(centers, [this](const Center& center) { return reachable(center); }) >
@@ -102,6 +108,11 @@ void Liveness::probe(ReplicaId replica, std::span<const std::uint64_t> nonces) {
   peer::RoundMessage message;
   message.mutable_probe()->set_sent_us(std::chrono::ceil<microseconds>(peer.probed_at.time_since_epoch()).count());
   message.mutable_probe()->mutable_nonces()->Add(nonces.begin(), nonces.end());
+  for (const auto& [center, loss] : lost_) {
+    if (!loss.vouched && replica.center == context_.self.center) {
+      message.mutable_probe()->add_centers(raw(center));
+    }
+  }
   post_.count("probe");
   post_.send(replica, std::move(message));
 }
@@ -156,9 +167,33 @@ void Liveness::reported_silent(ReplicaId replica) {
   }
 }
 
+void Liveness::starting(ReplicaId replica) {
+  if (!std::exchange(peers_.at(replica).silent, true)) {
+    post_.count("starting_replica");
+    take_stock();
+  }
+}
+
+// The sibling has waited longer than this for that center, so a pause of the center itself is never vouched for.
+bool Liveness::vouch_for(const Center& center) {
+  bool heard = false;
+  for (const ReplicaId replica : context_.membership.replicas_of(center.id)) {
+    heard = heard || (trusted(replica) && heard_at(replica) > context_.runtime.now() - patience(center.id) / 2);
+    watch(replica, {});
+  }
+  return heard;
+}
+
 // A replica that hears too few of its siblings is more likely the one at fault, and keeps its view to itself.
 void Liveness::take_stock() {
   stranded_ = !reachable(context_.membership.at(context_.self.center)) || !quorum_reachable();
+  for (const Center& center : context_.membership.centers) {
+    if (lost(center)) {
+      stranded_ |= lost_.try_emplace(center.id, context_.runtime.now()).first->second.vouched;
+    } else {
+      lost_.erase(center.id);
+    }
+  }
   std::vector<std::uint32_t> silent;
   for (const ReplicaId sibling : post_.siblings()) {
     if (peers_.at(sibling).silent && reachable(context_.membership.at(sibling.center))) {
@@ -189,6 +224,11 @@ Instant Liveness::replied(ReplicaId replica, const peer::Probe& reply) {
   }
   heard(replica);
   peers_.at(replica).stranded = reply.stranded();
+  for (const std::uint32_t center : reply.centers()) {
+    if (const auto found = lost_.find(CenterId{center}); found != lost_.end()) {
+      found->second.vouched = true;
+    }
+  }
   // Counting from the probe's departure, the word only ever ages as it is passed on.
   post_.note_progress_elsewhere(std::min(sent_at, context_.runtime.now()) - microseconds(reply.stalled_us()));
   return sent_at;
@@ -209,6 +249,14 @@ void Liveness::tick(Duration stalled) {
     review(replica, peer);
   }
   take_stock();
+  // Only a sibling can tell whether a center is away, or this replica's links to it.
+  if (std::ranges::any_of(lost_ | std::views::values, [this](const Loss& loss) {
+        return !loss.vouched && context_.runtime.now() - loss.since < most_patience;
+      })) {
+    for (const ReplicaId sibling : post_.siblings()) {
+      watch(sibling, {});
+    }
+  }
 }
 
 void Liveness::rest() {

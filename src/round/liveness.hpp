@@ -35,7 +35,8 @@ class Liveness {
   [[nodiscard]] bool trusted(ReplicaId replica) const;
   /// Trusted, and has not said that it is stranded. One that is stranded itself can do no better, and ignores that.
   [[nodiscard]] bool fit(ReplicaId replica) const;
-  /// This replica reaches no majority of its own center, or of the centers. It answers probes, but cannot finish work.
+  /// This replica reaches no majority of its own center or of the centers, or none of a center that a sibling reaches.
+  /// It answers probes, but cannot finish work.
   [[nodiscard]] bool stranded() const { return stranded_; }
   /// Down, or silent for much longer than a busy machine explains.
   [[nodiscard]] bool gone(ReplicaId replica) const;
@@ -59,6 +60,10 @@ class Liveness {
   void heard(ReplicaId replica);
   /// One of its own siblings says that it is silent.
   void reported_silent(ReplicaId replica);
+  /// It says itself that it takes no part yet.
+  void starting(ReplicaId replica);
+  /// For a sibling that has lost that center: whether it has just been heard here. Probes it for the next time.
+  bool vouch_for(const Center& center);
   /// Gives the time at which the probe was sent.
   Instant replied(ReplicaId replica, const peer::Probe& reply);
   void mark_lagging(ReplicaId replica);
@@ -79,7 +84,14 @@ class Liveness {
     bool stranded = false;
   };
 
+  /// A center with no trusted replica.
+  struct Loss {
+    Instant since;
+    bool vouched = false;  ///< A sibling still hears it.
+  };
+
   [[nodiscard]] bool measures_the_link(ReplicaId replica, Instant sent_at) const;
+  [[nodiscard]] bool lost(const Center& center) const;
   void take_stock();
   void note_false_alarm(CenterId center, Duration waited);
   void review(ReplicaId replica, Peer& peer);
@@ -91,6 +103,7 @@ class Liveness {
   Duration queueing_{};  ///< What a probe may spend in the queues of a busy link.
   Instant queueing_until_ = Instant::min();
   std::optional<Instant> woke_at_;
+  std::map<CenterId, Loss> lost_;
   bool stranded_ = false;
 };
 

@@ -58,7 +58,7 @@ class ReplicaRounds final : public Rounds {
   }
 
   void receive(ReplicaId from, peer::RoundMessage message) override {
-    if (!started_ || !member(from)) {
+    if (!member(from) || !(message.has_probe_reply() ? started_ : takes_part(from))) {
       return;
     }
     for (const std::uint32_t index : message.silent_siblings()) {
@@ -69,6 +69,8 @@ class ReplicaRounds final : public Rounds {
     const SnapshotId snapshot{message.snapshot()};
     if (message.has_probe()) {
       answer_probe(from, message.probe());
+    } else if (message.probe_reply().starting()) {
+      site_.liveness.starting(from);
     } else if (message.has_probe_reply()) {
       site_.calls.probe_replied(from, message.probe_reply());
     } else if (message.has_request()) {
@@ -92,11 +94,10 @@ class ReplicaRounds final : public Rounds {
   }
 
   void receive(ReplicaId from, center::CrewMessage message) override {
-    if (!started_ || !member(from)) {
-      return;
-    }
     if (message.has_common()) {
       receive(from, std::move(*message.mutable_common()));
+    } else if (!member(from) || !takes_part(from)) {
+      return;
     } else if (message.has_request()) {
       serve(from, std::move(*message.mutable_request()));
     } else if (message.has_response()) {
@@ -141,17 +142,11 @@ class ReplicaRounds final : public Rounds {
 
   void decided(const ledger::Entry& entry) override {
     const auto snapshot = subject(entry.record);
-    if (!snapshot) {
+    // What the vault takes to be undecided at the start, it reports, and that is settled then.
+    if (!snapshot || !started_) {
       return;
     }
-    const Task settle = [this, snapshot, seal = seal_of(site_.self.center, entry.record)] {
-      site_.vault.settle(*snapshot, seal);
-    };
-    if (!started_) {
-      before_start_.push_back(settle);
-      return;
-    }
-    settle();
+    site_.vault.settle(*snapshot, seal_of(site_.self.center, entry.record));
     if (const auto round = rounds_.extract(*snapshot); round && site_.events.finished) {
       site_.events.finished(round.mapped().decided());
     }
@@ -181,6 +176,16 @@ class ReplicaRounds final : public Rounds {
   [[nodiscard]] bool member(ReplicaId replica) const {
     const Center* center = site_.membership.find(replica.center);
     return center != nullptr && replica.index < center->replicas;
+  }
+
+  /// A starting replica has its links up, so it must say that it takes no part, or others would wait for it.
+  bool takes_part(ReplicaId asker) {
+    if (!started_) {
+      peer::RoundMessage message;
+      message.mutable_probe_reply()->set_starting(true);
+      site_.post.send(asker, std::move(message));
+    }
+    return started_;
   }
 
   /// Null if the snapshot is decided. The first word of a snapshot starts its deadline clock.
@@ -247,6 +252,11 @@ class ReplicaRounds final : public Rounds {
     const Duration stalled = site_.post.stalled_since(site_.runtime.now() - site_.settings.deadline);
     message.mutable_probe_reply()->set_stalled_us(std::chrono::ceil<std::chrono::microseconds>(stalled).count());
     message.mutable_probe_reply()->set_stranded(site_.liveness.stranded());
+    for (const std::uint32_t id : probe.centers()) {
+      if (const Center* center = site_.membership.find(CenterId{id}); center && site_.liveness.vouch_for(*center)) {
+        message.mutable_probe_reply()->add_centers(id);
+      }
+    }
     for (const std::uint64_t nonce : probe.nonces()) {
       if (!site_.post.serving(from, nonce)) {
         message.mutable_probe_reply()->add_nonces(nonce);

@@ -68,7 +68,7 @@ class Rounds {
   virtual ~Rounds() = default;
 
   /// Called once the ledger is enrolled and the vault is healthy. Until then this replica takes no part, but it
-  /// remembers what `confirmed` and `decided` tell it.
+  /// remembers what the vault tells it.
   virtual void start() = 0;
   virtual void receive(ReplicaId from, peer::RoundMessage message) = 0;
   virtual void receive(ReplicaId from, center::CrewMessage message) = 0;

@@ -46,21 +46,60 @@ TEST(Round, SolveThatTakesMostOfTheDeadlineIsDoneOnce) {
   EXPECT_EQ(federation.counted("combined_in_place_of_another"), 0);
 }
 
-TEST(Round, ReplicaThatAloneCannotReachACenterIsRelieved) {
-  Federation federation(1, busy);
+/// In four snapshots, `cut` parts the combiner from one center. Gives the most that this cost.
+Duration cost_of_cuts(Federation& federation, const std::function<void(ReplicaId, CenterId)>& cut) {
   spread_out(federation);
-  for (int snapshot = 1; snapshot <= 4; ++snapshot) {
+  const Duration usual = federation.publish(1);
+  Duration most{};
+  for (int snapshot = 2; snapshot <= 5; ++snapshot) {
     const ReplicaId victim = rendezvous_order(SnapshotId(snapshot), federation.membership()).front();
     const Phase phase = snapshot % 2 == 0 ? base_case : outages;
-    federation.on_first(phase.match(), [&](ReplicaId, ReplicaId, const auto&) {
-      federation.world().partition(std::span(&victim, 1),
-                                   federation.membership().replicas_of(CenterId{raw(victim.center) % 3 + 1}));
-    });
-    federation.publish(snapshot);
+    federation.on_first(phase.match(),
+                        [&](ReplicaId, ReplicaId, const auto&) { cut(victim, CenterId{raw(victim.center) % 3 + 1}); });
+    most = std::max(most, federation.publish(snapshot) - usual);
     federation.world().heal();
+    federation.peers().drop_if({});
     federation.world().run_for(1s);
   }
+  return most;
+}
+
+TEST(Round, ReplicaThatAloneCannotReachACenterIsRelieved) {
+  Federation federation(1, busy);
+  const Duration cost = cost_of_cuts(federation, [&](ReplicaId victim, CenterId center) {
+    federation.world().partition(std::span(&victim, 1), federation.membership().replicas_of(center));
+  });
+  RecordProperty("cost_ms", static_cast<int>(ms(cost)));
+  EXPECT_LT(ms(cost), 1000);
+  EXPECT_EQ(federation.counted("hedge_for_stall"), 0);
+}
+
+TEST(Round, ReplicaWhoseProbesAloneGetThroughIsRelievedOnceTheSolveHasStalled) {
+  Federation federation(1, busy);
+  cost_of_cuts(federation, [&](ReplicaId victim, CenterId center) {
+    federation.peers().drop_if([=](ReplicaId from, ReplicaId to, const auto& envelope) {
+      return from == victim && to.center == center && envelope.round().has_request();
+    });
+  });
   EXPECT_GT(federation.counted("hedge_for_stall"), 0);
+}
+
+TEST(Round, ReplicaThatIsStartingHoldsUpNobody) {
+  Federation federation(1, {});
+  federation.publish(1);
+  const Duration usual = federation.publish(2);
+  for (int snapshot = 3; snapshot <= 8; ++snapshot) {
+    const ReplicaId starting = rendezvous_order(SnapshotId(snapshot), federation.membership()).front();
+    federation.siblings().drop_if([starting](ReplicaId from, ReplicaId, const auto& envelope) {
+      return from == starting && envelope.has_vault();
+    });
+    federation.machine(starting).restart();
+    federation.world().run_for(1s);
+    EXPECT_LT(ms(federation.publish(snapshot) - usual), 40) << snapshot;
+    federation.siblings().drop_if({});
+    ASSERT_TRUE(federation.await_ready(1s));
+  }
+  EXPECT_EQ(federation.counted("silent_replica"), 0);
 }
 
 TEST(Round, RequestLostOnTheWayToATalkativeReplicaIsSentAgain) {

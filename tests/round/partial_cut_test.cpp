@@ -5,8 +5,12 @@
 namespace tieline::round::testing {
 namespace {
 
-enum class From { siblings, other_centers };
+enum class From { siblings, other_centers, one_center };
 enum class Lost { both_ways, sent, received };
+
+bool includes(From from, CenterId own, CenterId other) {
+  return from == From::one_center ? raw(other) == raw(own) % 3 + 1 : (other == own) == (from == From::siblings);
+}
 
 class PartialCut : public ::testing::TestWithParam<std::tuple<From, Lost, std::uint32_t>> {
  protected:
@@ -18,7 +22,7 @@ class PartialCut : public ::testing::TestWithParam<std::tuple<From, Lost, std::u
     for (const ReplicaId victim : all) {
       for (const ReplicaId other : all) {
         const bool chosen = (victim.index + first + raw(victim.center)) % replicas < replicas / 2;
-        if (!chosen || other == victim || (other.center == victim.center) != (from == From::siblings)) {
+        if (!chosen || other == victim || !includes(from, victim.center, other.center)) {
           continue;
         }
         if (lost != Lost::received) {
@@ -61,7 +65,7 @@ TEST_P(PartialCut, CostsLittleInAnyPhaseAndAfterwards) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Round, PartialCut,
-                         ::testing::Combine(::testing::Values(From::siblings, From::other_centers),
+                         ::testing::Combine(::testing::Values(From::siblings, From::other_centers, From::one_center),
                                             ::testing::Values(Lost::both_ways, Lost::sent, Lost::received),
                                             ::testing::Values(3U, 5U)));
 

@@ -53,6 +53,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"Base.leads", centers},
       {"WantSeal.manifests", centers},
       {"Sealed.manifests", centers},
+      {"Probe.centers", 0},
       {"Probe.nonces", outages + other_requests},
       {"Testimony.unannounced", centers},
       {"Testimony.unreachable", centers},
