@@ -69,3 +69,17 @@ all of the excess before `outages`. So it comes from that snapshot's data, and n
 `solve_study` on that snapshot at ff5717d shows one outage with no solution, `b19450`, taking 413 exchanges in a row,
 145 MB and 12 CPU-s. In the study's second and third files without drift it takes 2 and 3 exchanges. The search of tangled limits
 is newer than the timed runs, so their excess was smaller.
+
+## Short slices for reads
+
+Those runs looked only at publish latency. A read of `latest` during a solve wakes a thread five times or more, and each
+can wait for a worker's slice to end. With slices of 0.1 ms for the protocol and HTTP threads, on 32 threads of an EPYC
+under Linux 6.18, three alternating runs of about 410 reads each:
+
+| | p90, ms | p99, ms | Median publish latency, s |
+|---|---|---|---|
+| The kernel's slice | 16.5, 16.8, 14.8 | 34, 28, 31 | 1.24, 1.23, 1.16 |
+| 0.1 ms | 14.1, 13.4, 13.4 | 26, 30, 27 | 1.23, 1.23, 1.13 |
+
+I had expected a factor of three. It was kept, and extended to the disk's threads, since a replica's first read of a
+solution goes through them.

@@ -13,6 +13,7 @@
 #include "api/server.hpp"
 #include "cli/commands.hpp"
 #include "cli/processes.hpp"
+#include "node/scheduling.hpp"
 #include "node/succession.hpp"
 
 namespace tieline::cli {
@@ -89,6 +90,7 @@ void run_node(const std::filesystem::path& config_file) {
   restart_with_tuned_heap(config_file, config.threads);
   log_to_stderr(config.federation.name_of(config.self));
   allow_all_descriptors();
+  node::schedule_for_messages();
   std::signal(SIGPIPE, SIG_IGN);
   for (auto charter = serve(std::move(config)); charter;) {
     charter = serve(node::read_node_config(config_file, std::move(charter)));

@@ -8,6 +8,8 @@
 #include <boost/asio/steady_timer.hpp>
 #include <memory>
 
+#include "node/scheduling.hpp"
+
 namespace tieline::node {
 namespace {
 
@@ -19,13 +21,6 @@ std::mt19937_64 seeded() {
   std::random_device device;
   std::seed_seq seed{device(), device(), device(), device(), device(), device(), device(), device()};
   return std::mt19937_64(seed);
-}
-
-// Other centers wait on every message, so a worker that wakes never takes the core from the protocol or network
-// thread. Its share of the cores stays whole: a higher nice value would hand that share to any other busy program.
-void give_way_to_messages() {
-  const sched_param unused{};
-  pthread_setschedparam(pthread_self(), SCHED_BATCH, &unused);
 }
 
 }  // namespace
@@ -81,7 +76,7 @@ std::optional<ThreadedRuntime::Job> ThreadedRuntime::next_job() {
 
 void ThreadedRuntime::work() {
   pthread_setname_np(pthread_self(), "worker");
-  give_way_to_messages();
+  schedule_for_arithmetic();
   while (std::optional<Job> job = next_job()) {
     job->work();
     job->work = nullptr;  // Frees its inputs here, off the protocol thread.
