@@ -23,7 +23,8 @@ using beast::error_code;
 using namespace std::chrono_literals;
 
 constexpr std::uint32_t most_header_bytes = 16 << 10;
-constexpr std::size_t read_buffer_bytes = 64 << 10;
+/// Beast's limit on the head leaves out the fields after a chunked body, and it throws for one of 64 KiB.
+constexpr std::size_t read_buffer_bytes = 60 << 10;
 constexpr Duration first_request_limit = 10s;
 constexpr Duration idle_limit = 120s;
 constexpr Duration transfer_limit = 60s;
@@ -133,7 +134,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
 
   void unreadable(error_code error) {
     keep_alive_ = false;
-    if (error == http::error::header_limit) {
+    if (error == http::error::header_limit || error == http::error::buffer_overflow) {
       write(failure(431, "too_large",
                     fmt::format("the request's head is over the limit of {} bytes", most_header_bytes)));
     } else if (error == http::error::body_limit) {
@@ -247,7 +248,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   Stream stream_;
   std::shared_ptr<Hub> hub_;
   asio::steady_timer presence_;  ///< Its wait keeps the connection alive while an answer is in the making.
-  beast::flat_buffer buffer_{4 * read_buffer_bytes};
+  beast::flat_buffer buffer_{read_buffer_bytes};
   std::optional<http::request_parser<http::string_body>> parser_;
   Service::Admitted admitted_;
   Response response_;

@@ -241,6 +241,17 @@ TEST_F(ServerTest, ABodyThatIsTooLargeOrCutShortNeverReachesTheDesk) {
   EXPECT_THAT(line_of(cut), HasSubstr("400"));
 }
 
+TEST_F(ServerTest, TheLimitOfTheHeadCoversItsLineItsFieldsAndATrailer) {
+  EXPECT_CALL(desk, submit).Times(0);
+  const std::string filling(10'000, 'x');
+  Socket halves = connect(head("GET", "/v1/health?" + filling, "Cookie: " + filling + "\r\n"));
+  EXPECT_THAT(line_of(halves), HasSubstr("431"));
+  Socket trailer = connect(head("PUT", put_target, "Transfer-Encoding: chunked\r\n") +
+                           "4\r\nrows\r\n0\r\nRemark: " + std::string(70'000, 'x') + "\r\n\r\n");
+  EXPECT_THAT(line_of(trailer), HasSubstr("431"));
+  EXPECT_EQ(get("/v1/health").status, 200);
+}
+
 TEST_F(ServerTest, AClientThatSendsItsWholeBodyFirstStillReadsTheRefusal) {
   Socket socket = connect(
       fmt::format("PUT {} HTTP/1.1\r\nContent-Length: 8000000\r\n\r\n{}", put_target, std::string(8'000'000, 'x')));
