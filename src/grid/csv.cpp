@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <cmath>
 
 #include "base/check.hpp"
 #include "grid/text.hpp"
@@ -34,11 +35,34 @@ std::string_view trimmed(std::string_view cell) {
   return cell;
 }
 
+/// Tells most cells apart from those that need trimming or unquoting by one look at each end.
+constexpr bool is_bare(std::string_view cell) {
+  const auto is_plain = [](unsigned char letter) { return letter > '"' && letter < 0x80; };
+  return cell.empty() || (is_plain(cell.front()) && is_plain(cell.back()));
+}
+
 /// Whether the mark at `place` could group thousands, as in 1,234 or -12.500.
 bool could_group_thousands(std::string_view number, std::size_t place) {
   const std::size_t first = is_digit(number.front()) ? 0 : 1;
   return place > first && place - first <= 3 && number[first] != '0' && number.size() - place == 4 &&
          std::all_of(number.begin() + place + 1, number.end(), is_digit);
+}
+
+/// Spreadsheets and numerical libraries write 12 as 12.00 or 1.2E+01. But 1.000 could be a thousand, and 1.23E+05 has
+/// lost digits.
+std::optional<std::int64_t> whole_number_with_decimals(std::string text) {
+  constexpr double largest_exact = 1e15;
+  std::ranges::replace(text, ',', '.');
+  const std::size_t mark = text.find('.');
+  const auto value = parse_number(text);
+  if (!value || mark == std::string::npos || could_group_thousands(text, mark) || *value != std::floor(*value) ||
+      std::abs(*value) > largest_exact) {
+    return std::nullopt;
+  }
+  const auto whole = static_cast<std::int64_t>(*value);
+  const auto digits_written = std::ranges::count_if(text.substr(0, text.find_first_of("eE")), is_digit);
+  const auto digits_needed = std::ssize(std::to_string(std::abs(whole)));
+  return text.front() != '0' && digits_written >= digits_needed ? std::optional(whole) : std::nullopt;
 }
 
 }  // namespace
@@ -64,6 +88,8 @@ void CsvReader::rewind() {
 bool CsvReader::find_header(std::vector<std::string_view>& closest_missing) {
   for (const char separator : separators) {
     separator_ = separator;
+    ends_cell_ = {};
+    ends_cell_[separator] = ends_cell_['\n'] = ends_cell_['\r'] = true;
     rewind();
     while (next_line_ <= most_title_rows && offset_ < text_.size()) {
       read_row();
@@ -98,6 +124,7 @@ void CsvReader::check_other_columns() {
     }
     may_hold_text_.push_back(known || place == 0);
   }
+  first_unnamed_ = std::find(may_hold_text_.begin(), may_hold_text_.end(), false) - may_hold_text_.begin();
 }
 
 void CsvReader::check_title_rows() {
@@ -133,33 +160,39 @@ std::string_view CsvReader::read_quoted_cell() {
   return {};
 }
 
+std::string_view CsvReader::read_plain_cell() {
+  const char* const start = text_.data() + offset_;
+  const char* const end =
+      std::find_if(start, text_.data() + text_.size(), [this](unsigned char letter) { return ends_cell_[letter]; });
+  offset_ += end - start;
+  return {start, end};
+}
+
+std::string_view CsvReader::unwrap(std::string_view cell) {
+  cell = trimmed(cell);
+  if (cell.starts_with('"')) {
+    offset_ = cell.data() - text_.data();
+    cell = trimmed(read_quoted_cell());
+    open_quote_ |= !trimmed(read_plain_cell()).empty();
+  }
+  return cell;
+}
+
 void CsvReader::read_row() {
   cells_.clear();
   unescaped_.clear();
   open_quote_ = false;
   row_line_ = next_line_++;
-  const auto read_plain_cell = [this] {
-    const char* const start = text_.data() + offset_;
-    const char* const end = std::find_if(start, text_.data() + text_.size(), [separator = separator_](char letter) {
-      return letter == separator || letter == '\n' || letter == '\r';
-    });
-    offset_ += end - start;
-    return trimmed({start, end});
-  };
-  for (char stop = separator_; stop == separator_;) {
-    std::string_view cell = read_plain_cell();
-    if (cell.starts_with('"')) {
-      offset_ = cell.data() - text_.data();
-      cell = trimmed(read_quoted_cell());
-      open_quote_ |= !read_plain_cell().empty();
-    }
+  char stop = 0;
+  do {
+    const std::string_view cell = read_plain_cell();
     if (cells_.size() == most_columns) {
       fail(fmt::format("the row has more than {} cells", most_columns));
     }
-    cells_.push_back(cell);
+    cells_.push_back(is_bare(cell) ? cell : unwrap(cell));
     stop = offset_ < text_.size() ? text_[offset_++] : '\n';
-    offset_ += stop == '\r' && text_.substr(offset_).starts_with('\n') ? 1 : 0;
-  }
+  } while (stop == separator_);
+  offset_ += stop == '\r' && text_.substr(offset_).starts_with('\n') ? 1 : 0;
 }
 
 bool CsvReader::row_is_header() const {
@@ -177,24 +210,17 @@ bool CsvReader::next() {
     if (open_quote_) {
       fail("a quoted cell is not closed, or text follows its closing quote");
     }
-    bool blank = true;
-    for (std::size_t place = 0; place < cells_.size(); ++place) {
-      blank &= cells_[place].empty();
+    for (std::size_t place = first_unnamed_; place < cells_.size(); ++place) {
       if (!cells_[place].empty() && (place >= may_hold_text_.size() || !may_hold_text_[place])) {
         fail(fmt::format("the cell {} is under no column; a decimal comma needs quotes or semicolons between cells",
                          excerpt(cells_[place])));
       }
     }
-    if (!blank && !row_is_header()) {
+    if (!std::ranges::all_of(cells_, &std::string_view::empty) && !row_is_header()) {
       return true;
     }
   }
-  if (mark_.symbol != 0 && !mark_.certain) {
-    reject(file_name_, mark_.first_line,
-           fmt::format("the '{}' in {} could mark decimals or thousands; write numbers without thousands separators, "
-                       "and one of them with other than three decimals",
-                       mark_.symbol, excerpt(mark_.first_number)));
-  }
+  check_decimal_marks();
   return false;
 }
 
@@ -206,25 +232,49 @@ std::int64_t CsvReader::integer(std::size_t column) const {
   const std::string_view cell = text(column);
   std::int64_t value = 0;
   const auto [end, error] = std::from_chars(cell.data(), cell.data() + cell.size(), value);
-  // A spreadsheet may add decimals to a whole number. Three of them could be thousands, and 1.23E+05 has lost digits.
-  const std::string_view rest(end, cell.data() + cell.size());
-  if (error != std::errc() || !(rest.empty() || rest == ".0" || rest == ",0" || rest == ".00" || rest == ",00")) {
+  if (error == std::errc() && end == cell.data() + cell.size()) {
+    return value;
+  }
+  const auto whole = whole_number_with_decimals(std::string(cell));
+  if (!whole) {
     fail(fmt::format("{} is {}, which is not a plain whole number", columns_[column], excerpt(cell)));
   }
-  return value;
+  return *whole;
 }
 
 void CsvReader::note_decimal_mark(std::string_view number, std::size_t place) {
   if (mark_.symbol == 0) {
     // Spreadsheets pair decimal commas with semicolons, and decimal points with the other separators.
     const bool usual = (number[place] == ',') == (separator_ == ';');
-    mark_ = {.symbol = number[place], .certain = usual, .first_line = row_line_, .first_number = std::string(number)};
+    mark_ = {.symbol = number[place], .certain = usual, .first = {row_line_, std::string(number)}};
   }
   if (number[place] != mark_.symbol) {
     fail(fmt::format("{} and {} on line {} use different decimal marks; use one, and no thousands separators",
-                     excerpt(number), excerpt(mark_.first_number), mark_.first_line));
+                     excerpt(number), excerpt(mark_.first.number), mark_.first.line));
   }
   mark_.certain = mark_.certain || !could_group_thousands(number, place);
+}
+
+void CsvReader::note_if_split(std::size_t column) {
+  const std::size_t after = places_[column] + 1;
+  if (!split_ && after < cells_.size() && !cells_[after].empty() && std::ranges::count(places_, after) == 0 &&
+      std::ranges::all_of(cells_[after], is_digit)) {
+    split_ = {row_line_, fmt::format("{},{}", text(column), cells_[after])};
+  }
+}
+
+void CsvReader::check_decimal_marks() const {
+  if (mark_.symbol != 0 && !mark_.certain) {
+    reject(file_name_, mark_.first.line,
+           fmt::format("the '{}' in {} could mark decimals or thousands; write numbers without thousands separators, "
+                       "and one of them with other than three decimals",
+                       mark_.symbol, excerpt(mark_.first.number)));
+  }
+  if (split_ && mark_.symbol != '.') {
+    reject(file_name_, split_->line,
+           fmt::format("{} could be one number, or a number and a remark; write numbers with decimal points",
+                       excerpt(split_->number)));
+  }
 }
 
 double CsvReader::number(std::size_t column) {
@@ -243,6 +293,8 @@ double CsvReader::number(std::size_t column) {
   }
   if (place < cell.size()) {
     note_decimal_mark(cell, place);
+  } else if (separator_ == ',') {
+    note_if_split(column);
   }
   return *value;
 }

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <initializer_list>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -33,29 +35,40 @@ class CsvReader {
   [[noreturn]] void fail(std::string_view cause) const;
 
  private:
+  struct Sighting {
+    std::size_t line = 0;
+    std::string number;
+  };
+
   /// What the file's numbers have shown about their decimal mark.
   struct DecimalMark {
     char symbol = 0;
     bool certain = false;  ///< It cannot be a thousands separator.
-    std::size_t first_line = 0;
-    std::string first_number;
+    Sighting first;
   };
 
   void rewind();
   void read_row();
+  std::string_view read_plain_cell();
   std::string_view read_quoted_cell();
+  std::string_view unwrap(std::string_view cell);
   [[nodiscard]] bool row_is_header() const;
   bool find_header(std::vector<std::string_view>& closest_missing);
   void check_title_rows();
   void check_other_columns();
+  /// An unquoted decimal comma pushes the decimals into the next column, which may be one for remarks.
+  void note_if_split(std::size_t column);
   void note_decimal_mark(std::string_view number, std::size_t place);
+  void check_decimal_marks() const;
 
   std::string_view text_;
   std::string_view file_name_;
   std::vector<std::string_view> columns_;
   std::vector<std::size_t> places_;  ///< Of each column within a row.
   std::vector<bool> may_hold_text_;  ///< By place.
+  std::size_t first_unnamed_ = 0;
   char separator_ = ',';
+  std::array<bool, 256> ends_cell_{};  ///< By letter.
   std::size_t offset_ = 0;
   std::size_t next_line_ = 1;
   std::size_t row_line_ = 0;
@@ -63,6 +76,7 @@ class CsvReader {
   std::vector<std::string_view> cells_;
   std::deque<std::string> unescaped_;  ///< Backs the cells that held doubled quotes.
   DecimalMark mark_;
+  std::optional<Sighting> split_;
 };
 
 /// `text` as one cell, which CsvReader reads back unchanged.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <cstring>
 #include <limits>
 #include <optional>
 #include <set>
@@ -51,6 +52,9 @@ class StatementReader {
     Statement statement;
     std::ptrdiff_t depth = 0;
     while (!rest_.empty() || next_line()) {
+      if (depth > 0) {
+        statement.code += next_cells();
+      }
       const std::string_view piece = next_piece(statement.code.empty() ? ' ' : statement.code.back());
       if (depth == 0 && (piece == "\n" || piece == ";" || piece == ",")) {
         if (!statement.code.empty()) {
@@ -85,6 +89,15 @@ class StatementReader {
     comment_depth_ -= content == "%}" && comment_depth_ > 0 ? 1 : 0;
     rest_ = buffer_;
     return true;
+  }
+
+  /// Most of a file is rows of numbers, which are taken in one piece. It leaves at least the line's end.
+  std::string_view next_cells() {
+    // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): it ends where `buffer_` does.
+    std::string_view cells = rest_.substr(0, std::strspn(rest_.data(), "0123456789.-; \t"));
+    cells = cells.substr(0, cells.find("..."));
+    rest_.remove_prefix(cells.size());
+    return cells;
   }
 
   /// A string, a run of letters and digits, or one other character.

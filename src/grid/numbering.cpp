@@ -20,24 +20,16 @@ std::int64_t number_at(const Grid& grid, Table table, std::int32_t position) {
 }
 
 Numbering::Numbering(const Grid& grid, Table table) : sorted_(table_size(grid, table)) {
-  auto entries = sorted_;
-  for (std::int32_t position = 0; position < entries.size(); ++position) {
-    entries[position] = {number_at(grid, table, position), position};
+  for (std::int32_t position = 0; position < sorted_.size(); ++position) {
+    sorted_[position] = {number_at(grid, table, position), position};
   }
   // Most tables are in order already, but for the few ties at the end.
-  const auto disordered = std::is_sorted_until(entries.begin(), entries.end());
-  std::sort(disordered, entries.end());
-  std::merge(entries.begin(), disordered, disordered, entries.end(), sorted_.begin());
+  const auto disordered = std::is_sorted_until(sorted_.begin(), sorted_.end());
+  std::sort(disordered, sorted_.end());
+  std::inplace_merge(sorted_.begin(), disordered, sorted_.end());
 }
 
-std::optional<std::int32_t> Numbering::find(std::int64_t number) {
-  constexpr std::size_t look_ahead = 8;
-  for (std::size_t i = last_found_; i < std::min(last_found_ + look_ahead, sorted_.size()); ++i) {
-    if (sorted_[i].first == number) {
-      last_found_ = i;
-      return sorted_[i].second;
-    }
-  }
+std::optional<std::int32_t> Numbering::search(std::int64_t number) {
   const auto found = std::lower_bound(sorted_.begin(), sorted_.end(), std::pair(number, 0));
   if (found == sorted_.end() || found->first != number) {
     return std::nullopt;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <utility>
@@ -21,11 +22,22 @@ class Numbering {
  public:
   Numbering(const Grid& grid, Table table);
 
-  std::optional<std::int32_t> find(std::int64_t number);
+  std::optional<std::int32_t> find(std::int64_t number) {
+    constexpr std::size_t look_ahead = 8;
+    for (std::size_t i = last_found_; i < std::min(last_found_ + look_ahead, sorted_.size()); ++i) {
+      if (sorted_[i].first == number) {
+        last_found_ = i;
+        return sorted_[i].second;
+      }
+    }
+    return search(number);
+  }
   /// A position whose number an earlier position has too.
   [[nodiscard]] std::optional<std::int32_t> repeated() const;
 
  private:
+  std::optional<std::int32_t> search(std::int64_t number);
+
   std::vector<std::pair<std::int64_t, std::int32_t>> sorted_;
   std::size_t last_found_ = 0;
 };

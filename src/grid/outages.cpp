@@ -66,7 +66,7 @@ std::vector<Outage> read_outages(std::string_view text, std::string_view file_na
       add_once(is_branch ? outage.branches : outage.generators, *position);
     }
     if (outage.branches.size() + outage.ties.size() + outage.generators.size() > most_elements) {
-      csv.fail(fmt::format("the outage {} has more than {} elements", excerpt(outage.id), most_elements));
+      csv.fail(fmt::format("the outage '{}' has more than {} elements", outage.id, most_elements));
     }
   }
   return outages;

@@ -3,42 +3,34 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <boost/pending/disjoint_sets.hpp>
 #include <map>
 #include <span>
+
+#include "grid/islands.hpp"
 
 namespace tieline::grid {
 namespace {
 
 using Numbers = std::vector<std::int64_t>;
 
-bool present(const Grid& grid, BusIndex bus) {
-  return grid.buses[bus].type != BusType::isolated;
-}
-
 /// A center's buses live through its ties. A network without ties has only its island with the most load.
 Numbers dark_buses(const Grid& grid) {
-  const std::size_t outside = grid.buses.size();
-  boost::disjoint_sets_with_storage<> islands(outside + 1);
-  for (const Branch& branch : grid.branches) {
-    if (branch.circuit.in_service && present(grid, branch.from) && present(grid, branch.to)) {
-      islands.union_set(branch.from, branch.to);
-    }
-  }
+  const std::vector<BusIndex> islands = islands_of(grid);
+  const auto is_there = [&](BusIndex bus) { return grid.buses[bus].type != BusType::isolated; };
+  std::vector<bool> live(islands.size());
   for (const HalfTie& tie : grid.ties) {
-    if (tie.circuit.in_service && present(grid, tie.bus)) {
-      islands.union_set<std::size_t>(tie.bus, outside);
+    live[islands[tie.bus]] = live[islands[tie.bus]] || tie.circuit.in_service;
+  }
+  if (grid.ties.empty()) {
+    std::vector<double> load_mw(islands.size());
+    for (BusIndex bus = 0; bus < islands.size(); ++bus) {
+      load_mw[islands[bus]] += is_there(bus) ? grid.buses[bus].pd_mw : 0;
     }
+    live[islands[std::ranges::max_element(load_mw) - load_mw.begin()]] = true;
   }
-  std::vector<double> load_mw(outside + 1);
-  for (BusIndex bus = 0; bus < outside; ++bus) {
-    load_mw[islands.find_set(bus)] += present(grid, bus) ? grid.buses[bus].pd_mw : 0;
-  }
-  const std::size_t live =
-      islands.find_set<std::size_t>(grid.ties.empty() ? std::ranges::max_element(load_mw) - load_mw.begin() : outside);
   Numbers dark;
-  for (BusIndex bus = 0; bus < outside; ++bus) {
-    if (present(grid, bus) && islands.find_set<std::size_t>(bus) != live) {
+  for (BusIndex bus = 0; bus < islands.size(); ++bus) {
+    if (is_there(bus) && !live[islands[bus]]) {
       dark.push_back(grid.buses[bus].number);
     }
   }

@@ -4,12 +4,11 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/pending/disjoint_sets.hpp>
 #include <set>
 
 #include "base/check.hpp"
 #include "grid/fields.hpp"
-#include "grid/text.hpp"
+#include "grid/islands.hpp"
 
 namespace tieline::grid {
 namespace {
@@ -82,7 +81,7 @@ CenterId outage_owner(const Grid& whole, const Outage& outage) {
       return candidate;
     }
   }
-  throw InputError(fmt::format("no one center holds all the elements of the outage {}", excerpt(outage.id)));
+  throw InputError(fmt::format("no one center holds all the elements of the outage '{}'", outage.id));
 }
 
 /// Where `element` is in `rows`, or would be.
@@ -110,17 +109,11 @@ Outage localise(const Grid& whole, const Outage& outage, const Grid& part) {
 }  // namespace
 
 std::vector<Bus> with_one_reference_each(const Grid& whole) {
-  boost::disjoint_sets_with_storage<> islands(whole.buses.size());
-  const auto is_there = [&](BusIndex bus) { return whole.buses[bus].type != BusType::isolated; };
-  for (const Branch& branch : whole.branches) {
-    if (branch.circuit.in_service && is_there(branch.from) && is_there(branch.to)) {
-      islands.union_set<std::size_t>(branch.from, branch.to);
-    }
-  }
+  const std::vector<BusIndex> islands = islands_of(whole);
   std::vector<Bus> buses = whole.buses;
-  std::set<std::size_t> served;
+  std::set<BusIndex> served;
   for (std::size_t bus = 0; bus < buses.size(); ++bus) {
-    if (buses[bus].type == BusType::reference && !served.insert(islands.find_set(bus)).second) {
+    if (buses[bus].type == BusType::reference && !served.insert(islands[bus]).second) {
       buses[bus].type = BusType::pv;
     }
   }

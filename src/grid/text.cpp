@@ -2,9 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <charconv>
-#include <cmath>
-
 #include "base/check.hpp"
 
 namespace tieline::grid {
@@ -33,18 +30,6 @@ std::string excerpt(std::string_view text) {
     }
   }
   return shown + (text.size() > longest ? "...'" : "'");
-}
-
-std::optional<double> parse_number(std::string_view text) {
-  if (text.starts_with('+') && !text.starts_with("+-")) {
-    text.remove_prefix(1);
-  }
-  double value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error != std::errc() || end != text.data() + text.size() || std::isnan(value)) {
-    return std::nullopt;
-  }
-  return value == 0 ? 0 : value;
 }
 
 }  // namespace tieline::grid

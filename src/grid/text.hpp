@@ -2,6 +2,8 @@
 
 // What the readers of users' files share.
 
+#include <charconv>
+#include <cmath>
 #include <cstddef>
 #include <optional>
 #include <string>
@@ -33,6 +35,16 @@ constexpr bool is_word(std::string_view text, std::string_view word) {
 }
 
 /// Empty unless all of `text` is a number or an infinity. NaN is not a number, and -0 becomes 0.
-std::optional<double> parse_number(std::string_view text);
+inline std::optional<double> parse_number(std::string_view text) {
+  if (text.starts_with('+') && !text.starts_with("+-")) {
+    text.remove_prefix(1);
+  }
+  double value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc() || end != text.data() + text.size() || std::isnan(value)) {
+    return std::nullopt;
+  }
+  return value + 0.0;
+}
 
 }  // namespace tieline::grid

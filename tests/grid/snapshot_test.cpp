@@ -69,6 +69,8 @@ TEST(Snapshot, FilesAsPeopleSaveThemReadAlike) {
            "Export 7, 12:00\n\n Value , FIELD,Element,Table\n0,PG,1.0,Generator\n\n+15E-1,Pd,2,BUS\n,,,END\n",
            "\"table\",\"element\",\"field\",\"value\"\n\"bus\",\"2\",\"pd\",\"1,5\"\ngen,1,pg,0\nend,,,\n",
            ",table,element,field,value,comment,\n0,bus,2,pd,1.5,\"a, \"\"b\"\"\nc\",\n1,gen,1,pg,0,,\n2,end,,,,\n",
+           "table,element,field,value,name\ngen,1,pg,0,17\nbus,2,pd,1.5,18\nend,,,,\n",
+           "table,element,field,value\nbus,2.000000,pd,1.500000\ngen,1.00e+00,pg,0.00e+00\nend,,,\n",
            "table,element,field,value\nbus,2,pd,1.5\ntable,element,field,value\ngen,1,pg,0\nbus,2,pd,1.50\nend,,,\n",
        }) {
     const Snapshot snapshot = read(text, Coverage::partial);
@@ -85,6 +87,8 @@ TEST(Snapshot, NamesTheLineAndCauseOfABadRow) {
            {"bus,2,pg,1", "field is 'pg'; a bus has pd, qd, gs, bs"},
            {"bus,2.5,pd,1", "element is '2.5'"},
            {"gen,1.000,pg,1", "element is '1.000'"},
+           {"bus,4.0E+02,pd,1", "element is '4.0E+02'"},
+           {"bus,4E+01,pd,1", "element is '4E+01'"},
            {"bus,2,pd,", "value is ''"},
            {"bus,2,pd,NaN", "value is 'NaN'"},
            {"bus,2,pd,1e999", "value is '1e999'"},
@@ -112,6 +116,7 @@ TEST(Snapshot, RefusesWhatItCouldOnlyGuessAt) {
            {"", "the header row 'table,element,field,value' is missing"},
            {"table,element,value\n", "lacks the column 'field'"},
            {"table,element,field,value,unit\nbus,2,pd,1,kW\n", "the column 'unit'"},
+           {"table,element,field,value,comment\nbus,2,pd,101,25,\n", "line 2: '101,25' could be one number"},
            {"table,element,field,value,value\n", "the column 'value'"},
            {"bus,2,pd,1\ntable,element,field,value\n", "line 1: this row of data stands above the header"},
            {"table;element;field;value\nbus;2;pd;1.234\n", "decimals or thousands"},
