@@ -85,6 +85,9 @@ class Area:
     snapshot: int
     age_s: float
     lost_load_mw: float
+    slack_mw: float
+    unrated_branches: int
+    """No violation can name these."""
     buses: pd.DataFrame
     generators: pd.DataFrame
     branches: pd.DataFrame
@@ -103,4 +106,5 @@ class Area:
         for kind in ("violations", "losses", "no_solution"):
             tables[kind] = table(kind, answer[kind])
             tables[kind].insert(1, "name", tables[kind]["contingency"].map(names.get))
-        return cls(answer["snapshot"], answer["age_s"], answer["lost_load_mw"], **tables)
+        figures = "snapshot", "age_s", "lost_load_mw", "slack_mw", "unrated_branches"
+        return cls(**{name: answer[name] for name in figures}, **tables)

@@ -25,7 +25,9 @@ def _snapshot_text(readings: pd.DataFrame) -> bytes:
     named = readings.rename(columns=lambda column: str(column).strip().lower())
     if missing := [column for column in SNAPSHOT_COLUMNS if column not in named]:
         raise ValueError(f"the DataFrame lacks the columns {', '.join(missing)}")
-    rows = named.loc[named["table"].astype(str).str.lower() != "end", SNAPSHOT_COLUMNS]
+    # Other columns go along, so that the center refuses one that could change the meaning, such as a unit.
+    others = [column for column in named if column not in SNAPSHOT_COLUMNS]
+    rows = named.loc[named["table"].astype(str).str.lower() != "end", SNAPSHOT_COLUMNS + others]
     # The end marker's empty cell makes pandas read a file's elements as floats. A fraction is refused here.
     rows = rows.assign(element=pd.to_numeric(rows["element"]).astype("Int64"))
     return f"{rows.to_csv(index=False)}end,,,\n".encode()
@@ -72,9 +74,11 @@ class Client:
 
     def register_model(self, case: File, contingencies: File | None = None) -> str:
         """Gives the model's version. Needs the admin token. Without a list, every single outage is studied."""
-        files = {"case": Path(case)} | ({"contingencies": Path(contingencies)} if contingencies else {})
-        body = {name: file.read_text(encoding="utf-8-sig") for name, file in files.items()}
-        body |= {f"{name}_name": file.name for name, file in files.items()}
+        # Old case files have Latin-1 letters in their comments. In a list, replacing letters could merge two names.
+        body = {"case": Path(case).read_text("utf-8", "replace"), "case_name": Path(case).name}
+        if contingencies is not None:
+            listed = Path(contingencies)
+            body |= {"contingencies": listed.read_text("utf-8"), "contingencies_name": listed.name}
         answer = self._replicas.open("POST", "/v1/models", body=json.dumps(body).encode(), silence_s=MODEL_SILENCE_S)
         return str(answer.json()["model_version"])
 

@@ -61,6 +61,7 @@ def test_tables_are_the_apis_answers(federation, clients):
         area, answer = client.area(contingency=name), replica.get(f"/v1/solutions/latest/area?{query}")
         for kind in ("generators", "branches", "ties"):
             assert getattr(area, kind).reset_index().to_dict("records") == answer[kind]
+        assert (area.slack_mw, area.unrated_branches) == (answer["slack_mw"], answer["unrated_branches"])
         assert area.buses["vm_pu"].fillna(0).tolist() == [bus["vm_pu"] or 0 for bus in answer["buses"]]
         assert area.violations["value"].tolist() == [violation["value"] for violation in answer["violations"]]
 
@@ -74,12 +75,14 @@ def test_a_dataframe_is_the_same_submission_as_its_file(clients):
     with pytest.raises(tieline.Refused) as refusal:
         client.submit(snapshot, readings, measured_at=measured_at)
     assert refusal.value.error == "conflict"
+    with pytest.raises(tieline.Refused, match="the column 'unit'"):
+        client.submit(snapshot + 1, readings.assign(unit="kW"), measured_at=measured_at)
     readings.loc[0, "value"] = None
     with pytest.raises(tieline.Refused, match="value"):
         client.submit(snapshot + 1, readings, measured_at=measured_at)
 
 
-def test_mistakes_are_named(federation, clients):
+def test_mistakes_are_named(federation, clients, tmp_path):
     folder, client = next(iter(clients)), first(clients)
     with pytest.raises(ValueError, match="time zone"):
         client.submit(1, folder / "snapshots/1.csv", measured_at=datetime.now())
@@ -89,8 +92,9 @@ def test_mistakes_are_named(federation, clients):
         client.register_model(folder / "model.m")
     with pytest.raises(TimeoutError, match="no center has announced"):
         client.wait(10**12, timeout_s=0.1)
+    (tmp_path / "old.m").write_bytes("% Zürich\n".encode("latin-1") + (folder / "model.m").read_bytes())
     with tieline.Client.from_folder(folder, "admin") as admin:
-        version = admin.register_model(folder / "model.m", folder / "contingencies.csv")
+        version = admin.register_model(tmp_path / "old.m", folder / "contingencies.csv")
     assert client.status()["model_versions"] == [version]
 
 
