@@ -80,6 +80,15 @@ admin = "keys/admin.token"
                      fmt::arg("http", in_quotes(Address{place.host, place.http_port}.text())));
 }
 
+/// Keeps what the operator has set, such as the data folder and the retention.
+std::string moved_settings(const fs::path& file, const Place& place) {
+  TomlTable::read(file);  // Names the line of a mistake.
+  toml::table settings = toml::parse(read_file(file));
+  settings.insert_or_assign("address", Address{place.host, place.peer_port}.text());
+  settings.insert_or_assign("http", Address{place.host, place.http_port}.text());
+  return (std::ostringstream() << settings << '\n').str();
+}
+
 }  // namespace
 
 std::vector<std::string> read_hosts(const fs::path& file) {
@@ -144,8 +153,11 @@ Card provision_center(const fs::path& folder, const Center& center, std::span<co
 
 void provision_replica(const fs::path& folder, const Center& center, std::uint32_t index, const Place& place,
                        const fs::path& federation) {
+  const fs::path file = replica_file(folder, index);
+  const std::string settings =
+      fs::exists(file) ? moved_settings(file, place) : replica_settings(center, index, place, federation);
   renew_certificate(folder, {center.id, index}, place.host);
-  replace_file(replica_file(folder, index), replica_settings(center, index, place, federation));
+  replace_file(file, settings);
 }
 
 void renew_certificate(const fs::path& folder, ReplicaId replica, const std::string& host) {
