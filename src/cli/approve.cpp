@@ -4,7 +4,7 @@
 
 #include "base/files.hpp"
 #include "cli/commands.hpp"
-#include "cli/contact.hpp"
+#include "cli/whereabouts.hpp"
 #include "cli/wording.hpp"
 
 namespace tieline::cli {

@@ -5,11 +5,9 @@
 
 #include <array>
 #include <nlohmann/json.hpp>
-#include <tuple>
 #include <vector>
 
 #include "base/check.hpp"
-#include "base/files.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -137,23 +135,6 @@ Response Client::follow(std::string_view path, std::optional<std::string> last_e
   }
   curl_easy_reset(handle);
   return response;
-}
-
-Response register_model(Client& client, const std::filesystem::path& case_file,
-                        const std::optional<std::filesystem::path>& outages_file) {
-  nlohmann::json files{{"case", read_file(case_file)}, {"case_name", case_file.filename().string()}};
-  if (outages_file) {
-    files["contingencies"] = read_file(*outages_file);
-    files["contingencies_name"] = outages_file->filename().string();
-    try {
-      std::ignore = files["contingencies"].dump();
-    } catch (const nlohmann::json::type_error& error) {  // Replacing letters could merge two outages' names.
-      throw InputError(fmt::format("{}: save it as UTF-8 ({})", outages_file->string(), error.what()));
-    }
-  }
-  // Old case files have Latin-1 letters in their comments.
-  const std::string body = files.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  return client.send("POST", "/v1/models", "application/json", body, std::chrono::minutes(2));
 }
 
 }  // namespace tieline::cli

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <chrono>
-#include <filesystem>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -48,10 +47,5 @@ class Client {
   Endpoint endpoint_;
   std::unique_ptr<void, void (*)(void*)> handle_;
 };
-
-/// POST /v1/models, which needs the admin token. The answer's JSON has `model_version`. Registering the same files
-/// again is harmless. Throws InputError if a file cannot be read.
-Response register_model(Client& client, const std::filesystem::path& case_file,
-                        const std::optional<std::filesystem::path>& outages_file);
 
 }  // namespace tieline::cli

@@ -1,22 +1,14 @@
 #pragma once
 
-// How the commands find a center's replicas and talk to whichever one answers.
-
-#include <CLI/CLI.hpp>
 #include <cstddef>
-#include <filesystem>
 #include <functional>
-#include <nlohmann/json.hpp>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "cli/client.hpp"
-#include "node/config.hpp"
+#include "cli/json.hpp"
 
 namespace tieline::cli {
-
-using Json = nlohmann::ordered_json;
 
 /// Replicas that can stand in for each other. One thread at a time.
 class Contact {
@@ -47,41 +39,5 @@ Json expect(const Response& response);
 
 /// Holds until `seconds` from now.
 std::function<bool()> for_seconds(double seconds);
-
-/// Accepts a snapshot's ID: a positive number in plain decimal digits.
-CLI::Validator positive_id();
-
-struct Submission {
-  std::uint64_t snapshot = 0;
-  std::string measured_at;
-  std::optional<std::string> model_version;
-  bool partial = false;
-  std::string text;
-};
-
-/// Every try sends exactly the same, so it is one submission however many replicas take it.
-Response submit(Contact& contact, const Submission& submission, const std::function<bool()>& keep_trying);
-
-/// The replicas whose settings lie in a center's folder, with the token for `role`.
-std::vector<Endpoint> center_endpoints(const std::filesystem::path& center, node::Role role);
-
-/// The options that say which replicas a command talks to.
-class Whereabouts {
- public:
-  enum class Default { first_center, any_center, only_center };
-
-  void declare(CLI::App& command);
-  /// `unnamed` says what to do in a federation's folder without --center. Throws InputError.
-  [[nodiscard]] Contact contact(node::Role role, Default unnamed) const;
-
- private:
-  [[nodiscard]] std::vector<Endpoint> by_url() const;
-  [[nodiscard]] std::vector<std::filesystem::path> center_folders(Default unnamed) const;
-
-  std::string where_;
-  std::string center_;
-  std::string token_file_;
-  std::string authority_file_;
-};
 
 }  // namespace tieline::cli

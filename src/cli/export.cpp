@@ -5,8 +5,9 @@
 #include "base/check.hpp"
 #include "base/files.hpp"
 #include "cli/commands.hpp"
-#include "cli/contact.hpp"
+#include "cli/options.hpp"
 #include "cli/outage_names.hpp"
+#include "cli/whereabouts.hpp"
 #include "cli/wording.hpp"
 #include "grid/csv.hpp"
 

@@ -1,12 +1,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <memory>
 
 #include "base/check.hpp"
 #include "cli/cards.hpp"
 #include "cli/commands.hpp"
+#include "cli/options.hpp"
 #include "node/charter.hpp"
 #include "node/files.hpp"
 
@@ -20,10 +20,7 @@ struct FederateOptions {
   std::optional<fs::path> out;
   std::optional<fs::path> amend;
   std::vector<std::string> leaving;
-  std::optional<std::string> slack;
-  std::optional<bool> q_limits;
-  std::optional<double> deadline_s;
-  std::optional<double> cycle_s;
+  SettingsOptions settings;
 };
 
 std::vector<PublicCard> read_cards(const std::vector<fs::path>& files) {
@@ -55,21 +52,6 @@ void check_ties(const std::vector<PublicCard>& cards) {
     throw Exit{ExitCode::bad_input};
   }
   fmt::print("The {} cards agree on {} ties.\n", cards.size(), review.matched);
-}
-
-void apply_settings(const FederateOptions& options, Settings& settings) {
-  const auto set = [](std::chrono::milliseconds& span, std::optional<double> seconds) {
-    if (seconds && std::isnan(*seconds)) {  // It passes CLI11's check of the range.
-      throw InputError("--deadline and --cycle take numbers");
-    }
-    span = seconds ? std::chrono::round<std::chrono::milliseconds>(std::chrono::duration<double>(*seconds)) : span;
-  };
-  set(settings.deadline, options.deadline_s);
-  set(settings.cycle, options.cycle_s);
-  settings.physics.q_limits = options.q_limits.value_or(settings.physics.q_limits);
-  if (options.slack) {
-    settings.physics.slack = *options.slack == "shared" ? SlackRule::shared : SlackRule::reference;
-  }
 }
 
 /// A card that was merely forgotten must not expel its center.
@@ -111,7 +93,7 @@ void run_federate(const FederateOptions& options) {
     next.membership.revision = present->membership.revision + 1;
     retire(present->membership, options.leaving, next.membership);
   }
-  apply_settings(options, next.settings);
+  next.settings = options.settings.applied_to(next.settings);
   next = node::parse_federation(node::charter_text(next), "the merged cards");
   if (present) {
     fmt::print("  {}\n", fmt::join(node::move_to(*present, next).changes, "\n  "));
@@ -138,20 +120,9 @@ void add_federate(CLI::App& app) {
   CLI::Option* amend =
       command.add_option("--amend", options->amend, "A running federation's file: write its next revision")->needs(out);
   command.add_option("--without", options->leaving, "A center that leaves")->allow_extra_args(false)->needs(amend);
-  command.add_option("--slack", options->slack, "Who takes up the imbalance. At first: shared")
-      ->transform(CLI::IsMember({"shared", "reference"}, CLI::ignore_case))
-      ->needs(out);
-  command
-      .add_flag_function(
-          "--q-limits,!--no-q-limits", [options](std::int64_t votes) { options->q_limits = votes > 0; },
-          "Whether reactive limits hold. At first: they do")
-      ->needs(out);
-  command.add_option("--deadline", options->deadline_s, "Seconds until a snapshot is refused. At first: 30")
-      ->check(CLI::Range(0.1, 86400.0))
-      ->needs(out);
-  command.add_option("--cycle", options->cycle_s, "Seconds that measurement times may be apart. At first: 30")
-      ->check(CLI::Range(0.001, 86400.0))
-      ->needs(out);
+  for (CLI::Option* setting : options->settings.declare(command).get_options()) {
+    setting->needs(out);
+  }
   command.callback([options] { run_federate(*options); });
 }
 

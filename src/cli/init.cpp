@@ -10,7 +10,7 @@
 #include "base/check.hpp"
 #include "cli/cards.hpp"
 #include "cli/commands.hpp"
-#include "cli/contact.hpp"
+#include "cli/options.hpp"
 #include "grid/outages.hpp"
 #include "grid/study.hpp"
 #include "node/certificates.hpp"

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "base/check.hpp"
-#include "cli/wording.hpp"
 
 namespace tieline::cli {
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "cli/contact.hpp"
+#include "cli/json.hpp"
 
 namespace tieline::cli {
 

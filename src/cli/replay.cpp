@@ -1,5 +1,3 @@
-#include "cli/replay.hpp"
-
 #include <absl/time/clock.h>
 #include <fmt/format.h>
 
@@ -13,7 +11,9 @@
 #include "base/check.hpp"
 #include "base/files.hpp"
 #include "cli/commands.hpp"
-#include "cli/contact.hpp"
+#include "cli/options.hpp"
+#include "cli/submission.hpp"
+#include "cli/whereabouts.hpp"
 #include "cli/wording.hpp"
 #include "grid/study.hpp"
 #include "node/files.hpp"
@@ -27,6 +27,13 @@ using Clock = std::chrono::steady_clock;
 /// How long past the deadline an outcome may take to be decided and read.
 constexpr double grace_s = 15;
 constexpr std::uint64_t most_skipped_ids = 100'000;
+
+struct ReplayOptions {
+  fs::path federation;
+  double period_s = 30;   ///< From one snapshot's start to the next one's, which also waits for its outcome.
+  std::size_t count = 0;  ///< 0 for each file once. More than there are files starts over with the first.
+  bool json = false;
+};
 
 struct Member {
   std::string name;
@@ -180,8 +187,7 @@ void print_summary(const Json& summary) {
             fmt::format("{} of {}", text_of(counts.at("solved")), text_of(counts.at("total"))));
 }
 
-}  // namespace
-
+/// True if all were published, and read alike at every center.
 bool replay(const ReplayOptions& options) {
   const node::FederationConfig federation = node::read_federation(node::federation_file(options.federation));
   std::vector<Member> members;
@@ -215,13 +221,15 @@ bool replay(const ReplayOptions& options) {
   return all_published;
 }
 
+}  // namespace
+
 void add_replay(CLI::App& app) {
   auto options = std::make_shared<ReplayOptions>();
   CLI::App& command =
       *app.add_subcommand("replay", "Submit each center's snapshots to that center, and print the outcomes");
   command.add_option("federation", options->federation, "The folder that split wrote")->required();
   command.add_option("--period", options->period_s, "Seconds from one snapshot to the next; 0 for back to back")
-      ->check(CLI::Range(0.0, 86400.0))
+      ->check(seconds_from(0))
       ->capture_default_str();
   command
       .add_option("--count", options->count,

@@ -6,8 +6,10 @@
 
 #include "base/check.hpp"
 #include "cli/commands.hpp"
-#include "cli/contact.hpp"
+#include "cli/options.hpp"
 #include "cli/outage_names.hpp"
+#include "cli/table.hpp"
+#include "cli/whereabouts.hpp"
 #include "cli/wording.hpp"
 
 namespace tieline::cli {
@@ -177,23 +179,38 @@ Json read_solution(Contact& contact, const ShowOptions& options) {
   return expect(response);
 }
 
+/// A part is asked for by ID, so only `read` knows whether that ID may be stale. Parsing costs ten times the call.
+void print_json(const Response& part, const Json& read) {
+  if (part.ok() && read.at("possibly_stale") == false) {
+    fmt::print("{}\n", part.body);
+    return;
+  }
+  Json answer = expect(part);
+  answer["possibly_stale"] = true;
+  fmt::print("{}\n", answer.dump());
+}
+
 void show(const ShowOptions& options) {
   Contact contact = options.where.contact(node::Role::read, Whereabouts::Default::first_center);
   const Json read = read_solution(contact, options);
-  const auto get = [&](const std::string& part) {
-    Json answer = expect(contact.get(
-        fmt::format("/v1/solutions/{}/{}", text_of(read.at("solution").at("snapshot")), part), Client::usual_timeout));
-    answer["possibly_stale"] = read.at("possibly_stale");
-    return answer;
+  const auto fetch = [&](const std::string& part) {
+    return contact.get(fmt::format("/v1/solutions/{}/{}", text_of(read.at("solution").at("snapshot")), part),
+                       Client::usual_timeout);
   };
+  const auto get = [&](const std::string& part) { return expect(fetch(part)); };
   const auto own_names = [&] { return names_in(get("area?lists=contingencies")); };
   std::string area = "area?";
   if (!options.contingency.empty()) {
     area += "contingency=" + key_of(options.contingency, own_names());
   }
   if (options.json) {
-    const bool private_part = options.area || !options.contingency.empty();
-    fmt::print("{}\n", (private_part ? get(area) : options.contingencies ? get("contingencies") : read).dump());
+    if (options.area || !options.contingency.empty()) {
+      print_json(fetch(area), read);
+    } else if (options.contingencies) {
+      print_json(fetch("contingencies"), read);
+    } else {
+      fmt::print("{}\n", read.dump());
+    }
     return;
   }
   print_heading(read);

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <cmath>
 #include <cstdlib>
 #include <filesystem>
 #include <map>
@@ -13,6 +12,7 @@
 #include "base/check.hpp"
 #include "base/files.hpp"
 #include "cli/commands.hpp"
+#include "cli/options.hpp"
 #include "grid/matpower.hpp"
 #include "grid/outages.hpp"
 #include "grid/study.hpp"
@@ -31,9 +31,7 @@ struct SplitOptions {
   std::uint32_t replicas = 3;
   std::optional<int> areas;
   std::string contingencies;
-  std::string slack = "shared";
-  bool no_q_limits = false;
-  double deadline_s = 30;
+  SettingsOptions settings;
   std::optional<std::uint16_t> base_port;
   std::optional<fs::path> hosts;
 };
@@ -102,11 +100,8 @@ void provision(const fs::path& folder, const Models& models, const SplitOptions&
   for (const auto& [center, model] : models) {
     membership.centers.push_back({center, center_name(center), options.replicas});
   }
-  const Settings settings{
-      .physics = {options.slack == "shared" ? SlackRule::shared : SlackRule::reference, !options.no_q_limits},
-      .deadline = std::chrono::round<std::chrono::milliseconds>(std::chrono::duration<double>(options.deadline_s))};
   node::provision_federation(
-      folder, membership, settings,
+      folder, membership, options.settings.applied_to({}),
       {options.base_port, options.hosts ? node::read_hosts(*options.hosts) : std::vector<std::string>()});
 }
 
@@ -159,9 +154,6 @@ void run_split(const SplitOptions& options) {
     throw InputError(fmt::format("{} holds a federation already, with its keys and data; choose another folder",
                                  options.federation.string()));
   }
-  if (std::isnan(options.deadline_s)) {  // It passes CLI11's check of the range.
-    throw InputError("--deadline is not a number");
-  }
   grid::Study study = load_study(options);
   if (options.areas) {
     grid::partition(study.grid, *options.areas);
@@ -190,16 +182,10 @@ void add_split(CLI::App& app) {
       ->check(CLI::Range(1, 1000));
   command.add_option("--contingencies", options->contingencies,
                      "In place of the study's list: 'all' single outages, 'none', or another CSV file");
-  command.add_option("--slack", options->slack, "Who takes up the imbalance: all units, or the reference bus")
-      ->transform(CLI::IsMember({"shared", "reference"}, CLI::ignore_case))
-      ->capture_default_str();
-  command.add_flag("--no-q-limits", options->no_q_limits, "Let units hold their voltage past their reactive limits");
-  command.add_option("--deadline", options->deadline_s, "Seconds after which an unfinished snapshot is refused")
-      ->check(CLI::Range(0.1, 86400.0))
-      ->capture_default_str();
   command.add_option("--base-port", options->base_port, "The first port, of two for each replica; default: free ones")
       ->check(CLI::Range(1, 65535));
   command.add_option("--hosts", options->hosts, "A file with one host to a line, which the replicas take in turn");
+  options->settings.declare(command);
   command.callback([options] { run_split(*options); });
 }
 

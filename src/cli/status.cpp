@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "cli/commands.hpp"
-#include "cli/contact.hpp"
+#include "cli/options.hpp"
+#include "cli/table.hpp"
+#include "cli/whereabouts.hpp"
 #include "cli/wording.hpp"
 
 namespace tieline::cli {
@@ -156,7 +158,7 @@ void add_status(CLI::App& app) {
   options->where.declare(command);
   CLI::Option* id = command.add_option("id", options->snapshot, "Only this snapshot")->check(positive_id());
   command.add_option("--wait", options->wait_s, "Wait up to this many seconds for its outcome")
-      ->check(CLI::NonNegativeNumber)
+      ->check(seconds_from(0))
       ->needs(id);
   command.add_option("--rows", options->rows, "Snapshots to list; 0 for all recent ones")->capture_default_str();
   command.add_flag("--json", options->json, "Print the answer as JSON");

@@ -3,7 +3,9 @@
 #include "base/check.hpp"
 #include "base/files.hpp"
 #include "cli/commands.hpp"
-#include "cli/contact.hpp"
+#include "cli/options.hpp"
+#include "cli/submission.hpp"
+#include "cli/whereabouts.hpp"
 #include "cli/wording.hpp"
 
 namespace tieline::cli {
@@ -23,8 +25,7 @@ struct SubmitOptions {
 
 void submit_model(const SubmitOptions& options) {
   Contact contact = options.where.contact(node::Role::admin, Whereabouts::Default::only_center);
-  const auto post = [&](Client& client) { return register_model(client, options.model, options.contingencies); };
-  const Json answer = expect(contact.insist(post, for_seconds(patience_s)));
+  const Json answer = expect(register_model(contact, options.model, options.contingencies, for_seconds(patience_s)));
   fmt::print("{}\n", options.json ? answer.dump() : "saved as model version " + text_of(answer.at("model_version")));
 }
 
@@ -71,7 +72,7 @@ void add_submit(CLI::App& app) {
   command.add_flag("--partial", submission.partial, "Take loads and outputs that the file lacks from the model")
       ->needs(id);
   command.add_option("--wait", options->wait_s, "Then wait up to this many seconds for the outcome")
-      ->check(CLI::NonNegativeNumber)
+      ->check(seconds_from(0))
       ->needs(id);
   CLI::Option* model =
       command.add_option("--model", options->model, "Register this MATPOWER file instead")->excludes(id);

@@ -4,8 +4,10 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 
 #include "base/check.hpp"
+#include "base/digest.hpp"
 #include "base/files.hpp"
 #include "cli/commands.hpp"
 #include "grid/matpower.hpp"
@@ -16,20 +18,31 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view provenance = "Made by tieline synth. It describes no real grid.";
+constexpr std::string_view digest_file = ".synth-digest";
 
 struct Arguments {
   fs::path folder;
   synth::Options options;
 };
 
-/// An earlier synthetic study can be made again, so it may be replaced. Anything else may be somebody's only copy.
+/// Of all that `synth` would replace.
+std::string digest_of_study(const fs::path& folder) {
+  std::set<fs::path> files = {folder / "case.m", folder / "contingencies.csv"};
+  std::error_code absent;
+  files.insert(fs::recursive_directory_iterator(folder / "snapshots", absent), {});
+  std::string listing;
+  for (const fs::path& file : files) {
+    listing += file.filename().string() + (fs::is_regular_file(file) ? Digest::of(read_file(file)).hex() : "");
+  }
+  return Digest::of(listing).hex();
+}
+
+/// A study as `synth` left it can be made again, so it may be replaced. Anything else may be somebody's only copy.
 void require_replaceable(const fs::path& folder) {
-  const fs::path case_file = folder / "case.m";
   const bool vacant = !fs::exists(folder) || (fs::is_directory(folder) && fs::is_empty(folder));
-  const bool synthetic = fs::exists(case_file) && read_file(case_file).find(provenance) != std::string::npos;
-  if (!vacant && !synthetic) {
-    throw InputError(fmt::format("{} exists and is not a synthetic study; name a new folder", folder.string()));
+  if (!vacant && !(fs::exists(folder / digest_file) && read_file(folder / digest_file) == digest_of_study(folder))) {
+    throw InputError(
+        fmt::format("{} holds something other than an unchanged synthetic study; name a new folder", folder.string()));
   }
 }
 
@@ -40,7 +53,7 @@ void write_study(const fs::path& folder, const synth::Options& options) {
   const auto write = [&](const fs::path& name, std::string_view text) { write_file(folder / name, text); };
   fs::remove_all(folder / "snapshots");
   fs::create_directories(folder / "snapshots");
-  write("case.m", grid::write_matpower(study.grid, provenance));
+  write("case.m", grid::write_matpower(study.grid, "Made by tieline synth. It describes no real grid."));
   write("contingencies.csv", grid::write_outages(study.outages, study.grid));
   for (int number = 1; number <= options.snapshots; ++number) {
     const grid::Snapshot snapshot = synth::make_snapshot(study, options, number);
@@ -49,6 +62,7 @@ void write_study(const fs::path& folder, const synth::Options& options) {
       fmt::print("Wrote {} of {} snapshots\n", number, options.snapshots);
     }
   }
+  write(digest_file, digest_of_study(folder));
   fmt::print("Wrote {}: {} branches, {} generators, {} outages{}, {} snapshots\n", folder.string(),
              study.grid.branches.size(), study.grid.generators.size(), study.outages.size(),
              std::ssize(study.outages) < options.contingencies ? " (one for every element)" : "", options.snapshots);

@@ -11,9 +11,10 @@
 
 #include "base/check.hpp"
 #include "base/files.hpp"
-#include "cli/client.hpp"
 #include "cli/commands.hpp"
 #include "cli/nodes_file.hpp"
+#include "cli/options.hpp"
+#include "cli/submission.hpp"
 #include "node/config.hpp"
 #include "node/files.hpp"
 
@@ -37,8 +38,8 @@ struct Local {
   [[nodiscard]] fs::path folder() const { return config_file.parent_path(); }
   [[nodiscard]] fs::path log() const { return folder() / "logs" / (node::replica_name(config.self.index) + ".log"); }
   [[nodiscard]] std::vector<std::string> command() const { return own_command({"node", "--config", config_file}); }
-  [[nodiscard]] Client client(node::Role role) const {
-    return Client({config.url(), config.tokens.at(role), config.card().authority_pem});
+  [[nodiscard]] Endpoint endpoint(node::Role role) const {
+    return {config.url(), config.tokens.at(role), config.card().authority_pem};
   }
 };
 
@@ -124,13 +125,13 @@ void require_running(const Local& local) {
       fmt::format("{} has stopped. The end of {}:\n{}", local.name(), local.log().string(), words));
 }
 
-void await_health(const std::vector<Local>& locals, Clock::time_point give_up) {
+void await_health(const std::vector<Local>& locals, const std::function<bool()>& keep_trying) {
   Clock::time_point next_progress = Clock::now() + progress_gap;
   for (const Local& local : locals) {
-    Client client = local.client(node::Role::read);
+    Client client(local.endpoint(node::Role::read));
     for (Response health; !(health = client.get("/v1/health", std::chrono::seconds(2))).ok();) {
       std::ranges::for_each(locals, require_running);
-      if (Clock::now() > give_up) {
+      if (!keep_trying()) {
         throw std::runtime_error(
             fmt::format("{} is not healthy: {}\nA replica needs most replicas of most centers to be running. See {}",
                         local.name(), health.message(), local.log().string()));
@@ -145,16 +146,12 @@ void await_health(const std::vector<Local>& locals, Clock::time_point give_up) {
   std::ranges::for_each(locals, require_running);
 }
 
-void load_model(const Local& local, Clock::time_point give_up) {
+void load_model(const Local& local, const std::function<bool()>& keep_trying) {
   const fs::path outages = local.folder() / "contingencies.csv";
   const fs::path model = local.folder() / "model.m";
-  Client client = local.client(node::Role::admin);
-  Response response;
-  while ((response = register_model(client, model, fs::exists(outages) ? std::optional(outages) : std::nullopt))
-             .transient() &&
-         Clock::now() < give_up) {
-    std::this_thread::sleep_for(poll_gap);
-  }
+  Contact contact({local.endpoint(node::Role::admin)});
+  const Response response =
+      register_model(contact, model, fs::exists(outages) ? std::optional(outages) : std::nullopt, keep_trying);
   if (response.status == 400) {
     throw InputError(fmt::format("{}: {}", local.folder().string(), response.message()));
   }
@@ -163,11 +160,11 @@ void load_model(const Local& local, Clock::time_point give_up) {
   }
 }
 
-void load_models(const std::vector<Local>& locals, Clock::time_point give_up) {
+void load_models(const std::vector<Local>& locals, const std::function<bool()>& keep_trying) {
   std::map<CenterId, std::future<void>> loads;
   for (const Local& local : locals) {
     if (!loads.contains(local.config.self.center)) {
-      loads[local.config.self.center] = std::async(std::launch::async, load_model, std::cref(local), give_up);
+      loads[local.config.self.center] = std::async(std::launch::async, load_model, std::cref(local), keep_trying);
     }
   }
   for (auto& [center, load] : loads) {
@@ -179,7 +176,7 @@ void load_models(const std::vector<Local>& locals, Clock::time_point give_up) {
 
 void up(const UpOptions& options) {
   const Clock::time_point began = Clock::now();
-  const auto give_up = began + std::chrono::round<Clock::duration>(std::chrono::duration<double>(options.timeout_s));
+  const std::function<bool()> keep_trying = for_seconds(options.timeout_s);
   std::vector<Local> locals = read_locals(options);
   const auto running = running_replicas(options.federation);
   std::vector<Process> started;
@@ -193,8 +190,8 @@ void up(const UpOptions& options) {
       }
     }
     fmt::print("Replicas started: {}. Already running: {}.\n", started.size(), locals.size() - started.size());
-    await_health(locals, give_up);
-    load_models(locals, give_up);
+    await_health(locals, keep_trying);
+    load_models(locals, keep_trying);
     list_nodes(options.federation, locals, !options.only.empty() && fs::exists(nodes_file(options.federation)));
   } catch (...) {
     stop(started);
@@ -208,11 +205,11 @@ void add_up(CLI::App& app) {
   auto options = std::make_shared<UpOptions>();
   CLI::App& command =
       *app.add_subcommand("up", "Start this machine's replicas in the background and load their models");
-  command.add_option("federation", options->federation, "The folder that split wrote")->required();
+  command.add_option("federation", options->federation, "The federation's folder")->required();
   command.add_option("--only", options->only, "Start this center (area-3) or replica (area-3/0), whatever its host")
       ->allow_extra_args(false);
   command.add_option("--timeout", options->timeout_s, "Seconds to wait for the replicas to become healthy")
-      ->check(CLI::Range(0.0, 86400.0))
+      ->check(seconds_from(0))
       ->capture_default_str();
   command.callback([options] { up(*options); });
 }

@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands.hpp"
-#include "cli/contact.hpp"
+#include "cli/options.hpp"
 #include "node/audit.hpp"
 
 namespace tieline::cli {

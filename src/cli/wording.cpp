@@ -4,11 +4,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <span>
+#include <vector>
 
 namespace tieline::cli {
-
-using Json = nlohmann::ordered_json;
 
 std::string printable(std::string_view text) {
   std::string safe(text);
@@ -69,36 +67,6 @@ std::string explain(const Json& state) {
 std::string state_line(const Json& state) {
   return fmt::format("snapshot {} is {} ({})", text_of(state.at("snapshot")), text_of(state.at("state")),
                      explain(state));
-}
-
-void Table::print(std::string_view title, std::size_t most_rows) const {
-  const std::size_t count = rows_.size() - 1;
-  const std::size_t shown = most_rows == 0 ? count : std::min(count, most_rows);
-  if (count == 0) {
-    fmt::print("\n{}: none\n", title);
-    return;
-  }
-  fmt::print("\n{}: {}{}\n", title, count,
-             shown < count ? fmt::format(" (the first {}; --rows 0 lists all)", shown) : "");
-  std::vector<Row> lines(rows_.begin(), rows_.begin() + static_cast<std::ptrdiff_t>(shown) + 1);
-  const std::size_t columns = lines.front().size();
-  std::vector<std::string> printed(lines.size());
-  for (std::size_t column = 0; column < columns; ++column) {
-    const bool numbers = lines.front()[column].starts_with('>');
-    lines.front()[column].erase(0, numbers ? 1 : 0);
-    std::size_t width = 0;
-    for (const Row& line : lines) {
-      width = std::max(width, line[column].size());
-    }
-    for (std::size_t row = 0; row < lines.size(); ++row) {
-      const std::string& cell = lines[row][column];
-      printed[row] += numbers ? fmt::format("  {:>{}}", cell, width) : fmt::format("  {:<{}}", cell, width);
-    }
-  }
-  for (std::string& line : printed) {
-    absl::StripTrailingAsciiWhitespace(&line);
-    fmt::print("{}\n", line);
-  }
 }
 
 }  // namespace tieline::cli

@@ -3,6 +3,7 @@
 import json
 import signal
 import subprocess
+import tomllib
 from contextlib import suppress
 from pathlib import Path
 
@@ -12,7 +13,7 @@ from harness.federation import now, split
 from harness.replica import PATIENCE_S, wait_until
 
 COMMANDS = ["synth", "split", "check", "node", "up", "down", "replay", "demo", "submit", "status", "show", "watch"]
-COMMANDS += ["export", "verify", "backup", "restore"]
+COMMANDS += ["export", "verify", "backup", "restore", "init", "card", "place", "renew", "federate", "approve"]
 SMALL = ["--areas", "2", "--buses", "120", "--ties", "5", "--contingencies", "20", "--snapshots", "2"]
 BAD_INPUT, NOT_PUBLISHED = 2, 3
 
@@ -55,9 +56,11 @@ def test_synth_gives_the_same_files_for_a_seed_and_replaces_only_its_own(program
     program.succeed("synth", tmp_path / "b", *SMALL)
     assert contents(tmp_path / "a") == contents(tmp_path / "b")
 
-    (tmp_path / "b/case.m").write_text("somebody's only copy")
-    assert program.run("synth", tmp_path / "b", *SMALL).returncode == BAD_INPUT
-    assert (tmp_path / "b/case.m").read_text() == "somebody's only copy"
+    for folder, changed in (("a", "snapshots/9.csv"), ("b", "case.m")):
+        with (tmp_path / folder / changed).open("a") as file:
+            file.write("% somebody's only copy")
+        assert program.run("synth", tmp_path / folder, *SMALL).returncode == BAD_INPUT
+        assert "somebody's only copy" in (tmp_path / folder / changed).read_text()
 
 
 def test_split_names_the_file_and_line_of_bad_input_and_writes_nothing(program, tmp_path):
@@ -87,6 +90,8 @@ def test_status_show_and_watch_tell_what_was_published(program, federation, repl
     assert json.loads(program.succeed("status", *where, 2, "--json"))["state"] == "published"
     assert "published" in program.succeed("status", *where)
     assert json.loads(program.succeed("show", *where, 3, "--json"))["solution"]["digest"] == replayed[2]["digest"]
+    area = json.loads(program.succeed("show", *where, 3, "--area", "--json"))
+    assert area["buses"] == federation.centers["area-2"][0].get("/v1/solutions/3/area")["buses"]
     assert "60" in program.succeed("show", *where)
     lines = program.succeed("watch", *where, "--from-start", "--count", 4, "--json").splitlines()
     assert [json.loads(line)["snapshot"] for line in lines] == [1, 2, 3, 4]
@@ -109,6 +114,22 @@ def test_up_on_a_running_federation_starts_nothing_twice(program, federation):
     before = [replica.pid for replica in federation.replicas]
     federation.up()
     assert [replica.pid for replica in federation.replicas] == before
+
+
+def test_place_moves_a_replica_and_keeps_its_other_settings(program, study, tmp_path):
+    program.succeed("split", study, tmp_path)
+    file = tmp_path / "centers/area-1/replica-1.toml"
+    file.write_text(file.read_text().replace("data/replica-1", "/srv/tieline") + "[retention]\ndetail_hours = 96.5\n")
+    before = tomllib.loads(file.read_text())
+    program.succeed("place", file.parent, 1, "127.0.0.2:7400")
+    assert tomllib.loads(file.read_text()) == before | {"address": "127.0.0.2:7400", "http": "127.0.0.2:7401"}
+
+
+@pytest.mark.parametrize("words", ["split study out --deadline", "replay out --period", "status out 1 --wait"])
+def test_a_time_must_be_a_number(program, words):
+    result = program.run(*words.split(), "nan")
+    assert result.returncode == BAD_INPUT
+    assert "is not a number of seconds" in result.stderr
 
 
 def test_node_names_a_missing_settings_file(program, tmp_path):

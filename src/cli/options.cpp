@@ -1,0 +1,59 @@
+#include "cli/options.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+
+namespace tieline::cli {
+
+CLI::Validator positive_id() {
+  const auto complaint = [](const std::string& text) {
+    // CLI11 would read 010 as octal.
+    const bool plain = !text.empty() && text.front() != '0' && std::ranges::all_of(text, absl::ascii_isdigit);
+    return plain ? "" : fmt::format("\"{}\" is not a positive whole number without leading zeros", text);
+  };
+  return {complaint, "ID"};
+}
+
+CLI::Validator seconds_from(double least) {
+  const auto complaint = [least](const std::string& text) {
+    constexpr double day_s = 86400;
+    double seconds = 0;
+    // CLI::Range would pass NaN.
+    const bool fits = absl::SimpleAtod(text, &seconds) && seconds >= least && seconds <= day_s;
+    return fits ? "" : fmt::format("\"{}\" is not a number of seconds from {} to {}", text, least, day_s);
+  };
+  return {complaint, "SECONDS"};
+}
+
+CLI::App& SettingsOptions::declare(CLI::App& command) {
+  CLI::App& group = *command.add_option_group("Settings");
+  group.add_option("--slack", slack_, "Who takes up the imbalance: all units, or the reference bus. At first: shared")
+      ->transform(CLI::IsMember({"shared", "reference"}, CLI::ignore_case));
+  group.add_flag_function(
+      "--q-limits,!--no-q-limits", [this](std::int64_t votes) { q_limits_ = votes > 0; },
+      "Whether units keep within their reactive limits. At first: they do");
+  group.add_option("--deadline", deadline_s_, "Seconds until an unfinished snapshot is refused. At first: 30")
+      ->check(seconds_from(0.1));
+  group.add_option("--cycle", cycle_s_, "Seconds that one snapshot's measurement times may be apart. At first: 30")
+      ->check(seconds_from(0.001));
+  return group;
+}
+
+Settings SettingsOptions::applied_to(Settings settings) const {
+  for (const auto& [span, seconds] : {std::pair(&settings.deadline, deadline_s_), {&settings.cycle, cycle_s_}}) {
+    if (seconds) {
+      *span = std::chrono::round<std::chrono::milliseconds>(std::chrono::duration<double>(*seconds));
+    }
+  }
+  settings.physics.q_limits = q_limits_.value_or(settings.physics.q_limits);
+  if (slack_) {
+    settings.physics.slack = *slack_ == "shared" ? SlackRule::shared : SlackRule::reference;
+  }
+  return settings;
+}
+
+}  // namespace tieline::cli

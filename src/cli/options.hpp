@@ -1,0 +1,33 @@
+#pragma once
+
+// Options that several commands take.
+
+#include <CLI/CLI.hpp>
+#include <optional>
+#include <string>
+
+#include "base/federation.hpp"
+
+namespace tieline::cli {
+
+/// Accepts a positive number in plain decimal digits.
+CLI::Validator positive_id();
+
+/// Accepts a number of seconds from `least` to a day.
+CLI::Validator seconds_from(double least);
+
+/// A federation's settings, as far as the command line names them.
+class SettingsOptions {
+ public:
+  /// Returns the group that holds the options.
+  CLI::App& declare(CLI::App& command);
+  [[nodiscard]] Settings applied_to(Settings settings) const;
+
+ private:
+  std::optional<std::string> slack_;
+  std::optional<bool> q_limits_;
+  std::optional<double> deadline_s_;
+  std::optional<double> cycle_s_;
+};
+
+}  // namespace tieline::cli

@@ -1,0 +1,62 @@
+#include "cli/submission.hpp"
+
+#include <curl/curl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/check.hpp"
+#include "base/files.hpp"
+
+namespace tieline::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::string escape(const std::string& text) {
+  const std::unique_ptr<char, decltype(&curl_free)> escaped(curl_easy_escape(nullptr, text.c_str(), 0), curl_free);
+  check(escaped != nullptr, "there is memory for a parameter");
+  return escaped.get();
+}
+
+}  // namespace
+
+Response submit(Contact& contact, const Submission& submission, const std::function<bool()>& keep_trying) {
+  const std::string path =
+      fmt::format("/v1/snapshots/{}?measured_at={}{}{}", submission.snapshot, escape(submission.measured_at),
+                  submission.model_version ? "&model_version=" + escape(*submission.model_version) : "",
+                  submission.partial ? "&partial=true" : "");
+  // A paused replica is left soon, and a slow machine gets longer with each try.
+  Client::Timeout timeout = 2s;
+  const auto put = [&](Client& client) {
+    const auto began = std::chrono::steady_clock::now();
+    Response response = client.send("PUT", path, "text/csv", submission.text, timeout);
+    if (std::chrono::steady_clock::now() - began >= timeout) {
+      timeout = std::min(2 * timeout, Client::usual_timeout);
+    }
+    return response;
+  };
+  return contact.insist(put, keep_trying);
+}
+
+Response register_model(Contact& contact, const std::filesystem::path& case_file,
+                        const std::optional<std::filesystem::path>& outages_file,
+                        const std::function<bool()>& keep_trying) {
+  Json files{{"case", read_file(case_file)}, {"case_name", case_file.filename().string()}};
+  if (outages_file) {
+    files["contingencies"] = read_file(*outages_file);
+    files["contingencies_name"] = outages_file->filename().string();
+    try {
+      std::ignore = files["contingencies"].dump();
+    } catch (const Json::type_error& error) {  // Replacing letters could merge two outages' names.
+      throw InputError(fmt::format("{}: save it as UTF-8 ({})", outages_file->string(), error.what()));
+    }
+  }
+  // Old case files have Latin-1 letters in their comments.
+  const std::string body = files.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return contact.insist(
+      [&](Client& client) { return client.send("POST", "/v1/models", "application/json", body, 2min); }, keep_trying);
+}
+
+}  // namespace tieline::cli

@@ -1,0 +1,42 @@
+#include "cli/table.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <span>
+
+namespace tieline::cli {
+
+void Table::print(std::string_view title, std::size_t most_rows) const {
+  if (rows_.empty()) {
+    fmt::print("\n{}: none\n", title);
+    return;
+  }
+  const auto shown = std::span(rows_).first(most_rows == 0 ? rows_.size() : std::min(rows_.size(), most_rows));
+  const auto holds_numbers = [&](std::size_t column) { return headings_[column].starts_with('>'); };
+  Row names;
+  std::vector<std::size_t> widths;
+  for (std::size_t column = 0; column < headings_.size(); ++column) {
+    widths.push_back(names.emplace_back(headings_[column].substr(holds_numbers(column) ? 1 : 0)).size());
+    for (const Row& row : shown) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  // Printed in one piece, since standard output is flushed at each call that ends a line.
+  std::string text =
+      fmt::format("\n{}: {}{}\n", title, rows_.size(),
+                  shown.size() < rows_.size() ? fmt::format(" (the first {}; --rows 0 lists all)", shown.size()) : "");
+  const auto add_line = [&](const Row& row) {
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      const std::size_t gap = widths[column] - row[column].size();
+      const std::size_t before = holds_numbers(column) ? gap : 0;
+      text.append(2 + before, ' ').append(row[column]).append(gap - before, ' ');
+    }
+    text.erase(text.find_last_not_of(' ') + 1).push_back('\n');
+  };
+  add_line(names);
+  std::ranges::for_each(shown, add_line);
+  fmt::print("{}", text);
+}
+
+}  // namespace tieline::cli

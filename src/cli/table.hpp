@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace tieline::cli {
+
+/// Text in aligned columns, for a terminal.
+class Table {
+ public:
+  using Row = std::vector<std::string>;
+
+  /// A heading that starts with > is of a column of numbers, which is set flush right.
+  explicit Table(Row headings) : headings_(std::move(headings)) {}
+
+  void add(Row row) { rows_.push_back(std::move(row)); }
+  /// Prints the title with the number of rows, then up to `most_rows` of them; 0 means all.
+  void print(std::string_view title, std::size_t most_rows) const;
+
+ private:
+  Row headings_;
+  std::vector<Row> rows_;
+};
+
+}  // namespace tieline::cli

@@ -1,0 +1,125 @@
+#include "cli/whereabouts.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <curl/curl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "base/check.hpp"
+#include "base/files.hpp"
+#include "node/files.hpp"
+
+namespace tieline::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Refuses a URL that would send the token and the center's data across a network in the clear.
+void require_private(const std::string& url) {
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
+  char* host = nullptr;
+  if (curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), 0) != CURLUE_OK ||
+      curl_url_get(parsed.get(), CURLUPART_HOST, &host, 0) != CURLUE_OK) {
+    throw InputError(fmt::format("\"{}\" is not a URL", url));
+  }
+  node::Address address{.host = host};
+  curl_free(host);
+  std::erase_if(address.host, [](char letter) { return letter == '[' || letter == ']'; });
+  if (!url.starts_with("https://") && !address.is_loopback()) {
+    throw InputError(fmt::format("{}: plain HTTP is for loopback only; use https://", url));
+  }
+}
+
+}  // namespace
+
+std::vector<Endpoint> center_endpoints(const fs::path& center, node::Role role) {
+  std::vector<Endpoint> endpoints;
+  // The folder may hold settings for further replicas, which the federation has yet to approve.
+  for (std::uint32_t index = 0, count = 1; index < count && fs::exists(node::replica_file(center, index)); ++index) {
+    const node::NodeConfig config = node::read_node_config(node::replica_file(center, index));
+    count = config.center().replicas;
+    const auto token = config.tokens.lower_bound(role);
+    endpoints.push_back({config.url(), token == config.tokens.end() ? "" : token->second, config.card().authority_pem});
+  }
+  if (endpoints.empty()) {
+    throw InputError(fmt::format("{} does not exist", node::replica_file(center, 0).string()));
+  }
+  return endpoints;
+}
+
+void Whereabouts::declare(CLI::App& command) {
+  command
+      .add_option("where", where_,
+                  "A federation's folder, a center's folder, or the URLs of a center's replicas, separated by commas")
+      ->required();
+  command.add_option("--center", center_, "In a federation's folder: the center to talk to");
+  command.add_option("--token-file", token_file_, "With URLs: a file with the token. Default: $TIELINE_TOKEN");
+  command.add_option("--authority", authority_file_, "With HTTPS URLs: the center's keys/authority.pem");
+}
+
+std::vector<Endpoint> Whereabouts::by_url() const {
+  if (!center_.empty()) {
+    throw InputError("--center goes with a federation's folder; a URL already belongs to one center");
+  }
+  const char* from_environment = std::getenv("TIELINE_TOKEN");
+  std::string token = !token_file_.empty()          ? read_file(token_file_)
+                      : from_environment != nullptr ? from_environment
+                                                    : "";
+  absl::StripAsciiWhitespace(&token);
+  if (token.empty() || !std::ranges::all_of(token, absl::ascii_isgraph)) {
+    throw InputError("a URL needs a token, one word: give --token-file FILE, or set TIELINE_TOKEN");
+  }
+  const std::string authority = authority_file_.empty() ? "" : read_file(authority_file_);
+  std::vector<Endpoint> endpoints;
+  for (const absl::string_view url : absl::StrSplit(where_, ',', absl::SkipEmpty())) {
+    endpoints.push_back({std::string(url), token, authority});
+    require_private(endpoints.back().url);
+  }
+  return endpoints;
+}
+
+std::vector<fs::path> Whereabouts::center_folders(Default unnamed) const {
+  if (center_.empty() && fs::exists(node::replica_file(where_, 0))) {
+    return {where_};
+  }
+  if (!fs::exists(node::federation_file(where_))) {
+    throw InputError(
+        fmt::format("{} is neither a federation's folder nor a URL that starts with http:// or https://", where_));
+  }
+  std::vector<std::string> names;
+  std::vector<fs::path> folders;
+  const node::FederationConfig federation = node::read_federation(node::federation_file(where_));
+  for (const Center& center : federation.membership.centers) {
+    if (const fs::path folder = node::center_folder(where_, center.name); fs::exists(folder)) {
+      names.push_back(center.name);
+      if (center_.empty() || center_ == center.name) {
+        folders.push_back(folder);
+      }
+    }
+  }
+  if (folders.empty() || (folders.size() > 1 && unnamed == Default::only_center)) {
+    throw InputError(fmt::format("choose a center with --center; {} holds {}", where_,
+                                 names.empty() ? "none" : fmt::format("{}", fmt::join(names, ", "))));
+  }
+  folders.resize(unnamed == Default::any_center ? folders.size() : 1);
+  return folders;
+}
+
+Contact Whereabouts::contact(node::Role role, Default unnamed) const {
+  if (where_.starts_with("http://") || where_.starts_with("https://")) {
+    return Contact(by_url());
+  }
+  if (!token_file_.empty() || !authority_file_.empty()) {
+    throw InputError("--token-file and --authority go with URLs; a folder holds its own");
+  }
+  std::vector<Endpoint> endpoints;
+  for (const fs::path& folder : center_folders(unnamed)) {
+    std::ranges::move(center_endpoints(folder, role), std::back_inserter(endpoints));
+  }
+  return Contact(endpoints);
+}
+
+}  // namespace tieline::cli

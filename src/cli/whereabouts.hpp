@@ -1,0 +1,37 @@
+#pragma once
+
+// How the commands find a center's replicas.
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "cli/contact.hpp"
+#include "node/config.hpp"
+
+namespace tieline::cli {
+
+/// The replicas whose settings lie in a center's folder, with the token for `role`.
+std::vector<Endpoint> center_endpoints(const std::filesystem::path& center, node::Role role);
+
+/// The options that say which replicas a command talks to.
+class Whereabouts {
+ public:
+  enum class Default { first_center, any_center, only_center };
+
+  void declare(CLI::App& command);
+  /// `unnamed` says what to do in a federation's folder without --center. Throws InputError.
+  [[nodiscard]] Contact contact(node::Role role, Default unnamed) const;
+
+ private:
+  [[nodiscard]] std::vector<Endpoint> by_url() const;
+  [[nodiscard]] std::vector<std::filesystem::path> center_folders(Default unnamed) const;
+
+  std::string where_;
+  std::string center_;
+  std::string token_file_;
+  std::string authority_file_;
+};
+
+}  // namespace tieline::cli
