@@ -24,6 +24,7 @@ def options() -> argparse.ArgumentParser:
     parser.add_argument("--sample", type=int, default=12, help="outages to check in each (%(default)s)")
     parser.add_argument("--read-snapshots", type=int, default=10, help="more, to time reads under (%(default)s)")
     parser.add_argument("--keep", type=Path, help="a new folder in which to keep the federation and its logs")
+    parser.add_argument("--retain-gb", type=float, help="each replica's limit on solutions, to spare the disk")
     return parser
 
 
@@ -31,6 +32,9 @@ def benchmark(arguments: argparse.Namespace, scratch: Path) -> Figures:
     program, rules, folder = Program(arguments.tieline.resolve()), rules_of(arguments), arguments.keep or scratch
     study = study_folder(program, arguments.study, folder)
     federation = split(program, study, folder / "federation", *rules.split_options(), *arguments.split)
+    if arguments.retain_gb:
+        for settings in federation.folder.glob("centers/*/replica-*.toml"):
+            settings.write_text(f"{settings.read_text()}\n[retention]\nsolution_gb = {arguments.retain_gb}\n")
     started = time.monotonic()
     with federation.running():
         figures = {"study": arguments.study, "cores": len(os.sched_getaffinity(0)), "up_s": time.monotonic() - started}

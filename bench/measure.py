@@ -79,11 +79,13 @@ class Run:
         """The first snapshot after the start is reported apart. A refused one counts with the time of its refusal."""
         first = self.publish_next()
         phases, before = self._phase_totals(), self._totals()
-        timed = []
+        timed, memory_mb = [], {"first": before[-1] / 1e6}
         for done in range(1, count + 1):
             timed.append(self.publish_next())
             if done % 10 == 0:
                 print(f"{done} of {count} snapshots, the last in {timed[-1].latency_s:.3f} s", file=sys.stderr)
+            if done in (count * fifth // 5 for fifth in range(1, 6)):
+                memory_mb[f"after_{done}"] = sum(map(Replica.memory_bytes, self.federation.replicas)) / 1e6
         after = self._totals()
         cpu_s, sent, stored, _ = ((late - early) / count for early, late in zip(before, after, strict=True))
         outages = [each.solution["contingencies"] for each in timed if each.solution is not None]
@@ -99,7 +101,7 @@ class Run:
             "cpu_s_per_snapshot": cpu_s,
             "sent_mb_per_snapshot": sent / 1e6,
             "stored_mb_per_snapshot": stored / 1e6,
-            "memory_mb": {"after_first": before[-1] / 1e6, "after_last": after[-1] / 1e6},
+            "memory_mb": memory_mb,
         }
 
     def readers(self, snapshot: int) -> list[Replica]:
