@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "base/check.hpp"
+#include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -56,8 +57,7 @@ Lists upper_structure(const Lists& neighbours, std::span<const Node> node_at, st
         later.push_back(position_of[other]);
       }
     }
-    std::ranges::sort(later);
-    later.erase(std::unique(later.begin(), later.end()), later.end());
+    sort_unique(later);
     if (!later.empty() && later.front() < interior_count) {
       auto& parent = upper[later.front()];
       parent.insert(parent.end(), later.begin() + 1, later.end());

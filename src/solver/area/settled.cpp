@@ -11,6 +11,7 @@
 #include "solver/area/starts.hpp"
 #include "solver/area/violations.hpp"
 #include "solver/lanes/batches.hpp"
+#include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -193,10 +194,8 @@ Change Settled::elements_of(int outage) const {
   }
   std::erase_if(change.lines, [&](int line) { return !network.lines[line].live; });
   std::erase_if(change.units, [&](int unit) { return !network.units[unit].running; });
-  for (std::vector<int>* list : {&change.lines, &change.units}) {
-    std::ranges::sort(*list);
-    list->erase(std::unique(list->begin(), list->end()), list->end());
-  }
+  sort_unique(change.lines);
+  sort_unique(change.units);
   return change;
 }
 

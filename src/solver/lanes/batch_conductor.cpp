@@ -9,6 +9,7 @@
 #include "base/check.hpp"
 #include "solver/lanes/anderson.hpp"
 #include "solver/lanes/group.hpp"
+#include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -322,8 +323,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     for (const TieId tie : overloaded_ties(area_, attempt.own)) {
       ties.Add(raw(tie));
     }
-    std::sort(ties.begin(), ties.end());
-    ties.erase(std::unique(ties.begin(), ties.end()), ties.end());
+    sort_unique(ties);
     if (!step.detail) {
       step.detail.emplace();
     }

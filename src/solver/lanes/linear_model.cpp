@@ -3,17 +3,9 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
-namespace {
-
-template <typename Value>
-void sort_unique(std::vector<Value>& values) {
-  std::ranges::sort(values);
-  values.erase(std::unique(values.begin(), values.end()), values.end());
-}
-
-}  // namespace
 
 LinearModel::LinearModel(const Tables& tables, std::span<const int> live_ties, const Surroundings* surroundings,
                          std::vector<int> watched)

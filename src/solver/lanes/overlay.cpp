@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "solver/sort_unique.hpp"
+
 namespace tieline::solver {
 namespace {
 
@@ -17,8 +19,7 @@ std::vector<int> patched_buses(const LaneArea& area, std::span<LaneCase* const> 
       buses.push_back(area.position_of(area.base->network.units[unit].bus));
     }
   }
-  std::ranges::sort(buses);
-  buses.erase(std::unique(buses.begin(), buses.end()), buses.end());
+  sort_unique(buses);
   return buses;
 }
 
