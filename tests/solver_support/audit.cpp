@@ -18,6 +18,8 @@ namespace {
 constexpr double power_pu = 2e-4;
 constexpr double voltage_pu = 2e-5;
 constexpr double same_root_pu = 0.03;
+/// A bus at this voltage or above is on no low-voltage root.
+constexpr double normal_voltage_pu = 0.95;
 /// A flow or a voltage this close to its threshold may be listed or not.
 constexpr double flow_band_pu = 2e-3;
 constexpr double voltage_band_pu = 2e-4;
@@ -204,15 +206,22 @@ void compare(const CentralState* ours, std::optional<CentralState> central, doub
   }
   ++audit.both_solved;
   double below_pu = 0;
+  bool is_sunk = false;
   double difference_pu = 0;
   for (std::size_t bus = 0; bus < ours->vm.size(); ++bus) {
     if (ours->energised[bus]) {
-      below_pu = std::max(below_pu, central->vm[bus] - ours->vm[bus]);
+      const double gap_pu = central->vm[bus] - ours->vm[bus];
+      below_pu = std::max(below_pu, gap_pu);
+      is_sunk = is_sunk || (gap_pu >= same_root_pu && ours->vm[bus] < normal_voltage_pu);
       difference_pu = std::max(difference_pu, std::abs(std::polar(ours->vm[bus], ours->va[bus]) -
                                                        std::polar(central->vm[bus], central->va[bus])));
     }
   }
-  require(below_pu < same_root_pu, "it is {:.3f} pu below the central solver", below_pu);
+  // Of two legal limit states either may be reported, unless ours is the one on which a voltage has collapsed.
+  const bool is_lower = below_pu >= same_root_pu;
+  require(!is_lower || (!is_sunk && ours->limit != central->limit), "it is {:.3f} pu below the central solver",
+          below_pu);
+  audit.lower_limit_states += is_lower ? 1 : 0;
   if (difference_pu < tolerance_pu) {
     audit.largest_difference_pu = difference_pu;
     return;
@@ -248,11 +257,13 @@ Audit& Audit::operator+=(const Audit& more) {
   neither_solved += more.neither_solved;
   only_federation_solved += more.only_federation_solved;
   other_limit_states += more.other_limit_states;
+  lower_limit_states += more.lower_limit_states;
   largest_difference_pu = std::max(largest_difference_pu, more.largest_difference_pu);
   return *this;
 }
 
-Audit audit(const Solve& run, const grid::Grid& whole, std::span<const grid::Outage> outages, Conditions conditions) {
+Audit audit(const Solve& run, const grid::Grid& whole, std::span<const grid::Outage> outages, Conditions conditions,
+            const grid::Grid* with_voltages) {
   Audit total;
   std::mutex mutex;
   const auto record = [&](const std::string& name, const std::function<void(Audit&)>& judge) {
@@ -271,7 +282,8 @@ Audit audit(const Solve& run, const grid::Grid& whole, std::span<const grid::Out
     if (run.base().refusal() == peer::REASON_NONE) {
       base.emplace(run.report(), whole, conditions.physics, nullptr);
     }
-    compare(base ? &base->state : nullptr, solve_centrally(whole, conditions.physics), 1e-5, one);
+    compare(base ? &base->state : nullptr,
+            solve_centrally(with_voltages != nullptr ? *with_voltages : whole, conditions.physics), 1e-5, one);
   });
   in_parallel(base ? outages.size() : 0, conditions.threads, [&](std::size_t index) {
     const std::string& id = outages[index].id;

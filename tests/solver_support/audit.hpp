@@ -19,12 +19,15 @@ struct Audit {
   int neither_solved = 0;
   int only_federation_solved = 0;
   int other_limit_states = 0;        ///< Among those that both solved.
+  int lower_limit_states = 0;        ///< Among those: ours is 0.03 pu lower somewhere, though at a normal voltage.
   double largest_difference_pu = 0;  ///< Of a complex voltage, with the same limit states.
 
   Audit& operator+=(const Audit& more);
 };
 
-/// `whole` has the snapshot's values. Judges the base case and `outages`.
-Audit audit(const Solve& run, const grid::Grid& whole, std::span<const grid::Outage> outages, Conditions conditions);
+/// `whole` has the snapshot's values. Judges the base case and `outages`. If `whole` has lost its stored voltages,
+/// the central solver may start its base case from `with_voltages`.
+Audit audit(const Solve& run, const grid::Grid& whole, std::span<const grid::Outage> outages, Conditions conditions,
+            const grid::Grid* with_voltages = nullptr);
 
 }  // namespace tieline::solver::testing

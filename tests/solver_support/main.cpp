@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <set>
 
 #include "grid/outages.hpp"
 #include "grid/split.hpp"
@@ -20,8 +21,10 @@ struct Options {
   int areas = 0;
   int snapshots = 3;
   std::size_t outages = 1'000'000;
-  std::string only;
+  std::set<std::string> only;
+  std::pair<int, int> drifts;  ///< The first, and how many.
   bool flat = false;
+  bool each_hard_outage = false;
   std::uint64_t cut_seed = 0;
   std::string audit;
   double load_factor = 1;
@@ -33,7 +36,7 @@ void print(std::string_view phase, const Cost& cost) {
              static_cast<double>(cost.bytes) / 1e6, cost.cpu_ms, cost.critical_ms);
 }
 
-void print(const Solve& run, bool verbose) {
+void print(const Solve& run, bool each_hard_outage) {
   print("open", run.opening);
   print(fmt::format("base case, {:.1e} pu", run.base().max_tie_mismatch_pu()), run.base_case);
   print("settle", run.settling);
@@ -43,8 +46,8 @@ void print(const Solve& run, bool verbose) {
   for (const auto& [id, cost] : run.hard_outages) {
     auto& [count, sum] = hard[run.outage(id).no_solution()];
     ++count;
-    if (verbose) {
-      print(id, cost);
+    if (each_hard_outage) {
+      print(fmt::format("{}, {}", id, peer::Reason_Name(run.outage(id).no_solution())), cost);
     }
     sum += cost;
   }
@@ -56,13 +59,19 @@ void print(const Solve& run, bool verbose) {
 /// Returns the number of faults.
 std::size_t print(const Audit& found) {
   fmt::print(
-      "  solved by both {} (other limit states {}, else within {:.1e} pu), by neither {}, only here {}; faults {}\n",
-      found.both_solved, found.other_limit_states, found.largest_difference_pu, found.neither_solved,
-      found.only_federation_solved, found.faults.size());
+      "  solved by both {} (other limit states {}, of them lower {}, else within {:.1e} pu), by neither {}, only here "
+      "{}; faults {}\n",
+      found.both_solved, found.other_limit_states, found.lower_limit_states, found.largest_difference_pu,
+      found.neither_solved, found.only_federation_solved, found.faults.size());
   for (const std::string& fault : found.faults) {
     fmt::print("  FAULT {}\n", fault);
   }
   return found.faults.size();
+}
+
+void select(std::vector<grid::Outage>& outages, const Options& options) {
+  std::erase_if(outages, [&](const auto& each) { return !options.only.empty() && !options.only.contains(each.id); });
+  outages.resize(std::min(outages.size(), options.outages));
 }
 
 grid::Study load(const Options& options) {
@@ -72,8 +81,7 @@ grid::Study load(const Options& options) {
   if (study.outages.empty()) {
     study.outages = grid::all_single_outages(study.grid);
   }
-  std::erase_if(study.outages, [&](const auto& outage) { return !options.only.empty() && outage.id != options.only; });
-  study.outages.resize(std::min(study.outages.size(), options.outages));
+  select(study.outages, options);
   for (grid::Bus& bus : study.grid.buses) {
     bus.pd_mw *= options.load_factor;
     bus.qd_mvar *= options.load_factor;
@@ -90,11 +98,11 @@ grid::Study load(const Options& options) {
   return study;
 }
 
-std::size_t count_faults(const Solve& run, const grid::Grid& whole, std::vector<grid::Outage> outages,
-                         const Options& options) {
+std::size_t count_faults(const Solve& run, const grid::Grid& whole, const grid::Grid& with_voltages,
+                         std::vector<grid::Outage> outages, const Options& options) {
   std::erase_if(outages,
                 [&](const auto& each) { return options.audit == "hard" && !run.hard_outages.contains(each.id); });
-  return print(audit(run, whole, outages, options.conditions));
+  return print(audit(run, whole, outages, options.conditions, &with_voltages));
 }
 
 int run_random(const Options& options) {
@@ -103,7 +111,7 @@ int run_random(const Options& options) {
   in_parallel(options.seeds.second, options.conditions.threads, [&](std::size_t index) {
     const int seed = options.seeds.first + static_cast<int>(index);
     auto [grid, outages, conditions] = random_study(seed);
-    std::erase_if(outages, [&](const auto& outage) { return !options.only.empty() && outage.id != options.only; });
+    select(outages, options);
     conditions.threads = 1;
     conditions.verbose = options.conditions.verbose;
     Audit found = audit(*Federation(grid, outages, conditions).solve(), grid, outages, conditions);
@@ -131,13 +139,18 @@ int run(const Options& options) {
     }
   }
   snapshots.resize(std::max<std::size_t>(snapshots.size(), 1));
+  const bool drifts = options.drifts.second > 0;
+  const auto [first, count] = drifts ? options.drifts : std::pair(1, static_cast<int>(snapshots.size()));
   std::size_t faults = 0;
-  for (const grid::Snapshot& snapshot : snapshots) {
+  for (int number = first; number < first + count; ++number) {
+    const grid::Snapshot& stated = snapshots[(number - 1) % snapshots.size()];
+    const grid::Snapshot snapshot = drifts ? drifted(study.grid, stated, number) : stated;
     const auto solved = federation.solve(snapshot);
-    fmt::print("snapshot {}: {}\n", &snapshot - snapshots.data() + 1, peer::Reason_Name(solved->base().refusal()));
-    print(*solved, options.conditions.verbose);
+    fmt::print("snapshot {}: {}\n", number, peer::Reason_Name(solved->base().refusal()));
+    print(*solved, options.each_hard_outage);
     if (!options.audit.empty()) {
-      faults += count_faults(*solved, grid::with_snapshot(study.grid, snapshot), study.outages, options);
+      faults += count_faults(*solved, grid::with_snapshot(start, snapshot), grid::with_snapshot(study.grid, snapshot),
+                             study.outages, options);
     }
   }
   return faults == 0 ? 0 : 1;
@@ -155,7 +168,9 @@ int main(int argc, char** argv) try {
   app.add_option("--areas", options.areas, "Partition the case anew");
   app.add_option("--snapshots", options.snapshots, "At most this many");
   app.add_option("--outages", options.outages, "At most this many");
-  app.add_option("--only", options.only, "One outage, by its ID");
+  app.add_option("--only", options.only, "Some outages, by their IDs")->delimiter(',');
+  app.add_option("--drift", options.drifts, "Take the snapshots in turn, each drifted anew: the first, and how many")
+      ->check(CLI::PositiveNumber);
   app.add_option("--cut-seed", options.cut_seed, "Cut the areas at random");
   app.add_option("--load-factor", options.load_factor, "Scale the case's loads and generation");
   app.add_option("--audit", options.audit, "Judge the outages by the rules and a central solver")
@@ -165,6 +180,7 @@ int main(int argc, char** argv) try {
   app.add_flag("!--no-lanes", options.conditions.lanes, "Send every outage down the general path");
   app.add_flag("!--no-q-limits", options.conditions.physics.q_limits);
   app.add_flag_callback("--reference-slack", [&] { options.conditions.physics.slack = tieline::SlackRule::reference; });
+  app.add_flag("--each", options.each_hard_outage, "Print the cost of each outage on the general path");
   app.add_flag("--verbose", options.conditions.verbose, "Print each exchange of the general path");
   CLI11_PARSE(app, argc, argv);
   return options.study.empty() ? run_random(options) : run(options);

@@ -1,6 +1,7 @@
 #include "solver_support/random_grids.hpp"
 
 #include <algorithm>
+#include <map>
 #include <random>
 #include <string>
 
@@ -147,6 +148,31 @@ std::vector<grid::Outage> single_and_busbar_outages(const grid::Grid& grid) {
     outages.push_back(std::move(outage));
   }
   return outages;
+}
+
+grid::Snapshot drifted(const grid::Grid& grid, grid::Snapshot snapshot, std::uint64_t seed) {
+  using grid::Field;
+  const grid::Grid stated = grid::with_snapshot(grid, snapshot);
+  Dice dice(seed);
+  std::map<int, double> shifts;
+  for (const grid::Bus& bus : grid.buses) {
+    shifts.try_emplace(bus.area, dice.between(-0.005, 0.005));
+  }
+  std::erase_if(snapshot.readings, [](const grid::Reading& each) {
+    return each.field == Field::bus_pd || each.field == Field::bus_qd || each.field == Field::gen_pg;
+  });
+  const auto drift = [&](Field field, int index, int bus, double value) {
+    snapshot.readings.push_back({field, index, value * (1 + shifts[grid.buses[bus].area] + dice.between(-0.01, 0.01))});
+  };
+  for (int bus = 0; bus < std::ssize(grid.buses); ++bus) {
+    drift(Field::bus_pd, bus, bus, stated.buses[bus].pd_mw);
+    drift(Field::bus_qd, bus, bus, stated.buses[bus].qd_mvar);
+  }
+  for (int unit = 0; unit < std::ssize(grid.generators); ++unit) {
+    drift(Field::gen_pg, unit, grid.generators[unit].bus, stated.generators[unit].pg_mw);
+  }
+  std::ranges::sort(snapshot.readings, {}, [](const grid::Reading& each) { return std::pair(each.field, each.index); });
+  return snapshot;
 }
 
 RandomStudy random_study(int seed) {

@@ -19,6 +19,9 @@ grid::Grid random_grid(int bus_count, std::uint64_t seed);
 /// Every single outage, and for some buses the loss of all their branches at once.
 std::vector<grid::Outage> single_and_busbar_outages(const grid::Grid& grid);
 
+/// As the benchmark's snapshots drift: loads and outputs move by up to 0.5% in each area, and by up to 1% each.
+grid::Snapshot drifted(const grid::Grid& grid, grid::Snapshot snapshot, std::uint64_t seed);
+
 struct RandomStudy {
   grid::Grid grid;
   std::vector<grid::Outage> outages;
