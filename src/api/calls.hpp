@@ -7,7 +7,7 @@
 #include "api/http.hpp"
 #include "api/render_status.hpp"
 #include "api/server.hpp"
-#include "node/desk_answers.hpp"
+#include "node/desk/answers.hpp"
 
 namespace tieline::api {
 

@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "base/ports.hpp"
-#include "node/desk.hpp"
+#include "node/desk/desk.hpp"
 
 namespace tieline::api {
 

@@ -10,7 +10,7 @@
 
 #include "api/names.hpp"
 #include "base/check.hpp"
-#include "node/desk_case.hpp"
+#include "node/desk/standalone_case.hpp"
 
 namespace tieline::api {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "api/http.hpp"
-#include "node/desk.hpp"
+#include "node/desk/desk.hpp"
 
 namespace tieline::api {
 

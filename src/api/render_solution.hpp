@@ -8,7 +8,7 @@
 #include <string>
 
 #include "api/http.hpp"
-#include "node/desk.hpp"
+#include "node/desk/desk.hpp"
 
 namespace tieline::api {
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "node/config.hpp"
-#include "node/desk.hpp"
+#include "node/desk/desk.hpp"
 
 namespace tieline::api {
 

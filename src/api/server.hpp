@@ -7,7 +7,7 @@
 
 #include "base/ports.hpp"
 #include "node/config.hpp"
-#include "node/desk.hpp"
+#include "node/desk/desk.hpp"
 
 namespace tieline::api {
 

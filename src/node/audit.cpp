@@ -13,7 +13,7 @@
 #include "ledger/log.hpp"
 #include "ledger/rows.hpp"
 #include "node/audit_equations.hpp"
-#include "node/desk_archive.hpp"
+#include "node/desk/archive.hpp"
 #include "proto/stored.pb.h"
 #include "round/library.hpp"
 #include "solver/solved_case.hpp"

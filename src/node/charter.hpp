@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "node/config.hpp"
+#include "node/federation_config.hpp"
 #include "proto/peer.pb.h"
 
 namespace tieline::node {

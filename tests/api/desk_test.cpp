@@ -1,6 +1,6 @@
 // The desk over real replicas in the simulator: three centers of three, round a ring of six buses and a spur.
 
-#include "node/desk.hpp"
+#include "node/desk/desk.hpp"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

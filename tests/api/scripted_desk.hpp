@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "node/desk.hpp"
+#include "node/desk/desk.hpp"
 
 namespace tieline::api {
 

@@ -153,7 +153,7 @@ BUGS = (
     ),
     Bug(
         "stale-latest",
-        "src/node/desk_horizon.cpp",
+        "src/node/desk/horizon.cpp",
         "offer(newest ? newest->slot : 0,",
         "[&](auto answer) { answer(std::optional<ledger::Slot>(newest ? newest->slot : 0)); }(",
         (simulator("api", "DeskTest.*"), history("cut_minority_from_other_centers")),

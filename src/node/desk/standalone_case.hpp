@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/desk.hpp"
+#include "node/desk/desk.hpp"
 
 namespace tieline::node {
 

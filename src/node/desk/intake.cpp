@@ -1,4 +1,4 @@
-#include "node/desk_intake.hpp"
+#include "node/desk/intake.hpp"
 
 #include <fmt/format.h>
 
@@ -6,7 +6,7 @@
 
 #include "grid/matpower.hpp"
 #include "grid/outages.hpp"
-#include "node/desk_answers.hpp"
+#include "node/desk/answers.hpp"
 
 namespace tieline::node {
 namespace {

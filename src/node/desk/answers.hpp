@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/check.hpp"
-#include "node/desk.hpp"
+#include "node/desk/desk.hpp"
 
 namespace tieline::node {
 

@@ -4,7 +4,7 @@
 #include <functional>
 #include <map>
 
-#include "node/desk.hpp"
+#include "node/desk/desk.hpp"
 
 namespace tieline::node {
 

@@ -1,4 +1,4 @@
-#include "node/desk.hpp"
+#include "node/desk/desk.hpp"
 
 #include <fmt/format.h>
 
@@ -6,11 +6,11 @@
 #include <deque>
 #include <ranges>
 
-#include "node/desk_answers.hpp"
-#include "node/desk_approval.hpp"
-#include "node/desk_archive.hpp"
-#include "node/desk_horizon.hpp"
-#include "node/desk_intake.hpp"
+#include "node/desk/answers.hpp"
+#include "node/desk/approval.hpp"
+#include "node/desk/archive.hpp"
+#include "node/desk/horizon.hpp"
+#include "node/desk/intake.hpp"
 #include "node/replica.hpp"
 
 namespace tieline::node {

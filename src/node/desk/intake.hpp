@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "node/desk.hpp"
+#include "node/desk/desk.hpp"
 
 namespace tieline::node {
 

@@ -1,9 +1,9 @@
-#include "node/desk_horizon.hpp"
+#include "node/desk/horizon.hpp"
 
 #include <algorithm>
 #include <vector>
 
-#include "node/desk_answers.hpp"
+#include "node/desk/answers.hpp"
 
 namespace tieline::node {
 namespace {

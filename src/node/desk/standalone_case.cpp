@@ -1,4 +1,4 @@
-#include "node/desk_case.hpp"
+#include "node/desk/standalone_case.hpp"
 
 #include <fmt/format.h>
 

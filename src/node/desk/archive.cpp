@@ -1,4 +1,4 @@
-#include "node/desk_archive.hpp"
+#include "node/desk/archive.hpp"
 
 #include <fmt/format.h>
 

@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "node/desk.hpp"
-#include "node/desk_horizon.hpp"
+#include "node/desk/desk.hpp"
+#include "node/desk/horizon.hpp"
 
 namespace tieline::node {
 

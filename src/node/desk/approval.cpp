@@ -1,4 +1,4 @@
-#include "node/desk_approval.hpp"
+#include "node/desk/approval.hpp"
 
 #include <algorithm>
 

@@ -1,0 +1,73 @@
+#pragma once
+
+// `federation.toml`, and the cards that it is made of. Readers throw InputError, naming the file, the line and the cause.
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/federation.hpp"
+
+namespace tieline::node {
+
+class TomlTable;
+
+struct Address {
+  std::string host;
+  std::uint16_t port = 0;
+
+  /// Nothing unless `text()` would give the same text back.
+  static std::optional<Address> parse(const std::string& text);
+  /// `host:port`, with brackets round an IPv6 address.
+  [[nodiscard]] std::string text() const;
+  [[nodiscard]] bool is_loopback() const;
+};
+
+/// True for a host name or a numeric address, with no port.
+bool is_host(const std::string& text);
+
+/// A center's public card.
+struct Card {
+  std::string authority_pem;      ///< The certificate of the center's own authority.
+  std::vector<Address> replicas;  ///< Where each replica listens for peers.
+
+  /// Of the authority, and short enough to compare by telephone.
+  [[nodiscard]] std::string fingerprint() const;
+};
+
+/// `federation.toml`, which is public and the same at every center.
+struct FederationConfig {
+  Membership membership;
+  Settings settings;
+  std::map<CenterId, Card> cards;
+
+  /// For people: `area-3/0`.
+  [[nodiscard]] std::string name_of(ReplicaId replica) const {
+    return membership.name_of(replica.center) + "/" + std::to_string(replica.index);
+  }
+};
+
+/// Of this file, and of a replica's settings.
+inline constexpr int config_format = 1;
+
+FederationConfig read_federation(const std::filesystem::path& file);
+/// `name` serves for messages.
+FederationConfig parse_federation(std::string_view text, const std::filesystem::path& name);
+
+/// A name that is fit for a center, and so for its folder.
+bool is_plain_name(std::string_view text);
+/// Refuses a file of another format.
+TomlTable versioned(TomlTable table);
+/// One entry of `[[centers]]`, without that heading.
+std::pair<Center, Card> read_member(const TomlTable& table);
+std::string member_text(const Center& center, const Card& card);
+/// `text` stands under `key`, perhaps in a list.
+Address parse_address(const TomlTable& table, std::string_view key, const std::string& text);
+std::chrono::milliseconds read_seconds(const TomlTable& table, std::string_view key);
+
+}  // namespace tieline::node
