@@ -167,11 +167,13 @@ void Liveness::reported_silent(ReplicaId replica) {
   }
 }
 
-void Liveness::starting(ReplicaId replica) {
-  if (!std::exchange(peers_.at(replica).silent, true)) {
-    post_.count("starting_replica");
-    take_stock();
+bool Liveness::starting(ReplicaId replica) {
+  if (std::exchange(peers_.at(replica).silent, true)) {
+    return false;
   }
+  post_.count("starting_replica");
+  take_stock();
+  return true;
 }
 
 // The sibling has waited longer than this for that center, so a pause of the center itself is never vouched for.

@@ -60,8 +60,8 @@ class Liveness {
   void heard(ReplicaId replica);
   /// One of its own siblings says that it is silent.
   void reported_silent(ReplicaId replica);
-  /// It says itself that it takes no part yet.
-  void starting(ReplicaId replica);
+  /// It says itself that it takes no part yet. False if that is no news.
+  bool starting(ReplicaId replica);
   /// For a sibling that has lost that center: whether it has just been heard here. Probes it for the next time.
   bool vouch_for(const Center& center);
   /// Gives the time at which the probe was sent.

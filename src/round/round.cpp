@@ -70,7 +70,9 @@ class ReplicaRounds final : public Rounds {
     if (message.has_probe()) {
       answer_probe(from, message.probe());
     } else if (message.probe_reply().starting()) {
-      site_.liveness.starting(from);
+      if (site_.liveness.starting(from)) {
+        review();
+      }
     } else if (message.has_probe_reply()) {
       site_.calls.probe_replied(from, message.probe_reply());
     } else if (message.has_request()) {
@@ -288,6 +290,16 @@ class ReplicaRounds final : public Rounds {
     if (!rounds_.empty()) {
       site_.liveness.tick(delay > tick_slack ? delay : Duration{});
     }
+    review();
+    if (rounds_.empty()) {
+      ticked_at_.reset();
+      site_.liveness.rest();
+    } else {
+      schedule_tick();
+    }
+  }
+
+  void review() {
     int ended = 0;
     for (auto& [snapshot, round] : rounds_) {
       round.tick(ended < most_inquiries);
@@ -299,12 +311,6 @@ class ReplicaRounds final : public Rounds {
     choose();
     site_.calls.tick();
     site_.post.forget_abandoned();
-    if (rounds_.empty()) {
-      ticked_at_.reset();
-      site_.liveness.rest();
-    } else {
-      schedule_tick();
-    }
   }
 
   Site site_;
