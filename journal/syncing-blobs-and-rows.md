@@ -29,7 +29,18 @@ it should be repeated on a quiet one before large seals are tuned.
   and "held" follows in a later commit that nobody waits for. A wanted blob is looked for on the own disk first.
 - A blob may outlive its row. That leaks a file of a write that this replica never acknowledged.
 - A blob is written under its final name, with no rename: a torn file fails its digest. A sound file is never
-  rewritten, only synced again, since it may be a confirmed copy.
+  replaced, since it may be a confirmed copy.
+
+## What reads back is not always synced
+
+Reading the code against what `fsync` and SQLite promise found three mismatches. The simulator could see none of them,
+since its crashes drop all that is unsynced, and a killed process leaves the page cache as it was.
+
+| Mismatch | Harm | Fix |
+|---|---|---|
+| A process killed between writing SQLite's log and syncing it leaves a commit that the next process recovers and reads. | The vault acknowledges a row that it finds on the disk without a sync of its own. Only the ledger's first commit, which happens to sync the same file, covered for it. | A start checkpoints the log, which syncs it. |
+| After a failed `fsync`, Linux takes the pages for written, and the next `fsync` succeeds. | A blob that was there already was only synced again, so a retry could confirm a file that existed in memory alone. | Its own bytes are written over it first. Erasing it would also have worked, but it may be a confirmed copy. |
+| A new folder's entry is synced only with the folder above. | Of a data folder several new levels deep, only the last level was. | Each new level is synced. |
 
 ## Damage
 

@@ -18,8 +18,7 @@
 #include "round/library.hpp"
 #include "solver/solved_case.hpp"
 #include "store/blob_files.hpp"
-#include "store/database.hpp"
-#include "store/file_disk.hpp"
+#include "store/data_folder.hpp"
 
 namespace tieline::node {
 namespace {

@@ -2,18 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
-#include <cerrno>
 #include <cstdlib>
-#include <system_error>
 
 #include "base/check.hpp"
 #include "base/files.hpp"
 #include "store/blob_files.hpp"
-#include "store/database.hpp"
-#include "store/file.hpp"
-#include "store/file_disk.hpp"
+#include "store/data_folder.hpp"
 
 namespace tieline::store {
 namespace {
@@ -21,20 +16,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view owner_file = "backup-of";
-
-void require(bool succeeded, const fs::path& path) {
-  if (!succeeded) {
-    throw std::system_error(errno, std::generic_category(), path);
-  }
-}
-
-/// One call for the whole file system, since a sync for each of many small blobs takes minutes.
-void sync_everything(const fs::path& folder) {
-  const int descriptor = open(folder.c_str(), O_RDONLY | O_CLOEXEC);
-  const bool synced = descriptor >= 0 && syncfs(descriptor) == 0;
-  close(descriptor);
-  require(synced, folder);
-}
 
 Copied copy_blobs(const fs::path& from, const fs::path& to) {
   Copied copied;
@@ -74,7 +55,7 @@ Copied copy_whole(const fs::path& from, const fs::path& destination, std::string
   if (!fs::weakly_canonical(to).lexically_relative(fs::weakly_canonical(from)).string().starts_with("..")) {
     throw InputError(fmt::format("{} lies inside {}", to.string(), from.string()));
   }
-  fs::create_directories(to.parent_path());
+  create_synced_folders(to.parent_path());
   std::string draft = to.string() + ".unfinished-XXXXXX";
   require(mkdtemp(draft.data()) != nullptr, draft);
   try {
@@ -82,7 +63,8 @@ Copied copy_whole(const fs::path& from, const fs::path& destination, std::string
     if (!owner.empty()) {
       write_file(fs::path(draft) / owner_file, owner, FileMode::owner_only);
     }
-    sync_everything(draft);
+    // A sync for each of many small blobs would take minutes.
+    require(File(draft, O_RDONLY).sync_everything(), draft);
     fs::rename(draft, to);
     require(sync_path(to.parent_path()), to);
     return copied;

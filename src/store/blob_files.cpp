@@ -7,7 +7,6 @@
 #include <system_error>
 #include <utility>
 
-#include "base/check.hpp"
 #include "store/compression.hpp"
 #include "store/file.hpp"
 
@@ -23,24 +22,21 @@ BlobFiles::BlobFiles(fs::path folder, fs::path damaged) : folder_(std::move(fold
   for (const char digit : std::string_view("0123456789abcdef")) {
     fs::create_directory(folder_ / std::string(1, digit), folder_);
   }
-  if (!sync_path(folder_)) {
-    throw std::system_error(errno, std::generic_category(), folder_);
-  }
+  require(sync_path(folder_), folder_);
 }
 
 bool BlobFiles::put(const Blob& blob) const {
   const fs::path path = blob_path(folder_, blob.digest);
-  // A good file is never rewritten, since it may be a confirmed copy. It may still be unsynced, left by a killed
-  // process. A new file needs no temporary name: a torn one fails its digest.
-  if (get(blob.digest)) {
-    return sync_path(path) && sync_path(path.parent_path());
-  }
-  const File file(path, O_WRONLY | O_CREAT | O_EXCL);
-  if (file.write(compress(*blob.content)) && file.sync() && sync_path(path.parent_path())) {
+  // A good file may be a confirmed copy, so it is never replaced. But it may also be left from a sync that failed, and
+  // Linux then takes its pages for written. So its own bytes are written over it. A new file needs no temporary name: a
+  // torn one fails its digest.
+  const auto found = get(blob.digest) ? File(path, O_RDONLY).read() : std::nullopt;
+  const File file(path, found ? O_WRONLY : O_WRONLY | O_CREAT | O_EXCL);
+  if (file.write(found ? *found : compress(*blob.content)) && file.sync() && sync_path(path.parent_path())) {
     return true;
   }
   spdlog::error("cannot write {}: {}", path.string(), std::generic_category().message(errno));
-  if (file.is_open()) {
+  if (file.is_open() && !found) {
     erase(blob.digest);
   }
   return false;

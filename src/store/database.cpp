@@ -114,9 +114,13 @@ bool Database::commit(std::span<const Disk::Write> writes) {
 }
 
 void Database::checkpoint() {
-  if (log_pages_ >= checkpoint_pages && execute("PRAGMA wal_checkpoint(PASSIVE)")) {
+  if (execute("PRAGMA wal_checkpoint(PASSIVE)")) {
     log_pages_ = 0;
   }
+}
+
+bool Database::checkpoint_due() const {
+  return log_pages_ >= checkpoint_pages;
 }
 
 std::vector<Disk::Row> Database::scan(std::string_view first, std::string_view end, std::size_t limit) {

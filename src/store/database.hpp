@@ -35,8 +35,10 @@ class Database {
   void copy_to(const std::filesystem::path& file);
   /// False if the disk refused. Nothing has changed then.
   [[nodiscard]] bool commit(std::span<const Disk::Write> writes);
-  /// Empties the write-ahead log if it is long. SQLite would do so inside a commit that someone waits for.
+  /// Syncs the write-ahead log, and moves it into the database.
   void checkpoint();
+  /// SQLite would see to this inside a commit that someone waits for.
+  [[nodiscard]] bool checkpoint_due() const;
   [[nodiscard]] std::vector<Disk::Row> scan(std::string_view first, std::string_view end, std::size_t limit);
 
  private:

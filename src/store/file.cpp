@@ -5,6 +5,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <cerrno>
+#include <system_error>
+
 namespace tieline::store {
 
 File::File(const std::filesystem::path& path, int flags)
@@ -47,12 +50,32 @@ bool File::sync() const {
   return is_open() && ::fsync(descriptor_) == 0;
 }
 
+bool File::sync_everything() const {
+  return is_open() && ::syncfs(descriptor_) == 0;
+}
+
 bool File::lock() const {
   return ::flock(descriptor_, LOCK_EX | LOCK_NB) == 0;
 }
 
 bool sync_path(const std::filesystem::path& path) {
   return File(path, O_RDONLY).sync();
+}
+
+void create_synced_folders(const std::filesystem::path& folder) {
+  std::filesystem::path path;
+  for (const auto& name : std::filesystem::absolute(folder)) {
+    path /= name;
+    if (std::filesystem::create_directory(path)) {
+      require(sync_path(path.parent_path()), path);
+    }
+  }
+}
+
+void require(bool succeeded, const std::filesystem::path& path) {
+  if (!succeeded) {
+    throw std::system_error(errno, std::generic_category(), path);
+  }
 }
 
 }  // namespace tieline::store

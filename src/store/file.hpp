@@ -19,6 +19,8 @@ class File {
   [[nodiscard]] std::optional<std::string> read() const;
   [[nodiscard]] bool write(std::string_view bytes) const;
   [[nodiscard]] bool sync() const;
+  /// Syncs the whole file system that it is on.
+  [[nodiscard]] bool sync_everything() const;
   /// Fails if another open file has the lock.
   [[nodiscard]] bool lock() const;
 
@@ -28,5 +30,9 @@ class File {
 
 /// Syncs a file's content, or a folder's entries.
 [[nodiscard]] bool sync_path(const std::filesystem::path& path);
+/// Creates a folder and those above it, so that they outlast a power cut.
+void create_synced_folders(const std::filesystem::path& folder);
+/// Throws the error in `errno`, unless the call on `path` has succeeded.
+void require(bool succeeded, const std::filesystem::path& path);
 
 }  // namespace tieline::store

@@ -1,23 +1,17 @@
 #include "store/file_disk.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include <utility>  // Boost 1.74 uses std::exchange without including it.
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/strand.hpp>
 #include <boost/asio/thread_pool.hpp>
-#include <cerrno>
 #include <mutex>
-#include <regex>
-#include <system_error>
 
 #include "base/check.hpp"
 #include "store/blob_files.hpp"
-#include "store/database.hpp"
-#include "store/file.hpp"
+#include "store/data_folder.hpp"
 
 namespace tieline::store {
 namespace {
@@ -25,73 +19,8 @@ namespace {
 namespace asio = boost::asio;
 namespace fs = std::filesystem;
 
-constexpr std::string_view format_version = "1";
 /// They mostly wait for the disk. There are enough for all blobs of a seal to share one journal commit.
 constexpr std::size_t blob_threads = 8;
-
-void require(bool succeeded, const fs::path& path) {
-  if (!succeeded) {
-    throw std::system_error(errno, std::generic_category(), path);
-  }
-}
-
-/// False for a file that names no version, being new or damaged. The rows and blobs have checks of their own.
-bool has_format(const fs::path& path) {
-  const std::string text = File(path, O_RDONLY).read().value_or("").substr(0, 100);
-  std::smatch match;
-  const bool named = std::regex_search(text, match, std::regex("^tieline-store ([0-9]+)"));
-  if (named && match.str(1) != format_version) {
-    throw InputError(
-        fmt::format("it has storage format {}, and this program reads format {}", match.str(1), format_version));
-  }
-  return named;
-}
-
-void settle_format(const fs::path& path) {
-  if (!has_format(path)) {
-    const File file(path, O_WRONLY | O_CREAT | O_TRUNC);
-    require(file.write(fmt::format("tieline-store {}\n", format_version)) && file.sync(), path);
-  }
-}
-
-std::unique_ptr<File> claim(const fs::path& folder) {
-  if (fs::create_directories(folder)) {
-    require(sync_path(folder / ".."), folder);
-  }
-  auto lock = std::make_unique<File>(folder / "lock", O_RDWR | O_CREAT);
-  require(lock->is_open(), folder / "lock");
-  if (!lock->lock()) {
-    throw std::runtime_error("another process is using it");
-  }
-  settle_format(folder / "format");
-  fs::permissions(folder, fs::perms::owner_all);
-  fs::create_directory(folder / "damaged", folder);
-  return lock;
-}
-
-std::unique_ptr<Database> open_rows(const fs::path& file) {
-  // SQLite gives its other files the permissions of this one.
-  require(File(file, O_RDWR | O_CREAT).is_open(), file);
-  auto database = std::make_unique<Database>(file);
-  database->verify();
-  return database;
-}
-
-std::unique_ptr<Database> open_or_replace_rows(const fs::path& folder) {
-  try {
-    return open_rows(folder / "rows.db");
-  } catch (const Damaged& damage) {
-    spdlog::error("{} is damaged ({}), and is set aside in {}; this replica starts empty and copies from its siblings",
-                  (folder / "rows.db").string(), damage.what(), (folder / "damaged").string());
-  }
-  // The log goes first: it must never meet a new database.
-  for (const char* name : {"rows.db-shm", "rows.db-wal", "rows.db"}) {
-    if (fs::exists(folder / name)) {
-      fs::rename(folder / name, folder / "damaged" / name);
-    }
-  }
-  return open_rows(folder / "rows.db");
-}
 
 /// A replica cannot go on without rows that it has promised to keep. Its next start sets a damaged database aside.
 template <typename Work>
@@ -108,9 +37,9 @@ class FileDisk final : public Disk {
  public:
   FileDisk(const fs::path& folder, std::function<void(Task)> post)
       : post_(std::move(post)),
-        lock_(claim(folder)),
-        writer_(open_or_replace_rows(folder)),
-        reader_(folder / "rows.db"),
+        lock_(claim_folder(folder)),
+        writer_(open_rows(folder)),
+        reader_(folder / "rows.db", Database::Access::read),
         files_(folder / "blobs", folder / "damaged") {
     require(sync_path(folder), folder);
     for (int first_byte = 0; first_byte < 256; ++first_byte) {
@@ -184,7 +113,9 @@ class FileDisk final : public Disk {
         done(synced);
       }
     });
-    or_stop([&] { writer_->checkpoint(); });
+    if (writer_->checkpoint_due()) {
+      or_stop([&] { writer_->checkpoint(); });
+    }
   }
 
   std::function<void(Task)> post_;
@@ -208,17 +139,6 @@ std::unique_ptr<Disk> open_disk(const fs::path& folder, std::function<void(Task)
   } catch (const std::runtime_error& error) {
     throw InputError(fmt::format("cannot use the data folder {}: {}", folder.string(), error.what()));
   }
-}
-
-std::unique_ptr<Database> read_rows(const fs::path& folder) {
-  try {
-    if (!has_format(folder / "format")) {
-      throw InputError("it is missing or unreadable, or no replica has used it");
-    }
-  } catch (const InputError& error) {
-    throw InputError(fmt::format("cannot read the data folder {}: {}", folder.string(), error.what()));
-  }
-  return std::make_unique<Database>(folder / "rows.db", Database::Access::read);
 }
 
 }  // namespace tieline::store

@@ -15,10 +15,4 @@ namespace tieline::store {
 /// destructor, which finishes the writes in hand, has returned.
 std::unique_ptr<Disk> open_disk(const std::filesystem::path& folder, std::function<void(Task)> post);
 
-class Database;
-
-/// The rows of a data folder or a backup, to be read only. Its replica may be running. Throws InputError if it is no
-/// such folder, or has an unknown format.
-std::unique_ptr<Database> read_rows(const std::filesystem::path& folder);
-
 }  // namespace tieline::store

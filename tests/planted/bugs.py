@@ -124,6 +124,20 @@ BUGS = (
         (gtest("real disk", "store", "Real*"),),
     ),
     Bug(
+        "skipped-fsync-at-start",
+        "src/store/data_folder.cpp",
+        "database->checkpoint();",
+        "",
+        (gtest("real disk", "store", "Real*"),),
+    ),
+    Bug(
+        "no-deadline-for-a-tie",
+        "src/store/vault.cpp",
+        "events_.unconfirmed(snapshot);",
+        "",
+        (simulator("round", "Refusal.*"),),
+    ),
+    Bug(
         "model-skips-fsync",
         "spec/ledger.pml",
         "#ifdef WITHOUT_SYNCED_ACCEPT",

@@ -10,13 +10,16 @@
 #include <future>
 #include <mutex>
 
+#include "store/blob_files.hpp"
 #include "store/file_disk.hpp"
 
 namespace tieline::store {
 namespace {
 
 namespace fs = std::filesystem;
+using testing::Contains;
 using testing::ElementsAre;
+using testing::IsSupersetOf;
 using testing::Key;
 using testing::Pair;
 
@@ -65,18 +68,48 @@ class RealSync : public testing::Test {
     return syncs;
   }
 
+  Syncs syncs_of_opening(const fs::path& folder) {
+    return syncs_of([&](const auto& done) {
+      auto opened = open_disk(folder, [](const Task& task) { task(); });
+      done(true);
+      disk = std::move(opened);
+    });
+  }
+
   fs::path root;
   std::unique_ptr<Disk> disk;
 };
 
 TEST_F(RealSync, ABlobAndThenItsFolderAreSyncedBeforeItIsConfirmed) {
   const Blob blob = Blob::of("content");
-  const fs::path file = root / "data/blobs" / blob.digest.hex().substr(0, 1) / blob.digest.hex();
+  const fs::path file = blob_path(root / "data/blobs", blob.digest);
   // The second time, the file might have been left unsynced by a killed process.
   for (int time = 0; time < 2; ++time) {
     const Syncs syncs = syncs_of([&](const auto& done) { disk->put_blob(blob, done); });
     EXPECT_THAT(syncs, ElementsAre(Pair(file, fs::file_size(file)), Key(file.parent_path())));
   }
+}
+
+TEST_F(RealSync, ABlobThatIsThereAlreadyIsWrittenAgainSinceItsSyncMayHaveFailed) {
+  const Blob blob = Blob::of("content");
+  const fs::path file = blob_path(root / "data/blobs", blob.digest);
+  syncs_of([&](const auto& done) { disk->put_blob(blob, done); });
+  const auto long_ago = fs::last_write_time(file) - std::chrono::hours(1);
+  fs::last_write_time(file, long_ago);
+  syncs_of([&](const auto& done) { disk->put_blob(blob, done); });
+  EXPECT_GT(fs::last_write_time(file), long_ago);
+}
+
+TEST_F(RealSync, TheLogOfAKilledProcessIsSyncedBeforeItIsRead) {
+  syncs_of([&](const auto& done) { disk->commit({{"key", "value"}}, done); });
+  fs::copy(root / "data", root / "killed");
+  const Syncs syncs = syncs_of_opening(root / "killed");
+  EXPECT_EQ(disk->get("key"), "value");
+  EXPECT_THAT(syncs, Contains(Key(root / "killed/rows.db-wal")));
+}
+
+TEST_F(RealSync, EveryNewFolderIsSyncedIntoTheOneAbove) {
+  EXPECT_THAT(syncs_of_opening(root / "a/b"), IsSupersetOf({Key(root), Key(root / "a"), Key(root / "a/b")}));
 }
 
 TEST_F(RealSync, EveryCommitIsSyncedBeforeItIsConfirmed) {
