@@ -89,10 +89,14 @@ def check_assessment(
 def check_outage(assessment: Assessment, name: str, case: Case, rules: Rules, base: State) -> State:
     """`case` has the outage in it. Returns the state after it."""
     state = checked_state(case, assessment.areas_after(name), rules)
-    entry, violations = assessment.outages[name], assessment.violations(name)
+    check_listing(assessment.outages[name], assessment.violations(name), state, base)
+    return state
+
+
+def check_listing(entry: Any, violations: list[list[Any]], state: State, base: State) -> None:
+    """An outage's public entry, and each center's violations for it, fit the state after it."""
     expect(entry["islanding"] == (base.live != state.live).any(), "`islanding` is wrong")
     check_violations(state, base, violations)
     overloaded = {int(found["element"]) for area in violations for found in area if found["kind"] == "flow"}
     ties = {row for row in overloaded if state.is_tie[row - 1]}
     expect(set(map(int, entry["overloaded_ties"])) == ties, f"`overloaded_ties` should be {sorted(ties)}")
-    return state

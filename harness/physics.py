@@ -83,7 +83,8 @@ def power(entry: dict[str, Any], end: str = "") -> complex:
 
 def checked_state(case: Case, areas: list[Any], rules: Rules) -> State:
     state = lawful_state(case, areas, rules)
-    _check_reported_flows(state, areas)
+    check_flows(state, [branch for area in areas for branch in area["branches"]], "element", ~state.is_tie)
+    check_tie_ends(state, areas)
     return state
 
 
@@ -224,8 +225,7 @@ def check_flows(state: State, entries: list[Any], name: str, due: Mask) -> None:
     expect_all(error < state.tolerance_mva, np.arange(len(due)) + 1, "flows do not fit the voltages on branches")
 
 
-def _check_reported_flows(state: State, areas: list[Any]) -> None:
-    check_flows(state, [branch for area in areas for branch in area["branches"]], "element", ~state.is_tie)
+def check_tie_ends(state: State, areas: list[Any]) -> None:
     start, _ = branch_ends(state.case)
     ends: dict[int, dict[str, Any]] = {}
     for holder, area in enumerate(areas):
