@@ -3,23 +3,20 @@
 from __future__ import annotations
 
 import argparse
+import json
 import os
 import random
 import shlex
 import signal
 import subprocess
 import sys
-import time
-import tomllib
-from collections import Counter
-from collections.abc import Iterator
-from contextlib import closing, contextmanager
+import threading
 from pathlib import Path
 
 from history import faults, machines
-from history.client import Node, read_nodes
-from history.record import FORMAT, Fault, Recorder, Run, now_s
-from history.workload import PATIENCE_S, Pace, Workload
+from history.client import read_nodes
+from history.record import Fault, Record, now_s
+from history.workload import Pace, loaded
 
 SMALL_STUDY = "--areas 4 --buses 600 --ties 20 --contingencies 40 --snapshots 4"
 
@@ -44,7 +41,7 @@ def _options() -> argparse.Namespace:
     record.add_argument("federation", type=_path, help="the folder that `split` wrote, with every center")
     record.add_argument("record", type=_path, help="a new folder")
     record.add_argument("--nodes", type=_path, nargs="+", default=[], help="nodes.json files; by default the settings")
-    record.add_argument("--seconds", type=float, required=True, help="all faults must have ended by then")
+    record.add_argument("--seconds", type=float, required=True, help="or until SIGUSR1; faults must end by then")
     record.add_argument("--outside-faults", choices=("none", "minority", "any"), default="none")
     for command in (run, record):
         command.add_argument("--seed", type=int, default=1)
@@ -53,36 +50,27 @@ def _options() -> argparse.Namespace:
     check = commands.add_parser("check", help="test a record against the promises")
     for name in ("study", "federation", "record"):
         check.add_argument(name, type=_path)
+    check.add_argument("--faults", dest="noted", type=_path, help="outside faults, as a line of JSON for each")
     return parser.parse_args()
 
 
-@contextmanager
-def _loaded(options: argparse.Namespace, nodes: list[Node]) -> Iterator[Recorder]:
-    give_up_s = now_s() + PATIENCE_S
-    while waiting := [node.name for node in nodes if not node.is_healthy()]:
-        if now_s() > give_up_s:
-            raise TimeoutError(f"not healthy after {PATIENCE_S} s: {waiting}")
-        time.sleep(0.1)
-    deadline_s = tomllib.loads((options.federation / "federation.toml").read_text())["settings"]["deadline_s"]
-    run = Run(FORMAT, options.seed, deadline_s, dict(Counter(node.center for node in nodes)))
-    with (
-        closing(Recorder(options.record, run)) as recorder,
-        Workload(options.federation, nodes, recorder, run, Pace(options.period, options.inspect_every)).running(),
-    ):
-        print("The load has begun", flush=True)
-        yield recorder
+def _pace(options: argparse.Namespace) -> Pace:
+    return Pace(options.seed, options.period, options.inspect_every)
 
 
 def _record(options: argparse.Namespace) -> None:
-    nodes = read_nodes(options.federation, options.nodes)
-    with _loaded(options, nodes) as recorder:
+    nodes, is_over = read_nodes(options.federation, options.nodes), threading.Event()
+    signal.signal(signal.SIGUSR1, lambda *_: is_over.set())
+    with loaded(options.federation, nodes, options.record, _pace(options)) as workload:
+        print("The load has begun", flush=True)
         fault = Fault(f"outside, {options.outside_faults}", now_s(), struck=[node.name for node in nodes])
         if options.outside_faults == "any":
             fault.may_miss, fault.wrong_clocks = sorted({node.center for node in nodes}), fault.struck
-        time.sleep(options.seconds)
+        fault.full_disks = fault.struck
+        is_over.wait(options.seconds)
         fault.end_s = now_s()
         if options.outside_faults != "none":
-            recorder.add(fault)
+            workload.recorder.add(fault)
 
 
 def _run(options: argparse.Namespace) -> None:
@@ -101,8 +89,8 @@ def _run(options: argparse.Namespace) -> None:
     group = [machines.Machine(options.tieline, options.federation, node, node.center == in_memory) for node in nodes]
     for machine in group:
         machine.start()
-    with _loaded(options, nodes) as recorder:
-        faults.strike(group, recorder, options.faults, options.seed, options.deadline, options.seconds)
+    with loaded(options.federation, nodes, options.record, _pace(options)) as workload:
+        faults.strike(group, workload, options.faults, options.seed, options.seconds)
     for machine in group:
         machine.kill()
 
@@ -126,7 +114,10 @@ def main() -> int:
         _run(options)
     from history.check import report  # Here, since a machine that only records may lack numpy.
 
-    return 0 if report(options.record, options.study, options.federation) else 1
+    record = Record(options.record)
+    if options.command == "check" and options.noted:
+        record.faults += [Fault(**json.loads(line)) for line in options.noted.read_text().splitlines()]
+    return 0 if report(record, [(options.study, options.federation)]) else 1
 
 
 if __name__ == "__main__":

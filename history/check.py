@@ -5,11 +5,13 @@ from __future__ import annotations
 import multiprocessing
 import os
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from history import liveness, safety
+from history import contents, liveness, safety
 from history.equations import Equations
+from history.evidence import shows_published
 from history.record import Record, Violation, clock
 
 SHOWN_PER_RULE = 6
@@ -24,13 +26,21 @@ def _check_equations(snapshot: int) -> list[Violation]:
 def violations(record: Record, equations: Equations) -> list[Violation]:
     global _equations
     _equations = equations
-    found = [violation for check in (*safety.CHECKS, *liveness.CHECKS) for violation in check(record)]
-    if not equations.snapshots:
-        found.append(Violation("equations", record.calls[-1].end_s, "no solution was read at every center"))
+    found = [violation for check in (*safety.CHECKS, *contents.CHECKS, *liveness.CHECKS) for violation in check(record)]
+    for layout in set(range(len(record.layouts))) - set(map(equations.layout, equations.snapshots)):
+        complaint = f"no solution of layout {layout} was read at every center"
+        found.append(Violation("equations", record.calls[-1].end_s, complaint))
     # Not a Pool: that ends its workers by SIGTERM, which one with an inherited handler can sleep through.
     with ProcessPoolExecutor(min(6, len(os.sched_getaffinity(0))), multiprocessing.get_context("fork")) as workers:
         found += [violation for each in workers.map(_check_equations, equations.snapshots) for violation in each]
     return sorted(found, key=lambda violation: violation.at_s)
+
+
+def strikes_mid_solve(record: Record) -> int:
+    lives = liveness.lives(record).values()
+    spans_s = [(life.start_s, life.outcome.end_s) for life in lives if life.outcome and shows_published(life.outcome)]
+    moments_s = [moment_s for fault in record.faults for moment_s in fault.aimed_s]
+    return sum(any(start_s < moment_s < end_s for start_s, end_s in spans_s) for moment_s in moments_s)
 
 
 def _print_coverage(record: Record) -> None:
@@ -40,20 +50,21 @@ def _print_coverage(record: Record) -> None:
         if outcome := life.outcome:
             name = next((fault.name for fault in record.faults_during(life.start_s, outcome.end_s)), "no fault")
             outcomes[name][outcome.answer["reason"] or "published"] += 1
-            if safety.shows_published(outcome):
+            if shows_published(outcome):
                 slowest_s[name] = max(slowest_s[name], outcome.end_s - life.start_s)
     struck = Counter(fault.name for fault in record.faults)
     print(f"{'fault':32} times  slowest  snapshots")
     for name in sorted({*outcomes, *struck}):
         counts = ", ".join(f"{count} {outcome}" for outcome, count in outcomes[name].most_common())
         print(f"{name:32} {struck[name]:5} {slowest_s[name]:6.2f} s  {counts}")
+    if aimed := sum(len(fault.aimed_s) for fault in record.faults):
+        print(f"{strikes_mid_solve(record)} of {aimed} aimed strikes fell between a submission and its publication")
     statuses = Counter(call.status for call in record.calls)
     print(f"{len(record.calls)} calls, by status (0 for no answer): {dict(sorted(statuses.items()))}")
 
 
-def report(folder: Path, study: Path, federation: Path) -> bool:
-    record = Record(folder)
-    equations = Equations(record, study, federation)
+def report(record: Record, networks: Sequence[tuple[Path, Path]]) -> bool:
+    equations = Equations(record, networks)
     found = violations(record, equations)
     _print_coverage(record)
     print(f"{len(equations.snapshots)} solutions were tested against the AC equations of their named inputs")

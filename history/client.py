@@ -18,6 +18,7 @@ from history.record import Call, Recorder, now_s
 PATHS = {
     "model": ("POST", "/v1/models"),
     "submit": ("PUT", "/v1/snapshots/{}"),
+    "flawed submit": ("PUT", "/v1/snapshots/{}"),
     "state": ("GET", "/v1/snapshots/{}"),
     "latest": ("GET", "/v1/solutions/latest"),
     "solution": ("GET", "/v1/solutions/{}"),
@@ -37,18 +38,26 @@ class Node:
         self.center, self.replica = center, replica
         self.name = f"{center}/{replica}"
         self.final = False
-        self._url = urlsplit(url)
-        keys = federation / "centers" / center / "keys"
-        self._headers = {"Authorization": f"Bearer {(keys / 'admin.token').read_text().strip()}"}
-        self._trust = ssl.create_default_context(cafile=keys / "authority.pem")
+        self.url, self._url = url, urlsplit(url)
+        self._keys = federation / "centers" / center / "keys"
+        self._token = self.saved_token("admin")
+        self._trust = ssl.create_default_context(cafile=self._keys / "authority.pem")
         self._idle: list[HTTPConnection] = []
+
+    def saved_token(self, role: str) -> str:
+        return (self._keys / f"{role}.token").read_text().strip()
+
+    def _headers(self, token: str = "") -> dict[str, str]:
+        return {"Authorization": f"Bearer {token or self._token}"}
 
     def _connect(self, timeout_s: float) -> HTTPConnection:
         if self._url.scheme == "http":
             return HTTPConnection(self._url.netloc, timeout=timeout_s)
         return HTTPSConnection(self._url.netloc, timeout=timeout_s, context=self._trust)
 
-    def _exchange(self, method: str, path: str, body: bytes | None, timeout_s: float) -> tuple[int, bytes]:
+    def _exchange(
+        self, method: str, path: str, body: bytes | None, timeout_s: float, token: str = ""
+    ) -> tuple[int, bytes]:
         try:
             connection = self._idle.pop()
         except IndexError:
@@ -57,7 +66,7 @@ class Node:
             connection.timeout = timeout_s
             if connection.sock:
                 connection.sock.settimeout(timeout_s)
-            connection.request(method, path, body, self._headers)
+            connection.request(method, path, body, self._headers(token))
             response = connection.getresponse()
             content = response.read()
         except (OSError, HTTPException) as error:
@@ -65,6 +74,8 @@ class Node:
             self._idle = []  # They lead to the same process, and would each cost a call.
             return 0, repr(error).encode()
         self._idle.append(connection)
+        if response.status == 401 and not token:  # A replica takes renewed tokens from its next start.
+            self._token = self.saved_token("admin")
         return response.status, content
 
     def is_healthy(self) -> bool:
@@ -79,12 +90,13 @@ class Node:
         query: dict[str, Any],
         body: bytes | None = None,
         recipe: dict[str, Any] | None = None,
+        token: str = "",
     ) -> Call:
         """`recipe` is recorded in place of `body`."""
         method, path = PATHS[what]
         target = path.format(snapshot) + (f"?{urlencode(query)}" if query else "")
         call = Call(self.center, self.replica, what, snapshot, query | (recipe or {}), now_s(), final=self.final)
-        call.status, content = self._exchange(method, target, body, timeout_s)
+        call.status, content = self._exchange(method, target, body, timeout_s, token)
         call.end_s = now_s()
         if call.ok and what in LONG_ANSWERS:
             call.answer, rest = _set_apart(content)
@@ -99,7 +111,7 @@ class Node:
         """One stream, until it breaks. Gives None for a comment line, so that the caller can stop."""
         with suppress(OSError, HTTPException), closing(self._connect(EVENT_SILENCE_S)) as connection:
             start_s, position = now_s(), 0
-            connection.request("GET", "/v1/events", headers=self._headers | {"Last-Event-ID": str(after)})
+            connection.request("GET", "/v1/events", headers=self._headers() | {"Last-Event-ID": str(after)})
             response = connection.getresponse()
             while response.status == 200 and (line := response.readline()).endswith(b"\n"):
                 if line.startswith(b"id:"):

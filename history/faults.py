@@ -8,21 +8,24 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
 from history.client import Node
-from history.machines import Machine, cut
+from history.impostor import Impostor
+from history.machines import Machine, cut, lose_packets
 from history.record import Fault, Recorder, clock, now_s
+from history.workload import Workload
 
 RECOVERY_S = 90
 """Past the default grace, for which a start may wait."""
 STREAM_TIMEOUT_S = 20
 DECISION_S = 4
 """How long after its deadline a refusal may take."""
+AIMED_STRIKES = 8
 
 
 class Episode:
     """Its public methods are the faults. Whatever one leaves in force is undone after it."""
 
-    def __init__(self, machines: list[Machine], deadline_s: float, draw: random.Random, name: str) -> None:
-        self._all, self._deadline_s, self._draw = machines, deadline_s, draw
+    def __init__(self, machines: list[Machine], workload: Workload, draw: random.Random, name: str) -> None:
+        self._all, self._workload, self._deadline_s, self._draw = machines, workload, workload.deadline_s, draw
         self._centers: dict[str, list[Machine]] = {}
         for machine in machines:
             self._centers.setdefault(machine.node.center, []).append(machine)
@@ -41,6 +44,7 @@ class Episode:
 
     def _recover(self) -> None:
         cut([])
+        lose_packets(0)
         for machine in self._all:
             machine.make_room()
             machine.resume()
@@ -83,9 +87,11 @@ class Episode:
     def _excuse_all(self) -> None:
         self._fault.may_miss = list(self._centers)
 
-    def _hold(self) -> None:
+    def _hold(self, alone: Sequence[Machine] = ()) -> None:
         """Mostly brief, and now and then past the deadline, where a stall becomes a refusal."""
+        start_s = now_s()
         time.sleep(self._draw.uniform(0.1, 2.5) if self._draw.random() < 0.7 else 1.3 * self._deadline_s)
+        self._fault.alone, self._fault.alone_s = [each.node.name for each in alone], (start_s, now_s())
 
     def _hold_absent(self) -> None:
         """Long enough for the snapshot under way, and then one whole snapshot, to be refused."""
@@ -101,6 +107,35 @@ class Episode:
         self._strike(self._minority(), Machine.pause)
         self._hold()
 
+    def _pause_mid_solve(self, turn: int) -> list[Machine]:
+        """Turn by turn, later in a snapshot's life. A minority has the combiner a third of the time or more."""
+        victims = self._minority()
+        latency_s = self._workload.await_submissions()
+        time.sleep(latency_s * (turn + self._draw.random()) / AIMED_STRIKES)
+        self._strike(victims, Machine.pause)
+        self._fault.aimed_s.append(now_s())
+        return victims
+
+    def kill_mid_solve(self) -> None:
+        for turn in range(AIMED_STRIKES):
+            victims = self._strike(self._pause_mid_solve(turn), Machine.kill, Machine.start)
+            self._await_health(victims)
+
+    def pause_mid_solve(self) -> None:
+        """They wake beside those that took over, or in the next snapshot, with their old messages still to send."""
+        for turn in range(AIMED_STRIKES):
+            victims = self._pause_mid_solve(turn)
+            if self._draw.random() < 0.5:
+                time.sleep(self._draw.uniform(0.05, 0.4))
+            else:
+                time.sleep(self._workload.await_submissions() * self._draw.random())
+            self._strike(victims, Machine.resume)
+
+    def restart_in_turn(self) -> None:
+        """As for an upgrade, in every center at once."""
+        for machines in zip(*self._centers.values(), strict=True):
+            self._await_health(self._strike(machines, Machine.stop, Machine.start))
+
     def crash_loop(self) -> None:
         victims = self._minority()
         for _ in range(8):
@@ -108,25 +143,44 @@ class Episode:
             time.sleep(self._draw.uniform(0.01, 0.5))
 
     def cut_minority(self) -> None:
-        self._cut(self._minority(), self._all)
-        self._hold()
+        self._cut(victims := self._minority(), self._all)
+        self._hold(alone=victims)
 
     def cut_minority_one_way(self) -> None:
         victims = self._minority()
         senders, receivers = self._draw.sample([victims, self._others(victims)], 2)
         self._cut(senders, receivers, both_ways=False)
-        self._hold()
+        self._hold(alone=victims)
 
     def cut_inside_centers(self) -> None:
         """A minority of each center loses its siblings, and still reaches the other centers."""
-        for victim in self._minority():
+        for victim in (victims := self._minority()):
             self._cut([victim], self._centers[victim.node.center])
-        self._hold()
+        self._hold(alone=victims)
 
     def cut_minority_from_other_centers(self) -> None:
         for victim in self._minority():
             self._cut([victim], self._others(self._centers[victim.node.center]))
         self._hold()
+
+    def cut_minority_from_one_center(self) -> None:
+        """Each still reaches a quorum, so it cannot tell that the fault is its own."""
+        for victim in self._minority():
+            others = [group for center, group in self._centers.items() if center != victim.node.center]
+            self._cut([victim], self._draw.choice(others))
+        self._hold()
+
+    def lossy_network(self) -> None:
+        self._strike(self._all)
+        lose_packets(1)
+        time.sleep(self._deadline_s)
+
+    def impostor(self) -> None:
+        """It takes a replica's place, certified by a stranger, and then by another center."""
+        center, other = self._draw.sample(list(self._centers), 2)
+        (victim,) = self._strike([self._draw.choice(self._centers[center])], Machine.kill)
+        for signer in (None, other):
+            self._fault.intrusions += Impostor(victim, signer).intrude(seconds=2)
 
     def empty_disks(self) -> None:
         self._then_lose_others(self._strike(self._minority(), Machine.kill, Machine.empty_disk))
@@ -137,6 +191,11 @@ class Episode:
         self._await_health(victims)
         time.sleep(1)
         self._then_lose_others(self._strike(victims, Machine.kill, Machine.restore_backup))
+
+    def restored_backups(self) -> None:
+        victims = self._strike(self._minority(), Machine.run_backup)
+        time.sleep(1)
+        self._then_lose_others(self._strike(victims, Machine.kill, Machine.run_restore))
 
     def damaged_disks(self) -> None:
         victims = self._strike(self._minority(), Machine.kill)
@@ -157,12 +216,13 @@ class Episode:
 
     def fill_minority(self) -> None:
         self._strike([each for each in self._minority() if each.can_fill], Machine.fill_disk)
+        self._fault.full_disks = self._fault.struck
         time.sleep(1)
         self._hold()
 
     def fill_center(self) -> None:
         victims = self._strike([each for each in self._all if each.can_fill], Machine.fill_disk)
-        self._fault.may_miss = [victims[0].node.center]
+        self._fault.may_miss, self._fault.full_disks = [victims[0].node.center], self._fault.struck
         time.sleep(1)
         self._hold()
 
@@ -187,8 +247,23 @@ class Episode:
         self._strike(self._lose_center(), Machine.kill)
         self._hold_absent()
 
+    def kill_majority(self) -> None:
+        center = self._lose_center()
+        self._strike(self._draw.sample(center, len(center) // 2 + 1), Machine.kill)
+        self._hold_absent()
+        self._fault.alone = [each.node.name for each in center if each.node.name not in self._fault.struck]
+        self._fault.alone_s = self._fault.absent_s
+
+    def cut_two_centers_apart(self) -> None:
+        """Both still reach all the others."""
+        self._fault.may_miss = self._fault.still_serving = self._draw.sample(list(self._centers), 2)
+        one, other = (self._centers[center] for center in self._fault.may_miss)
+        self._cut(one, other, both_ways=self._draw.random() < 0.5)
+        self._hold()
+
     def cut_center(self) -> None:
         center = self._lose_center()
+        self._fault.still_serving = self._fault.may_miss
         self._cut(center, self._others(center), both_ways=self._draw.random() < 0.5)
         self._hold_absent()
 
@@ -208,6 +283,7 @@ class Episode:
 
     def split_federation(self) -> None:
         self._excuse_all()
+        self._fault.still_serving = list(self._centers)
         side = self._draw.sample(list(self._centers), len(self._centers) // 2)
         machines = [machine for center in side for machine in self._centers[center]]
         self._cut(machines, self._others(machines), both_ways=self._draw.random() < 0.5)
@@ -249,14 +325,12 @@ def _await_publication(node: Node, recorder: Recorder, deadline_s: float) -> Non
         time.sleep(0.05)
 
 
-def strike(
-    machines: list[Machine], recorder: Recorder, names: list[str], seed: int, deadline_s: float, seconds: float | None
-) -> None:
-    draw = random.Random(f"faults {seed}")
+def strike(machines: list[Machine], workload: Workload, names: list[str], seed: int, seconds: float | None) -> None:
+    draw, recorder, deadline_s = random.Random(f"faults {seed}"), workload.recorder, workload.deadline_s
     for name in _shuffled(names, draw, seconds):
         _await_publication(machines[0].node, recorder, deadline_s)
         time.sleep(draw.uniform(0.05, 0.2) * deadline_s)
-        fault = Episode(machines, deadline_s, random.Random(draw.random()), name)()
+        fault = Episode(machines, workload, random.Random(draw.random()), name)()
         recorder.add(fault)
         print(clock(fault.start_s), name, f"{fault.end_s - fault.start_s:.1f} s", *fault.complaints, flush=True)
         if any("not healthy" in complaint for complaint in fault.complaints):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import csv
 import hashlib
 import json
 import random
@@ -10,6 +11,7 @@ from pathlib import Path
 
 DRIFTING_FIELDS = ("pd", "qd", "pg")
 DRIFT = 0.02
+OVERLOAD = 1000
 
 
 def fingerprint(content: bytes) -> str:
@@ -22,15 +24,20 @@ class Inputs:
         self._seed = f"{seed} {center}"
         paths = sorted((self._folder / "snapshots").glob("*.csv"), key=lambda path: int(path.stem))
         self._forms = [_form(path) for path in paths]
+        self._header, *self._outage_rows = (self._folder / "contingencies.csv").read_text().splitlines(keepends=True)
+        self.outages = list(dict.fromkeys(map(_outage_name, self._outage_rows)))
 
-    def snapshot(self, snapshot: int, draft: int) -> bytes:
+    def snapshot(self, snapshot: int, draft: int, overloaded: bool = False) -> bytes:
         """Takes the center's files in turn, with their switching. No two IDs or drafts have the same readings."""
         form, values = self._forms[snapshot % len(self._forms)]
         draw = random.Random(f"{self._seed} {snapshot} {draft}").random
-        return (form % tuple(value * (1 + DRIFT * (2 * draw() - 1)) for value in values)).encode()
+        text = form % tuple(value * (1 + DRIFT * (2 * draw() - 1)) for value in values)
+        if overloaded:
+            text = re.sub(r"(?m)(?<=,pd,).*", lambda load: f"{abs(float(load[0])) * OVERLOAD:.4f}", text)
+        return text.encode()
 
-    def model(self, impedance_scale: float) -> bytes:
-        """The body of `POST /v1/models`, with R and X of every branch but the ties multiplied."""
+    def model(self, impedance_scale: float, left_out: str | None) -> bytes:
+        """The body of `POST /v1/models`, with R and X of every branch but the ties multiplied, less one outage."""
 
         def scaled(row: re.Match[str]) -> str:
             return f"{row[1]}{float(row[2]) * impedance_scale!r} {float(row[3]) * impedance_scale!r}"
@@ -38,8 +45,12 @@ class Inputs:
         before, table, after = re.split(r"(?s)(?<=mpc\.branch = \[)(.*?)(?=\])", (self._folder / "model.m").read_text())
         if impedance_scale != 1:
             table = re.sub(r"(?m)^(\s*\S+\s+\S+\s+)(\S+)\s+(\S+)", scaled, table)
-        outages = (self._folder / "contingencies.csv").read_text()
+        outages = self._header + "".join(row for row in self._outage_rows if _outage_name(row) != left_out)
         return json.dumps({"case": before + table + after, "contingencies": outages}).encode()
+
+
+def _outage_name(row: str) -> str:
+    return next(csv.reader([row]))[0]
 
 
 def _form(path: Path) -> tuple[str, list[float]]:

@@ -5,9 +5,12 @@ from __future__ import annotations
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+from history.evidence import grouped, shows_published
 from history.faults import DECISION_S
-from history.record import Call, Record, Violation
-from history.safety import grouped, shows_published
+from history.record import Call, Fault, Record, Violation
+
+DOOMS = {"measured apart": ("measurements_apart",), "overloaded": ("shortfall", "diverged")}
+"""Steps of the workload that must be refused, with the reasons that fit."""
 
 
 @dataclass
@@ -21,6 +24,13 @@ class Life:
     def start_s(self) -> float:
         return min(call.start_s for call in self.submits)
 
+    @property
+    def doom(self) -> tuple[str, ...]:
+        return next((DOOMS[call.sent["step"]] for call in self.submits if call.sent["step"] in DOOMS), ())
+
+    def withheld(self, record: Record) -> set[str]:
+        return set(record.members(self.submits[0])) - {call.center for call in self.submits}
+
     def unsubmitted(self, record: Record) -> set[str]:
         """Centers that kept their submission back, or whose rival submissions met a fault and may have tied."""
         by_center = grouped(self.submits, lambda call: call.center)
@@ -31,7 +41,7 @@ class Life:
             for center, calls in rivalries.items()
             if record.faults_during(self.start_s, end_s) and not any(c.ok and c.end_s < end_s - 1 for c in calls)
         }
-        return tied | (record.run.replicas.keys() - by_center.keys())
+        return tied | self.withheld(record)
 
 
 def lives(record: Record) -> dict[int, Life]:
@@ -42,13 +52,19 @@ def lives(record: Record) -> dict[int, Life]:
 
 def check_outcomes(record: Record) -> Iterator[Violation]:
     every = lives(record)
+    starts_s = {key: life.start_s for key, life in every.items() if not life.withheld(record)}
+    for snapshot, event in grouped(record.answered("event"), lambda call: call.snapshot).items():
+        if snapshot not in every:
+            yield Violation("named inputs", event[0].end_s, f"{event[0]} was never submitted")
     for snapshot, life in every.items():
         if life.outcome is None:
-            if confirmed := next((call for call in life.submits if call.ok), None):
-                yield Violation("decided", confirmed.end_s, f"{confirmed} never got an outcome")
+            if taken := next((call for call in life.submits if call.ok or call.status in (409, 410)), None):
+                yield Violation("decided", taken.end_s, f"{taken} never got an outcome")
         elif not shows_published(life.outcome):
-            overtaken = any(key > snapshot and other.start_s < life.outcome.end_s for key, other in every.items())
+            overtaken = any(key > snapshot and start_s < life.outcome.end_s for key, start_s in starts_s.items())
             yield from _check_refusal(record, life, life.outcome, overtaken)
+        elif life.doom:
+            yield Violation("bad input", life.outcome.end_s, f"{life.outcome} should be {life.doom}")
         yield from _check_absence(record, snapshot, life)
 
 
@@ -57,6 +73,8 @@ def _check_refusal(record: Record, life: Life, outcome: Call, overtaken: bool) -
     faults = record.faults_during(life.start_s, outcome.end_s)
     may_miss = life.unsubmitted(record).union(*(fault.may_miss for fault in faults))
     took_s = outcome.end_s - life.start_s
+    if reason in life.doom or (reason == "tie_disagreement" and any(fault.orphans_ties for fault in faults)):
+        return
     if reason == "superseded":
         # Behind a stalled snapshot it would be the only sign of the stall.
         if not overtaken or (took_s > record.run.deadline_s and not may_miss):
@@ -71,7 +89,7 @@ def _check_absence(record: Record, snapshot: int, life: Life) -> Iterator[Violat
     """A center that was away for a snapshot's whole life is named, and in time."""
     due_s = life.start_s + record.run.deadline_s + DECISION_S
     faults = record.faults_during(life.start_s, due_s)
-    absent = record.run.replicas.keys() - {call.center for call in life.submits}
+    absent = life.withheld(record)
     for fault in faults:
         if fault.absent_s and fault.absent_s[0] < life.start_s and due_s < fault.absent_s[1]:
             absent |= set(fault.may_miss)
@@ -83,12 +101,20 @@ def _check_absence(record: Record, snapshot: int, life: Life) -> Iterator[Violat
 
 
 def check_readable(record: Record) -> Iterator[Violation]:
-    """A replica whose center no fault touches gives `latest`, whatever happens to the other centers."""
+    """A replica with a majority of its center gives `latest` and what it has shown, whatever happens elsewhere."""
+    shown: dict[tuple[str, int], float] = {}
     for call in record.calls:
-        if call.what == "latest" and call.status == 503:
+        if shows_published(call):
+            shown.setdefault((call.node, call.snapshot), call.end_s)
+        if call.status == 503 and call.what in ("latest", "solution"):
+            is_due = call.what == "latest" or shown.get((call.node, call.snapshot), call.end_s) < call.start_s
             faults = record.faults_during(call.start_s, call.end_s)
-            if not any(call.center in {*each.may_miss, *(n.split("/")[0] for n in each.struck)} for each in faults):
+            if is_due and not any(_may_silence(fault, call) for fault in faults):
                 yield Violation("stays readable", call.end_s, str(call))
+
+
+def _may_silence(fault: Fault, call: Call) -> bool:
+    return call.center not in fault.still_serving and (call.center in fault.may_miss or call.node in fault.struck)
 
 
 def check_recovery(record: Record) -> Iterator[Violation]:
@@ -99,20 +125,19 @@ def check_recovery(record: Record) -> Iterator[Violation]:
 
 def check_read_back(record: Record) -> Iterator[Violation]:
     """In the end every replica tells of the last snapshot as published, and serves whatever it is asked for."""
-    end_s, last = record.calls[-1].end_s, max(lives(record), default=0)
+    end_s, last = record.calls[-1].end_s, record.ending.snapshot
     final = [call for call in record.calls if call.final]
     for calls in grouped(final, lambda call: (call.node, call.what, call.snapshot, str(call.sent))).values():
         call = calls[-1]
         retried = call.what == "latest" and any(
             each.node == call.node and each.what == "latest" and each.ok for each in final
         )
-        if not (call.ok or retried or (call.status == 410 and "contingency" in call.sent)):
+        if not (call.ok or retried):
             yield Violation("reads back", call.end_s, str(call))
     told = {(call.node, call.what) for call in final if call.snapshot == last and shows_published(call)}
-    for center, count in record.run.replicas.items():
-        for node in (f"{center}/{replica}" for replica in range(count)):
-            if not {(node, "event"), (node, "latest")} <= told:
-                yield Violation("reads back", end_s, f"{node} did not tell of the last snapshot, {last}, as published")
+    for node in record.ending.nodes:
+        if not {(node, "event"), (node, "latest")} <= told:
+            yield Violation("reads back", end_s, f"{node} did not tell of the last snapshot, {last}, as published")
 
 
 CHECKS = (check_outcomes, check_readable, check_recovery, check_read_back)

@@ -21,10 +21,12 @@ from history.client import Node
 ISOLATE = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 SUBNET = "10.113"
 ROOMY = "size=64g"
+STOP_S = 10
 ROUTER_RULES = """
 table ip faults {
   set cut { type ipv4_addr . ipv4_addr; }
   chain forward { type filter hook forward priority 0; ip saddr . ip daddr @cut drop; }
+  chain loss { type filter hook forward priority 1; }
 }
 """
 
@@ -59,6 +61,12 @@ def cut(links: Iterable[tuple[Machine, Machine]]) -> None:
     _run("nft", "-f", "-", text=rules)
 
 
+def lose_packets(percent: int) -> None:
+    """Of those between any two machines."""
+    rule = f"add rule ip faults loss numgen random mod 100 < {percent} drop\n"
+    _run("nft", "-f", "-", text="flush chain ip faults loss\n" + rule * bool(percent))
+
+
 @cache
 def _clock_libraries() -> str:
     """What to preload into a replica, so that its wall clock is wrong and nothing else."""
@@ -70,9 +78,9 @@ def _clock_libraries() -> str:
 class Machine:
     def __init__(self, program: Path, federation: Path, node: Node, can_fill: bool) -> None:
         """A disk that can fill is held in memory."""
-        self.node, self.can_fill = node, can_fill
+        self.program, self.federation, self.node, self.can_fill = program, federation, node, can_fill
         folder = federation / "centers" / node.center
-        settings = folder / f"replica-{node.replica}.toml"
+        settings = self._settings = folder / f"replica-{node.replica}.toml"
         self.index = int(re.findall(rf"{SUBNET}\.(\d+)\.2", settings.read_text())[0])
         self._disk = folder / f"disk-{node.replica}"
         self._data, self._backup = self._disk / "data", self._disk / "backup"
@@ -83,9 +91,12 @@ class Machine:
         own = f'data_dir = "{self._data}"\nthreads = {max(2, len(os.sched_getaffinity(0)) // 6)}'
         settings.write_text(re.sub(r"(?m)^data_dir = .*", own, settings.read_text()))
         self._log = folder / f"replica-{node.replica}.log"
-        self._command = ["nsenter", f"--net=/run/netns/m{self.index}", str(program), "node", "--config", str(settings)]
         self._process: subprocess.Popen[bytes] | None = None
         self._complaints: list[str] = []
+
+    def command(self, settings: Path) -> list[str]:
+        """Runs a replica on this machine."""
+        return ["nsenter", f"--net=/run/netns/m{self.index}", str(self.program), "node", "--config", str(settings)]
 
     def start(self, clock_offset_s: int = 0) -> None:
         """Does nothing to a replica that runs."""
@@ -97,7 +108,7 @@ class Machine:
             environment |= {"LD_PRELOAD": _clock_libraries(), "FAKETIME": f"{clock_offset_s:+}"}
             environment |= {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
         with self._log.open("ab") as log:
-            self._process = subprocess.Popen(self._command, stdout=log, stderr=log, env=environment)
+            self._process = subprocess.Popen(self.command(self._settings), stdout=log, stderr=log, env=environment)
 
     def _notice_exit(self) -> None:
         if self._process and (code := self._process.poll()) is not None:
@@ -116,6 +127,17 @@ class Machine:
             self._process.kill()
             self._process.wait()
             self._process = None
+
+    def stop(self) -> None:
+        self._notice_exit()
+        if process := self._process:
+            process.terminate()
+            try:
+                process.wait(STOP_S)
+                self._process = None
+            except subprocess.TimeoutExpired:
+                self._complaints.append(f"{self.node.name} still ran {STOP_S} s after SIGTERM")
+                self.kill()
 
     def pause(self) -> None:
         if self._process:
@@ -138,6 +160,21 @@ class Machine:
     def restore_backup(self) -> None:
         self.empty_disk()
         _copy(self._backup, self._data)
+
+    def run_backup(self) -> None:
+        """As an operator does, while the replica runs."""
+        self._operate("backup")
+
+    def run_restore(self) -> None:
+        if (saved := self._disk / "saved").exists():
+            self.empty_disk()
+            self._operate("restore")
+            shutil.rmtree(saved)
+
+    def _operate(self, verb: str) -> None:
+        words: list[str | Path] = [self.program, verb, "--config", self._settings, self._disk / "saved"]
+        if (result := subprocess.run(words, capture_output=True, text=True, check=False)).returncode:
+            self._complaints.append(f"{verb} of {self.node.name} failed: {result.stderr}")
 
     def damage(self, pattern: str, draw: random.Random) -> None:
         """Overwrites bytes in, cuts short or removes each matching file, but for a third of the blobs."""

@@ -8,12 +8,13 @@ import json
 import threading
 import time
 import zlib
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-FORMAT = 1
+FORMAT = 2
 _EPOCH_S = time.time() - time.monotonic()
 
 
@@ -27,8 +28,21 @@ class Run:
     format: int
     seed: int
     deadline_s: float
-    replicas: dict[str, int]
-    """By center."""
+
+
+@dataclass
+class Layout:
+    """The members and their ties. Models and submissions name one by its place in the record."""
+
+    centers: list[str]
+
+
+@dataclass
+class Ending:
+    nodes: list[str]
+    """The replicas that must read everything back."""
+    snapshot: int
+    """The last, which met no fault."""
 
 
 @dataclass
@@ -75,7 +89,20 @@ class Fault:
     """The centers that a refusal may name. With none, the fault excuses no refusal."""
     absent_s: tuple[float, float] | None = None
     """A time throughout which all of `may_miss` were certainly out of reach, and the others were not."""
+    alone: list[str] = field(default_factory=list)
+    alone_s: tuple[float, float] | None = None
+    """A time throughout which none of `alone` could reach a majority of its center."""
+    still_serving: list[str] = field(default_factory=list)
+    """Centers whose replicas all ran and reached each other, however they were struck."""
     wrong_clocks: list[str] = field(default_factory=list)
+    full_disks: list[str] = field(default_factory=list)
+    new_tokens: list[str] = field(default_factory=list)
+    orphans_ties: bool = False
+    """A center leaves, and for a while the clients still name models with ties to it."""
+    aimed_s: list[float] = field(default_factory=list)
+    """When it struck, if it aimed at a snapshot under way."""
+    intrusions: list[str] = field(default_factory=list)
+    """What an impostor got."""
     complaints: list[str] = field(default_factory=list)
     """Replicas that ended by themselves, or did not become healthy."""
 
@@ -103,7 +130,7 @@ class Recorder:
         self._lock = threading.RLock()
         self.add(run)
 
-    def add(self, entry: Run | Call | Fault | Body) -> None:
+    def add(self, entry: Run | Layout | Call | Fault | Body | Ending) -> None:
         line = json.dumps([type(entry).__name__, vars(entry)])
         with self._lock:
             if not self._entries.closed:
@@ -129,13 +156,15 @@ class Recorder:
 class Record:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        entries: dict[str, list[Any]] = {"Run": [], "Call": [], "Fault": [], "Body": []}
+        entries: dict[str, list[Any]] = defaultdict(list)
         with gzip.open(folder / "entries.jsonl.gz", "rt") as lines:
             for kind, members in map(json.loads, lines):
                 entries[kind].append(members)
         if entries["Run"][0]["format"] != FORMAT:
             raise ValueError(f"{folder}: the record has format {entries['Run'][0]['format']}, not {FORMAT}")
         self.run = Run(**entries["Run"][0])
+        self.layouts = [Layout(**members) for members in entries["Layout"]]
+        self.ending = Ending(**entries["Ending"][0])
         self.calls = sorted((Call(**members) for members in entries["Call"]), key=lambda call: call.end_s)
         self.faults = [Fault(**members) for members in entries["Fault"]]
         self._bodies = {members["digest"]: Body(**members) for members in entries["Body"]}
@@ -148,6 +177,9 @@ class Record:
     def answered(self, *whats: str) -> Iterator[Call]:
         """In the order of their answers."""
         return (call for call in self.calls if call.what in whats and call.ok)
+
+    def members(self, submission: Call) -> list[str]:
+        return self.layouts[int(submission.sent["layout"])].centers
 
     def faults_during(self, start_s: float, end_s: float) -> list[Fault]:
         return [fault for fault in self.faults if fault.start_s <= end_s and start_s <= fault.end_s]

@@ -5,115 +5,71 @@ from __future__ import annotations
 import bisect
 import itertools
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable, Iterator
-from datetime import datetime
-from typing import Any, TypeVar
+from collections.abc import Iterator
 
+from history.evidence import (
+    SOLUTION_READS,
+    grouped,
+    is_sure_latest,
+    named_members,
+    shows_published,
+    submissions,
+    unix_s,
+)
 from history.record import Call, Record, Violation
 
-PROMISED_MISMATCH_PU = 1e-3
 CLOCK_TOLERANCE_S = 0.5
-SOLUTION_READS = ("latest", "solution", "contingencies", "area")
-Key = TypeVar("Key", bound=Hashable)
-
-
-def grouped(calls: Iterable[Call], key: Callable[[Call], Key]) -> dict[Key, list[Call]]:
-    groups = defaultdict(list)
-    for call in calls:
-        groups[key(call)].append(call)
-    return dict(groups)
-
-
-def distinct(calls: Iterable[Call]) -> list[Call]:
-    """Of reads that ask the same of each snapshot, one for each answer."""
-    return [group[0] for group in grouped(calls, lambda call: (call.snapshot, call.body)).values()]
-
-
-def shows_published(call: Call) -> bool:
-    return call.ok and (call.what in SOLUTION_READS or call.answer.get("state") == "published")
-
-
-def is_sure_latest(call: Call) -> bool:
-    return call.what == "latest" and call.ok and not call.answer.get("possibly_stale")
-
-
-def submissions(record: Record) -> dict[tuple[str, int], list[Call]]:
-    return grouped((call for call in record.calls if call.what == "submit"), lambda call: (call.center, call.snapshot))
-
-
-def unix_s(text: str) -> float:
-    return datetime.fromisoformat(text).timestamp()
-
-
-def named_drafts(calls: list[Call], area: Any, read: Call) -> list[Call]:
-    """One of the submissions in `calls` for each content that a solution's entry for this area can stand for."""
-    confirmed = {call.sent["draft"] for call in calls if call.ok}
-    refused = {call.sent["draft"] for call in calls if call.status == 409}
-    named = {
-        call.sent["draft"]: call
-        for call in calls
-        if call.start_s < read.end_s
-        and call.sent["model_version"] == area["model_version"]
-        and unix_s(call.sent["measured_at"]) == unix_s(area["measured_at"])
-        and ("partial" in call.sent) == area["partial"]
-    }
-    return [call for draft, call in named.items() if (draft in confirmed if confirmed else draft not in refused)]
+REFUSAL_OF_FLAW = {"read token": 403, "a neighbour's token": 401}
+"""Any other gets 400."""
 
 
 def check_submissions(record: Record) -> Iterator[Violation]:
+    published = {call.snapshot for call in record.answered("event") if shows_published(call)}
     for calls in submissions(record).values():
         confirmed = {call.sent["draft"]: call for call in calls if call.ok}
         if len(confirmed) > 1:
             yield Violation("one submission", calls[-1].end_s, " and ".join(map(str, confirmed.values())))
-        for call in (call for call in calls if call.status == 409):
+        for call in (call for call in calls if call.status in (409, 410)):
             draft = call.sent["draft"]
-            if draft in confirmed:
+            if call.status == 410 and (confirmed or call.snapshot in published):
+                yield Violation("one submission", call.end_s, f"{call} says that it was tied, but one was taken")
+            elif draft in confirmed:
                 yield Violation("one submission", call.end_s, f"the same content got {call} and {confirmed[draft]}")
             elif not any(rival.sent["draft"] != draft and rival.start_s < call.end_s for rival in calls):
                 yield Violation("one submission", call.end_s, f"{call} had no rival")
     for calls in grouped(record.answered("model"), lambda call: call.center).values():
-        pairs = {(call.sent["impedance_scale"], call.answer["model_version"]) for call in calls}
+        pairs = {(call.sent["fingerprint"], call.answer["model_version"]) for call in calls}
         if not len(pairs) == len(dict(pairs)) == len({version for _, version in pairs}):
             yield Violation("named inputs", calls[-1].end_s, f"models and versions do not pair up: {sorted(pairs)}")
 
 
-def check_solutions(record: Record) -> Iterator[Violation]:
+def check_flawed_submissions(record: Record) -> Iterator[Violation]:
+    """One that was stored in spite of its answer would get the sound one after it refused as a conflict."""
+    for call in (call for call in record.calls if call.what == "flawed submit"):
+        is_refused = call.status in (0, 503, REFUSAL_OF_FLAW.get(call.sent["flaw"], 400))
+        if not (is_refused or (call.status == 401 and _has_new_token(record, call))):
+            yield Violation("bad input", call.end_s, f"{call.sent['flaw']}: {call}")
+
+
+def check_majorities(record: Record) -> Iterator[Violation]:
+    """A replica on its own is sure of no `latest`, and confirms nothing that no sibling was sent."""
     submitted = submissions(record)
-    for snapshot, reads in grouped(distinct(record.answered("latest", "solution")), lambda call: call.snapshot).items():
-        read, solution = reads[0], record.body(reads[0].body)["solution"]
-        for other in reads[1:]:
-            if record.body(other.body)["solution"] != solution:
-                yield Violation("identical", other.end_s, f"{read} and {other}")
-        centers = sorted(area["center"] for area in solution["areas"])
-        if solution["snapshot"] != snapshot or centers != sorted(record.run.replicas):
-            yield Violation("named inputs", read.end_s, f"{read} names snapshot {solution['snapshot']} of {centers}")
-        for area in solution["areas"]:
-            if not named_drafts(submitted.get((area["center"], snapshot), []), area, read):
-                yield Violation("named inputs", read.end_s, f"{read} names {area}, which is not what was submitted")
-        yield from _check_mismatches(
-            read, [solution["max_tie_mismatch_pu"], *(t["mismatch_pu"] for t in solution["ties"])]
-        )
+    for fault in record.faults:
+        start_s, end_s = fault.alone_s or (0, 0)
+        for call in record.answered("latest", "submit") if fault.alone else []:
+            if call.node in fault.alone and start_s < call.start_s and call.end_s < end_s:
+                helped = call.what == "submit" and any(
+                    other.start_s < (start_s if other.node in fault.alone else call.end_s)
+                    for other in submitted[call.center, call.snapshot]
+                )
+                if not (helped or call.answer.get("possibly_stale")):
+                    yield Violation("needs a majority", call.end_s, str(call))
 
 
-def check_contingencies(record: Record) -> Iterator[Violation]:
-    first_keys = None
-    for reads in grouped(distinct(record.answered("contingencies")), lambda call: call.snapshot).values():
-        read, outages = reads[0], record.body(reads[0].body)["contingencies"]
-        for other in reads[1:]:
-            if record.body(other.body)["contingencies"] != outages:
-                yield Violation("identical", other.end_s, f"{read} and {other}")
-        keys = sorted(outage["key"] for outage in outages)
-        first_keys = first_keys or keys
-        if keys != first_keys:
-            yield Violation("identical", read.end_s, f"{read} has other keys than the first solution")
-        yield from _check_mismatches(
-            read, [each["max_tie_mismatch_pu"] for each in outages if each["status"] == "solved"]
-        )
-
-
-def _check_mismatches(read: Call, mismatches_pu: list[float | None]) -> Iterator[Violation]:
-    if wrong := [each for each in mismatches_pu if each is None or not each < PROMISED_MISMATCH_PU]:
-        yield Violation("mismatch", read.end_s, f"{read} has tie mismatches of {wrong[:3]} pu")
+def check_impostors(record: Record) -> Iterator[Violation]:
+    for fault in record.faults:
+        for intrusion in fault.intrusions:
+            yield Violation("members only", fault.end_s, intrusion)
 
 
 def check_one_outcome(record: Record) -> Iterator[Violation]:
@@ -125,14 +81,16 @@ def check_one_outcome(record: Record) -> Iterator[Violation]:
 
 
 def check_never_forgotten(record: Record) -> Iterator[Violation]:
-    """A replica answers for all that it has shown, and for what its center has given as `latest`."""
+    """A replica answers for all that it has shown, for its center's `latest`, and for what a sound sibling showed."""
     shown: dict[tuple[str, int], Call] = {}
     for call in filter(shows_published, record.calls):
-        for scope in [call.node] + [call.center] * is_sure_latest(call):
+        is_sound = not any(call.node in fault.struck for fault in record.faults_during(call.start_s, call.end_s))
+        for scope in [call.node] + [call.center] * (is_sure_latest(call) or is_sound):
             shown.setdefault((scope, call.snapshot), call)
+    members = named_members(record)
     for call in record.calls:
-        gone = call.status == 404 or (call.status == 410 and "contingency" not in call.sent)
-        if gone or (call.what == "state" and call.answer.get("state") == "pending"):
+        is_gone = call.status == 404 or (call.status == 410 and call.center in members.get(call.snapshot, []))
+        if is_gone or (call.what == "state" and call.answer.get("state") == "pending"):
             scopes = [call.node] + [call.center] * (call.what != "state")
             before = [shown[scope, call.snapshot] for scope in scopes if (scope, call.snapshot) in shown]
             if earlier := next((each for each in before if each.end_s < call.start_s), None):
@@ -180,10 +138,11 @@ def _position(event: Call) -> int:
 
 
 def check_ages(record: Record) -> Iterator[Violation]:
-    """The workload gives one measurement time to all centers."""
-    measured_s = {
-        snapshot: unix_s(calls[0].sent["measured_at"]) for (_, snapshot), calls in submissions(record).items()
-    }
+    """They count from the oldest center's measurement."""
+    measured_s: dict[int, float] = {}
+    for (_, snapshot), calls in submissions(record).items():
+        own_s = unix_s(calls[0].sent["measured_at"])
+        measured_s[snapshot] = min(own_s, measured_s.get(snapshot, own_s))
     for call in filter(shows_published, record.calls):
         age_s = call.answer.get("age_s")
         if age_s is None or age_s < 0:
@@ -198,19 +157,48 @@ def _has_wrong_clock(record: Record, call: Call) -> bool:
     return any(call.node in fault.wrong_clocks for fault in record.faults_during(call.start_s, call.end_s))
 
 
+def _has_new_token(record: Record, call: Call) -> bool:
+    return any(call.node in fault.new_tokens for fault in record.faults_during(call.start_s, call.end_s))
+
+
+def _has_full_disk(record: Record, call: Call) -> bool:
+    faults = record.faults_during(call.start_s, call.end_s)
+    return any(node.startswith(f"{call.center}/") for fault in faults for node in fault.full_disks)
+
+
 def check_errors(record: Record) -> Iterator[Violation]:
-    """Every request of the workload is well formed, and names only models that its center has confirmed."""
+    """These requests are well formed, and name only models that their center has confirmed. No run lasts a day."""
+    members = named_members(record)
+    first_reads = {call.center: call for call in reversed(record.calls) if is_sure_latest(call)}
     for call in record.calls:
-        allowed = {"submit": (409, 410, 507), "model": (507,), "area": (404, 410)}.get(call.what, (404,))
-        in_future = call.status == 400 and "future" in call.answer["message"] and _has_wrong_clock(record, call)
-        if not (call.ok or call.status in (0, 503, *allowed) or in_future):
+        is_newcomer = call.center not in record.layouts[0].centers
+        if call.status == 410 and call.what in SOLUTION_READS and is_newcomer:
+            if call.what == "latest":
+                is_fair = call.start_s < first_reads.get(call.center, call).end_s or "allow_stale" in call.sent
+            else:
+                is_fair = call.center not in members.get(call.snapshot, [call.center])
+        else:
+            is_fair = call.ok or call.what == "flawed submit" or call.status in (0, 503) or _is_fair(record, call)
+        if not is_fair:
             yield Violation("no false error", call.end_s, str(call))
+
+
+def _is_fair(record: Record, error: Call) -> bool:
+    is_write = error.what in ("submit", "model")
+    if error.status == 400:
+        return "future" in error.answer["message"] and _has_wrong_clock(record, error)
+    if error.status == 401:
+        return _has_new_token(record, error)
+    if error.status == 507:
+        return is_write and _has_full_disk(record, error)
+    return (error.status in (409, 410) and error.what == "submit") or (error.status == 404 and not is_write)
 
 
 CHECKS = (
     check_submissions,
-    check_solutions,
-    check_contingencies,
+    check_flawed_submissions,
+    check_majorities,
+    check_impostors,
     check_one_outcome,
     check_never_forgotten,
     check_latest,

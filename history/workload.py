@@ -1,235 +1,260 @@
-"""Every center's clients. They know nothing of the faults, and judge nothing."""
+"""The clients that submit. They know nothing of the faults, and judge nothing."""
 
 from __future__ import annotations
 
-import itertools
 import random
 import threading
-import time
-from collections.abc import Callable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager
-from dataclasses import dataclass
+import tomllib
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
+from contextlib import closing, contextmanager
+from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Any
 
 from history.client import Node
+from history.crowd import PATIENCE_S, Crowd, Tasks, await_health
 from history.inputs import Inputs, fingerprint
-from history.record import Call, Recorder, Run, now_s
+from history.readers import Readers
+from history.record import FORMAT, Layout, Recorder, Run, now_s
 
-PATIENCE_S = 120
-RETRY_S = 0.05
-AREA_LISTS = {"lists": "buses,generators,ties,contingencies,violations"}
 FINAL_SNAPSHOTS = 3
-FINAL_READS = 100
-FINAL_AREA_READS = 8
-STEPS = {"plain": 66, "rivals": 12, "burst": 8, "new model": 6, "partial": 7.5, "withheld": 0.5}
+STEPS = {
+    "plain": 48,
+    "rivals": 12,
+    "rivals everywhere": 2,
+    "burst": 8,
+    "new model": 6,
+    "partial": 7.5,
+    "withheld": 0.5,
+    "flawed first": 8,
+    "straggler": 2,
+    "mistyped ID": 2,
+    "measured apart": 2,
+    "overloaded": 2,
+}
+"""Their shares. All but `rivals everywhere`, `burst` and `straggler` are the doing of one center."""
+FLAWS = ("cut off", "from the future", "unknown model", "no model named", "read token", "a neighbour's token")
+MISTYPED_BY = 10**9
+YEAR_S = 365 * 86400
 
 
 @dataclass(frozen=True)
 class Pace:
+    seed: int
     period_s: float
     """The least time from one snapshot to the next, which also waits for the outcome."""
-    inspect_every: int
+    inspect_every: int = 1
     """Every center's voltages are recorded for one snapshot in so many."""
+    steps: Mapping[str, float] = field(default_factory=lambda: STEPS)
+
+
+@dataclass
+class Member:
+    """A center under one layout."""
+
+    center: str
+    layout: int
+    inputs: Inputs
+    models: list[str] = field(default_factory=list)
+
+
+@dataclass(frozen=True)
+class Submission:
+    member: Member
+    snapshot: int
+    draft: int
+    query: dict[str, str]
+    first: int
+    """The replica to try first."""
+    step: str
+
+    def content(self) -> bytes:
+        return self.member.inputs.snapshot(self.snapshot, self.draft, self.step == "overloaded")
+
+
+def _time_text(unix_s: float) -> str:
+    return datetime.fromtimestamp(unix_s, UTC).isoformat(timespec="milliseconds")
 
 
 class Workload:
-    def __init__(self, federation: Path, nodes: list[Node], recorder: Recorder, run: Run, pace: Pace) -> None:
-        self._nodes, self._recorder, self._run, self._pace = nodes, recorder, run, pace
-        self._centers = {center: [node for node in nodes if node.center == center] for center in run.replicas}
-        self._inputs = {center: Inputs(federation, center, run.seed) for center in run.replicas}
-        self._models: dict[str, list[str]] = {center: [] for center in run.replicas}
-        self._random = random.Random(f"workload {run.seed}")
-        self._last_id = 0
-        self._published: list[int] = []
-        self._outcomes: dict[int, threading.Event] = {}
-        self._inspected: dict[int, str | None] = {}
+    def __init__(self, recorder: Recorder, settings: Mapping[str, float], pace: Pace) -> None:
+        self.recorder, self._pace = recorder, pace
+        self.deadline_s, self._cycle_s = settings["deadline_s"], settings["cycle_s"]
+        self._crowd = Crowd(recorder, self.deadline_s)
+        self.readers = Readers(self._crowd, pace.period_s, pace.inspect_every)
+        self._layouts: list[list[Member]] = []
+        self._random = random.Random(f"workload {pace.seed}")
+        self._outcomes: dict[int, threading.Event] = defaultdict(threading.Event)
+        self._submitting = threading.Condition()
+        self._latency_s = 0.0
         self._stopping = threading.Event()
-        self._threads = ThreadPoolExecutor(2048)
-        self._tasks: list[Future[Any]] = []
+        self._tasks = Tasks()
 
     @contextmanager
-    def running(self) -> Iterator[None]:
+    def running(self, files: Path, nodes: list[Node]) -> Iterator[None]:
         """Loads the federation during the block, which must leave no fault in force. Then reads everything back."""
         try:
-            if not all(self._threads.map(lambda center: self._post_model(center, 1, PATIENCE_S), self._centers)):
-                raise TimeoutError("some center took no model; its answers are in the record")
-            for node in self._nodes:
-                self._start(self._browse, node)
-                self._start(self._listen, node)
-            self._start(self._drive)
+            self.readers.watch(nodes)
+            self.move_to(files)
+            self._tasks.start(self._drive)
             yield
+            self._stopping.set()
+            self._tasks.finish()
+            nodes = self._crowd.replicas(*(member.center for member in self._layouts[-1]))
+            await_health(nodes)
+            for left in reversed(range(FINAL_SNAPSHOTS)):
+                if not left:  # The last event wakes the listeners.
+                    self.readers.stopping.set()
+                self._step("plain")
+                self._tasks.finish()
+            self.readers.read_back(nodes)
         finally:
             self._stopping.set()
-        self._finish_tasks()
-        self._read_back()
+            self.readers.stopping.set()
 
-    def _start(self, task: Callable[..., object], *arguments: object) -> None:
-        self._tasks.append(self._threads.submit(task, *arguments))
+    def move_to(self, files: Path) -> None:
+        """Loads the models of the centers in a folder that `split` wrote. All use them from the same snapshot on."""
+        centers = sorted(folder.name for folder in (files / "centers").iterdir())
+        members = [Member(center, len(self._layouts), Inputs(files, center, self._pace.seed)) for center in centers]
+        self.recorder.add(Layout(centers))
+        posts = [self._tasks.start(self._post_model, member, 1, None, PATIENCE_S) for member in members]
+        if not all(post.result() for post in posts):
+            raise TimeoutError("some center took no model; its answers are in the record")
+        self._layouts.append(members)
+        self._crowd.former_centers = {member.center for layout in self._layouts for member in layout} - {*centers}
 
-    def _finish_tasks(self) -> None:
-        while self._tasks:
-            self._tasks.pop().result()
-
-    def _call(self, node: Node, what: str, snapshot: int, **query: object) -> Call:
-        return node.call(self._recorder, what, snapshot, 2 * self._run.deadline_s, query)
-
-    def _in_turn(self, center: str, first: int, patience_s: float) -> Iterator[Node]:
-        """The center's replicas, round and round, for a caller that stops at its first success."""
-        replicas, give_up_s = self._centers[center], now_s() + patience_s
-        for turn in itertools.takewhile(lambda _: now_s() < give_up_s, itertools.count(1)):
-            yield replicas[(first + turn) % len(replicas)]
-            if turn % len(replicas) == 0:
-                time.sleep(RETRY_S * min(turn / len(replicas), 5))
+    def await_submissions(self) -> float:
+        """Returns as the next ones go out, with the time that an outcome has lately taken."""
+        with self._submitting:
+            self._submitting.wait(3 * self.deadline_s)
+        return self._latency_s
 
     def _drive(self) -> None:
+        steps = self._pace.steps
         while not self._stopping.is_set():
             next_s = now_s() + self._pace.period_s
-            self._step(self._random.choices(list(STEPS), list(STEPS.values()))[0])
+            self._step(self._random.choices(list(steps), list(steps.values()))[0])
             self._stopping.wait(next_s - now_s())
 
     def _step(self, kind: str) -> None:
         """Draws the same numbers whatever the answers were, so that a seed gives the same steps."""
-        draw = random.Random(self._random.random())
-        chosen = draw.choice(list(self._centers))
-        snapshots = [self._last_id + 1 + index for index in range(4 if kind == "burst" else 1)]
-        self._last_id = snapshots[-1]
-        self._outcomes |= {snapshot: threading.Event() for snapshot in snapshots}
-        measured_at = datetime.fromtimestamp(now_s() - 1, UTC).isoformat(timespec="milliseconds")
+        draw, members = random.Random(self._random.random()), self._layouts[-1]
+        chosen = draw.choice(members)
+        first_id = self.readers.last_id + 1
+        snapshots = list(range(first_id, first_id + {"burst": 4, "straggler": 2}.get(kind, 1)))
+        self.readers.last_id = snapshots[-1]
         if kind == "new model":
-            self._start(self._post_model, chosen, round(draw.uniform(0.93, 1.03), 4), self._run.deadline_s)
-        submissions = []
-        for center, models in self._models.items():
-            step = kind if center == chosen else "plain"
-            for snapshot in draw.sample(snapshots, len(snapshots)):
-                model = models[-1] if draw.random() < 0.8 else models[int(draw.random() * len(models))]
-                query = {"measured_at": measured_at, "model_version": model}
-                query |= {"partial": "true"} if step == "partial" else {}
-                first = draw.randrange(len(self._centers[center]))
-                for draft in range({"withheld": 0, "rivals": 2}.get(step, 1)):
-                    body = self._inputs[center].snapshot(snapshot, draft)
-                    submissions.append((center, snapshot, draft, query, body, first + draft))
-        for submission in submissions:
-            self._start(self._submit_and_follow, *submission)
-        give_up_s = now_s() + 2 * self._run.deadline_s
-        for snapshot in snapshots:
-            self._outcomes[snapshot].wait(give_up_s - now_s())
+            left_out = draw.choice([None, *chosen.inputs.outages[1:]]) if draw.random() < 0.5 else None
+            self._tasks.start(self._post_model, chosen, round(draw.uniform(0.93, 1.03), 4), left_out, self.deadline_s)
+        usual = "rivals" if kind == "rivals everywhere" else "plain"
+        steps = {member.center: usual for member in members} | ({chosen.center: kind} if usual == "plain" else {})
+        for together in [snapshots[1:], snapshots[:1]] if kind == "straggler" else [snapshots]:
+            self._submit_together(
+                [
+                    submission
+                    for member in members
+                    for snapshot in draw.sample(together, len(together))
+                    for submission in self._submissions(member, snapshot, steps[member.center], draw)
+                ]
+            )
 
-    def _post_model(self, center: str, impedance_scale: float, patience_s: float) -> bool:
-        body, recipe = self._inputs[center].model(impedance_scale), {"impedance_scale": impedance_scale}
-        for node in self._in_turn(center, self._last_id, patience_s):
-            if (call := node.call(self._recorder, "model", 0, self._run.deadline_s, {}, body, recipe)).ok:
-                self._models[center].append(call.answer["model_version"])
+    def _submissions(self, member: Member, snapshot: int, step: str, draw: random.Random) -> list[Submission]:
+        age_s = draw.uniform(1, 4) + 2 * self._cycle_s * (step == "measured apart")
+        is_old, place = draw.random() >= 0.8, draw.random()
+        model = member.models[int(place * len(member.models)) if is_old else -1]
+        query = {"measured_at": _time_text(now_s() - age_s), "model_version": model}
+        query |= {"partial": "true"} if step == "partial" else {}
+        one = Submission(member, snapshot, 0, query, draw.randrange(15), step)
+        return {
+            "withheld": [],
+            "rivals": [one, replace(one, draft=1, first=one.first + 1)],
+            "mistyped ID": [replace(one, snapshot=snapshot + MISTYPED_BY), replace(one, step="plain")],
+        }.get(step, [one])
+
+    def _submit_together(self, submissions: list[Submission]) -> None:
+        contents = [submission.content() for submission in submissions]
+        outcomes = [self._outcomes[each.snapshot] for each in submissions if each.step != "mistyped ID"]
+        start_s = now_s()
+        with self._submitting:
+            self._submitting.notify_all()
+        for submission, content in zip(submissions, contents, strict=True):
+            self._tasks.start(self._submit_and_follow, submission, content)
+        for outcome in outcomes:
+            outcome.wait(start_s + 2 * self.deadline_s - now_s())
+        if all(each.step == "plain" for each in submissions):  # A stall is no guide, so this only creeps up.
+            self._latency_s = min(now_s() - start_s, 1.2 * self._latency_s or self.deadline_s)
+
+    def _post_model(self, member: Member, impedance_scale: float, left_out: str | None, patience_s: float) -> bool:
+        body = member.inputs.model(impedance_scale, left_out)
+        recipe = {"layout": member.layout, "impedance_scale": impedance_scale, "left_out": left_out}
+        recipe |= {"outages": len(member.inputs.outages), "fingerprint": fingerprint(body)}
+        for node in self._crowd.in_turn(member.center, self.readers.last_id, patience_s):
+            if (call := node.call(self.recorder, "model", 0, self.deadline_s, {}, body, recipe)).ok:
+                member.models.append(call.answer["model_version"])
                 return True
         return False
 
-    def _submit(self, center: str, snapshot: int, draft: int, query: dict[str, str], body: bytes, first: int) -> bool:
-        recipe = {"draft": draft, "fingerprint": fingerprint(body)}
-        for node in self._in_turn(center, first, 2 * self._run.deadline_s):
-            call = node.call(self._recorder, "submit", snapshot, self._run.deadline_s / 6, query, body, recipe)
+    def _submit(self, submission: Submission, content: bytes) -> bool:
+        member, timeout_s = submission.member, self.deadline_s / 6
+        recipe = {"layout": member.layout, "step": submission.step}
+        recipe |= {"draft": submission.draft, "fingerprint": fingerprint(content)}
+        for node in self._crowd.in_turn(member.center, submission.first, 2 * self.deadline_s):
+            call = node.call(self.recorder, "submit", submission.snapshot, timeout_s, submission.query, content, recipe)
+            if call.status == 410:  # It tied with its rival, and the snapshot is decided.
+                self._outcomes[submission.snapshot].set()
             if call.ok or call.status in (409, 410):
                 return call.ok
         return False
 
-    def _submit_and_follow(
-        self, center: str, snapshot: int, draft: int, query: dict[str, str], body: bytes, first: int
-    ) -> None:
-        if not self._submit(center, snapshot, draft, query, body, first):
+    def _submit_flawed(self, submission: Submission) -> None:
+        """To every replica at once, with other readings than the sound one that follows."""
+        member, content = submission.member, replace(submission, draft=3).content()
+        flaw = random.Random(submission.snapshot).choice(FLAWS)
+        query, token, replicas = dict(submission.query), "", self._crowd.replicas(member.center)
+        if flaw == "cut off":
+            content = content[: len(content) * 2 // 3]
+        elif flaw == "from the future":
+            query["measured_at"] = _time_text(now_s() + YEAR_S)
+        elif flaw == "no model named" and len(set(member.models)) > 1:
+            del query["model_version"]
+        elif flaw == "read token":
+            token = replicas[0].saved_token("read")
+        elif flaw == "a neighbour's token":
+            token = next(n for n in self._crowd.nodes.values() if n.center != member.center).saved_token("admin")
+        else:
+            flaw, query["model_version"] = "unknown model", "0" * 16
+        call = ("flawed submit", submission.snapshot, self.deadline_s / 6, query, content, {"flaw": flaw}, token)
+        for sent in [self._tasks.start(node.call, self.recorder, *call) for node in replicas]:
+            sent.result()
+
+    def _submit_and_follow(self, submission: Submission, content: bytes) -> None:
+        member, snapshot = submission.member, submission.snapshot
+        if submission.step == "flawed first":
+            self._submit_flawed(submission)
+        if not self._submit(submission, content):
             return
-        for node in self._in_turn(center, first, 3 * self._run.deadline_s):
-            call = node.call(self._recorder, "state", snapshot, 1.5, {"wait": 1})
+        for node in self._crowd.in_turn(member.center, submission.first, 3 * self.deadline_s):
+            call = node.call(self.recorder, "state", snapshot, 1.5, {"wait": 1})
             if call.answer.get("state") in ("published", "incomplete"):
                 self._outcomes[snapshot].set()
                 break
         if call.answer.get("state") == "published":
-            self._follow(node, snapshot)
+            self.readers.follow(node, snapshot, [each.center for each in self._layouts[member.layout]])
         if random.random() < 0.2:  # A confirmed submission outlives whatever has happened since.
-            self._stopping.wait(random.uniform(0, self._run.deadline_s))
-            self._submit(center, snapshot, 2, query, self._inputs[center].snapshot(snapshot, 2), first + 1)
-            self._submit(center, snapshot, draft, query, body, first + 2)
+            self._stopping.wait(random.uniform(0, self.deadline_s))
+            rival = replace(submission, draft=2, first=submission.first + 1)
+            self._submit(rival, rival.content())
+            self._submit(replace(submission, first=submission.first + 2), content)
 
-    def _follow(self, node: Node, snapshot: int) -> None:
-        """Right after a publication is when a sibling is most likely to be behind."""
-        self._call(node, "solution", snapshot)
-        self._call(node, "latest", 0)
-        for sibling in self._centers[node.center]:
-            if sibling is not node:
-                self._start(self._call, sibling, *random.choice((("latest", 0), ("solution", snapshot))))
-        if snapshot not in self._published[-50:]:
-            self._published.append(snapshot)
-        if snapshot % self._pace.inspect_every == 0:
-            self._inspect(node.center, snapshot, node.replica)
 
-    def _insist(self, center: str, first: int, what: str, snapshot: int, **query: object) -> Call:
-        for node in self._in_turn(center, first, 3 * self._run.deadline_s):
-            if (call := self._call(node, what, snapshot, **query)).status not in (0, 404, 503):
-                break
-        return call
-
-    def _inspect(self, center: str, snapshot: int, first: int) -> None:
-        """Reads the base case and, for every third, the state after one outage, the same at every center."""
-        self._insist(center, first, "area", snapshot, **AREA_LISTS)
-        key = None
-        if snapshot // self._pace.inspect_every % 3 == 0:
-            page = self._insist(center, first, "page", snapshot, status="solved", offset=snapshot % 29, limit=1)
-            key = next((entry["key"] for entry in page.answer.get("contingencies", [])), None)
-        self._insist(center, first, "contingencies", snapshot)
-        if key := self._inspected.setdefault(snapshot, key):
-            self._insist(center, first + 1, "area", snapshot, contingency=key, **AREA_LISTS)
-
-    def _browse(self, node: Node) -> None:
-        while not self._stopping.wait(random.uniform(0, self._pace.period_s)):
-            old = random.choice(self._published[-random.choice((3, 30, 10**6)) :] or [1])
-            what, snapshot, query = random.choice(
-                [
-                    *[("latest", 0, {})] * 3,
-                    ("latest", 0, {"allow_stale": "true"}),
-                    ("solution", old, {}),
-                    ("solution", self._last_id or 1, {}),
-                    ("contingencies", old, {}),
-                    ("state", random.randint(max(old - 5, 1), self._last_id + 5), {}),
-                ]
-            )
-            self._call(node, what, snapshot, **query)
-
-    def _listen(self, node: Node) -> None:
-        after = 0
-        while not self._stopping.wait(4 * RETRY_S):
-            for event in node.events(self._recorder, after):
-                after = event.answer["id"] if event else after
-                if self._stopping.is_set():
-                    return
-
-    def _read_back(self) -> None:
-        """Publishes a few more, then has every replica tell the whole history and serve a sample of it."""
-        give_up_s = now_s() + PATIENCE_S
-        while not all(self._threads.map(Node.is_healthy, self._nodes)) and now_s() < give_up_s:
-            time.sleep(RETRY_S)
-        for _ in range(FINAL_SNAPSHOTS):
-            self._step("plain")
-            self._finish_tasks()
-        for node in self._nodes:
-            node.final = True
-            self._start(self._read_back_at, node)
-        self._finish_tasks()
-
-    def _read_back_at(self, node: Node) -> None:
-        def insist(what: str, snapshot: int, **query: object) -> None:
-            while self._call(node, what, snapshot, **query).status in (0, 503) and now_s() < give_up_s:
-                time.sleep(4 * RETRY_S)
-
-        give_up_s = now_s() + PATIENCE_S
-        insist("state", self._last_id, wait=1)
-        insist("latest", 0)
-        for event in node.events(self._recorder, 0):
-            if now_s() > give_up_s or (event and event.snapshot == self._last_id):
-                break
-        for snapshot in random.sample(self._published, min(len(self._published), FINAL_READS)):
-            insist("solution", snapshot)
-            insist("contingencies", snapshot)
-        for snapshot in random.sample(list(self._inspected), min(len(self._inspected), FINAL_AREA_READS)):
-            insist("area", snapshot, **AREA_LISTS)
-            if key := self._inspected[snapshot]:
-                insist("area", snapshot, contingency=key, **AREA_LISTS)
+@contextmanager
+def loaded(files: Path, nodes: list[Node], record: Path, pace: Pace) -> Iterator[Workload]:
+    """`files` has `federation.toml`, and each center's model, outages and snapshots."""
+    if waiting := await_health(nodes):
+        raise TimeoutError(f"not healthy after {PATIENCE_S} s: {waiting}")
+    settings = tomllib.loads((files / "federation.toml").read_text())["settings"]
+    with closing(Recorder(record, Run(FORMAT, pace.seed, settings["deadline_s"]))) as recorder:
+        workload = Workload(recorder, settings, pace)
+        with workload.running(files, nodes):
+            yield workload
