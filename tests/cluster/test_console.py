@@ -5,14 +5,13 @@ import shutil
 from datetime import UTC, datetime, timedelta
 
 import pytest
-from selenium import webdriver
 from selenium.common.exceptions import StaleElementReferenceException
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.wait import WebDriverWait
 from steps import publish
 
+from harness.browser import chromium
 from harness.federation import now, split
 from harness.replica import PATIENCE_S
 
@@ -32,11 +31,7 @@ def federation(program, study, tmp_path):
 
 @pytest.fixture
 def browser():
-    options = webdriver.ChromeOptions()
-    for argument in ("--headless=new", "--no-sandbox", "--disable-dev-shm-usage", "--window-size=1500,1200"):
-        options.add_argument(argument)
-    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-    with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as driver:
+    with chromium() as driver:
         yield driver
         assert [entry for entry in driver.get_log("browser") if entry["source"] != "network"] == []
 
@@ -80,6 +75,17 @@ def test_an_operator_signs_in_follows_solutions_and_opens_an_outage_by_keyboard(
     fresh = [each for each in identities(area) - identities(before[index]) if each[0] is not None]
     assert f"{len(fresh)} new since solution 1" in text(browser, "#tiles")
 
+    listed = identities(area)
+    for view, rows in {
+        "New": listed - identities(before[index]),
+        "Per outage": {key for key, _, _ in listed},
+        "Now": [key for key, _, _ in listed if key is None],
+    }.items():
+        browser.find_element(By.XPATH, f"//button[.='{view}']").send_keys(Keys.ENTER)
+        see(browser, "#violations", f" of {len(rows)}\n" if rows else "None in this view.")
+    browser.find_element(By.XPATH, "//button[.='Violations after an outage']").send_keys(Keys.ENTER)
+    assert browser.switch_to.active_element == browser.find_element(By.CSS_SELECTOR, "#violations tbody button")
+
     names = {own["key"]: own["id"] for own in area["contingencies"]}
     found = next(each for each in area["violations"] if each["contingency"] in names and each["kind"] == "flow")
     search(browser, "#own", found["contingency"])
@@ -106,7 +112,7 @@ def test_it_says_when_it_is_not_to_be_trusted(federation, browser):
     see(browser, "#alarms", "STALE: solution 1")
     for each in federation.one_per_center():
         each.submit(2, old if each.center == "area-2" else now(), files[each.center])
-    see(browser, "#alarms", "SNAPSHOT 2 WAS REFUSED: measurements apart")
+    see(browser, "#alarms", "SNAPSHOT 2 WAS REFUSED: the centers' measurement times")
     publish(federation, 3)
     until(browser, lambda: not browser.find_elements(By.CSS_SELECTOR, "#alarms .alarm"))
 
@@ -115,4 +121,5 @@ def test_it_says_when_it_is_not_to_be_trusted(federation, browser):
     see(browser, "#map .center.alarm", "area-3")
     federation.kill(replica)
     see(browser, "#alarms", "NOT UPDATING")
+    see(browser, "#map .center.own", "unknown")
     assert "Solution 3," in text(browser, "#solution")

@@ -1,7 +1,7 @@
 // The banners that say when the page is not to be trusted as the present state of the grid.
 
 import { byId, html } from "./dom.js";
-import { explain } from "./snapshots.js";
+import { explain, presentFailure } from "./snapshots.js";
 
 /** A solution is normally replaced when it is one cycle old, plus the time that the next one takes. */
 export const staleAfterS = (status) => 1.5 * status.cycle_s;
@@ -18,11 +18,10 @@ function* alarms({ status, latest, problem }, ageS) {
   } else if (ageS > staleAfterS(status)) {
     yield ["alarm", `STALE: solution ${latest.solution.snapshot} is over ${staleAfterS(status)} s old.`];
   }
-  const last = status.pending.findLast((state) => state.state === "incomplete" || state.overdue) ??
-    status.recent.find((state) => state.reason !== "superseded");
-  if (last && last.state !== "published") {
-    const fate = last.state === "pending" ? "IS OVERDUE" : "WAS REFUSED";
-    yield ["alarm", `SNAPSHOT ${last.snapshot} ${fate}: ${explain(last)}.`];
+  const failed = presentFailure(status);
+  if (failed) {
+    const fate = failed.state === "pending" ? "IS OVERDUE" : "WAS REFUSED";
+    yield ["alarm", `SNAPSHOT ${failed.snapshot} ${fate}: ${explain(failed)}.`];
   }
   if (latest?.possibly_stale) {
     yield ["alarm", "POSSIBLY STALE: this replica cannot reach its siblings, so a newer solution may exist."];

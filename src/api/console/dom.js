@@ -28,8 +28,9 @@ export function redraw(parent, children) {
 }
 
 export const count = (number) => number.toLocaleString("en-US");
-export const fixed = (number, decimals) => (number === null ? "–" : number.toFixed(decimals));
-export const signed = (number, decimals) => (number > 0 ? "+" : "") + number.toFixed(decimals);
+export const fixed = (number, decimals) =>
+  (number === null ? "–" : number.toFixed(decimals).replace(/^-([0.]+)$/, "$1"));
+export const signed = (number, decimals) => (fixed(number, decimals) > 0 ? "+" : "") + fixed(number, decimals);
 export const words = (code) => code.replaceAll("_", " ");
 
 export function age(seconds) {

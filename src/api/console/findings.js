@@ -1,37 +1,48 @@
 // What the solution means for this center: the tiles, and the tables of violations, unsolved outages and lost load.
 
-import { byId, count, fixed, html, words } from "./dom.js";
+import { byId, count, fixed, html, redraw, words } from "./dom.js";
 import { openOutage } from "./outage.js";
 import { Table } from "./table.js";
-import { elementName, violationColumns } from "./violations.js";
+import { elementName, violationColumns, worstOfEachOutage } from "./violations.js";
 
 let reading = null;
 let names = new Map();
 
 const label = (row) =>
   row.contingency === null ? "base case" : (names.get(row.contingency) ?? `${row.center} ${row.contingency}`);
+const isOwn = (row) => names.has(row.contingency);
 const searchText = (row) => `${label(row)} ${row.contingency ?? ""} ${row.center ?? ""}`;
 const identity = (found) => `${found.contingency} ${found.kind} ${found.element}`;
 
-function outageCell(row) {
+function outageCell(row, text = label(row)) {
   if (row.contingency === null) {
     return html("span", { class: "alarm-text" }, "base case");
   }
   const onclick = () => openOutage(row.contingency, label(row), reading);
-  return html("button", { class: "link", "data-focus": identity(row), onclick }, label(row));
+  return html("button", { class: "link", "data-focus": identity(row), onclick }, text);
 }
 
 const outageColumn = { title: "Outage", value: label, cell: outageCell };
 const tables = {
   violations: new Table(byId("violations"), {
-    title: "Violations in this center", columns: [...violationColumns, outageColumn], sortBy: 0, pageSize: 14,
-    text: (found) => `${elementName(found)} ${found.kind} ${searchText(found)} ${found.isNew ? "new" : ""}`,
+    title: "Violations here", columns: [...violationColumns, outageColumn], sortBy: 0, pageSize: 14,
+    text: (found) => `${elementName(found)} ${found.kind} ${searchText(found)}`,
+    views: {
+      All: (rows) => rows,
+      Now: (rows) => rows.filter((found) => found.contingency === null),
+      New: (rows) => rows.filter((found) => found.isNew),
+      "Per outage": worstOfEachOutage,
+    },
     none: "None in the base case or after any solved outage.",
   }),
   unsolved: new Table(byId("unsolved"), {
     title: "Outages without a solution",
-    columns: [outageColumn, { title: "Owner", value: (row) => row.center },
-      { title: "Reason", value: (row) => words(row.reason) }],
+    columns: [
+      { ...outageColumn, cell: (row) => outageCell(row, names.get(row.contingency) ?? row.contingency) },
+      { title: "Owner", value: (row) => (isOwn(row) ? "" : row.center),
+        cell: (row) => (isOwn(row) ? html("strong", {}, "this center") : row.center) },
+      { title: "Reason", value: (row) => words(row.reason) },
+    ],
     sortBy: 1, pageSize: 5, text: searchText, none: "Every outage of every center is solved.",
   }),
   losses: new Table(byId("losses"), {
@@ -51,9 +62,10 @@ const tables = {
   }),
 };
 
-function tile(title, figure, level, note) {
+function tile(title, figure, level, note, onclick) {
+  const heading = onclick ? html("button", { "data-focus": title, onclick }, title) : title;
   return html("div", { class: figure > 0 ? level : "" },
-    html("dt", {}, title), html("dd", { class: "figure" }, count(figure)), html("dd", { class: "note" }, note));
+    html("dt", {}, heading), html("dd", { class: "figure" }, count(figure)), html("dd", { class: "note" }, note));
 }
 
 function showTiles({ solution, area }, previous) {
@@ -64,15 +76,18 @@ function showTiles({ solution, area }, previous) {
   const shedding = area.losses.filter((loss) => loss.contingency !== null && loss.lost_load_mw > 0);
   const worstMw = shedding.reduce((worst, loss) => Math.max(worst, loss.lost_load_mw), 0);
   const counts = solution.contingencies;
-  byId("tiles").replaceChildren(
+  redraw(byId("tiles"), [
     tile("Violations now", area.violations.length - after.length, "alarm",
-      `${count(area.unrated_branches)} branches have no rating`),
-    tile("Violations after an outage", after.length, "caution", fresh),
-    tile("Outages without a solution", counts.no_solution, "alarm",
-      `${count(counts.solved)} of ${count(counts.total)} solved, in all centers`),
-    tile("Outages that lose load here", shedding.length, "caution", `At worst ${fixed(worstMw, 1)} MW`),
+      `${count(area.unrated_branches)} branches have no rating`, () => tables.violations.visit("Now")),
     tile("Load lost now, MW", Math.round(10 * area.lost_load_mw) / 10, "alarm",
-      `Slack taken here: ${fixed(area.slack_mw, 1)} MW`));
+      `Slack taken here: ${fixed(area.slack_mw, 1)} MW`),
+    tile("Violations after an outage", after.length, "caution", fresh, () => tables.violations.visit("All")),
+    tile("Outages without a solution", counts.no_solution, "alarm",
+      `${count(area.no_solution.filter(isOwn).length)} here; ${count(counts.total)} studied in all centers`,
+      () => tables.unsolved.visit()),
+    tile("Outages that lose load here", shedding.length, "caution", `At worst ${fixed(worstMw, 1)} MW`,
+      () => tables.losses.visit()),
+  ]);
 }
 
 /** `previous` is this center's part of the solution before, or null. */

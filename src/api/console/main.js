@@ -22,7 +22,8 @@ function tick() {
   const alarmed = showAlarms(view, ageS);
   if (latest) {
     byId("solution").replaceChildren("Solution ", html("strong", {}, `${latest.solution.snapshot}`), ", measured ",
-      html("strong", { class: ageS > staleAfterS(status) ? "alarm-text" : "" }, age(ageS)), " ago");
+      html("strong", { class: ageS > staleAfterS(status) ? "alarm-text" : "" }, age(ageS)), " ago ",
+      html("span", { class: "quiet" }, `at ${new Date(latest.solution.measured_at).toISOString().slice(11, 19)} UTC`));
   }
   if (status) {
     byId("center").textContent = status.center;
@@ -92,7 +93,7 @@ async function read() {
       : "this replica does not answer. Open a sibling's console.";
   }
   if (view.status) {
-    showMap(view.status, view.latest?.solution.ties ?? []);
+    showMap(view);
   }
   byId("sign-in").hidden = true;
   document.querySelector("main").hidden = false;

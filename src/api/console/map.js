@@ -2,6 +2,7 @@
 
 import { byId, count, fixed, html, redraw, svg } from "./dom.js";
 import { layOut } from "./layout.js";
+import { presentFailure } from "./snapshots.js";
 import { Table } from "./table.js";
 
 const canvas = byId("map").querySelector("svg");
@@ -54,32 +55,61 @@ function corridorsOf(ties, names) {
   return [...corridors.values()];
 }
 
-function drawCorridor(corridor, points, names, heaviestMw) {
+/** The place along a line, as near its middle as may be, that has room for a label. It joins those `taken`. */
+function freePlace(from, to, taken) {
+  const clearance = (place) => Math.min(44, ...taken.map(({ x, y }) => Math.hypot(x - place.x, y - place.y)));
+  const best = [0.5, 0.42, 0.58, 0.34, 0.66]
+    .map((part) => ({ x: from.x + part * (to.x - from.x), y: from.y + part * (to.y - from.y) }))
+    .reduce((kept, place) => (clearance(place) > clearance(kept) ? place : kept));
+  taken.push(best);
+  return best;
+}
+
+function drawCorridor(corridor, { points, names, heaviestMw, taken }) {
   const ends = corridor.mw >= 0 ? corridor.ends : [...corridor.ends].reverse();
   const [from, to] = ends.map((index) => points[index]);
-  const degrees = (Math.atan2(to.y - from.y, to.x - from.x) * 180) / Math.PI;
+  const angle = Math.atan2(to.y - from.y, to.x - from.x);
   const mw = count(Math.round(Math.abs(corridor.mw)));
   const route = ends.map((index) => names[index]).join(" to ");
   const level = levelOf(corridor.loading);
   const worst = corridor.loading < 0 ? "unrated" : `${fixed(corridor.loading, 0)}%`;
-  const arrow = { x: (from.x + to.x) / 2, y: (from.y + to.y) / 2 };
-  const label = { x: arrow.x, y: arrow.y - 14 };
+  const arrow = freePlace(from, to, taken);
+  const turn = `translate(${arrow.x} ${arrow.y}) rotate(${(angle * 180) / Math.PI})`;
+  const beside = (text, side) => {
+    const upward = Math.cos(angle) < 0 ? -side : side;
+    const reach = { x: 9 + 3.5 * text.length, y: 14 };
+    return svg("text",
+      { x: arrow.x + upward * reach.x * Math.sin(angle), y: arrow.y - upward * reach.y * Math.cos(angle) }, text);
+  };
   return {
     line: svg("g", { class: `corridor ${level}` },
       svg("title", {}, `${route}: ${mw} MW over ${corridor.ties} ties, the most loaded ${worst}`),
       svg("line", { x1: from.x, y1: from.y, x2: to.x, y2: to.y,
         "stroke-width": 1 + (3.5 * Math.abs(corridor.mw)) / heaviestMw }),
-      svg("polygon", { points: "7,0 -5,6 -5,-6", transform: `translate(${arrow.x} ${arrow.y}) rotate(${degrees})` })),
-    label: svg("g", { class: `corridor ${level}` }, svg("text", label, mw),
-      svg("text", { x: arrow.x, y: arrow.y + 14 }, level ? worst : "")),
+      svg("polygon", { points: "7,0 -5,6 -5,-6", transform: turn })),
+    label: svg("g", { class: `corridor ${level}` }, beside(mw, 1), beside(level ? worst : "", -1)),
   };
 }
 
-function drawCenter(center, point, own) {
+/** A level and its words. A replica that does not answer has said nothing about the present. */
+function healthOf(center, { status, problem }) {
   const connected = center.replicas_connected.filter(Boolean).length;
   const all = center.replicas_connected.length;
-  const level = !center.reachable ? "alarm" : connected < all ? "caution" : "";
-  const health = center.reachable ? `${connected} of ${all} up` : "CUT OFF";
+  if (problem) {
+    return ["", "unknown"];
+  }
+  if (!center.reachable) {
+    return ["alarm", "CUT OFF"];
+  }
+  if (presentFailure(status)?.missing_areas.includes(center.center)) {
+    return ["alarm", "MISSING"];
+  }
+  return [connected < all ? "caution" : "", `${connected} of ${all} up`];
+}
+
+function drawCenter(center, point, view) {
+  const own = center.center === view.status.center;
+  const [level, health] = healthOf(center, view);
   const listTies = (event) => {
     if (event.type === "click" || event.key === "Enter" || event.key === " ") {
       event.preventDefault();
@@ -98,7 +128,9 @@ function drawCenter(center, point, own) {
   svg("text", { y: 9, class: "health" }, health));
 }
 
-export function showMap(status, ties) {
+export function showMap(view) {
+  const { status } = view;
+  const ties = view.latest?.solution.ties ?? [];
   const names = status.centers.map((center) => center.center);
   const corridors = corridorsOf(ties, names);
   const { width, height } = canvas.viewBox.baseVal;
@@ -106,11 +138,12 @@ export function showMap(status, ties) {
   const points = layOut(names.length, corridors.map((corridor) => corridor.ends), frame, room)
     .map(({ x, y }) => ({ x: margin.x + x, y: margin.y + y }));
   const heaviestMw = Math.max(1, ...corridors.map((corridor) => Math.abs(corridor.mw)));
-  const drawn = corridors.map((corridor) => drawCorridor(corridor, points, names, heaviestMw));
+  const sheet = { points, names, heaviestMw, taken: [...points] };
+  const drawn = corridors.map((corridor) => drawCorridor(corridor, sheet));
   redraw(canvas, [
     ...drawn.map(({ line }) => line),
     ...drawn.map(({ label }) => label),
-    ...status.centers.map((center, index) => drawCenter(center, points[index], center.center === status.center)),
+    ...status.centers.map((center, index) => drawCenter(center, points[index], view)),
   ]);
-  table.show(ties);
+  table.show(ties, view.latest ? undefined : "No solution has been read yet.");
 }

@@ -3,10 +3,27 @@
 import { byId, fixed, html, words } from "./dom.js";
 import { Table } from "./table.js";
 
+const reasons = {
+  unreachable: "a center did not answer",
+  late: "not done by its deadline",
+  diverged: "the base case has no solution",
+  shortfall: "the running units cannot cover the load",
+  tie_disagreement: "the owners of a tie declare it differently",
+  measurements_apart: "the centers' measurement times are over a cycle apart",
+  superseded: "a later snapshot took its place",
+};
+
+/** The last snapshot, if it was refused or is overdue. */
+export function presentFailure(status) {
+  const last = status.pending.findLast((state) => state.state === "incomplete" || state.overdue) ??
+    status.recent.find((state) => state.reason !== "superseded");
+  return last?.state === "published" ? undefined : last;
+}
+
 export function explain(state) {
   const parts = [];
   if (state.reason) {
-    parts.push(words(state.reason));
+    parts.push(reasons[state.reason] ?? words(state.reason));
   }
   if (state.missing_areas.length) {
     parts.push(`${state.state === "pending" ? "waiting for" : "missing"} ${state.missing_areas.join(", ")}`);
@@ -42,7 +59,7 @@ function detail(state) {
 
 function outcome(state) {
   if (state.state === "incomplete") {
-    return html("span", { class: "alarm-text" }, "✕ incomplete");
+    return html("span", { class: "alarm-text" }, "✕ refused");
   }
   return state.overdue ? html("span", { class: "caution-text" }, "overdue") : state.state;
 }

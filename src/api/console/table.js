@@ -16,27 +16,31 @@ function pattern(word) {
  *
  * A column has a `title`, a `value(row)` to sort by, optionally a `cell(row)` to show, and `number: true` if it is
  * set flush right and sorts highest first. `text(row)` is what a search looks through; without it there is no search.
+ * `views` are named functions that each choose some of the rows; the first is shown at first.
  */
 export class Table {
+  #all = [];
   #rows = [];
   #found = [];
   #page = 0;
 
-  constructor(section, { title, columns, sortBy, pageSize, text, none }) {
-    Object.assign(this, { columns, pageSize, text, none });
+  constructor(section, { title, columns, sortBy, pageSize, text, none, views = { All: (rows) => rows } }) {
+    Object.assign(this, { columns, pageSize, text, none, views, view: Object.keys(views)[0] });
     this.order = { column: columns[sortBy], sign: columns[sortBy].number ? -1 : 1 };
     this.range = html("span", { class: "quiet" });
     this.earlier = html("button", { "aria-label": `${title}: previous page`, onclick: () => this.#turn(-1) }, "‹");
     this.later = html("button", { "aria-label": `${title}: next page`, onclick: () => this.#turn(1) }, "›");
     this.search = html("input", { type: "search", placeholder: "Search", "aria-label": `Search: ${title}` });
     this.search.addEventListener("input", () => this.find(this.search.value));
-    this.search.hidden = !text;
+    this.viewButtons = Object.keys(views).map((name) => html("button", { onclick: () => this.#choose(name) }, name));
+    this.viewGroup = html("span", { class: "views", role: "group", "aria-label": "View" }, ...this.viewButtons);
     this.headings = columns.map((column) =>
       html("th", { scope: "col", class: column.number ? "number" : "" },
         html("button", { onclick: () => this.#sortBy(column) }, column.title)));
     this.body = html("tbody");
     section.replaceChildren(
-      html("div", { class: "panel-head" }, html("h2", {}, title), this.search, this.range, this.earlier, this.later),
+      html("div", { class: "panel-head" }, html("h2", {}, title), this.viewGroup, this.search, this.range,
+        this.earlier, this.later),
       html("div", { class: "scroll" },
         html("table", { "aria-label": title }, html("thead", {}, html("tr", {}, ...this.headings)), this.body)));
   }
@@ -45,11 +49,23 @@ export class Table {
   show(rows, none = this.none) {
     const { column, sign } = this.order;
     this.emptyText = none;
-    this.#rows = rows
+    this.#all = rows;
+    this.search.hidden = !this.text || (!rows.length && !this.search.value);
+    this.viewGroup.hidden = this.viewButtons.length < 2;
+    this.viewButtons.forEach((button) => (button.ariaPressed = button.textContent === this.view));
+    this.#rows = this.views[this.view](rows)
       .map((row) => [column.value(row), row])
       .sort((a, b) => sign * compare(a[0], b[0]))
       .map(([, row]) => row);
     this.#filter();
+  }
+
+  /** Takes the reader, and the keyboard, to the whole of one view. */
+  visit(view = this.view) {
+    this.search.value = "";
+    this.#choose(view);
+    this.body.closest("section").scrollIntoView({ block: "center" });
+    (this.body.querySelector("button") ?? this.headings[0].firstChild).focus({ preventScroll: true });
   }
 
   find(text) {
@@ -58,11 +74,17 @@ export class Table {
     this.#filter();
   }
 
+  #choose(view) {
+    this.view = view;
+    this.#page = 0;
+    this.show(this.#all, this.emptyText);
+  }
+
   #sortBy(column) {
     const firstSign = column.number ? -1 : 1;
     this.order = { column, sign: column === this.order.column ? -this.order.sign : firstSign };
     this.#page = 0;
-    this.show(this.#rows, this.emptyText);
+    this.show(this.#all, this.emptyText);
   }
 
   #filter() {
@@ -86,7 +108,8 @@ export class Table {
       const direction = this.order.sign > 0 ? "ascending" : "descending";
       this.headings[index].ariaSort = column === this.order.column ? direction : null;
     });
-    const empty = this.#rows.length ? "Nothing fits the search." : this.emptyText;
+    const empty =
+      this.#rows.length ? "Nothing fits the search." : this.#all.length ? "None in this view." : this.emptyText;
     redraw(this.body, rows.length ? rows.map((row) => this.#row(row))
       : [html("tr", {}, html("td", { colspan: this.columns.length, class: "quiet" }, empty))]);
   }

@@ -1,4 +1,4 @@
-// The columns that every table of violations has.
+// How violations are ranked and shown.
 
 import { fixed, html, signed } from "./dom.js";
 
@@ -11,6 +11,17 @@ export const elementName = (found) => `${isFlow(found) ? "branch" : "bus"} ${fou
 function severity(found) {
   const excess = Math.abs(found.value - found.limit);
   return isFlow(found) ? excess / found.limit / 0.02 : excess / 0.005;
+}
+
+/** One outage can cause hundreds, which would hide all the others. */
+export function worstOfEachOutage(violations) {
+  const worst = new Map();
+  for (const found of violations) {
+    if (!worst.has(found.contingency) || severity(found) > severity(worst.get(found.contingency))) {
+      worst.set(found.contingency, found);
+    }
+  }
+  return [...worst.values()];
 }
 
 function excessText(found) {
