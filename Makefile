@@ -38,9 +38,12 @@ everything:
 	@$(call configure,ON)
 	cmake --build build --parallel $(JOBS)
 
-test: everything
+test: everything build/bin/promtool
 	ctest --test-dir build --parallel $(JOBS) --output-on-failure --no-tests=error --progress
 	$(PYTHON) -m pytest
+
+build/bin/promtool:
+	@scripts/unpack-promtool $@
 
 planted-bugs:
 	@scripts/install-packages build test

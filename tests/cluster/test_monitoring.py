@@ -74,6 +74,17 @@ def test_the_alerts_use_metrics_that_replicas_serve(federation):
     assert float(served["tieline_disk_size_bytes"]) == shutil.disk_usage(federation.folder).total
 
 
-@pytest.mark.skipif(not shutil.which("promtool"), reason="promtool comes with Debian's prometheus, which is a server")
-def test_the_alerts_fire_when_they_should():
-    subprocess.run(["promtool", "test", "rules", Path(__file__).with_name("alerts_test.yml")], check=True)
+@pytest.fixture
+def promtool(program):
+    found = shutil.which("promtool", path=program.path.parent) or shutil.which("promtool")
+    return found or pytest.skip("`make test` unpacks promtool where there is apt-get")
+
+
+def test_the_alerts_fire_when_they_should(promtool):
+    subprocess.run([promtool, "test", "rules", Path(__file__).with_name("alerts_test.yml")], check=True)
+
+
+def test_prometheus_finds_no_fault_with_the_metrics(promtool, federation):
+    subprocess.run(
+        [promtool, "check", "metrics"], input=federation.replicas[0].succeed("GET", "/metrics").body, check=True
+    )
