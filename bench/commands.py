@@ -1,78 +1,253 @@
-"""Usage: python3 -m bench.commands PROGRAM [SYNTH_OPTION...]
-
-Times each client command and call at the largest center of a synthetic study, with one replica per center.
-"""
+"""Times every command, HTTP call and Python call at the largest center of two synthetic studies, as Markdown."""
 
 from __future__ import annotations
 
+import argparse
+import json
+import os
+import resource
 import statistics
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, suppress
+from dataclasses import replace
+from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
-from harness.federation import Federation, Program, now, split
+import pandas as pd
 
-REPEATS = 3
+from harness.federation import Federation, Program, now
 
+sys.path.insert(0, str(Path(__file__).parents[1] / "python"))
+import tieline
 
-def report(name: str, action: Callable[[], object]) -> None:
-    times_s = []
-    for _ in range(REPEATS):
-        started = time.perf_counter()
-        action()
-        times_s.append(time.perf_counter() - started)
-    print(f"{name:50} median {statistics.median(times_s):7.3f} s, worst {max(times_s):7.3f} s", flush=True)
+TIDEWATER: tuple[object, ...] = ()
+TENFOLD = "--areas", 2, "--buses", 104_000, "--ties", 690, "--contingencies", 4_600
+"""Its larger center has ten times the buses of Tidewater's largest, and ten times an average one's ties."""
 
-
-def time_all(federation: Federation, scratch: Path) -> None:
-    run = federation.program.succeed
-    center = max(federation.folder.glob("centers/*"), key=lambda folder: (folder / "model.m").stat().st_size)
-    (replica,) = federation.centers[center.name]
-    measured_at = now()
-    for name in federation.centers:
-        snapshot = center.with_name(name) / "snapshots/1.csv"
-        run("submit", center.with_name(name), 1, snapshot, "--measured-at", measured_at)
-    run("status", center, 1, "--wait", 150)
-    area = replica.get("/v1/solutions/1/area")
-    print(f"{center.name}: {len(area['buses'])} buses, {len(area['contingencies'])} outages of its own")
-    key = replica.get("/v1/solutions/1/contingencies?status=solved&limit=1")["contingencies"][0]["key"]
-    config = "--config", center / "replica-0.toml"
-    outages = "--contingencies", center / "contingencies.csv"
-    commands: dict[str, tuple[object, ...]] = {
-        "check": ("check", center / "model.m", *outages),
-        "submit --model, again": ("submit", center, "--model", center / "model.m", *outages),
-        "submit, again": ("submit", center, 1, center / "snapshots/1.csv", "--measured-at", measured_at),
-        "status": ("status", federation.folder),
-        "watch": ("watch", center, "--from-start", "--count", 1),
-        "show": ("show", center),
-        "show --area": ("show", center, "--area", "--rows", 0),
-        "show --contingency": ("show", center, "--contingency", key),
-        "show --contingencies": ("show", center, "--contingencies", "--rows", 0),
-        "export --csv": ("export", center, "--csv", scratch / "tables"),
-        "export --matpower": ("export", center, "--matpower", scratch / "area.m"),
-        "export --matpower --contingency": ("export", center, "--matpower", scratch / "area.m", "--contingency", key),
-        "verify": ("verify", *config),
-    }
-    for name, words in commands.items():
-        report(name, partial(run, *words))
-    report("backup", lambda: run("backup", *config, tempfile.mkdtemp(dir=scratch)))
-    for call in ("", "/contingencies", "/area", f"/area?contingency={key}"):
-        report(f"GET solution{call}", partial(replica.succeed, "GET", f"/v1/solutions/1{call}"))
+TURNS = 1, 2, 3
+"""Each step runs once per turn. Turn N reads solution N, so that a replica has the answer in none of its caches."""
 
 
-def main(program: Program, options: list[str]) -> None:
-    with tempfile.TemporaryDirectory() as name:
-        scratch = Path(name)
-        program.succeed("synth", scratch / "study", "--snapshots", 1, *options)
-        federation = split(program, scratch / "study", scratch / "federation", "--replicas", 1, "--deadline", 150)
-        with federation.running():
-            time_all(federation, scratch)
+class Step(NamedTuple):
+    name: str
+    action: Callable[[int], object]
+    before: Callable[[], object] = lambda: None
+
+
+class Cost(NamedTuple):
+    wall_s: float
+    cpu_s: float
+
+
+def cpu_by_process(federation: Federation, center: str) -> dict[int, float]:
+    """Of this process with its finished children, and of the center's replicas."""
+    children = resource.getrusage(resource.RUSAGE_CHILDREN)
+    spent = {os.getpid(): time.process_time() + children.ru_utime + children.ru_stime}
+    for replica in federation.centers.get(center, []):
+        with suppress(OSError):
+            # The ID that clock_getcpuclockid(3) gives, which Python lacks. /proc counts only hundredths of a second.
+            spent[replica.pid] = time.clock_gettime(~replica.pid << 3 | 2)
+    return spent
+
+
+class Tour:
+    """One study, from `synth` to `down`. The steps are generated lazily, since each builds on those before it."""
+
+    def __init__(self, program: Program, scratch: Path, sizes: Sequence[object], ports: Sequence[object]) -> None:
+        self.run = program.succeed
+        self.scratch, self.sizes, self.ports = scratch, sizes, ports
+        self.federation = Federation(program, scratch / "federation-1")
+        self.center = scratch
+        self.version = ""
+        self.key = ""
+        self.unused_ids = iter(range(100, 1000))
+
+    def measure(self) -> dict[str, Cost]:
+        costs = {}
+        for step in self.steps():
+            turns = [self.cost(step, turn) for turn in TURNS]
+            cost = costs[step.name] = Cost(*(statistics.median(column) for column in zip(*turns, strict=True)))
+            print(f"{step.name:46} {cost.wall_s:8.3f} s {cost.cpu_s:8.3f} s of CPU", file=sys.stderr)
+        return costs
+
+    def cost(self, step: Step, turn: int) -> Cost:
+        step.before()
+        before, started = cpu_by_process(self.federation, self.center.name), time.perf_counter()
+        step.action(turn)
+        wall_s, after = time.perf_counter() - started, cpu_by_process(self.federation, self.center.name)
+        return Cost(wall_s, sum(cpu_s - before.get(pid, 0) for pid, cpu_s in after.items()))
+
+    def steps(self) -> Iterator[Step]:
+        yield from self.preparing()
+        yield from self.joining()
+        with self.federation.running():
+            yield Step("replay, one snapshot", lambda _: self.run("replay", self.federation.folder, "--count", 1))
+            replica = self.federation.centers[self.center.name][0]
+            (self.version,) = replica.get("/v1/status")["model_versions"]
+            self.key = replica.get("/v1/solutions/1/area?lists=contingencies")["contingencies"][0]["key"]
+            yield from self.commands_that_read()
+            yield from self.calls_that_read()
+            with tieline.Client.from_folder(self.center, "admin") as client:
+                yield from self.python_that_reads(client)
+                yield from self.keeping()
+                yield from self.writing(client)
+            yield Step("node, until healthy again", lambda _: self.restart_one())
+            yield Step("down", lambda _: self.federation.down(), before=self.federation.up)
+            yield Step("up", lambda _: self.federation.up(), before=self.federation.down)
+        demo = "demo", "--snapshots", 1, *self.sizes, *self.ports, "--folder"
+        yield Step("demo, one snapshot", lambda turn: self.run(*demo, self.scratch / f"demo-{turn}"))
+
+    def preparing(self) -> Iterator[Step]:
+        study = self.scratch / "study"
+        yield Step("synth, one snapshot", lambda _: self.run("synth", study, "--snapshots", 1, *self.sizes))
+        options = "--deadline", 600, *self.ports
+        yield Step("split", lambda turn: self.run("split", study, self.scratch / f"federation-{turn}", *options))
+        self.center = max(self.federation.folder.glob("centers/*"), key=lambda each: (each / "model.m").stat().st_size)
+        print(self.run("check", self.center).splitlines()[0].rpartition("/centers/")[2], file=sys.stderr)
+        yield Step("check", lambda _: self.run("check", self.center))
+
+    def joining(self) -> Iterator[Step]:
+        """The new center never starts, so its addresses are never used."""
+        own = "--name", "new", "--id", self.center.name.removeprefix("area-"), "--replica", "127.0.0.1:7400"
+        files = "--model", self.center / "model.m", "--contingencies", self.center / "contingencies.csv"
+        yield Step("init", lambda turn: self.run("init", self.scratch / f"new-{turn}", *own, *files))
+        new = self.scratch / "new-1/centers/new"
+        yield Step("card", lambda _: self.run("card", new))
+        yield Step("place", lambda turn: self.run("place", new, turn, f"127.0.0.1:{7400 + 2 * turn}"))
+        yield Step("renew", lambda _: self.run("renew", new))
+        centers = list(self.federation.folder.glob("centers/*"))
+        for center in centers:
+            self.run("card", center)
+        amend = "--amend", self.federation.folder / "federation.toml", "--deadline", 500, "--out"
+        cards = [center / "card.toml" for center in centers]
+        yield Step("federate", lambda turn: self.run("federate", *cards, *amend, self.scratch / f"next-{turn}.toml"))
+
+    def commands_that_read(self) -> Iterator[Step]:
+        def ask(command: str, *options: object) -> Callable[[int], object]:
+            return lambda turn: self.run(command, self.center, turn, *options)
+
+        after, every_row = ("--contingency", self.key), ("--rows", 0)
+        yield Step("status", lambda _: self.run("status", self.federation.folder))
+        yield Step("status ID", ask("status"))
+        yield Step("watch, three outcomes", lambda _: self.run("watch", self.center, "--from-start", "--count", 3))
+        yield Step("show", ask("show"))
+        yield Step("show --ties", ask("show", "--ties", *every_row))
+        yield Step("show --contingencies", ask("show", "--contingencies", *every_row))
+        yield Step("show --area", ask("show", "--area", *every_row))
+        yield Step("show --area --json", ask("show", "--area", "--json"))
+        yield Step("show --contingency", ask("show", *after))
+        yield Step("export --csv", ask("export", "--csv", self.scratch / "tables"))
+        yield Step("export --matpower", ask("export", "--matpower", self.scratch / "area.m"))
+        yield Step("export --matpower --contingency", ask("export", "--matpower", self.scratch / "area.m", *after))
+
+    def call(self, method: str, target: str, body: bytes | None = None) -> None:
+        admin = replace(
+            self.federation.centers[self.center.name][0], token=(self.center / "keys/admin.token").read_text().strip()
+        )
+        admin.succeed(method, target, body)
+        admin.hang_up()
+
+    def first_event(self) -> None:
+        replica = self.federation.centers[self.center.name][0]
+        with closing(replica.connect()) as connection:
+            headers = {"Authorization": f"Bearer {replica.token}", "Last-Event-ID": "0"}
+            connection.request("GET", "/v1/events", headers=headers)
+            next(line for line in connection.getresponse() if line.startswith(b"data:"))
+
+    def calls_that_read(self) -> Iterator[Step]:
+        def get(target: str) -> Step:
+            keyed = target.replace("KEY", self.key)
+            return Step(f"GET {target}", lambda turn: self.call("GET", keyed.replace("ID", f"{turn}")))
+
+        yield from map(get, ("/", "/v1/openapi.json", "/v1/health", "/v1/status", "/metrics", "/v1/snapshots/ID"))
+        yield Step("GET /v1/events, the first", lambda _: self.first_event())
+        yield get("/v1/solutions/latest")
+        for part in ("", "/contingencies", "/area", "/area?lists=violations", "/area?contingency=KEY", "/case"):
+            yield get(f"/v1/solutions/ID{part}")
+
+    def python_that_reads(self, client: tieline.Client) -> Iterator[Step]:
+        yield Step("Client.status", lambda _: client.status())
+        yield Step("Client.wait", client.wait)
+        yield Step("Client.events, the first", lambda _: next(client.events(after=0)))
+        yield Step("Client.solution", client.solution)
+        yield Step("Client.contingencies", client.contingencies)
+        yield Step("Client.area", client.area)
+        yield Step("Client.area, after an outage", lambda turn: client.area(turn, self.key))
+
+    def keeping(self) -> Iterator[Step]:
+        config, backups = ("--config", self.center / "replica-0.toml"), self.scratch / "backups"
+        yield Step("verify", lambda turn: self.run("verify", *config, turn))
+        yield Step("backup, three solutions", lambda turn: self.run("backup", *config, backups / f"{turn}"))
+
+        def restore(turn: int) -> None:
+            settings = (self.center / "replica-0.toml").read_text().replace("data/replica-0", f"data/restored-{turn}")
+            (self.center / "restored.toml").write_text(settings)
+            self.run("restore", "--config", self.center / "restored.toml", backups / f"{turn}")
+
+        yield Step("restore", restore)
+
+    def writing(self, client: tieline.Client) -> Iterator[Step]:
+        """Every snapshot and model is a new one. No other center submits or approves, so nothing is solved."""
+        model, file = self.center / "model.m", self.center / "snapshots/1.csv"
+        body, frame, case, version = file.read_bytes(), pd.read_csv(file), model.read_text(), self.version
+
+        def put(_: int) -> None:
+            self.call("PUT", f"/v1/snapshots/{next(self.unused_ids)}?measured_at={now()}&model_version={version}", body)
+
+        def submit(readings: Path | pd.DataFrame, _: int) -> None:
+            client.submit(next(self.unused_ids), readings, measured_at=datetime.now(UTC), model_version=version)
+
+        def outages() -> Path:
+            listed, changed = (self.center / "contingencies.csv").read_text(), self.scratch / "outages.csv"
+            changed.write_text(listed.replace("element\n", f"element\n{next(self.unused_ids)}", 1))
+            return changed
+
+        def load(_: int) -> None:
+            self.run("submit", self.center, "--model", model, "--contingencies", outages())
+
+        def post(_: int) -> None:
+            self.call("POST", "/v1/models", json.dumps({"case": case, "contingencies": outages().read_text()}).encode())
+
+        yield Step("PUT /v1/snapshots/ID", put)
+        yield Step(
+            "submit", lambda _: self.run("submit", self.center, next(self.unused_ids), file, "--measured-at", now())
+        )
+        yield Step("Client.submit, a file", partial(submit, file))
+        yield Step("Client.submit, a DataFrame", partial(submit, frame))
+        yield Step("POST /v1/models", post)
+        yield Step("submit --model", load)
+        yield Step("Client.register_model", lambda _: client.register_model(model, outages()))
+        amendment = self.scratch / "next-1.toml"
+        yield Step("approve", lambda _: self.run("approve", self.center, amendment))
+        yield Step("POST /v1/approvals", lambda _: self.call("POST", "/v1/approvals", amendment.read_bytes()))
+
+    def restart_one(self) -> None:
+        replica = self.federation.centers[self.center.name][-1]
+        self.federation.kill(replica)
+        self.federation.restart([replica])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python3 -m bench.commands", description=__doc__)
+    parser.add_argument("program", type=Path)
+    parser.add_argument("--base-port", type=int, help="as for split")
+    options = parser.parse_args()
+    ports = ("--base-port", options.base_port) if options.base_port else ()
+    columns = []
+    for sizes in TIDEWATER, TENFOLD:
+        with tempfile.TemporaryDirectory() as scratch:
+            columns.append(Tour(Program(options.program.resolve()), Path(scratch), sizes, ports).measure())
+    print("| Milliseconds | Tidewater | of CPU | Tenfold | of CPU |\n|---|--:|--:|--:|--:|")
+    for name in columns[0]:
+        what, comma, how = name.partition(",")
+        figures = " | ".join(f"{1000 * seconds:,.0f}" for costs in columns for seconds in costs[name])
+        print(f"| `{what}`{comma}{how} | {figures} |")
 
 
 if __name__ == "__main__":
-    if len(sys.argv) < 2:
-        sys.exit(__doc__)
-    main(Program(Path(sys.argv[1]).resolve()), sys.argv[2:])
+    main()
