@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands.hpp"
+#include "cli/ownership.hpp"
 #include "node/config.hpp"
 
 namespace tieline::cli {
@@ -45,6 +46,7 @@ void add_backup(CLI::App& app) {
           "A folder that backup made")
       .callback([options] {
         const node::NodeConfig config = node::read_node_config(options->config);
+        require_owner(std::filesystem::absolute(options->config).parent_path());
         report(store::restore(options->folder, config.data_dir, owner_of(config)), config.data_dir);
       });
 }

@@ -73,7 +73,8 @@ void stop_when_interrupted(const fs::path& federation) {
 void show_console(const fs::path& federation) {
   const NodeEntry first = read_nodes(federation).front();
   const node::NodeConfig config = node::read_node_config(first.command.back());
-  fmt::print("The console of {}: {}/#token={}\n", first.center, first.url, config.tokens.at(node::Role::read));
+  fmt::print("While it runs, the console of {} is at {}/#token={}\n", first.center, first.url,
+             config.tokens.at(node::Role::read));
 }
 
 void say_what_next(const fs::path& federation, bool running) {
@@ -81,18 +82,18 @@ void say_what_next(const fs::path& federation, bool running) {
   const auto suggest = [&](std::string_view command, std::string_view purpose) {
     fmt::print("  {} {:<6} {}  # {}\n", program, command, federation.string(), purpose);
   };
-  fmt::print("\nThe study, the solutions and the logs stay in {}. To look further:\n",
-             federation.parent_path().string());
+  fmt::print("\nThe federation {}. Its study, solutions and logs stay in {}. To look further:\n",
+             running ? "runs until Ctrl-C" : "has stopped", federation.parent_path().string());
   if (!running) {
-    suggest("up", "start the federation again");
+    suggest("up", "start it again");
   }
+  suggest("replay", "publish a snapshot every 30 s");
   suggest("status", "its health and recent snapshots");
   suggest("show", "the latest solution");
-  if (running) {
-    fmt::print("Press Ctrl-C to stop the federation.\n");
-  } else {
+  if (!running) {
     suggest("down", "stop it");
   }
+  show_console(federation);
 }
 
 void demo(const DemoOptions& options) {

@@ -11,6 +11,7 @@
 #include "cli/cards.hpp"
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
+#include "cli/ownership.hpp"
 #include "grid/outages.hpp"
 #include "grid/study.hpp"
 #include "node/certificates.hpp"
@@ -110,6 +111,7 @@ PublicCard fresh_card(const fs::path& folder) {
 }
 
 void run_place(const fs::path& folder, std::uint32_t index, const std::string& address) {
+  require_owner(folder);
   PublicCard card = fresh_card(folder);
   std::vector<node::Address>& replicas = card.card.replicas;
   if (index > replicas.size()) {
@@ -125,6 +127,7 @@ void run_place(const fs::path& folder, std::uint32_t index, const std::string& a
 }
 
 void run_renew(const fs::path& folder, bool tokens) {
+  require_owner(folder);
   if (tokens) {
     own_card(folder);
     node::renew_tokens(folder);

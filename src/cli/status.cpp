@@ -1,3 +1,4 @@
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -97,7 +98,8 @@ std::vector<std::string> compare_replicas(Contact& contact, const Json& first) {
   for (const auto& [url, response] : contact.ask_others("/v1/status", std::chrono::seconds(3))) {
     const Json status = status_in(response);
     if (status.is_null()) {
-      warnings.push_back(fmt::format("the replica at {} does not answer: {}", url, response.message()));
+      const std::string cause(absl::StripPrefix(response.message(), url + ": "));
+      warnings.push_back(fmt::format("the replica at {} does not answer: {}", url, cause));
       continue;
     }
     for (const Json& warning : status.at("warnings")) {

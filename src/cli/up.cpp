@@ -14,6 +14,7 @@
 #include "cli/commands.hpp"
 #include "cli/nodes_file.hpp"
 #include "cli/options.hpp"
+#include "cli/ownership.hpp"
 #include "cli/submission.hpp"
 #include "node/config.hpp"
 #include "node/files.hpp"
@@ -87,6 +88,7 @@ std::vector<Local> read_locals(const UpOptions& options) {
 }
 
 void start(Local& local, Lifetime lifetime) {
+  require_owner(local.folder());
   fs::create_directories(local.log().parent_path());
   local.log_start = fs::exists(local.log()) ? fs::file_size(local.log()) : 0;
   local.process = spawn(local.command(), lifetime, local.log());

@@ -1,6 +1,8 @@
 """Every command, as a person types it."""
 
 import json
+import os
+import shutil
 import signal
 import subprocess
 import tomllib
@@ -123,6 +125,17 @@ def test_place_moves_a_replica_and_keeps_its_other_settings(program, study, tmp_
     before = tomllib.loads(file.read_text())
     program.succeed("place", file.parent, 1, "127.0.0.2:7400")
     assert tomllib.loads(file.read_text()) == before | {"address": "127.0.0.2:7400", "http": "127.0.0.2:7401"}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write in another user's folder")
+def test_root_leaves_a_services_folder_alone(program, study, tmp_path):
+    program.succeed("split", study, tmp_path)
+    center, before = tmp_path / "centers/area-1", contents(tmp_path)
+    shutil.chown(center, "nobody")
+    restore = "restore", "--config", center / "replica-0.toml", tmp_path
+    for words in ("renew", center), ("place", center, 3, "127.0.0.1:7400"), ("up", tmp_path), restore:
+        assert "sudo -u 'nobody'" in program.run(*words).stderr
+    assert contents(tmp_path) == before
 
 
 @pytest.mark.parametrize("words", ["split study out --deadline", "replay out --period", "status out 1 --wait"])
