@@ -41,7 +41,7 @@ Reply reply_at(const Point& point, const Question& question, AnswerId id) {
 class SettledBase final : public AreaBase {
  public:
   SettledBase(std::shared_ptr<const Settled> area, const ModelSolver& solver)
-      : area_(std::move(area)), lanes_(prepare_lanes(area_->base())), solver_(solver) {}
+      : area_(std::move(area)), lanes_(prepare_lanes(solver.schedule(), area_->base())), solver_(solver) {}
 
   [[nodiscard]] const peer::Equivalent& equivalent() const override { return area_->equivalent(); }
 
@@ -190,6 +190,7 @@ ModelSolver::ModelSolver(CenterId center, grid::Model model, std::vector<OutageK
       keys_(std::move(keys)),
       physics_(physics),
       layout_(std::make_shared<const Layout>(model_.grid)),
+      schedule_(schedule_lanes(model_.grid, *layout_->pattern)),
       batches_(plan_batches(model_)),
       outage_memory_(model_.outages.size()) {
   check(keys_.size() == model_.outages.size(), "every outage has a key");

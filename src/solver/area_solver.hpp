@@ -7,6 +7,7 @@
 #include "solver/area/base_solution.hpp"
 #include "solver/area/equations.hpp"
 #include "solver/area/starts.hpp"
+#include "solver/lanes/batches.hpp"
 #include "solver/lanes/memory.hpp"
 #include "solver/solver.hpp"
 
@@ -25,6 +26,7 @@ class ModelSolver final : public AreaSolver, public std::enable_shared_from_this
   [[nodiscard]] std::shared_ptr<const AreaCase> open(const grid::Snapshot& snapshot) const override;
 
   [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
+  [[nodiscard]] const Schedule& schedule() const { return *schedule_; }
   [[nodiscard]] const std::vector<std::vector<int>>& batches() const { return batches_; }
 
   [[nodiscard]] OutageMemory& outage_memory() const { return outage_memory_; }
@@ -38,6 +40,7 @@ class ModelSolver final : public AreaSolver, public std::enable_shared_from_this
   std::vector<OutageKey> keys_;
   Physics physics_;
   std::shared_ptr<const Layout> layout_;
+  std::shared_ptr<const Schedule> schedule_;
   std::vector<std::vector<int>> batches_;
 
   mutable OutageMemory outage_memory_;

@@ -19,20 +19,6 @@ std::vector<int> rows_of(std::span<const int> x_nodes) {
   return rows;
 }
 
-Matrix gather(const Matrix& from, std::span<const int> rows) {
-  Matrix taken(static_cast<int>(rows.size()), from.columns());
-  for (int row = 0; row < taken.rows(); ++row) {
-    std::copy_n(from[rows[row]], from.columns(), taken[row]);
-  }
-  return taken;
-}
-
-void scatter(const Matrix& from, std::span<const int> rows, Matrix& to) {
-  for (int row = 0; row < from.rows(); ++row) {
-    std::copy_n(from[row], from.columns(), to[rows[row]]);
-  }
-}
-
 /// Adds those blocks of `part` whose X-nodes have a place among `rows` and `columns`, which hold -1 for the others.
 /// A matrix with an odd number of columns takes the slack's as well.
 void add_part(const BoundaryPart& part, std::span<const int> rows, std::span<const int> columns, Matrix& to) {

@@ -26,7 +26,8 @@ double dot(const double* a, const double* b, int count) {
 
 /// sides = L^-1 sides, where L has a unit diagonal.
 void solve_lower(View<const double> factors, View<double> sides) {
-  if (sides.rows < 2) {
+  if (sides.rows <= small) {
+    substitute(Triangle::lower, factors, sides);
     return;
   }
   const int head = half_of(sides.rows);
@@ -40,11 +41,8 @@ void solve_lower(View<const double> factors, View<double> sides) {
 
 /// sides = U^-1 sides.
 void solve_upper(View<const double> factors, View<double> sides) {
-  if (sides.rows == 1) {
-    const double scale = 1 / factors[0][0];
-    std::for_each(sides[0], sides[0] + sides.columns, [scale](double& value) { value *= scale; });
-  }
-  if (sides.rows < 2) {
+  if (sides.rows <= small) {
+    substitute(Triangle::upper, factors, sides);
     return;
   }
   const int head = half_of(sides.rows);

@@ -9,6 +9,12 @@ namespace tieline::solver {
 /// c += scale * a * b.
 void multiply_add(View<double> c, double scale, View<const double> a, View<const double> b);
 
+/// The lower one has a unit diagonal, which is not stored.
+enum class Triangle { lower, upper };
+
+/// Solves a small triangular system for each column of `sides`, in place.
+void substitute(Triangle triangle, View<const double> factors, View<double> sides);
+
 /// LU factors of a square matrix, with partial pivoting. A singular matrix gives solutions that are not finite.
 class DenseLu {
  public:

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstddef>
+#include <span>
 #include <vector>
 
 namespace tieline::solver {
@@ -38,5 +41,47 @@ class Matrix {
   int columns_ = 0;
   std::vector<double> values_;
 };
+
+/// The given rows of `from`, in their order.
+inline Matrix gather(const Matrix& from, std::span<const int> rows) {
+  Matrix taken(static_cast<int>(rows.size()), from.columns());
+  for (int row = 0; row < taken.rows(); ++row) {
+    std::copy_n(from[rows[row]], from.columns(), taken[row]);
+  }
+  return taken;
+}
+
+inline void scatter(const Matrix& from, std::span<const int> rows, Matrix& to) {
+  for (int row = 0; row < from.rows(); ++row) {
+    std::copy_n(from[row], from.columns(), to[rows[row]]);
+  }
+}
+
+/// Calls `visit(entry, value)` for each entry of `matrix` and its like in the vector `column(c)`. It goes a cache line
+/// of columns at a time, since one column by itself would miss the cache in every row.
+template <typename Entry, typename Column, typename Visit>
+void zip_columns(View<Entry> matrix, Column column, Visit visit) {
+  constexpr int together = 8;
+  for (int first = 0; first < matrix.columns; first += together) {
+    const int count = std::min(together, matrix.columns - first);
+    std::array<decltype(column(0).data()), together> values{};
+    for (int index = 0; index < count; ++index) {
+      values[index] = column(first + index).data();
+    }
+    for (int row = 0; row < matrix.rows; ++row) {
+      for (int index = 0; index < count; ++index) {
+        visit(matrix[row][first + index], values[index][row]);
+      }
+    }
+  }
+}
+
+/// The matrix whose columns are the vectors `column(c)`.
+template <typename Column>
+Matrix from_columns(int rows, int columns, Column column) {
+  Matrix matrix(rows, columns);
+  zip_columns(matrix.view(), column, [](double& entry, double value) { entry = value; });
+  return matrix;
+}
 
 }  // namespace tieline::solver

@@ -1,4 +1,4 @@
-// The dense and the sparse product, compiled for each instruction set and chosen at run time.
+// The innermost loops of the dense and the sparse solves, compiled for each instruction set and chosen at run time.
 
 #include <algorithm>
 
@@ -14,59 +14,111 @@ HWY_BEFORE_NAMESPACE();
 namespace tieline::solver::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
-/// A tile of c, `Rows` by `Vectors` vectors, summed in registers.
-template <int Rows, int Vectors, typename Tag>
-HWY_INLINE void add_tile(Tag tag, View<double> c, double scale, View<const double> a, View<const double> b) {
-  constexpr int width = hn::MaxLanes(Tag{});
+using Tag = hn::CappedTag<double, 8>;
+constexpr int lanes = hn::MaxLanes(Tag{});
+/// A tile's sums and a row of its strip fill the registers.
+constexpr int tile_rows = 6;
+constexpr int most_vectors = lanes == 8 ? 4 : 2;
+/// A strip this deep stays in the first-level cache.
+constexpr int strip_depth = 96;
+
+/// c += scale * a * strip, for a tile of c that is `Rows` high and at most `Vectors` wide.
+template <int Rows, int Vectors>
+HWY_INLINE void add_tile(View<double> c, double scale, View<const double> a, const double* strip) {
   hn::Vec<Tag> sums[Rows * Vectors];
-#pragma GCC unroll 16
+#pragma GCC unroll 32
   for (auto& sum : sums) {
-    sum = hn::Zero(tag);
+    sum = hn::Zero(Tag{});
   }
-  for (int k = 0; k < a.columns; ++k) {
-#pragma GCC unroll 16
+  for (int k = 0; k < a.columns; ++k, strip += Vectors * lanes) {
+#pragma GCC unroll 32
     for (int i = 0; i < Rows * Vectors; ++i) {
-      sums[i] = hn::MulAdd(hn::Set(tag, a[i / Vectors][k]), hn::LoadU(tag, b[k] + i % Vectors * width), sums[i]);
+      sums[i] = hn::MulAdd(hn::Set(Tag{}, a[i / Vectors][k]), hn::Load(Tag{}, strip + i % Vectors * lanes), sums[i]);
     }
   }
-#pragma GCC unroll 16
+  const int spare = Vectors * lanes - c.columns;
+#pragma GCC unroll 32
   for (int i = 0; i < Rows * Vectors; ++i) {
-    double* target = c[i / Vectors] + i % Vectors * width;
-    hn::StoreU(hn::MulAdd(hn::Set(tag, scale), sums[i], hn::LoadU(tag, target)), tag, target);
+    double* target = c[i / Vectors] + i % Vectors * lanes;
+    if (i % Vectors < Vectors - 1 || spare == 0) {
+      hn::StoreU(hn::MulAdd(hn::Set(Tag{}, scale), sums[i], hn::LoadU(Tag{}, target)), Tag{}, target);
+    } else {
+      HWY_ALIGN double last[lanes];
+      hn::Store(sums[i], Tag{}, last);
+      for (int lane = 0; lane < lanes - spare; ++lane) {
+        target[lane] += scale * last[lane];
+      }
+    }
   }
 }
 
-/// Strips of columns from `column` on, while they fit. Returns the first column left over.
-template <int Vectors, typename Tag>
-int add_strips(Tag tag, int column, View<double> c, double scale, View<const double> a, View<const double> b) {
-  constexpr int width = Vectors * hn::MaxLanes(Tag{});
-  constexpr int height = 6;
-  for (; column + width <= c.columns; column += width) {
-    const auto strip = b.part(0, column, b.rows, width);
-    int row = 0;
-    for (; row + height <= c.rows; row += height) {
-      add_tile<height, Vectors>(tag, c.part(row, column, height, width), scale, a.part(row, 0, height, a.columns),
-                                strip);
-    }
-    for (; row < c.rows; ++row) {
-      add_tile<1, Vectors>(tag, c.part(row, column, 1, width), scale, a.part(row, 0, 1, a.columns), strip);
+/// For a b that is at most `Vectors` wide and `strip_depth` deep. Its copy is whole vectors, side by side.
+template <int Vectors>
+void add_strip(View<double> c, double scale, View<const double> a, View<const double> b) {
+  if constexpr (Vectors > 1) {
+    if (b.columns <= (Vectors - 1) * lanes) {
+      add_strip<Vectors - 1>(c, scale, a, b);
+      return;
     }
   }
-  return column;
+  constexpr int width = Vectors * lanes;
+  HWY_ALIGN double strip[strip_depth * width];
+  for (int k = 0; k < b.rows; ++k) {
+    if (b.columns == width) {
+      hwy::CopyBytes<sizeof(double) * width>(b[k], strip + k * width);
+    } else {
+      hn::Store(hn::Zero(Tag{}), Tag{}, strip + (k + 1) * width - lanes);
+      std::copy_n(b[k], b.columns, strip + k * width);
+    }
+  }
+  int row = 0;
+  for (; row + tile_rows <= c.rows; row += tile_rows) {
+    add_tile<tile_rows, Vectors>(c.part(row, 0, tile_rows, c.columns), scale, a.part(row, 0, tile_rows, a.columns),
+                                 strip);
+  }
+  for (; row + 2 <= c.rows; row += 2) {
+    add_tile<2, Vectors>(c.part(row, 0, 2, c.columns), scale, a.part(row, 0, 2, a.columns), strip);
+  }
+  if (row < c.rows) {
+    add_tile<1, Vectors>(c.part(row, 0, 1, c.columns), scale, a.part(row, 0, 1, a.columns), strip);
+  }
 }
 
 void multiply_add(View<double> c, double scale, View<const double> a, View<const double> b) {
-  constexpr int depth = 192;  // A strip of b this deep stays in the first-level cache.
-  for (int k = 0; k < a.columns; k += depth) {
-    const int count = std::min(depth, a.columns - k);
-    const auto left = a.part(0, k, a.rows, count);
-    const auto right = b.part(k, 0, count, b.columns);
-    int column = add_strips<2>(hn::CappedTag<double, 8>(), 0, c, scale, left, right);
-    column = add_strips<1>(hn::CappedTag<double, 8>(), column, c, scale, left, right);
-    column = add_strips<1>(hn::CappedTag<double, 4>(), column, c, scale, left, right);
-    column = add_strips<1>(hn::CappedTag<double, 2>(), column, c, scale, left, right);
-    add_strips<1>(hn::CappedTag<double, 1>(), column, c, scale, left, right);
+  for (int k = 0; k < a.columns; k += strip_depth) {
+    const int depth = std::min(strip_depth, a.columns - k);
+    for (int column = 0; column < c.columns; column += most_vectors * lanes) {
+      const int width = std::min(most_vectors * lanes, c.columns - column);
+      add_strip<most_vectors>(c.part(0, column, c.rows, width), scale, a.part(0, k, a.rows, depth),
+                              b.part(k, column, depth, width));
+    }
   }
+}
+
+/// Strips of columns from `column` on, while they fit. Gives the first column left over.
+template <int Width>
+HWY_INLINE int substitute_strips(int column, Triangle triangle, View<const double> factors, View<double> sides) {
+  const hn::CappedTag<double, Width> tag;
+  constexpr int width = hn::MaxLanes(tag);
+  const int end = column + (sides.columns - column) / width * width;
+  const bool upper = triangle == Triangle::upper;
+  for (int done = 0; done < sides.rows; ++done) {
+    const int row = upper ? sides.rows - 1 - done : done;
+    const int first_known = upper ? row + 1 : 0;
+    const auto scale = hn::Set(tag, upper ? 1 / factors[row][row] : 1);
+    for (int first = column; first < end; first += width) {
+      auto sum = hn::LoadU(tag, sides[row] + first);
+      for (int known = first_known; known < first_known + done; ++known) {
+        sum = hn::NegMulAdd(hn::Set(tag, factors[row][known]), hn::LoadU(tag, sides[known] + first), sum);
+      }
+      hn::StoreU(hn::Mul(sum, scale), tag, sides[row] + first);
+    }
+  }
+  return end;
+}
+
+void substitute(Triangle triangle, View<const double> factors, View<double> sides) {
+  substitute_strips<1>(substitute_strips<lanes>(0, triangle, factors, sides), triangle, factors, sides);
 }
 
 void eliminate_row(const Pattern& pattern, int row, std::span<const int> slot_of, std::span<Block> blocks) {
@@ -94,7 +146,12 @@ HWY_AFTER_NAMESPACE();
 namespace tieline::solver {
 
 HWY_EXPORT(multiply_add);
+HWY_EXPORT(substitute);
 HWY_EXPORT(eliminate_row);
+
+void substitute(Triangle triangle, View<const double> factors, View<double> sides) {
+  HWY_DYNAMIC_DISPATCH(substitute)(triangle, factors, sides);
+}
 
 void eliminate_row(const Pattern& pattern, int row, std::span<const int> slot_of, std::span<Block> blocks) {
   HWY_DYNAMIC_DISPATCH(eliminate_row)(pattern, row, slot_of, blocks);

@@ -54,6 +54,7 @@ Gap widest_gap(const Point& point, std::span<const float> sketch, const BaseSolu
 FlowSketch sketch_of(std::span<const double> flow_changes_pu) {
   std::array<double, 3> totals{};
   for (std::size_t row = 0; row < flow_changes_pu.size(); ++row) {
+#pragma GCC unroll 3
     for (std::size_t sum = 0; sum < totals.size(); ++sum) {
       totals[sum] += weight_of(sum, row) * flow_changes_pu[row];
     }

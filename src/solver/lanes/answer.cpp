@@ -39,10 +39,8 @@ std::vector<LaneCase> cases_of(const LaneArea& area, const VoltageGrid& grid, co
 /// The flow changes that the equivalent predicts, a column for each case.
 Matrix predictions_for(const LaneArea& area, std::span<const LaneCase> cases) {
   const Matrix& jacobian = area.base->part.jacobian;
-  Matrix boundaries(jacobian.columns(), static_cast<int>(cases.size()));
-  for (int row = 0; row < boundaries.rows(); ++row) {
-    std::ranges::transform(cases, boundaries[row], [row](const LaneCase& each) { return each.boundary[row]; });
-  }
+  const Matrix boundaries = from_columns(jacobian.columns(), static_cast<int>(cases.size()),
+                                         [&](int index) { return std::span(cases[index].boundary); });
   Matrix flows(jacobian.rows(), boundaries.columns());
   multiply_add(flows.view(), 1, jacobian.view(), boundaries.view());
   return flows;
@@ -52,10 +50,11 @@ Matrix predictions_for(const LaneArea& area, std::span<const LaneCase> cases) {
 std::vector<LaneCase*> by_disturbance(std::span<LaneCase> cases, const Matrix& predictions) {
   std::vector<double> sizes(cases.size());
   std::vector<LaneCase*> order;
+  for (int row = 0; row < predictions.rows(); ++row) {
+    std::transform(sizes.begin(), sizes.end(), predictions[row], sizes.begin(),
+                   [](double size, double flow) { return size + flow * flow; });
+  }
   for (int index = 0; index < std::ssize(cases); ++index) {
-    for (int row = 0; row < predictions.rows(); ++row) {
-      sizes[index] += predictions[row][index] * predictions[row][index];
-    }
     sizes[index] += static_cast<double>(cases[index].cut_lines.size());
     order.push_back(&cases[index]);
   }
@@ -76,12 +75,14 @@ Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, An
   reply.answer.set_id(raw(id));
   peer::BatchAnswer& answer = *reply.answer.mutable_batch();
   answer.set_without_prediction(question.equivalent() != area.fingerprint);
+  if (!answer.without_prediction()) {
+    zip_columns(
+        predictions.view(), [&](int index) { return std::span(cases[index].flow_changes_pu); },
+        [](double predicted, double& flow) { flow -= predicted; });
+  }
   BitWriter corrections;
   for (int index = 0; index < std::ssize(cases); ++index) {
     LaneCase& each = cases[index];
-    for (int row = 0; !answer.without_prediction() && row < predictions.rows(); ++row) {
-      each.flow_changes_pu[row] -= predictions[row][index];
-    }
     if (each.residual_pu && encodable(each.flow_changes_pu)) {
       each.record(area, grid, question.boundaries(index), *reply.detail);
     } else {

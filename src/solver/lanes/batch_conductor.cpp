@@ -26,9 +26,12 @@ constexpr double slow_voltage_tolerance_pu = 2e-6;
 struct Attempt {
   int outage = 0;
   LaneCase own;
-  std::vector<double> corrections;  ///< The sum of the c_a, by row of the interconnection.
+  std::vector<double> corrections;  ///< The sum of the c_a, by row of the interconnection, as are the next two.
+  std::vector<double> boundary;     ///< z, rounded.
+  std::vector<double> answered;     ///< The sum of the c_a at z.
   Anderson mixer;
   bool failed = false;
+  std::optional<double> closed_within_pu;  ///< The worst mismatch, once the outage is solved.
   peer::OutageResult result;
 };
 
@@ -86,7 +89,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     double size = 0;
     for (const int index : change.lines) {
       const Line& line = network.lines[index];
-      const auto voltage = [&](Node node) { return area_.tables.vertices[area_.position_of(node)].voltage; };
+      const auto voltage = [&](Node node) { return area_.tables.voltages[area_.position_of(node)]; };
       size += line.live ? std::abs(line.y_ff * voltage(line.from) + line.y_ft * voltage(line.to)) : 0;
     }
     for (const int unit : change.units) {
@@ -121,48 +124,44 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     }
   }
 
-  /// Leaves every X-node's voltage in `boundaries_`, and hands on the outages that the owner could not solve.
+  /// Finds each attempt's boundary, and hands on the outages that the owner could not solve.
   void solve_own_area(Step& step) {
     const std::vector<int>& own_rows = owner_->self.rows;
-    boundaries_ = Matrix(rows_ + 1, count());
-    for (int index = 0; index < count(); ++index) {
-      for (int row = 0; row < rows_; ++row) {
-        boundaries_[row][index] = -attempts_[index]->corrections[row];
-      }
+    Matrix whole(rows_ + 1, count());
+    bool any = false;
+    zip_columns(
+        whole.view().part(0, 0, rows_, count()), [&](int index) { return std::span(attempts_[index]->corrections); },
+        [&](double& side, double correction) {
+          side = -correction;
+          any |= correction != 0;
+        });
+    if (any) {
+      owner_->reduction->reduce(whole);
     }
-    owner_->reduction->reduce(boundaries_);
     std::vector<LaneCase*> cases;
-    for (int index = 0; index < count(); ++index) {
-      cases.push_back(&attempts_[index]->own);
-      cases.back()->surroundings_side = column_of(boundaries_, own_rows, index);
+    for (const auto& attempt : attempts_) {
+      cases.push_back(&attempt->own);
+      attempt->own.surroundings_side.resize(own_rows.size());
+      attempt->boundary.resize(rows_ + 1);
     }
+    const auto copy_out = [](double entry, double& value) { value = entry; };
+    zip_columns(
+        gather(whole, own_rows).view(), [&](int index) { return std::span(cases[index]->surroundings_side); },
+        copy_out);
     solve_in_lanes(area_, *model_, owner_->self.grid, cases);
-    for (int index = 0; index < count(); ++index) {
-      for (std::size_t row = 0; row < own_rows.size(); ++row) {
-        boundaries_[own_rows[row]][index] = cases[index]->boundary[row];
-      }
-    }
-    owner_->reduction->expand(boundaries_);
+    scatter(from_columns(static_cast<int>(own_rows.size()), count(),
+                         [&](int index) { return std::span(cases[index]->boundary); }),
+            own_rows, whole);
+    owner_->reduction->expand(whole);
+    zip_columns(whole.view(), [&](int index) { return std::span(attempts_[index]->boundary); }, copy_out);
 
-    std::vector<int> all_rows(rows_ + 1);
-    std::iota(all_rows.begin(), all_rows.end(), 0);
-    std::vector<int> kept;
-    for (int index = 0; index < count(); ++index) {
-      attempts_[index]->failed = !cases[index]->residual_pu || !encodable(column_of(boundaries_, all_rows, index));
-      if (!attempts_[index]->failed) {
-        kept.push_back(index);
+    for (const auto& attempt : attempts_) {
+      attempt->failed = !attempt->own.residual_pu || !encodable(attempt->boundary);
+      if (!attempt->failed) {
+        owner_->grid.round(attempt->boundary);
       }
-    }
-    for (int row = 0; row <= rows_ && std::ssize(kept) < count(); ++row) {
-      std::ranges::transform(kept, boundaries_[row], [&](int index) { return boundaries_[row][index]; });
     }
     hand_on_failures(step);
-  }
-
-  static std::vector<double> column_of(const Matrix& matrix, std::span<const int> rows, int column) {
-    std::vector<double> values(rows.size());
-    std::ranges::transform(rows, values.begin(), [&](int row) { return matrix[row][column]; });
-    return values;
   }
 
   void hand_on_failures(Step& step) {
@@ -175,25 +174,22 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     });
   }
 
-  void ask(Step& step) {
-    predictions_.clear();
-    for (const Owner::Party& party : attempts_.empty() ? std::span<const Owner::Party>() : owner_->others) {
-      peer::BatchQuestion& question = *step.questions[party.center].mutable_batch();
-      question.set_exponents(party.grid.exponents());
-      question.set_equivalent(party.fingerprint);
-      Matrix asked(static_cast<int>(party.rows.size()), count());
-      for (int index = 0; index < count(); ++index) {
-        std::vector<double> boundary = column_of(boundaries_, party.rows, index);
-        party.grid.round(boundary);
-        for (int row = 0; row < asked.rows(); ++row) {
-          asked[row][index] = boundary[row];
+  void ask(Step& step) const {
+    std::vector<double> boundary;
+    for (int index = 0; index < count(); ++index) {
+      const Attempt& attempt = *attempts_[index];
+      for (const Owner::Party& party : owner_->others) {
+        peer::BatchQuestion& question = *step.questions[party.center].mutable_batch();
+        if (index == 0) {
+          question.set_exponents(party.grid.exponents());
+          question.set_equivalent(party.fingerprint);
         }
-        question.add_keys(raw(attempts_[index]->own.key));
+        boundary.resize(party.rows.size());
+        std::ranges::transform(party.rows, boundary.begin(), [&](int row) { return attempt.boundary[row]; });
+        question.add_keys(raw(attempt.own.key));
         question.add_boundaries(party.grid.pack(boundary));
         add_opened_ties(index, party.center, question);
       }
-      Matrix& flows = predictions_.emplace_back(asked.rows() - 1, count());
-      multiply_add(flows.view(), 1, party.part->jacobian.view(), asked.view());
     }
   }
 
@@ -208,19 +204,35 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     }
   }
 
-  /// Adds one area's answer to each attempt's row of `mismatches` and of `corrections`.
-  void read(const peer::BatchAnswer& answer, int party, Matrix& mismatches, Matrix& corrections) {
-    const std::vector<int>& rows = owner_->others[party].rows;
-    const Matrix& predicted = predictions_[party];
+  /// A column for each of `attempts`.
+  static Matrix columns_of(std::span<Attempt* const> attempts, std::vector<double> Attempt::* values) {
+    return from_columns(static_cast<int>((attempts.front()->*values).size()), static_cast<int>(attempts.size()),
+                        [&](int index) { return std::span(attempts[index]->*values); });
+  }
+
+  /// Adds J_a z to the party's rows of `flows`.
+  static void add_prediction(const Owner::Party& party, const Matrix& boundaries, Matrix& flows) {
+    const auto rows = std::span(party.rows).first(party.rows.size() - 1);
+    Matrix own = gather(flows, rows);
+    multiply_add(own.view(), 1, party.part->jacobian.view(), gather(boundaries, party.rows).view());
+    scatter(own, rows, flows);
+  }
+
+  void read(const peer::BatchAnswer& answer, const Owner::Party& party, std::span<Attempt* const> attempts) {
     BitReader reader(answer.corrections());
-    std::vector<double> flows(predicted.rows());
-    for (int index = 0; index < count(); ++index) {
+    std::vector<double> flows(party.rows.size() - 1);
+    for (Attempt* attempt : attempts) {
       get_flows(reader, flows);
-      for (int row = 0; row < predicted.rows(); ++row) {
-        const double correction = flows[row] - (answer.without_prediction() ? predicted[row][index] : 0);
-        corrections[index][rows[row]] += correction;
-        mismatches[index][rows[row]] += correction + predicted[row][index];
+      for (std::size_t row = 0; row < flows.size(); ++row) {
+        attempt->answered[party.rows[row]] += flows[row];
       }
+    }
+    if (answer.without_prediction()) {
+      Matrix predicted(rows_, count());
+      add_prediction(party, columns_of(attempts, &Attempt::boundary), predicted);
+      zip_columns(
+          predicted.view(), [&](int index) { return std::span(attempts[index]->answered); },
+          [](double flow, double& answered) { answered -= flow; });
     }
     check(reader.at_end(), "an answer covers its question");
     for (const std::uint32_t index : answer.failed()) {
@@ -234,65 +246,94 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     }
   }
 
-  /// The most by which power or current may fail to cancel at any X-node, allowing for rounding.
-  [[nodiscard]] double worst_mismatch(const double* mismatches, int index) const {
+  /// The flows that fail to cancel at each X-node, a column for each attempt, and a row for the slack.
+  [[nodiscard]] Matrix mismatches_of(std::span<Attempt* const> attempts, const Matrix& boundaries) const {
+    const auto own_rows = std::span(owner_->self.rows).first(owner_->self.rows.size() - 1);
+    Matrix mismatches(rows_ + 1, boundaries.columns());
+    scatter(from_columns(static_cast<int>(own_rows.size()), boundaries.columns(),
+                         [&](int index) { return std::span(attempts[index]->own.flow_changes_pu); }),
+            own_rows, mismatches);
+    zip_columns(
+        mismatches.view().part(0, 0, rows_, boundaries.columns()),
+        [&](int index) { return std::span(attempts[index]->answered); },
+        [](double& mismatch, double answered) { mismatch += answered; });
+    for (const Owner::Party& party : owner_->others) {
+      add_prediction(party, boundaries, mismatches);
+    }
+    return mismatches;
+  }
+
+  /// For each column, the most by which power or current may fail to cancel at any X-node, allowing for rounding.
+  [[nodiscard]] std::vector<double> worst_of(const Matrix& mismatches, const Matrix& boundaries) const {
     const Interconnection& whole = *owner_->interconnection;
     const double unseen = std::numbers::sqrt2 * flow_quantum_pu + whole.base_mismatch_pu;
-    double worst = 0;
+    std::vector<double> worst(mismatches.columns());
     for (int row = 0; row < rows_; row += 2) {
-      const double power = std::sqrt(mismatches[row] * mismatches[row] + mismatches[row + 1] * mismatches[row + 1]);
-      const double vm = whole.x_nodes[row / 2].vm + boundaries_[row + 1][index];
-      const double mismatch = (power + unseen) / std::clamp(vm, 0.0, 1.0);
-      worst = mismatch <= worst || std::isnan(worst) ? worst : mismatch;
+      for (int index = 0; index < mismatches.columns(); ++index) {
+        const double power = std::sqrt(std::norm(Complex(mismatches[row][index], mismatches[row + 1][index])));
+        const double vm = whole.x_nodes[row / 2].vm + boundaries[row + 1][index];
+        const double mismatch = (power + unseen) / std::max(0.0, std::min(vm, 1.0));
+        worst[index] = std::isnan(mismatch) ? mismatch : std::max(worst[index], mismatch);
+      }
     }
     return worst;
   }
 
-  /// For each attempt, the most that closing its mismatches would move an X-node's angle or magnitude.
-  [[nodiscard]] std::vector<double> voltage_errors(const Matrix& mismatches) const {
-    Matrix steps(rows_ + 1, count());
-    for (int index = 0; index < count(); ++index) {
-      for (int row = 0; row < rows_; ++row) {
-        steps[row][index] = mismatches[index][row];
-      }
-    }
-    owner_->solve_boundary(steps);
-    std::vector<double> errors(count());
+  /// For each column, the most that closing its mismatches would move an X-node's angle or magnitude.
+  [[nodiscard]] std::vector<double> voltage_errors(Matrix mismatches) const {
+    owner_->solve_boundary(mismatches);
+    std::vector<double> errors(mismatches.columns());
     for (int row = 0; row < rows_; ++row) {
-      std::transform(errors.begin(), errors.end(), steps[row], errors.begin(),
+      std::transform(errors.begin(), errors.end(), mismatches[row], errors.begin(),
                      [](double error, double step) { return std::max(error, std::abs(step)); });
     }
     return errors;
   }
 
-  void judge(const PerCenter<peer::Answer>& answers, AnswerId own_id, Step& step) {
-    Matrix mismatches(count(), rows_);
-    Matrix corrections(count(), rows_);
-    for (int index = 0; index < count(); ++index) {
-      attempts_[index]->result.Clear();
-      const std::vector<double>& flows = attempts_[index]->own.flow_changes_pu;
-      for (std::size_t row = 0; row < flows.size(); ++row) {
-        mismatches[index][owner_->self.rows[row]] = flows[row];
+  /// Marks the attempts that are solved.
+  void check_mismatches(std::vector<Attempt*> attempts) const {
+    // But for rounding, the mismatches are what the corrections were out by. Far out, they need not be computed.
+    std::erase_if(attempts, [](const Attempt* attempt) {
+      const auto is_near = [](double one, double other) { return std::abs(one - other) < 3 * tie_tolerance_pu; };
+      return attempt->failed || !std::ranges::equal(attempt->corrections, attempt->answered, is_near);
+    });
+    if (attempts.empty()) {
+      return;
+    }
+    const Matrix boundaries = columns_of(attempts, &Attempt::boundary);
+    Matrix mismatches = mismatches_of(attempts, boundaries);
+    const std::vector<double> worst = worst_of(mismatches, boundaries);
+    const std::vector<double> errors = voltage_errors(std::move(mismatches));
+    const double tolerance_pu = exchanges_ < slow_exchanges ? voltage_tolerance_pu : slow_voltage_tolerance_pu;
+    for (std::size_t index = 0; index < attempts.size(); ++index) {
+      if (worst[index] < tie_tolerance_pu && errors[index] < tolerance_pu) {
+        attempts[index]->closed_within_pu = worst[index];
       }
     }
-    for (int party = 0; party < std::ssize(owner_->others); ++party) {
-      read(answers.at(owner_->others[party].center).batch(), party, mismatches, corrections);
-    }
+  }
 
-    const std::vector<double> errors = voltage_errors(mismatches);
-    const double tolerance_pu = exchanges_ < slow_exchanges ? voltage_tolerance_pu : slow_voltage_tolerance_pu;
+  void judge(const PerCenter<peer::Answer>& answers, AnswerId own_id, Step& step) {
+    std::vector<Attempt*> asked;
+    for (const auto& attempt : attempts_) {
+      attempt->result.Clear();
+      attempt->answered.assign(rows_, 0);
+      asked.push_back(attempt.get());
+    }
+    for (const Owner::Party& party : owner_->others) {
+      read(answers.at(party.center).batch(), party, asked);
+    }
+    check_mismatches(std::move(asked));
+
     std::vector<std::uint32_t> finished;
-    for (int index = 0; index < count(); ++index) {
-      Attempt& attempt = *attempts_[index];
-      const double mismatch = worst_mismatch(mismatches[index], index);
-      if (!attempt.failed && mismatch < tie_tolerance_pu && errors[index] < tolerance_pu) {
+    for (auto& attempt : attempts_) {
+      if (attempt->closed_within_pu) {
         finished.push_back(step.finished.outages_size());
-        finish(attempt, mismatch, step);
-        owner_->memory.keep(attempt.outage, owner_->ties, {corrections[index], corrections[index] + rows_});
-        attempts_[index].reset();
+        finish(*attempt, step);
+        owner_->memory.keep(attempt->outage, owner_->ties, attempt->answered);
+        attempt.reset();
       } else {
-        attempt.failed |= exchanges_ == most_exchanges;
-        attempt.mixer.advance(attempt.corrections, {corrections[index], corrections[index] + rows_});
+        attempt->failed |= exchanges_ == most_exchanges;
+        attempt->mixer.advance(attempt->corrections, std::move(attempt->answered));
       }
     }
     std::erase(attempts_, nullptr);
@@ -312,12 +353,12 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     }
   }
 
-  void finish(Attempt& attempt, double mismatch_pu, Step& step) const {
+  void finish(Attempt& attempt, Step& step) const {
     peer::OutageResult& result = *step.finished.add_outages() = std::move(attempt.result);
     result.set_key(raw(attempt.own.key));
     result.set_center(raw(owner_->self.center));
     result.set_islanding(!attempt.own.change.dark.empty());
-    result.set_max_tie_mismatch_pu(static_cast<float>(mismatch_pu));
+    result.set_max_tie_mismatch_pu(static_cast<float>(attempt.closed_within_pu.value()));
     result.set_rotation_rad(area_.base->rotation_rad - attempt.own.reference_turn_rad);
     auto& ties = *result.mutable_overloaded_ties();
     for (const TieId tie : overloaded_ties(area_, attempt.own)) {
@@ -336,8 +377,6 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
   int rows_;  ///< Of the interconnection, without the slack's.
   std::optional<LinearModel> model_;
   std::vector<std::unique_ptr<Attempt>> attempts_;
-  Matrix boundaries_;                ///< z, a column for each attempt.
-  std::vector<Matrix> predictions_;  ///< J_a z, for each of the other areas.
   bool admitted_ = false;
   int exchanges_ = 0;
 };

@@ -14,11 +14,14 @@ namespace tieline::solver {
 
 class LaneArea;
 class OutageMemory;
+struct Schedule;
 
 /// Each batch's positions in the outage list.
 std::vector<std::vector<int>> plan_batches(const grid::Model& model);
 
-std::shared_ptr<const LaneArea> prepare_lanes(std::shared_ptr<const BaseSolution> base);
+std::shared_ptr<const Schedule> schedule_lanes(const grid::Grid& grid, const Pattern& pattern);
+/// `schedule` lives as long as the area's solver.
+std::shared_ptr<const LaneArea> prepare_lanes(const Schedule& schedule, std::shared_ptr<const BaseSolution> base);
 Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, AnswerId id);
 
 /// What the fast path needs from the general one. Both take a position in the outage list, on any thread.

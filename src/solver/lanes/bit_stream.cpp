@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <utility>
 
 namespace tieline::solver {
 namespace {
@@ -11,7 +12,8 @@ static_assert(std::endian::native == std::endian::little);
 
 constexpr int order_bits = 6;
 constexpr std::uint64_t all_zero = (1 << order_bits) - 1;
-constexpr int word_bits = 32;
+/// A word that starts at a byte holds this many bits from any position in that byte.
+constexpr int sure_bits = 56;
 
 std::uint64_t low_bits(std::uint64_t bits, int count) {
   return bits & ((std::uint64_t{1} << count) - 1);
@@ -25,29 +27,46 @@ int width_of(std::uint64_t bits) {
   return 64 - std::countl_zero(bits);
 }
 
+/// `pending` has the bits of the byte that `position` is in.
+inline void append(char* bytes, std::size_t& position, std::uint64_t& pending, std::uint64_t bits, int count) {
+  const std::size_t filled = position % 8;
+  pending |= bits << filled;
+  std::memcpy(bytes + position / 8, &pending, sizeof pending);
+  pending >>= (filled + count) / 8 * 8;
+  position += count;
+}
+
+inline std::uint64_t peek(std::string_view bytes, std::size_t position) {
+  const std::size_t byte = position / 8;
+  std::uint64_t bits = 0;
+  if (byte + sizeof bits <= bytes.size()) [[likely]] {
+    std::memcpy(&bits, bytes.data() + byte, sizeof bits);
+  } else {
+    for (std::size_t last = bytes.size(); last > byte; --last) {
+      bits = bits << 8 | static_cast<unsigned char>(bytes[last - 1]);
+    }
+  }
+  return bits >> (position % 8);
+}
+
 }  // namespace
 
-void BitWriter::put(std::uint64_t bits, int count) {
-  pending_ |= bits << pending_count_;
-  pending_count_ += count;
-  if (pending_count_ >= word_bits) {
-    bytes_.append(reinterpret_cast<const char*>(&pending_), word_bits / 8);
-    pending_ >>= word_bits;
-    pending_count_ -= word_bits;
+void BitWriter::make_room(std::size_t bit_count) {
+  // A whole word is written for each code.
+  if (const std::size_t needed = (position_ + bit_count) / 8 + sizeof(std::uint64_t); needed > bytes_.size()) {
+    bytes_.resize(std::max(needed, 2 * bytes_.size()));
   }
 }
 
-void BitWriter::put_long(std::uint64_t bits, int count) {
-  for (; count > word_bits; count -= word_bits, bits >>= word_bits) {
-    put(low_bits(bits, word_bits), word_bits);
-  }
-  put(bits, count);
+void BitWriter::put(std::uint64_t bits, int count) {
+  make_room(count);
+  append(bytes_.data(), position_, pending_, bits, count);
 }
 
 void BitWriter::put_run(std::span<const std::int64_t> values) {
   std::size_t widths = 0;
   for (const std::int64_t value : values) {
-    widths += width_of(zigzag(value));
+    widths += width_of(2 * zigzag(value) + 1) - 1;
   }
   if (widths == 0) {
     put(all_zero, order_bits);
@@ -55,45 +74,47 @@ void BitWriter::put_run(std::span<const std::int64_t> values) {
   }
   const int order = static_cast<int>(widths / values.size());
   put(order, order_bits);
+  make_room(2 * widths + values.size() * (order + 3));
+  char* const bytes = bytes_.data();
+  std::size_t position = position_;
+  std::uint64_t pending = pending_;
   for (const std::int64_t value : values) {
     // As many zeros as the code has bits beyond the order, a one, and then the code without its leading one.
     const std::uint64_t code = zigzag(value) + (std::uint64_t{1} << order);
     const int width = width_of(code) - 1;
     const int zeros = width - order;
-    if (zeros + 1 + width <= word_bits) [[likely]] {
-      put((2 * low_bits(code, width) + 1) << zeros, zeros + 1 + width);
-    } else {
-      put_long(std::uint64_t{1} << zeros, zeros + 1);
-      put_long(low_bits(code, width), width);
+    if (zeros + 1 + width <= sure_bits) [[likely]] {
+      append(bytes, position, pending, (2 * low_bits(code, width) + 1) << zeros, zeros + 1 + width);
+      continue;
+    }
+    for (auto [bits, count] : {std::pair(std::uint64_t{1} << zeros, zeros + 1), {low_bits(code, width), width}}) {
+      const int low = count / 2;
+      append(bytes, position, pending, low_bits(bits, low), low);
+      append(bytes, position, pending, bits >> low, count - low);
     }
   }
+  position_ = position;
+  pending_ = pending;
 }
 
-std::string BitWriter::finish() {
-  bytes_.append(reinterpret_cast<const char*>(&pending_), (pending_count_ + 7) / 8);
-  return std::move(bytes_);
-}
-
-std::uint64_t BitReader::peek() const {
-  const std::size_t byte = position_ / 8;
-  std::uint64_t bits = 0;
-  if (byte + sizeof bits <= bytes_.size()) [[likely]] {
-    std::memcpy(&bits, bytes_.data() + byte, sizeof bits);
-  } else if (byte < bytes_.size()) {
-    std::memcpy(&bits, bytes_.data() + byte, bytes_.size() - byte);
-  }
-  return bits >> (position_ % 8);
+std::string BitWriter::finish() const {
+  return bytes_.substr(0, (position_ + 7) / 8);
 }
 
 std::uint64_t BitReader::get(int count) {
-  const std::uint64_t bits = low_bits(peek(), count);
+  const std::uint64_t bits = low_bits(peek(bytes_, position_), count);
   position_ += count;
   return bits;
 }
 
-std::uint64_t BitReader::get_long(int count) {
-  const std::uint64_t low = get(std::min(count, word_bits));
-  return count > word_bits ? low | get(count - word_bits) << word_bits : low;
+std::uint64_t BitReader::get_long_code(int order) {
+  int zeros = 0;
+  while (zeros < 63 && get(1) == 0) {
+    ++zeros;
+  }
+  const int width = std::min(order + zeros, 63);
+  const std::uint64_t low = get(width / 2);
+  return low | get(width - width / 2) << (width / 2) | std::uint64_t{1} << width;
 }
 
 void BitReader::get_run(std::span<std::int64_t> values) {
@@ -102,19 +123,24 @@ void BitReader::get_run(std::span<std::int64_t> values) {
     std::ranges::fill(values, 0);
     return;
   }
+  std::size_t position = position_;
   for (std::int64_t& value : values) {
-    int zeros = std::min(std::countr_zero(peek()), word_bits);
-    position_ += zeros;
-    if (zeros == word_bits) [[unlikely]] {
-      const int more = std::min(std::countr_zero(peek()), word_bits);
-      position_ += more;
-      zeros += more;
+    const std::uint64_t bits = peek(bytes_, position);
+    const int zeros = std::countr_zero(bits | std::uint64_t{1} << sure_bits);
+    const int width = order + zeros;
+    std::uint64_t code = 0;
+    if (zeros + 1 + width <= sure_bits) [[likely]] {
+      code = low_bits(bits >> (zeros + 1), width) | std::uint64_t{1} << width;
+      position += zeros + 1 + width;
+    } else {
+      position_ = position;
+      code = get_long_code(order);
+      position = position_;
     }
-    ++position_;
-    const int width = std::min(order + zeros, 63);
-    const std::uint64_t code = (get_long(width) | std::uint64_t{1} << width) - (std::uint64_t{1} << order);
+    code -= std::uint64_t{1} << order;
     value = static_cast<std::int64_t>(code >> 1) ^ -static_cast<std::int64_t>(code & 1);
   }
+  position_ = position;
 }
 
 }  // namespace tieline::solver

@@ -16,14 +16,14 @@ class BitWriter {
   void put(std::uint64_t bits, int count);
   /// The values are less than 2^60 in size.
   void put_run(std::span<const std::int64_t> values);
-  std::string finish();
+  [[nodiscard]] std::string finish() const;
 
  private:
-  void put_long(std::uint64_t bits, int count);
+  void make_room(std::size_t bit_count);
 
   std::string bytes_;
+  std::size_t position_ = 0;
   std::uint64_t pending_ = 0;
-  int pending_count_ = 0;
 };
 
 /// Past the end of its bytes it reads zeros.
@@ -37,8 +37,7 @@ class BitReader {
   [[nodiscard]] bool at_end() const { return (position_ + 7) / 8 == bytes_.size(); }
 
  private:
-  [[nodiscard]] std::uint64_t peek() const;
-  std::uint64_t get_long(int count);
+  std::uint64_t get_long_code(int order);
 
   std::string_view bytes_;
   std::size_t position_ = 0;

@@ -41,16 +41,26 @@ void VoltageGrid::round(std::span<double> boundary) const {
   boundary.back() = static_cast<float>(boundary.back());
 }
 
+// Halves round away from zero.
+inline std::int64_t VoltageGrid::on_grid_of(std::size_t x_node, std::int64_t count) const {
+  const int finer = x_node == 0 ? 0 : exponents_[x_node] - exponents_[x_node - 1];
+  const int up = std::clamp(finer, 0, most_bits);
+  const int down = std::clamp(-finer, 0, most_bits);
+  const std::int64_t half = (std::int64_t{1} << down) / 2;
+  return ((count << up) + half - (count < 0 && down > 0 ? 1 : 0)) >> down;
+}
+
 // An area mostly turns as a whole, so each angle is given against the one before it.
 std::string VoltageGrid::pack(std::span<const double> boundary) const {
-  std::vector<std::int64_t> angles(quanta_.size());
-  std::vector<std::int64_t> magnitudes(quanta_.size());
-  double previous = 0;
+  std::vector<std::int64_t> counts(2 * quanta_.size());
+  const std::span angles = std::span(counts).first(quanta_.size());
+  const std::span magnitudes = std::span(counts).last(quanta_.size());
+  std::int64_t previous = 0;
   for (std::size_t x_node = 0; x_node < quanta_.size(); ++x_node) {
     const std::int64_t angle = nearest(boundary[2 * x_node] * per_unit_[x_node]);
-    angles[x_node] = angle - nearest(previous * per_unit_[x_node]);
+    angles[x_node] = angle - on_grid_of(x_node, previous);
     magnitudes[x_node] = nearest(boundary[2 * x_node + 1] * per_unit_[x_node]);
-    previous = static_cast<double>(angle) * quanta_[x_node];
+    previous = angle;
   }
   BitWriter writer;
   writer.put(std::bit_cast<std::uint32_t>(static_cast<float>(boundary.back())), 32);
@@ -61,17 +71,18 @@ std::string VoltageGrid::pack(std::span<const double> boundary) const {
 
 std::vector<double> VoltageGrid::unpack(std::string_view bytes) const {
   std::vector<double> boundary(2 * quanta_.size() + 1);
-  std::vector<std::int64_t> angles(quanta_.size());
-  std::vector<std::int64_t> magnitudes(quanta_.size());
+  std::vector<std::int64_t> counts(2 * quanta_.size());
+  const std::span angles = std::span(counts).first(quanta_.size());
+  const std::span magnitudes = std::span(counts).last(quanta_.size());
   BitReader reader(bytes);
   boundary.back() = std::bit_cast<float>(static_cast<std::uint32_t>(reader.get(32)));
   reader.get_run(angles);
   reader.get_run(magnitudes);
   check(reader.at_end(), "a boundary covers the area's X-nodes");
-  double previous = 0;
+  std::int64_t angle = 0;
   for (std::size_t x_node = 0; x_node < quanta_.size(); ++x_node) {
-    previous = static_cast<double>(angles[x_node] + nearest(previous * per_unit_[x_node])) * quanta_[x_node];
-    boundary[2 * x_node] = previous;
+    angle = angles[x_node] + on_grid_of(x_node, angle);
+    boundary[2 * x_node] = static_cast<double>(angle) * quanta_[x_node];
     boundary[2 * x_node + 1] = static_cast<double>(magnitudes[x_node]) * quanta_[x_node];
   }
   return boundary;

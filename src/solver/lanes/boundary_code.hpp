@@ -35,6 +35,9 @@ class VoltageGrid {
   [[nodiscard]] std::vector<double> unpack(std::string_view bytes) const;
 
  private:
+  /// A count of the steps of the X-node before `x_node`, as the nearest count of its own.
+  [[nodiscard]] std::int64_t on_grid_of(std::size_t x_node, std::int64_t count) const;
+
   std::vector<double> quanta_;
   std::vector<double> per_unit_;
   std::string exponents_;

@@ -50,7 +50,7 @@ void Correction::cut(int near, int far, const EndFlow& flow) {
        far_place,
        {flow.by_near.q_by_angle, flow.by_near.q_by_magnitude, flow.by_far.q_by_angle, flow.by_far.q_by_magnitude},
        flow.power.imag()});
-  const int plant = tables_.vertices[near].plant;
+  const int plant = tables_.plant_at[near];
   if (plant >= 0 && tables_.regulators[plant].mode == Mode::holding) {
     std::vector<float>& response = direct_responses_.emplace_back(model_.response_size());
     response[plant] = -1;
@@ -92,7 +92,7 @@ void Correction::mark(EquationLanes& equations, int lane, double in_base_mode) c
 
 bool Correction::loses_all_control() const {
   const auto held = [this](int plant) { return tables_.regulators[plant].mode == Mode::holding; };
-  const auto before = std::ranges::count(tables_.regulators, Mode::holding, &Tables::Regulator::mode);
+  const auto before = tables_.holding_count;
   const auto left = std::ranges::count_if(switches_, held, &Switch::plant) + std::ranges::count_if(ignored_, held);
   return before > 0 && before == left && std::ranges::count(switches_, Mode::holding, &Switch::mode) == 0;
 }

@@ -1,7 +1,6 @@
 #include "solver/lanes/kernels.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 
 #undef HWY_TARGET_INCLUDE
@@ -9,7 +8,8 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "solver/lanes/sweep-inl.hpp"
+#include "solver/lanes/evaluation-inl.hpp"
+#include "solver/lanes/solves-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace tieline::solver::HWY_NAMESPACE {
@@ -20,46 +20,29 @@ struct Loops {
   using Single = Pack<float, Width>;
   using Step = Twin<float, Width>;
 
-  static void spread(const Tables& tables, std::span<const Side> sides, LinearLanes& linear) {
-    constexpr int word_bits = 64;
-    std::vector<std::uint64_t> due(tables.bus_count / word_bits + 1);
-    const auto visit = [&](int bus) {
-      if (bus >= 0 && bus < tables.bus_count) {
-        due[bus / word_bits] |= std::uint64_t{1} << (bus % word_bits);
-      }
-    };
-    auto side = sides.begin();
-    const auto take_up_to = [&](int position) {
-      for (; side != sides.end() && side->position <= position; ++side) {
-        linear.stacked_sides(tables.vertices[side->position].level, side->part, side->lane) += side->value;
-      }
-    };
-    for (const Side& each : sides) {
-      visit(each.position);
+  static void place(const Tables& tables, std::span<const int> ties, const double* boundary, EquationLanes& equations) {
+    using Phasor = Twin<double, Width>;
+    const State& base = tables.base.state;
+    for (int index = 0; index < std::ssize(ties); ++index) {
+      const Node node = tables.bus_count + ties[index];
+      const Phasor change = Phasor::load(boundary, index);
+      const Real angle = change.x + base.va[node];
+      (Phasor{angle.cos(), angle.sin()} * (change.y + base.vm[node])).store(equations.seats.data(), ties[index]);
     }
-    for (int word = 0; word < std::ssize(due); ++word) {
-      for (; due[word] != 0; due[word] &= due[word] - 1) {
-        const int bus = word * word_bits + std::countr_zero(due[word]);
-        take_up_to(bus);
-        const Step solved =
-            Solves<Width>::forward(tables, bus, {Single::all(0), Single::all(0)}, linear.stacked_sides.data());
-        (Step::load(linear.halfway.data(), bus) + solved).store(linear.halfway.data(), bus);
-        visit(tables.vertices[bus].parent);
-      }
-    }
-    take_up_to(tables.node_count);
+    (Real::load(boundary + 2 * ties.size() * Width) + base.slack).store(equations.slacks.data());
   }
 
-  static void probe(const Tables& tables, std::span<const int> positions, const Voltages* from, LinearLanes& linear) {
-    float* steps = linear.steps.data();
-    float* stack = linear.stacked_steps.data();
-    const float* halfway = linear.halfway.data();
-    const Single slack = Single::load(linear.slack_steps.data());
-    Solves<Width>::stack_border(tables, linear);
-    std::copy_n(stack, tables.tie_count() * 2 * Width, &linear.steps(tables.bus_count, 0, 0));
-    for (const int bus : positions) {
-      Solves<Width>::backward(tables, bus, halfway, slack, stack).store(steps, bus);
+  static PerLane<double> pending_flows(const Tables& tables, const LinearLanes& linear) {
+    Single largest = Single::all(0);
+    for (int x_node = tables.bus_count; x_node < tables.node_count; ++x_node) {
+      const Step side = Step::load(linear.halfway.data(), x_node);
+      largest = largest.max(side.x.abs().max(side.y.abs()));
     }
+    return lanes_of(Real::widen(largest));
+  }
+
+  static void predict(const Tables& tables, const Voltages* from, LinearLanes& linear) {
+    const float* steps = linear.steps.data();
     for (int plant = 0; plant < std::ssize(tables.regulators); ++plant) {
       Single change = Single::all(0);
       for (const Tables::Sensitivity& entry : tables.outputs[plant]) {
@@ -84,17 +67,17 @@ struct Loops {
     return lanes_of(worst);
   }
 
-  static PerLane<float> accelerate(const Tables& tables, LinearLanes& linear, History& history,
-                                   const PerLane<float>& moving, bool first) {
-    float* steps = linear.halfway.data();
+  static void accelerate(const Tables& tables, LinearLanes& linear, History& history, bool first) {
+    float* steps = linear.steps.data();
+    const int rows = tables.node_count + 1;
     if (first) {
-      std::copy_n(steps, tables.node_count * 2 * Width, history.proposed.data());
-      std::copy_n(steps, tables.node_count * 2 * Width, history.taken.data());
-      return {};
+      std::copy_n(steps, rows * 2 * Width, history.proposed.data());
+      std::copy_n(steps, rows * 2 * Width, history.taken.data());
+      return;
     }
     Single along = Single::all(0);
     Single size = Single::all(0);
-    for (int node = 0; node < tables.node_count; ++node) {
+    for (int node = 0; node < rows; ++node) {
       const Step step = Step::load(steps, node);
       const Step change = step - Step::load(history.proposed.data(), node);
       along = along + change.dot(step);
@@ -105,10 +88,10 @@ struct Loops {
     PerLane<float> factors{};
     for (int lane = 0; lane < Width; ++lane) {
       constexpr float largest = 5;
-      factors[lane] = sizes[lane] > 0 ? moving[lane] * std::clamp(alongs[lane] / sizes[lane], -largest, largest) : 0;
+      factors[lane] = sizes[lane] > 0 ? std::clamp(alongs[lane] / sizes[lane], -largest, largest) : 0;
     }
     const Single factor = Single::load(factors.data());
-    for (int node = 0; node < tables.node_count; ++node) {
+    for (int node = 0; node < rows; ++node) {
       const Step step = Step::load(steps, node);
       const Step moved = Step::load(history.taken.data(), node) + step - Step::load(history.proposed.data(), node);
       const Step taken = step - moved * factor;
@@ -116,11 +99,19 @@ struct Loops {
       taken.store(history.taken.data(), node);
       taken.store(steps, node);
     }
-    return factors;
   }
 
   static constexpr Kernels table(decltype(Kernels::superpose) superpose) {
-    return {Sweep<Width>::run, spread, probe, overreach, accelerate, superpose};
+    return {Evaluation<Width>::run,
+            place,
+            pending_flows,
+            Solves<Width>::forward,
+            Solves<Width>::spread,
+            Solves<Width>::backward,
+            predict,
+            overreach,
+            accelerate,
+            superpose};
   }
 };
 

@@ -17,7 +17,7 @@ namespace tieline::solver {
 
 inline constexpr int most_lanes = 16;
 /// The last few outages of a batch run in a narrow group, which costs less.
-inline constexpr int fewest_lanes = 4;
+inline constexpr int fewest_lanes = 8;
 
 template <typename Value>
 using PerLane = std::array<Value, most_lanes>;
@@ -36,11 +36,8 @@ class LaneArray {
   Value& operator()(int row, int part, int lane) { return values_[(row * Parts + part) * width_ + lane]; }
   Value operator()(int row, int part, int lane) const { return values_[(row * Parts + part) * width_ + lane]; }
   void fill(Value value) { std::fill_n(data(), size_, value); }
-  void fill_part(int part, Value value) {
-    for (std::size_t first = part * width_; first < size_; first += Parts * width_) {
-      std::fill_n(data() + first, width_, value);
-    }
-  }
+  void clear(int first, int end) { std::fill(data() + first * Parts * width_, data() + end * Parts * width_, Value{}); }
+  void clear_from(int row) { clear(row, static_cast<int>(size_ / (Parts * width_))); }
 
   /// Copies each lane from some lane of another array.
   void gather(const PerLane<std::pair<const LaneArray*, int>>& sources) {
@@ -68,22 +65,17 @@ struct LinearLanes {
   LinearLanes(const Tables& tables, int lanes)
       : width(lanes),
         halfway(tables.node_count, width),
-        steps(tables.node_count, width),
-        outputs(static_cast<int>(tables.regulators.size()), width),
-        stacked_steps(tables.level_count, width),
-        stacked_sides(tables.level_count, width) {
-    stacked_sides.fill(0);
-  }
+        steps(tables.node_count + 1, width),
+        scratch(tables.node_count, width),
+        outputs(static_cast<int>(tables.regulators.size()), width) {}
 
   int width;
-  /// A step in the form from which the backward solve unfolds it: the forward solve's result, and the X-nodes' steps.
+  /// By position: the forward solve's result, and at an X-node the side that it leaves there.
   LaneArray<float, 2> halfway;
-  PerLane<float> slack_steps{};
-  LaneArray<float, 2> steps;    ///< Only where `probe` has been.
+  /// By position, and then the slack's. The caller sets that and the X-nodes', and the backward solve finds the rest.
+  LaneArray<float, 2> steps;
+  LaneArray<float, 2> scratch;
   LaneArray<float, 1> outputs;  ///< By regulator: its output after the step.
-  LaneArray<float, 2> stacked_steps;
-  /// Between kernels the buses' levels are zero, and the X-nodes' hold what the forward solve has left for them.
-  LaneArray<float, 2> stacked_sides;
 };
 
 /// Where an area stands under several outages.
@@ -91,31 +83,39 @@ struct Voltages {
   Voltages(const Tables& tables, int width)
       : buses(tables.bus_count, width), regulators(static_cast<int>(tables.regulators.size()), width) {}
 
-  LaneArray<double, 2> buses;       ///< Real and imaginary parts.
+  LaneArray<double, 2> buses;       ///< By arrival: real and imaginary parts.
   LaneArray<double, 2> regulators;  ///< Input and output.
 };
 
-/// How each lane's equations differ from the base case's, and what a sweep leaves at the X-nodes.
-struct EquationLanes {
-  EquationLanes(const Tables& tables, int width, int patch_count)
-      : in_base_mode(static_cast<int>(tables.regulators.size()), width),
-        patch_of(tables.bus_count, -1),
-        patches(patch_count, width),
-        stacked_voltages(tables.level_count, width),
-        stacked_currents(tables.level_count, width) {}
-
-  struct Breaker {
-    int link = 0;
-    PerLane<double> closed{};
+/// How the outages of a group change one node's equation.
+struct Patch {
+  /// The node's end of a line.
+  struct End {
+    Complex by_near;
+    Complex by_far;
+    int far_seat = 0;
+    PerLane<double> open{};  ///< 1 or 0, as is `dark`.
   };
 
+  int equation = 0;
+  std::vector<End> ends;
+  PerLane<double> lost_p{};  ///< Of generation.
+  PerLane<double> lost_q{};
+  PerLane<double> dark{};
+};
+
+/// How each lane's equations differ from the base case's, and what an evaluation takes and leaves at the X-nodes.
+struct EquationLanes {
+  EquationLanes(const Tables& tables, int width)
+      : in_base_mode(static_cast<int>(tables.regulators.size()), width),
+        seats(tables.evaluation.seat_count, width),
+        flows(tables.tie_count(), width) {}
+
   LaneArray<double, 1> in_base_mode;  ///< By regulator: 1, or 0 where the lane's correction answers for it.
-  std::vector<int> patch_of;          ///< By bus, or -1 where no lane's outage touches it.
-  LaneArray<double, 3> patches;       ///< P and Q to add to the bus's equations, then a factor: 0 if it is dark.
-  std::vector<Breaker> breakers;      ///< From the last link to the first, and then one with no link.
+  std::vector<Patch> patches;         ///< In order of equation, and then one that is past them all.
   PerLane<double> slacks{};
-  LaneArray<double, 2> stacked_voltages;  ///< The caller sets the X-nodes'.
-  LaneArray<double, 2> stacked_currents;
+  LaneArray<double, 2> seats;  ///< Voltages. The caller sets the X-nodes'.
+  LaneArray<double, 2> flows;  ///< Into each half tie, at its X-node.
 };
 
 /// One term of a sparse side.
@@ -141,24 +141,30 @@ struct Excess {
 };
 
 struct Kernels {
-  /// A whole iteration in one walk of the tree. On the way down it unfolds the step, moves the voltages of the lanes
-  /// where `moving` is 1, from their base values if `from_base`, and adds up the lines' currents. On the way back up it
-  /// forms the true residuals and solves forward for the next step.
+  /// Moves the voltages by `steps`, in the lanes where `moving` is 1, and from their base values if `from_base`.
+  /// Evaluates the true equations there, and leaves the next step's sides in `halfway`.
   ///
   /// Gives each lane's worst residual or broken bound, which is not finite if any is not. Lists in `found` every flow
-  /// and voltage that is past its threshold.
-  PerLane<double> (*sweep)(const Tables&, const PerLane<float>& moving, bool from_base, Voltages&, EquationLanes&,
-                           LinearLanes&, std::vector<Excess>& found);
-  /// Adds the forward solve of `sides`, which are in order of position, to `halfway`. It visits only their ancestors.
+  /// and voltage that is past its threshold, even on a line that the lane has opened.
+  PerLane<double> (*evaluate)(const Tables&, const PerLane<float>& moving, bool from_base, Voltages&, EquationLanes&,
+                              LinearLanes&, std::vector<Excess>& found);
+  /// Puts the X-nodes of `ties` and the slack at their base values plus `boundary`, which has a row for each.
+  void (*place)(const Tables&, std::span<const int> ties, const double* boundary, EquationLanes&);
+  /// The largest side at an X-node.
+  PerLane<double> (*pending_flows)(const Tables&, const LinearLanes&);
+  /// Solves forward, in `halfway`.
+  void (*forward)(const Tables&, LinearLanes&);
+  /// Adds the forward solve of `sides` to `halfway`. It visits only their ancestors.
   void (*spread)(const Tables&, std::span<const Side> sides, LinearLanes&);
-  /// Unfolds the step at `positions`, which descend and include their own ancestors and all that the outputs depend on.
-  /// Fills `outputs`, counting from `from` if it is given.
-  void (*probe)(const Tables&, std::span<const int> positions, const Voltages* from, LinearLanes&);
+  /// Solves backward for the `steps` from `first` up to `end`, given those of their ancestors.
+  void (*backward)(const Tables&, int first, int end, LinearLanes&);
+  /// Fills `outputs` from the trunk's steps, counting from `from` if it is given.
+  void (*predict)(const Tables&, const Voltages* from, LinearLanes&);
   /// How far each lane's `outputs` pass a bound.
   PerLane<double> (*overreach)(const Tables&, const EquationLanes&, const LinearLanes&);
-  /// Anderson's method of depth one: replaces `halfway` with the best mix of it and the step before, in the lanes
-  /// where `moving` is 1, and renews the history. Gives the mixing factors.
-  PerLane<float> (*accelerate)(const Tables&, LinearLanes&, History&, const PerLane<float>& moving, bool first);
+  /// Anderson's method of depth one: replaces `steps` with the best mix of it and the step before, and renews the
+  /// history.
+  void (*accelerate)(const Tables&, LinearLanes&, History&, bool first);
   /// For one lane: sums `weights` times `columns` onto `start`, into `outputs`, and lists those that pass a bound by
   /// more than `margin`.
   void (*superpose)(const Tables&, const float* start, std::span<const float* const> columns,

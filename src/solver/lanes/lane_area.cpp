@@ -18,17 +18,17 @@ std::vector<int> half_ties_of(const Network& network) {
 
 }  // namespace
 
-LaneArea::LaneArea(std::shared_ptr<const BaseSolution> solution)
+LaneArea::LaneArea(const Schedule& schedule, std::shared_ptr<const BaseSolution> solution)
     : base(std::move(solution)),
-      tables(*base),
+      tables(schedule, *base),
       live_ties(solver::live_ties(base->network)),
       fingerprint(fingerprint_of(base->part)),
       held(tables, live_ties, nullptr, ends_of(half_ties_of(base->network))) {
   for (const int tie : live_ties) {
     const Line& line = base->network.lines[base->network.branch_count + tie];
-    const Complex flow = end_flow(line.y_tt, line.y_tf, tables.vertices[position_of(line.to)].voltage,
-                                  tables.vertices[position_of(line.from)].voltage)
-                             .power;
+    const Complex flow =
+        end_flow(line.y_tt, line.y_tf, tables.voltages[position_of(line.to)], tables.voltages[position_of(line.from)])
+            .power;
     base_flows_pu.insert(base_flows_pu.end(), {flow.real(), flow.imag()});
   }
 }
@@ -47,8 +47,8 @@ std::uint64_t fingerprint_of(const BoundaryPart& part) {
   return XXH3_64bits(part.jacobian.view().data, size);
 }
 
-std::shared_ptr<const LaneArea> prepare_lanes(std::shared_ptr<const BaseSolution> base) {
-  return std::make_shared<LaneArea>(std::move(base));
+std::shared_ptr<const LaneArea> prepare_lanes(const Schedule& schedule, std::shared_ptr<const BaseSolution> base) {
+  return std::make_shared<LaneArea>(schedule, std::move(base));
 }
 
 }  // namespace tieline::solver

@@ -12,9 +12,9 @@ namespace tieline::solver {
 /// What all batches at one area and base solution share.
 class LaneArea {
  public:
-  explicit LaneArea(std::shared_ptr<const BaseSolution> solution);
+  LaneArea(const Schedule& schedule, std::shared_ptr<const BaseSolution> solution);
 
-  [[nodiscard]] int position_of(Node node) const { return base->factors.pattern().position_of(node); }
+  [[nodiscard]] int position_of(Node node) const { return tables.solves.position_of[node]; }
   /// The positions at both ends of `lines`.
   [[nodiscard]] std::vector<int> ends_of(std::span<const int> lines) const;
 

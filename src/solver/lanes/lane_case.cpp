@@ -16,8 +16,7 @@ void cut_lines_out(const LaneArea& area, LaneCase& outage) {
     const int far = area.position_of(far_node);
     // A dark end keeps its line in the factors: the island then follows the rest without acting on it.
     if (!outage.is_dark(near)) {
-      outage.correction.cut(
-          near, far, end_flow(y_near, y_far, area.tables.vertices[near].voltage, area.tables.vertices[far].voltage));
+      outage.correction.cut(near, far, end_flow(y_near, y_far, area.tables.voltages[near], area.tables.voltages[far]));
     }
   };
   for (const int index : outage.change.lines) {
@@ -35,14 +34,14 @@ void alter_plants(const LaneArea& area, LaneCase& outage) {
   for (const int unit : outage.change.units) {
     const Node bus = network.units[unit].bus;
     const int position = area.position_of(bus);
-    const int plant = area.tables.vertices[position].plant;
+    const int plant = area.tables.plant_at[position];
     if (plant >= 0 && !outage.is_dark(position) && std::ranges::count(done, bus) == 0) {
       outage.correction.alter(plant, plant_without(network, bus, outage.change.units));
       done.push_back(bus);
     }
   }
   for (const int position : outage.dark) {
-    if (const int plant = area.tables.vertices[position].plant; plant >= 0) {
+    if (const int plant = area.tables.plant_at[position]; plant >= 0) {
       outage.correction.ignore(plant);
     }
   }
@@ -71,9 +70,9 @@ LaneCase::LaneCase(const LaneArea& area, const LinearModel& model, OutageKey out
 void LaneCase::note(const LaneArea& area, const Excess& excess) {
   const BaseSolution& base = *area.base;
   const bool is_flow = excess.kind == center::VIOLATION_KIND_FLOW;
-  const Node bus = is_flow ? base.network.lines[excess.index].from : base.factors.pattern().node_at(excess.index);
+  const Node bus = is_flow ? base.network.lines[excess.index].from : area.tables.solves.node_at[excess.index];
   const double value = std::sqrt(excess.squared);
-  if (is_dark(area.position_of(bus))) {
+  if (is_dark(area.position_of(bus)) || (is_flow && std::ranges::count(cut_lines, excess.index) > 0)) {
     return;
   }
   const double ratio = value / base.state.vm[bus];

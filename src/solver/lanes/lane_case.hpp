@@ -25,7 +25,7 @@ struct LaneCase {
 
   [[nodiscard]] bool is_dark(int position) const { return !dark.empty() && std::ranges::binary_search(dark, position); }
 
-  /// Lists a violation, unless it is on a dark bus. A voltage that has moved too far fails the case.
+  /// Lists a violation, unless it is on a dark bus or a lost line. A voltage that has moved too far fails the case.
   void note(const LaneArea& area, const Excess& excess);
   /// Adds the private side of a solved case to `detail`, given its packed boundary.
   void record(const LaneArea& area, const VoltageGrid& grid, std::string packed, center::Detail& detail) const;

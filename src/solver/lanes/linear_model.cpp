@@ -11,44 +11,42 @@ LinearModel::LinearModel(const Tables& tables, std::span<const int> live_ties, c
                          std::vector<int> watched)
     : tables_(tables), live_ties_(live_ties), surroundings_(surroundings), watched_(std::move(watched)) {
   sort_unique(watched_);
-  std::vector<char> needed(tables.node_count);
   for (const int position : watched_) {
-    needed[position] = 1;
-  }
-  for (const Tables::Sensitivity& entry : tables.outputs.entries) {
-    needed[entry.position] = 1;
-  }
-  for (int bus = 0; bus < tables.bus_count; ++bus) {
-    if (needed[bus] != 0) {
-      probed_.push_back(bus);
-      needed[std::max(tables.vertices[bus].parent, bus)] = 1;
+    for (int bus = position; bus >= 0 && bus < tables.solves.trunk_start; bus = tables.solves.parents[bus]) {
+      probed_twigs_.push_back(bus);
     }
   }
-  std::ranges::reverse(probed_);
+  sort_unique(probed_twigs_);
+  std::ranges::reverse(probed_twigs_);
 }
 
-void LinearModel::add_step(std::vector<Side> sides, LinearLanes& linear) const {
-  std::ranges::stable_sort(sides, {}, &Side::position);
-  kernels_for(linear.width).spread(tables_, sides, linear);
+void LinearModel::add_step(std::span<const Side> sides, LinearLanes& linear) const {
+  if (!sides.empty()) {
+    kernels_for(linear.width).spread(tables_, sides, linear);
+  }
   if (surroundings_ != nullptr) {
     const int rows = 2 * static_cast<int>(live_ties_.size());
     Matrix reduced(rows, linear.width);
     Matrix steps(rows + 1, linear.width);
     for (int row = 0; row < rows; ++row) {
-      std::copy_n(&linear.stacked_sides(live_ties_[row / 2], row % 2, 0), linear.width, reduced[row]);
+      std::copy_n(&linear.halfway(tables_.bus_count + live_ties_[row / 2], row % 2, 0), linear.width, reduced[row]);
     }
     multiply_add(steps.view(), 1, surroundings_->closed.view(), reduced.view());
     for (int row = 0; row <= rows; ++row) {
-      float* sum =
-          row < rows ? &linear.halfway(tables_.bus_count + live_ties_[row / 2], row % 2, 0) : linear.slack_steps.data();
+      float* sum = &linear.steps(row < rows ? tables_.bus_count + live_ties_[row / 2] : tables_.node_count, row % 2, 0);
       std::transform(sum, sum + linear.width, steps[row], sum, std::plus{});
     }
   }
-  std::fill_n(linear.stacked_sides.data(), tables_.tie_count() * 2 * linear.width, 0.0F);
+  linear.halfway.clear_from(tables_.bus_count);
 }
 
 void LinearModel::probe(const Voltages* from, LinearLanes& linear) const {
-  kernels_for(linear.width).probe(tables_, probed_, from, linear);
+  const Kernels& kernels = kernels_for(linear.width);
+  kernels.backward(tables_, tables_.solves.trunk_start, tables_.bus_count, linear);
+  for (const int bus : probed_twigs_) {
+    kernels.backward(tables_, bus, bus + 1, linear);
+  }
+  kernels.predict(tables_, from, linear);
 }
 
 std::vector<const float*> LinearModel::responses(std::span<const Row> rows) const {
@@ -74,16 +72,17 @@ std::vector<const float*> LinearModel::responses(std::span<const Row> rows) cons
 void LinearModel::compute(std::span<const Row> rows) const {
   LinearLanes linear(tables_, width_for(rows.size()));
   // No side lies outside the probed part, and nothing else is read.
-  for (const int bus : probed_) {
+  for (const int bus : probed_twigs_) {
     std::fill_n(&linear.halfway(bus, 0, 0), 2 * linear.width, 0.0F);
   }
-  std::fill_n(&linear.halfway(tables_.bus_count, 0, 0), tables_.tie_count() * 2 * linear.width, 0.0F);
+  linear.halfway.clear_from(tables_.solves.trunk_start);
+  linear.steps.clear_from(tables_.bus_count);
   std::vector<Side> sides;
   sides.reserve(rows.size());
   for (int lane = 0; lane < std::ssize(rows); ++lane) {
     sides.push_back(side_of(rows[lane], lane, 1));
   }
-  add_step(std::move(sides), linear);
+  add_step(sides, linear);
   probe(nullptr, linear);
 
   const std::size_t first_watched = tables_.lowest.size();
@@ -107,7 +106,7 @@ int LinearModel::place_of(int position) const {
 }
 
 Side LinearModel::side_of(Row row, int lane, float units) const {
-  const int plant = tables_.vertices[raw(row) / 2].plant;
+  const int plant = tables_.plant_at[raw(row) / 2];
   const bool holds = raw(row) % 2 == 1 && plant >= 0 && tables_.regulators[plant].mode == Mode::holding;
   return {raw(row) / 2, raw(row) % 2, lane,
           holds ? static_cast<float>(units / tables_.regulators[plant].stiffness) : units};

@@ -34,9 +34,10 @@ class LinearModel {
   [[nodiscard]] const Tables& tables() const { return tables_; }
   [[nodiscard]] const Surroundings* surroundings() const { return surroundings_; }
 
-  /// Adds the step that answers `sides`, and any that a sweep has left at the X-nodes, to the step in `linear`.
-  void add_step(std::vector<Side> sides, LinearLanes& linear) const;
-  /// Finds what that step does to the watched positions and the outputs.
+  /// Adds the step that answers `sides`, and any that the forward solve has left at the X-nodes, to the step in
+  /// `linear`.
+  void add_step(std::span<const Side> sides, LinearLanes& linear) const;
+  /// Finds what that step does to the trunk, the watched positions and the outputs.
   void probe(const Voltages* from, LinearLanes& linear) const;
 
   /// What one unit on the side of `row` does: to every regulator's output, then to the watched positions. Each is
@@ -55,7 +56,7 @@ class LinearModel {
   std::span<const int> live_ties_;
   const Surroundings* surroundings_;
   std::vector<int> watched_;
-  std::vector<int> probed_;
+  std::vector<int> probed_twigs_;  ///< Those that are watched and their ancestors, in descending order.
   mutable std::mutex mutex_;
   mutable std::unordered_map<Row, std::vector<float>> responses_;
 };

@@ -3,46 +3,9 @@
 #include <algorithm>
 #include <map>
 
-#include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
 namespace {
-
-/// The buses whose generation or load some case changes.
-std::vector<int> patched_buses(const LaneArea& area, std::span<LaneCase* const> cases) {
-  std::vector<int> buses;
-  for (const LaneCase* each : cases) {
-    for (const Node bus : each->change.dark) {
-      buses.push_back(area.position_of(bus));
-    }
-    for (const int unit : each->change.units) {
-      buses.push_back(area.position_of(area.base->network.units[unit].bus));
-    }
-  }
-  sort_unique(buses);
-  return buses;
-}
-
-std::vector<EquationLanes::Breaker> breakers_of(const LaneArea& area, std::span<LaneCase* const> cases) {
-  PerLane<double> closed{};
-  closed.fill(1);
-  std::map<int, PerLane<double>, std::greater<>> by_link{{-1, closed}};
-  for (std::size_t lane = 0; lane < cases.size(); ++lane) {
-    for (const int line : cases[lane]->cut_lines) {
-      int link = area.tables.links.starts[std::ranges::min(area.ends_of({&line, 1}))];
-      while (area.tables.link_details.at(link).line != line) {
-        ++link;
-      }
-      by_link.try_emplace(link, closed).first->second[lane] = 0;
-    }
-  }
-  std::vector<EquationLanes::Breaker> breakers;
-  breakers.reserve(by_link.size());
-  for (const auto& [link, lanes] : by_link) {
-    breakers.push_back({link, lanes});
-  }
-  return breakers;
-}
 
 /// The generation that a lost unit takes with it. A regulating plant's Q is the correction's concern.
 Complex output_of(const Network& network, int index, double slack) {
@@ -51,15 +14,39 @@ Complex output_of(const Network& network, int index, double slack) {
   return unit.running ? Complex(unit.scheduled.real() + unit.move(slack), q) : 0;
 }
 
+std::vector<Patch> patches_of(const LaneArea& area, std::span<LaneCase* const> cases) {
+  const Network& network = area.base->network;
+  const EvaluationOrder& order = area.tables.evaluation;
+  std::map<int, Patch> by_equation{{network.node_count(), {}}};
+  const auto at = [&](Node node) -> Patch& { return by_equation[order.equation_of[node]]; };
+  for (std::size_t lane = 0; lane < cases.size(); ++lane) {
+    PerLane<double> open{};
+    open[lane] = 1;
+    for (const int index : cases[lane]->cut_lines) {
+      const Line& line = network.lines[index];
+      at(line.from).ends.push_back({line.y_ff, line.y_ft, order.seat_of(line.to), open});
+      at(line.to).ends.push_back({line.y_tt, line.y_tf, order.seat_of(line.from), open});
+    }
+    for (const int unit : cases[lane]->change.units) {
+      at(network.units[unit].bus);
+    }
+    for (const int position : cases[lane]->dark) {
+      at(area.tables.solves.node_at[position]).dark[lane] = 1;
+    }
+  }
+  std::vector<Patch> patches;
+  patches.reserve(by_equation.size());
+  for (auto& [equation, patch] : by_equation) {
+    patches.emplace_back(std::move(patch)).equation = equation;
+  }
+  return patches;
+}
+
 }  // namespace
 
 EquationLanes overlay(const LaneArea& area, std::span<LaneCase* const> cases) {
-  const std::vector<int> patched = patched_buses(area, cases);
-  EquationLanes equations(area.tables, width_for(cases.size()), static_cast<int>(patched.size()));
-  for (int patch = 0; patch < std::ssize(patched); ++patch) {
-    equations.patch_of[patched[patch]] = patch;
-  }
-  equations.breakers = breakers_of(area, cases);
+  EquationLanes equations(area.tables, width_for(cases.size()));
+  equations.patches = patches_of(area, cases);
   equations.in_base_mode.fill(1);
   for (int lane = 0; lane < std::ssize(cases); ++lane) {
     cases[lane]->correction.mark(equations, lane, 0);
@@ -81,26 +68,24 @@ std::vector<Side> lost_generation(const LaneArea& area, std::span<LaneCase* cons
   return sides;
 }
 
-void write_patches(const LaneArea& area, std::span<LaneCase* const> cases, EquationLanes& equations) {
+void take_out_units(const LaneArea& area, std::span<LaneCase* const> cases, EquationLanes& equations) {
   const Network& network = area.base->network;
-  equations.patches.fill(0);
-  equations.patches.fill_part(2, 1);
+  for (Patch& patch : equations.patches) {
+    patch.lost_p = patch.lost_q = {};
+  }
   for (int lane = 0; lane < std::ssize(cases); ++lane) {
     for (const int unit : cases[lane]->change.units) {
-      const int patch = equations.patch_of[area.position_of(network.units[unit].bus)];
+      const int equation = area.tables.evaluation.equation_of[network.units[unit].bus];
+      Patch& patch = *std::ranges::lower_bound(equations.patches, equation, {}, &Patch::equation);
       const Complex lost = output_of(network, unit, equations.slacks[lane]);
-      equations.patches(patch, 0, lane) += lost.real();
-      equations.patches(patch, 1, lane) += lost.imag();
-    }
-    for (const Node bus : cases[lane]->change.dark) {
-      equations.patches(equations.patch_of[area.position_of(bus)], 2, lane) = 0;
+      patch.lost_p[lane] += lost.real();
+      patch.lost_q[lane] += lost.imag();
     }
   }
 }
 
-void correct_step(const LinearModel& model, std::span<LaneCase* const> cases, const PerLane<float>& moving,
+bool correct_step(const LinearModel& model, std::span<LaneCase* const> cases, const PerLane<float>& moving,
                   const Voltages& voltages, EquationLanes& equations, LinearLanes& linear) {
-  model.probe(&voltages, linear);
   const PerLane<double> beyond = kernels_for(linear.width).overreach(model.tables(), equations, linear);
   std::vector<int> corrected;
   for (int lane = 0; lane < std::ssize(cases); ++lane) {
@@ -112,7 +97,7 @@ void correct_step(const LinearModel& model, std::span<LaneCase* const> cases, co
     }
   }
   if (corrected.empty()) {
-    return;
+    return false;
   }
 
   // The lanes go in step, so that the responses they lack are computed together.
@@ -133,7 +118,8 @@ void correct_step(const LinearModel& model, std::span<LaneCase* const> cases, co
     cases[lane]->correction.finish(lane, sides);
     cases[lane]->correction.mark(equations, lane, 0);
   }
-  model.add_step(std::move(sides), linear);
+  model.add_step(sides, linear);
+  return true;
 }
 
 }  // namespace tieline::solver

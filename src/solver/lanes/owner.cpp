@@ -8,13 +8,24 @@
 namespace tieline::solver {
 namespace {
 
-Owner::Party party_of(CenterId center, const Interconnection& whole, const std::vector<bool>& is_own) {
+VoltageGrid grid_of(const Interconnection& whole, const BoundaryPart& own) {
+  std::string exponents;
+  for (const Interconnection::XNode& x_node : whole.x_nodes) {
+    exponents += VoltageGrid::exponent_for(x_node.admittance_pu, false);
+  }
+  for (const int x_node : own.x_nodes) {
+    exponents[x_node] = VoltageGrid::exponent_for(whole.x_nodes[x_node].admittance_pu, true);
+  }
+  return VoltageGrid(std::move(exponents));
+}
+
+Owner::Party party_of(CenterId center, const Interconnection& whole, const VoltageGrid& grid) {
   const BoundaryPart& part = whole.parts.at(center);
   std::vector<int> rows;
   std::string exponents;
   for (const int x_node : part.x_nodes) {
     rows.insert(rows.end(), {2 * x_node, 2 * x_node + 1});
-    exponents += VoltageGrid::exponent_for(whole.x_nodes[x_node].admittance_pu, is_own[x_node]);
+    exponents += grid.exponents()[x_node];
   }
   rows.push_back(2 * static_cast<int>(whole.x_nodes.size()));
   return {center, &part, std::move(rows), VoltageGrid(exponents), fingerprint_of(part)};
@@ -48,21 +59,18 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
   if (own.x_nodes.empty() || batches_.empty()) {
     return;
   }
-  std::vector<bool> is_own(halves.size());
-  for (const int x_node : own.x_nodes) {
-    is_own[x_node] = true;
-  }
+  grid = grid_of(*interconnection, own);
   std::vector<TieId> ids(halves.size());
   std::ranges::transform(interconnection->x_nodes, ids.begin(), &Interconnection::XNode::id);
   ties = std::make_shared<const std::vector<TieId>>(std::move(ids));
-  self = party_of(center, *interconnection, is_own);
+  self = party_of(center, *interconnection, grid);
   std::vector<const BoundaryPart*> parts;
   for (const auto& [other, part] : interconnection->parts) {
     for (const int x_node : part.x_nodes) {
       ++halves[x_node];
     }
     if (other != center) {
-      others.push_back(party_of(other, *interconnection, is_own));
+      others.push_back(party_of(other, *interconnection, grid));
       parts.push_back(&part);
     }
   }
@@ -72,15 +80,10 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
 
 void Owner::solve_boundary(Matrix& sides) const {
   reduction->reduce(sides);
-  Matrix own(surroundings->closed.columns(), sides.columns());
+  const Matrix own = gather(sides, std::span(self.rows).first(self.rows.size() - 1));
   Matrix steps(surroundings->closed.rows(), sides.columns());
-  for (int row = 0; row < own.rows(); ++row) {
-    std::copy_n(sides[self.rows[row]], sides.columns(), own[row]);
-  }
   multiply_add(steps.view(), 1, surroundings->closed.view(), own.view());
-  for (int row = 0; row < steps.rows(); ++row) {
-    std::copy_n(steps[row], sides.columns(), sides[self.rows[row]]);
-  }
+  scatter(steps, self.rows, sides);
   reduction->expand(sides);
 }
 

@@ -35,6 +35,7 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
   const GeneralPath general;
   OutageMemory& memory;
   OutageMemory::Ties ties;  ///< By X-node.
+  VoltageGrid grid;         ///< Of every X-node.
   Party self;
   std::vector<Party> others;
   std::vector<int> halves;  ///< By X-node: how many live halves it has.

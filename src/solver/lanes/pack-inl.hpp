@@ -8,7 +8,10 @@
 #define TIELINE_SOLVER_LANES_PACK_INL_HPP
 #endif
 
+#include <hwy/contrib/math/math-inl.h>
 #include <hwy/highway.h>
+
+#include "solver/lanes/kernels.hpp"
 
 #define TIELINE_EACH_VECTOR _Pragma("GCC unroll 16") for (int i = 0; i < count; ++i)
 #define TIELINE_PACK_OF(expression) \
@@ -68,6 +71,8 @@ class Pack {
   HWY_INLINE Pack operator-() const { TIELINE_PACK_OF(hn::Neg(parts_[i])); }
   [[nodiscard]] HWY_INLINE Pack abs() const { TIELINE_PACK_OF(hn::Abs(parts_[i])); }
   [[nodiscard]] HWY_INLINE Pack sqrt() const { TIELINE_PACK_OF(hn::Sqrt(parts_[i])); }
+  [[nodiscard]] HWY_INLINE Pack sin() const { TIELINE_PACK_OF(hn::Sin(Tag{}, parts_[i])); }
+  [[nodiscard]] HWY_INLINE Pack cos() const { TIELINE_PACK_OF(hn::Cos(Tag{}, parts_[i])); }
   [[nodiscard]] HWY_INLINE Pack min(const Pack& other) const { TIELINE_PACK_OF(hn::Min(parts_[i], other.parts_[i])); }
   [[nodiscard]] HWY_INLINE Pack max(const Pack& other) const { TIELINE_PACK_OF(hn::Max(parts_[i], other.parts_[i])); }
 
@@ -95,6 +100,14 @@ struct Twin {
     return {Half::load(rows + row * 2 * Width), Half::load(rows + row * 2 * Width + Width)};
   }
 
+  HWY_INLINE static void prefetch(const Value* rows, std::ptrdiff_t row) {
+    constexpr int cache_line = 64 / sizeof(Value);
+#pragma GCC unroll 4
+    for (int first = 0; first < 2 * Width; first += cache_line) {
+      __builtin_prefetch(rows + row * 2 * Width + first);
+    }
+  }
+
   HWY_INLINE void store(Value* rows, std::ptrdiff_t row) const {
     x.store(rows + row * 2 * Width);
     y.store(rows + row * 2 * Width + Width);
@@ -106,6 +119,13 @@ struct Twin {
   [[nodiscard]] HWY_INLINE Half dot(const Twin& other) const { return x * other.x + y * other.y; }
   [[nodiscard]] HWY_INLINE Half norm() const { return dot(*this); }
 };
+
+template <typename Value, int Width>
+HWY_INLINE PerLane<Value> lanes_of(const Pack<Value, Width>& pack) {
+  PerLane<Value> values{};
+  pack.store(values.data());
+  return values;
+}
 
 }  // namespace tieline::solver::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

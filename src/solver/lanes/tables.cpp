@@ -1,10 +1,8 @@
 #include "solver/lanes/tables.hpp"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <limits>
-#include <numeric>
 
 #include "solver/lanes/kernels.hpp"
 
@@ -26,34 +24,17 @@ double squared(double value) {
   return std::copysign(value * value, value);
 }
 
-/// `y` is near by near, near by far, far by near and far by far. At an end whose voltage is at most v, the flow is at
-/// most v (|leg| v + |mutual| |voltage across|).
-float calm_squared(const std::array<Complex, 4>& y, double threshold_pu, double near_vm, double far_vm) {
-  if (y[1] != y[2]) {
-    return -1;
-  }
-  const auto spare_current = [&](Complex leg, double base_vm) {
-    const double vm = highest_swell * base_vm;
-    return threshold_pu / vm - std::sqrt(std::norm(leg)) * vm;
+/// The current into an end is a multiple of the voltage across, plus a leg's current. So at an end whose voltage is at
+/// most v, the flow is at most v (|multiple| |voltage across| + |leg| v). Negative if the legs leave no room.
+double most_across(const Line& line, double ratio, double threshold_pu, const State& state) {
+  const auto size = [](Complex y) { return std::sqrt(std::norm(y)); };
+  const auto at_end = [&](Node end, Complex multiple, Complex leg) {
+    const double vm = highest_swell * state.vm[end];
+    return (threshold_pu / vm - size(leg) * vm) / size(multiple);
   };
   constexpr double rounding = 1 - 1e-6;
-  const double spare = std::min(spare_current(y[0] + y[1], near_vm), spare_current(y[3] + y[2], far_vm));
-  return static_cast<float>(rounding * squared(spare) / std::norm(y[1]));
-}
-
-/// Groups `items`, each a row and an entry, by row.
-template <typename Entry>
-Rows<Entry> by_row(int row_count, const std::vector<std::pair<int, Entry>>& items) {
-  Rows<Entry> rows{std::vector<int>(row_count + 1), std::vector<Entry>(items.size())};
-  for (const auto& item : items) {
-    ++rows.starts[item.first + 1];
-  }
-  std::partial_sum(rows.starts.begin(), rows.starts.end(), rows.starts.begin());
-  std::vector<int> next = rows.starts;
-  for (const auto& [row, entry] : items) {
-    rows.entries[next[row]++] = entry;
-  }
-  return rows;
+  return rounding * std::min(at_end(line.from, line.y_ft, line.y_ff + ratio * line.y_ft),
+                             at_end(line.to, line.y_tf / ratio, line.y_tt + line.y_tf / ratio));
 }
 
 }  // namespace
@@ -68,110 +49,142 @@ EndFlow end_flow(Complex y_near, Complex y_far, Complex v_near, Complex v_far) {
           {across.imag(), by_far.real(), -across.real(), by_far.imag()}};
 }
 
-Tables::Tables(const BaseSolution& base)
-    : bus_count(base.network.bus_count()), node_count(base.network.node_count()), vertices(node_count) {
-  add_vertices(base);
-  add_couplings(base);
-  add_lines_and_plants(base);
+Tables::Tables(const Schedule& schedule, const BaseSolution& solution)
+    : base(solution),
+      solves(schedule.solves),
+      evaluation(schedule.evaluation),
+      bus_count(solves.bus_count),
+      node_count(solves.node_count),
+      voltages(node_count, 1),
+      plant_at(node_count, -1) {
+  for (Node node = 0; node < node_count; ++node) {
+    if (base.network.energised[node] != 0) {
+      voltages[solves.position_of[node]] = std::polar(base.state.vm[node], base.state.va[node]);
+    }
+  }
+  add_factors();
+  add_buses();
+  add_lines();
+  add_thresholds();
+  add_shares();
+  add_regulators();
 }
 
-void Tables::add_vertices(const BaseSolution& base) {
-  const Pattern& pattern = base.factors.pattern();
-  std::vector<Pair> by_slack(node_count);
+void Tables::add_factors() {
+  std::vector<Pair> column(node_count);
   for (Node bus = 0; bus < bus_count; ++bus) {
-    by_slack[bus].p = base.p_by_slack[bus];
+    column[bus].p = base.p_by_slack[bus];
   }
-  base.factors.forward(by_slack);
+  base.factors.forward(column);
 
-  for (int position = node_count - 1; position >= 0; --position) {
-    const Node node = pattern.node_at(position);
-    const bool energised = base.network.energised[node] != 0;
-    Vertex& vertex = vertices[position];
-    vertex.level = position - bus_count;
-    vertex.high_squared = unbounded;
-    if (energised) {
-      vertex.voltage = std::polar(base.state.vm[node], base.state.va[node]);
-      vertex.inverse_magnitude = static_cast<float>(1 / base.state.vm[node]);
-    }
-    if (position < bus_count) {
-      const int diagonal = pattern.lower_ends()[position];
-      if (diagonal + 1 < pattern.row_starts()[position + 1] && pattern.columns()[diagonal + 1] < bus_count) {
-        vertex.parent = pattern.columns()[diagonal + 1];
-      }
-      vertex.level = vertex.parent < 0 ? tie_count() : vertices[vertex.parent].level + 1;
-      vertex.inverse_pivot = single(base.factors.blocks()[diagonal]);
-      vertex.slack_angle = static_cast<float>(by_slack[node].p);
-      vertex.slack_magnitude = static_cast<float>(by_slack[node].q);
-    }
-    if (position < bus_count && energised) {
-      const Bus& bus = base.network.buses[node];
-      vertex.shunt = bus.shunt;
-      vertex.fixed = bus.load - (bus.plant.regulates ? bus.plant.scheduled.real() : bus.plant.scheduled);
-      vertex.low_squared = squared(std::max(base.thresholds.vm_low[node], deepest_sag * base.state.vm[node]));
-      vertex.high_squared = squared(std::min(base.thresholds.vm_high[node], highest_swell * base.state.vm[node]));
-    }
-    level_count = std::max(level_count, vertex.level + 1);
-  }
-}
-
-void Tables::add_couplings(const BaseSolution& base) {
-  const Pattern& pattern = base.factors.pattern();
   const auto blocks = base.factors.blocks();
-  couplings.entries.reserve(blocks.size() / 2);
-  std::vector<int> next_lower(pattern.row_starts().begin(), pattern.row_starts().end());
-  for (int position = 0; position < bus_count; ++position) {
-    for (int slot = pattern.lower_ends()[position] + 1; slot < pattern.row_starts()[position + 1]; ++slot) {
-      const int above = pattern.columns()[slot];
-      couplings.entries.push_back({single(blocks[slot]), single(blocks[next_lower[above]++]), vertices[above].level});
-    }
-    couplings.close_row();
+  inverse_pivots.reserve(bus_count);
+  by_slack.reserve(bus_count);
+  for (const Node bus : std::span(solves.node_at).first(bus_count)) {
+    inverse_pivots.push_back(single(blocks[base.factors.pattern().diagonal_slot(bus)]));
+    by_slack.push_back({static_cast<float>(column[bus].p), static_cast<float>(column[bus].q)});
+  }
+  uppers.reserve(solves.couplings.size());
+  lowers.reserve(solves.couplings.size());
+  for (const SolveOrder::Coupling& coupling : solves.couplings) {
+    uppers.push_back(single(blocks[coupling.upper]));
+    lowers.push_back(single(blocks[coupling.lower]));
   }
 }
 
-void Tables::add_lines_and_plants(const BaseSolution& base) {
-  const Network& network = base.network;
-  const Pattern& pattern = base.factors.pattern();
-  std::vector<std::pair<int, Link>> listed;
-  std::vector<std::pair<int, LinkDetail>> details;
-  std::vector<std::pair<int, Reach>> at_plants;
-  listed.reserve(network.lines.size());
-  details.reserve(network.lines.size());
-  const auto add_end = [&](int index, Node node, int far, const std::array<Complex, 4>& y) {
-    const int near = pattern.position_of(node);
-    vertices[near].shunt += y[0] + y[1];
-    if (near < far) {
-      const double threshold_pu = base.thresholds.flow_pu[index];
-      listed.push_back({near,
-                        {y[1], calm_squared(y, threshold_pu, base.state.vm[node], base.state.vm[pattern.node_at(far)]),
-                         vertices[far].level}});
-      details.push_back({near, {y[0], y[2], y[3], squared(threshold_pu), index}});
-    }
-    if (node < bus_count && network.buses[node].plant.regulates) {
-      at_plants.push_back({near, {y[0], y[1], far}});
-    }
-  };
-  for (int index = 0; index < std::ssize(network.lines); ++index) {
-    if (const Line& line = network.lines[index]; line.live) {
-      add_end(index, line.from, pattern.position_of(line.to), {line.y_ff, line.y_ft, line.y_tf, line.y_tt});
-      add_end(index, line.to, pattern.position_of(line.from), {line.y_tt, line.y_tf, line.y_ft, line.y_ff});
+void Tables::add_buses() {
+  arrivals.resize(bus_count, {.high_squared = unbounded});
+  equations.resize(node_count);
+  for (Node node = 0; node < bus_count; ++node) {
+    if (base.network.energised[node] != 0) {
+      const Bus& bus = base.network.buses[node];
+      const double vm = base.state.vm[node];
+      arrivals[evaluation.arrival_of[node]] = {
+          voltages[solves.position_of[node]], squared(std::max(base.thresholds.vm_low[node], deepest_sag * vm)),
+          squared(std::min(base.thresholds.vm_high[node], highest_swell * vm)), static_cast<float>(1 / vm)};
+      equations[evaluation.equation_of[node]] = {
+          bus.shunt, bus.load - (bus.plant.regulates ? bus.plant.scheduled.real() : bus.plant.scheduled)};
     }
   }
-  links = by_row(bus_count, listed);
-  link_details = by_row(bus_count, details).entries;
+}
 
+void Tables::add_lines() {
+  mutuals.resize(evaluation.neighbours.entries.size());
+  for (std::size_t index = 0; index < base.network.lines.size(); ++index) {
+    if (const Line& line = base.network.lines[index]; line.live) {
+      equations[evaluation.equation_of[line.from]].admittance += line.y_ff;
+      equations[evaluation.equation_of[line.to]].admittance += line.y_tt;
+      mutuals[evaluation.places[index].from_by_to] += line.y_ft;
+      mutuals[evaluation.places[index].to_by_from] += line.y_tf;
+    }
+  }
+}
+
+Tables::LoadedLine Tables::loaded_line(int index) const {
+  const Line& line = base.network.lines[index];
+  const double judged = line.to < bus_count ? 1 : 0;
+  return {evaluation.seat_of(line.from),
+          evaluation.seat_of(line.to),
+          index,
+          line.y_ff,
+          line.y_ft,
+          judged * line.y_tf,
+          judged * line.y_tt,
+          squared(base.thresholds.flow_pu[index])};
+}
+
+void Tables::add_thresholds() {
+  std::vector<std::pair<int, CalmLine>> calm;
+  std::vector<std::pair<int, LoadedLine>> loaded;
+  calm.reserve(base.network.lines.size());
+  for (int index = 0; index < std::ssize(base.network.lines); ++index) {
+    const Line& line = base.network.lines[index];
+    if (!line.live || std::isinf(base.thresholds.flow_pu[index])) {
+      continue;
+    }
+    const int stage = evaluation.places[index].stage;
+    const double ratio = std::sqrt(std::sqrt(std::norm(line.y_ff) / std::norm(line.y_tt)));
+    const double most_squared = squared(most_across(line, ratio, base.thresholds.flow_pu[index], base.state));
+    const Complex across = voltages[solves.position_of[line.to]] - ratio * voltages[solves.position_of[line.from]];
+    constexpr double calm_share = 0.9;
+    if (std::norm(across) < calm_share * most_squared) {
+      calm.push_back({stage, {evaluation.seat_of(line.from), evaluation.seat_of(line.to), index, ratio, most_squared}});
+    } else {
+      loaded.emplace_back(stage, loaded_line(index));
+    }
+  }
+  calm_lines = by_row(static_cast<int>(evaluation.stages.size()), calm);
+  loaded_lines = by_row(static_cast<int>(evaluation.stages.size()), loaded);
+}
+
+void Tables::add_shares() {
   std::vector<std::pair<int, Share>> sharing;
-  for (const Unit& unit : network.units) {
+  for (const Unit& unit : base.network.units) {
     if (unit.running && unit.weight > 0) {
-      sharing.push_back({pattern.position_of(unit.bus), {unit.weight, -unit.room_down, unit.room_up}});
+      sharing.push_back({evaluation.equation_of[unit.bus], {unit.weight, -unit.room_down, unit.room_up}});
     }
   }
   shares = by_row(bus_count, sharing);
+}
 
-  const Rows<Reach> reaches = by_row(bus_count, at_plants);
-  for (int position = 0; position < bus_count; ++position) {
-    const Node bus = pattern.node_at(position);
-    if (network.energised[bus] != 0 && network.buses[bus].plant.regulates) {
-      add_regulator(base, position, reaches[position]);
+void Tables::add_regulators() {
+  const Network& network = base.network;
+  const auto regulates = [&](Node node) {
+    return node < bus_count && network.energised[node] != 0 && network.buses[node].plant.regulates;
+  };
+  std::vector<std::pair<int, Reach>> ends;
+  for (const Line& line : network.lines) {
+    if (line.live && regulates(line.from)) {
+      ends.push_back({line.from, {line.y_ff, line.y_ft, solves.position_of[line.to]}});
+    }
+    if (line.live && regulates(line.to)) {
+      ends.push_back({line.to, {line.y_tt, line.y_tf, solves.position_of[line.from]}});
+    }
+  }
+  const Rows<Reach> reaches = by_row(bus_count, ends);
+  for (const auto [position, seat] : evaluation.equations) {
+    if (const Node bus = solves.node_at[position]; regulates(bus)) {
+      add_regulator(position, reaches[bus]);
     }
   }
   const std::size_t padded = (regulators.size() + most_lanes - 1) / most_lanes * most_lanes;
@@ -179,10 +192,10 @@ void Tables::add_lines_and_plants(const BaseSolution& base) {
   highest.resize(padded, unbounded);
 }
 
-void Tables::add_regulator(const BaseSolution& base, int position, std::span<const Reach> lines) {
-  const Node bus = base.factors.pattern().node_at(position);
+void Tables::add_regulator(int position, std::span<const Reach> lines) {
+  const Node bus = solves.node_at[position];
   const Plant& plant = base.network.buses[bus].plant;
-  Vertex& vertex = vertices[position];
+  const Complex voltage = voltages[position];
   Complex self_admittance = base.network.buses[bus].shunt;
   for (const Reach& line : lines) {
     self_admittance += line.near_by_near;
@@ -195,11 +208,12 @@ void Tables::add_regulator(const BaseSolution& base, int position, std::span<con
   Regulator regulator{bus, position, base.state.modes[bus], stiffness, plant.set_point};
 
   if (regulator.mode == Mode::holding) {
-    const EndFlow own = end_flow(self_admittance, 0, vertex.voltage, vertex.voltage);
-    regulator.base_q = own.power.imag() + vertex.fixed.imag();
+    ++holding_count;
+    const EndFlow own = end_flow(self_admittance, 0, voltage, voltage);
+    regulator.base_q = own.power.imag() + base.network.buses[bus].load.imag();
     Pair by_own{0, own.by_near.q_by_magnitude};
     for (const Reach& line : lines) {
-      const EndFlow flow = end_flow(0, line.near_by_far, vertex.voltage, vertices[line.far].voltage);
+      const EndFlow flow = end_flow(0, line.near_by_far, voltage, voltages[line.far]);
       regulator.base_q += flow.power.imag();
       by_own = {by_own.p + flow.by_near.q_by_angle, by_own.q + flow.by_near.q_by_magnitude};
       outputs.entries.push_back(
@@ -218,7 +232,7 @@ void Tables::add_regulator(const BaseSolution& base, int position, std::span<con
     highest.push_back(at_max && !no_range ? 0 : unbounded);
   }
   outputs.close_row();
-  vertex.plant = static_cast<int>(regulators.size());
+  plant_at[position] = static_cast<int>(regulators.size());
   regulators.push_back(regulator);
 }
 

@@ -1,30 +1,14 @@
 #pragma once
 
-// A base solution laid out for the kernels, by pivot position.
-//
-// The positions are a postorder of the elimination tree, in which a bus's lines and factors lead only to its
-// ancestors and to X-nodes. A walk down the tree therefore needs only the nodes on its present path. Each gets a
-// *level* on a small stack: the X-nodes first, then the buses by depth.
+// A base solution laid out for the kernels, in the orders of a Schedule.
 
-#include <cstdint>
 #include <span>
 #include <vector>
 
 #include "solver/area/base_solution.hpp"
+#include "solver/lanes/schedule.hpp"
 
 namespace tieline::solver {
-
-/// Rows of varying length.
-template <typename Entry>
-struct Rows {
-  std::vector<int> starts{0};
-  std::vector<Entry> entries;
-
-  void close_row() { starts.push_back(static_cast<int>(entries.size())); }
-  std::span<const Entry> operator[](int row) const {
-    return {entries.data() + starts[row], entries.data() + starts[row + 1]};
-  }
-};
 
 struct Tables {
   struct SingleBlock {
@@ -34,48 +18,47 @@ struct Tables {
     float q_by_magnitude = 0;
   };
 
-  /// The factors' two blocks between a bus and a node above it.
-  struct Coupling {
-    SingleBlock upper;
-    SingleBlock lower;
-    int level = 0;
+  /// The slack's column, after the forward solve.
+  struct BySlack {
+    float angle = 0;
+    float magnitude = 0;
   };
 
-  /// A live line, listed at its lower end, as a pi section whose legs have joined the shunts at its ends.
-  struct Link {
-    Complex mutual;  ///< The current into the near end is this times (far voltage - near voltage).
-    /// While the squared voltage across the line is below this, that is all there is to it: the line is symmetric,
-    /// and within its threshold at any voltage that the lanes accept.
-    float calm_squared = 0;
-    int level = 0;
+  struct Arrival {
+    Complex voltage = 1;
+    double low_squared = 0;
+    double high_squared = 0;
+    float inverse_magnitude = 1;
   };
 
-  /// The rest of a Link, which is seldom needed.
-  struct LinkDetail {
-    Complex near_by_near, far_by_near, far_by_far;
-    double threshold_squared = 0;
+  struct Equation {
+    Complex admittance;  ///< On the diagonal of the admittance matrix.
+    Complex load;        ///< Less scheduled generation, of which a regulating plant has only P.
+  };
+
+  /// A line that is well within its threshold. So it stays, at any voltages that the lanes accept, while the square of
+  /// the voltage across it is below `most_squared`: the to end's, less `ratio` times the from end's.
+  struct CalmLine {
+    int from_seat = 0;
+    int to_seat = 0;
     int line = 0;
+    double ratio = 1;
+    double most_squared = 0;
+  };
+
+  /// Any other line that has a threshold. A half tie is judged at its bus alone, so `y_tf` and `y_tt` are zero.
+  struct LoadedLine {
+    int from_seat = 0;
+    int to_seat = 0;
+    int line = 0;
+    Complex y_ff, y_ft, y_tf, y_tt;
+    double threshold_squared = 0;
   };
 
   struct Share {
     double weight = 0;
     double lowest = 0;
     double highest = 0;
-  };
-
-  struct Vertex {
-    Complex voltage = 1;
-    Complex shunt;  ///< With the legs of its lines.
-    Complex fixed;  ///< Load less scheduled generation, of which a regulating plant has only P.
-    double low_squared = 0;
-    double high_squared = 0;
-    SingleBlock inverse_pivot;
-    float inverse_magnitude = 1;
-    float slack_angle = 0;  ///< The slack's column, after the forward solve.
-    float slack_magnitude = 0;
-    int level = 0;
-    int parent = -1;
-    int plant = -1;
   };
 
   struct Sensitivity {
@@ -96,20 +79,34 @@ struct Tables {
     double base_output = 0;
   };
 
-  explicit Tables(const BaseSolution& base);
+  /// Both must outlive the tables.
+  Tables(const Schedule& schedule, const BaseSolution& solution);
 
   [[nodiscard]] int tie_count() const { return node_count - bus_count; }
+  [[nodiscard]] LoadedLine loaded_line(int index) const;
 
+  const BaseSolution& base;
+  const SolveOrder& solves;
+  const EvaluationOrder& evaluation;
   int bus_count = 0;
   int node_count = 0;
-  int level_count = 0;
-  std::vector<Vertex> vertices;
-  Rows<Coupling> couplings;
-  Rows<Link> links;
-  std::vector<LinkDetail> link_details;
-  Rows<Share> shares;
 
-  std::vector<Regulator> regulators;
+  std::vector<Complex> voltages;  ///< By position, as are the next three.
+  std::vector<int> plant_at;      ///< Its regulator, or -1.
+  std::vector<SingleBlock> inverse_pivots;
+  std::vector<BySlack> by_slack;
+  std::vector<SingleBlock> uppers;  ///< By coupling.
+  std::vector<SingleBlock> lowers;
+
+  std::vector<Arrival> arrivals;
+  std::vector<Equation> equations;
+  std::vector<Complex> mutuals;  ///< Beside the entries of the order's `neighbours`.
+  Rows<Share> shares;            ///< By equation.
+  Rows<CalmLine> calm_lines;     ///< By stage, as are the next.
+  Rows<LoadedLine> loaded_lines;
+
+  std::vector<Regulator> regulators;  ///< In the order of their stations.
+  int holding_count = 0;
   Rows<Sensitivity> outputs;  ///< By regulator: how its output follows a step.
   std::vector<float> lowest;  ///< Bounds on the outputs, padded to whole vectors.
   std::vector<float> highest;
@@ -120,10 +117,13 @@ struct Tables {
     int far = 0;
   };
 
-  void add_vertices(const BaseSolution& base);
-  void add_couplings(const BaseSolution& base);
-  void add_lines_and_plants(const BaseSolution& base);
-  void add_regulator(const BaseSolution& base, int position, std::span<const Reach> lines);
+  void add_factors();
+  void add_buses();
+  void add_lines();
+  void add_thresholds();
+  void add_shares();
+  void add_regulators();
+  void add_regulator(int position, std::span<const Reach> lines);
 };
 
 /// A voltage beyond these shares of its base value sends the outage to the general path. Below the first, the root

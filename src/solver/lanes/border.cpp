@@ -1,0 +1,137 @@
+#include "solver/lanes/border.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tieline::solver {
+
+Border::Border(const LaneArea& area, const Surroundings* surroundings, std::span<LaneCase* const> cases,
+               EquationLanes& equations, LinearLanes& linear)
+    : area_(area),
+      surroundings_(surroundings),
+      cases_(cases),
+      equations_(equations),
+      linear_(linear),
+      rows_(static_cast<int>(area.base_flows_pu.size())),
+      boundary_(rows_ + 1, linear.width) {
+  const Tables& tables = area.tables;
+  for (int lane = 0; lane < count(); ++lane) {
+    const std::vector<int>& dark = cases[lane]->dark;
+    for (auto node = std::ranges::lower_bound(dark, tables.bus_count); node != dark.end(); ++node) {
+      const auto tie = std::ranges::find(area.live_ties, *node - tables.bus_count);
+      for (int part = 0; part < 2 && tie != area.live_ties.end(); ++part) {
+        dead_.emplace_back(2 * (tie - area.live_ties.begin()) + part, lane);
+      }
+    }
+    // A common turn of a held area's X-nodes changes no flow. Leaving it out keeps the single-precision step small.
+    double sum = 0;
+    for (int row = 0; surroundings == nullptr && row < rows_; row += 2) {
+      sum += cases[lane]->boundary[row];
+    }
+    turns_[lane] = sum * 2 / std::max(rows_, 1);
+  }
+  equations.seats.clear(0, tables.tie_count());
+  linear.halfway.clear_from(0);
+  linear.steps.clear_from(tables.bus_count);
+  place();
+
+  if (surroundings == nullptr) {
+    for (int row = 0; row <= rows_; ++row) {
+      std::copy_n(boundary_[row], linear.width, &linear.steps(position_of(row), row % 2, 0));
+    }
+    return;
+  }
+  wanted_ = Matrix(rows_, linear.width);
+  Matrix flows(rows_, linear.width);
+  for (int lane = 0; lane < count(); ++lane) {
+    for (int row = 0; row < rows_; ++row) {
+      wanted_[row][lane] = cases[lane]->surroundings_side[row];
+      flows[row][lane] = cases[lane]->flow_changes_pu[row];
+    }
+  }
+  PerLane<double> ignored{};
+  add_sides(flows, ignored);
+}
+
+int Border::position_of(int row) const {
+  return row < rows_ ? area_.tables.bus_count + area_.live_ties[row / 2] : area_.tables.node_count;
+}
+
+void Border::place() {
+  zip_columns(
+      boundary_.view().part(0, 0, rows_ + 1, count()), [&](int lane) { return std::span(cases_[lane]->boundary); },
+      [](double& entry, double value) { entry = value; });
+  for (int row = 0; row < rows_; row += 2) {
+    std::transform(boundary_[row], boundary_[row] + count(), turns_.begin(), boundary_[row], std::minus{});
+  }
+  kernels_for(linear_.width).place(area_.tables, area_.live_ties, boundary_[0], equations_);
+}
+
+Matrix Border::flow_changes() const {
+  Matrix flows(rows_, linear_.width);
+  for (int row = 0; row < rows_; ++row) {
+    const double* now = &equations_.flows(area_.live_ties[row / 2], row % 2, 0);
+    std::transform(now, now + count(), flows[row],
+                   [base = area_.base_flows_pu[row]](double flow) { return flow - base; });
+  }
+  return flows;
+}
+
+void Border::add_sides(const Matrix& flows, PerLane<double>& worst) {
+  Matrix sides = wanted_;
+  multiply_add(sides.view(), -1, surroundings_->jacobian.view(), boundary_.view());
+  for (const auto& [row, lane] : dead_) {
+    sides[row][lane] = flows[row][lane];
+  }
+  for (int row = 0; row < rows_; ++row) {
+    float* sums = &linear_.halfway(position_of(row), row % 2, 0);
+    for (int lane = 0; lane < count(); ++lane) {
+      const double side = sides[row][lane] - flows[row][lane];
+      sums[lane] += static_cast<float>(side);
+      worst[lane] = std::max(worst[lane], std::abs(side));
+    }
+  }
+}
+
+PerLane<double> Border::balance() {
+  for (const auto& [row, lane] : dead_) {
+    linear_.halfway(position_of(row), row % 2, lane) = 0;
+  }
+  // What the interior's residuals would still move a tie flow. Near a series resonance that is far more than they are.
+  PerLane<double> worst = kernels_for(linear_.width).pending_flows(area_.tables, linear_);
+  for (double& pending : worst) {
+    pending *= interior_tolerance_pu / tie_tolerance_pu;
+  }
+  if (surroundings_ != nullptr) {
+    add_sides(flow_changes(), worst);
+  }
+  linear_.steps.clear_from(area_.tables.bus_count);
+  return worst;
+}
+
+void Border::move(const VoltageGrid& grid, PerLane<float>& moving) {
+  for (int lane = 0; lane < count(); ++lane) {
+    if (moving[lane] == 0) {
+      continue;
+    }
+    std::vector<double>& boundary = cases_[lane]->boundary;
+    for (int row = 0; row <= rows_; ++row) {
+      boundary[row] += linear_.steps(position_of(row), row % 2, lane);
+    }
+    if (encodable(boundary)) {
+      grid.round(boundary);
+    } else {
+      moving[lane] = 0;
+    }
+  }
+  place();
+}
+
+void Border::conclude() const {
+  zip_columns(
+      flow_changes().view().part(0, 0, rows_, count()),
+      [&](int lane) { return std::span(cases_[lane]->flow_changes_pu); },
+      [](double change, double& value) { value = change; });
+}
+
+}  // namespace tieline::solver

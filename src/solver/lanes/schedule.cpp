@@ -1,0 +1,215 @@
+#include "solver/lanes/schedule.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <tuple>
+
+#include "solver/lanes/batches.hpp"
+
+namespace tieline::solver {
+namespace {
+
+// The pattern's pivots are in postorder, so a run of them is a neighbourhood.
+constexpr int pivots_in_a_run = 256;
+constexpr int pivots_in_a_stage = 64;
+
+std::vector<std::pair<Node, Node>> ends_of_lines(const grid::Grid& grid) {
+  std::vector<std::pair<Node, Node>> ends;
+  ends.reserve(grid.branches.size() + grid.ties.size());
+  for (const grid::Branch& branch : grid.branches) {
+    ends.emplace_back(branch.from, branch.to);
+  }
+  Node x_node = static_cast<Node>(grid.buses.size());
+  for (const grid::HalfTie& tie : grid.ties) {
+    ends.emplace_back(tie.bus, x_node++);
+  }
+  return ends;
+}
+
+/// By node.
+std::vector<bool> find_stations(const grid::Grid& grid) {
+  std::vector<bool> is_station(grid.buses.size() + grid.ties.size());
+  for (const grid::Generator& generator : grid.generators) {
+    is_station[generator.bus] = true;
+  }
+  return is_station;
+}
+
+/// The pivots and X-nodes that a pivot's row reaches.
+std::span<const int> reach_of(const Pattern& pattern, int pivot) {
+  return pattern.columns().first(pattern.row_starts()[pivot + 1]).subspan(pattern.lower_ends()[pivot] + 1);
+}
+
+int parent_of(const Pattern& pattern, int pivot) {
+  const auto reach = reach_of(pattern, pivot);
+  return reach.empty() || reach.front() >= pattern.interior_count() ? -1 : reach.front();
+}
+
+/// By pivot: the stations, their neighbours, and the ancestors of both.
+std::vector<bool> find_trunk(const grid::Grid& grid, const Pattern& pattern) {
+  const std::vector<bool> is_station = find_stations(grid);
+  std::vector<bool> in_trunk(pattern.node_count());
+  for (const grid::Generator& generator : grid.generators) {
+    in_trunk[pattern.position_of(generator.bus)] = true;
+  }
+  for (const auto& [from, to] : ends_of_lines(grid)) {
+    if (is_station[from] || is_station[to]) {
+      in_trunk[pattern.position_of(from)] = in_trunk[pattern.position_of(to)] = true;
+    }
+  }
+  in_trunk.resize(pattern.interior_count());
+  for (int pivot = 0; pivot < pattern.interior_count(); ++pivot) {
+    if (const int parent = parent_of(pattern, pivot); parent >= 0 && in_trunk[pivot]) {
+      in_trunk[parent] = true;
+    }
+  }
+  return in_trunk;
+}
+
+/// Within a run, rows of one height do not wait for each other, and those of one length stand together.
+std::vector<int> sorted_pivots(const Pattern& pattern, const std::vector<bool>& in_trunk) {
+  const auto run_of = [&](int pivot) { return std::pair(in_trunk[pivot], pivot / pivots_in_a_run); };
+  std::vector<int> heights(pattern.interior_count());
+  for (int pivot = 0; pivot < pattern.interior_count(); ++pivot) {
+    if (const int parent = parent_of(pattern, pivot); parent >= 0 && run_of(parent) == run_of(pivot)) {
+      heights[parent] = std::max(heights[parent], heights[pivot] + 1);
+    }
+  }
+  std::vector<int> pivots(pattern.node_count());
+  std::iota(pivots.begin(), pivots.end(), 0);
+  std::ranges::sort(std::span(pivots).first(heights.size()), {}, [&](int pivot) {
+    return std::tuple(run_of(pivot), heights[pivot], reach_of(pattern, pivot).size(), pivot);
+  });
+  return pivots;
+}
+
+/// Hands out the seat that was freed last, which is still in the cache.
+class Seating {
+ public:
+  /// A bus keeps its seat until its own equation and its neighbours' have left it.
+  Seating(const std::vector<std::vector<Node>>& neighbours, int bus_count)
+      : seats_(neighbours.size(), -1), count_(static_cast<int>(neighbours.size()) - bus_count) {
+    std::iota(seats_.begin() + bus_count, seats_.end(), 0);
+    for (const std::vector<Node>& list : neighbours) {
+      users_.push_back(list.size() + 1);
+    }
+  }
+
+  [[nodiscard]] int count() const { return count_; }
+  /// Negative until it is admitted.
+  [[nodiscard]] int seat_of(Node node) const { return seats_[node]; }
+
+  int admit(Node node) {
+    if (free_.empty()) {
+      free_.push_back(count_++);
+    }
+    seats_[node] = free_.back();
+    free_.pop_back();
+    return seats_[node];
+  }
+
+  void leave(Node node) {
+    if (--users_[node] == 0) {
+      free_.push_back(seats_[node]);
+    }
+  }
+
+ private:
+  std::vector<int> seats_;
+  std::vector<std::size_t> users_;
+  std::vector<int> free_;
+  int count_;
+};
+
+/// By node, in order.
+std::vector<std::vector<Node>> find_neighbours(std::span<const std::pair<Node, Node>> ends, int node_count) {
+  std::vector<std::vector<Node>> neighbours(node_count);
+  for (const auto& [from, to] : ends) {
+    neighbours[from].push_back(to);
+    neighbours[to].push_back(from);
+  }
+  for (std::vector<Node>& list : neighbours) {
+    std::ranges::sort(list);
+    list.erase(std::unique(list.begin(), list.end()), list.end());
+  }
+  return neighbours;
+}
+
+}  // namespace
+
+SolveOrder::SolveOrder(const grid::Grid& grid, const Pattern& pattern)
+    : bus_count(pattern.interior_count()), node_count(pattern.node_count()), position_of(node_count) {
+  const std::vector<bool> in_trunk = find_trunk(grid, pattern);
+  trunk_start = static_cast<int>(std::ranges::count(in_trunk, false));
+  const std::vector<int> pivots = sorted_pivots(pattern, in_trunk);
+  for (const int pivot : pivots) {
+    position_of[pattern.node_at(pivot)] = static_cast<int>(node_at.size());
+    node_at.push_back(pattern.node_at(pivot));
+  }
+  for (int position = 0; position < bus_count; ++position) {
+    const Node bus = node_at[position];
+    for (const int pivot : reach_of(pattern, pivots[position])) {
+      const Node node = pattern.node_at(pivot);
+      above.entries.push_back(position_of[node]);
+      couplings.push_back({pattern.slot(bus, node), pattern.slot(node, bus)});
+    }
+    above.close_row();
+    parents.push_back(parent_of(pattern, pivots[position]) < 0 ? -1 : above[position].front());
+  }
+}
+
+EvaluationOrder::EvaluationOrder(const grid::Grid& grid, const Pattern& pattern, const SolveOrder& solves)
+    : arrival_of(solves.bus_count), equation_of(solves.node_count) {
+  const std::vector<std::pair<Node, Node>> ends = ends_of_lines(grid);
+  const std::vector<std::vector<Node>> adjacent = find_neighbours(ends, solves.node_count);
+  const std::vector<bool> is_station = find_stations(grid);
+  Seating seating(adjacent, solves.bus_count);
+  const auto seat = [&](Node node) {
+    if (seating.seat_of(node) < 0) {
+      arrival_of[node] = static_cast<int>(arrivals.size());
+      arrivals.push_back({solves.position_of[node], seating.admit(node)});
+    }
+    return seating.seat_of(node);
+  };
+  const auto add_equation = [&](Node node) {
+    equation_of[node] = static_cast<int>(equations.size());
+    equations.push_back({solves.position_of[node], seat(node)});
+    std::ranges::transform(adjacent[node], std::back_inserter(neighbours.entries), seat);
+    neighbours.close_row();
+  };
+
+  for (int first = 0; first < solves.bus_count; first += pivots_in_a_stage) {
+    std::vector<Node> buses;
+    for (int pivot = first; pivot < std::min(first + pivots_in_a_stage, solves.bus_count); ++pivot) {
+      buses.push_back(pattern.node_at(pivot));
+    }
+    std::ranges::stable_sort(buses, {}, [&](Node bus) { return std::pair(is_station[bus], adjacent[bus].size()); });
+    std::ranges::for_each(buses, add_equation);
+    for (const Node bus : buses) {
+      seating.leave(bus);
+      std::ranges::for_each(adjacent[bus], [&](Node other) { seating.leave(other); });
+    }
+    const auto loads = std::ranges::count_if(buses, [&](Node bus) { return !is_station[bus]; });
+    stages.push_back(
+        {static_cast<int>(arrivals.size()), first + static_cast<int>(loads), static_cast<int>(equations.size())});
+  }
+  for (Node x_node = solves.bus_count; x_node < solves.node_count; ++x_node) {
+    add_equation(x_node);
+  }
+  seat_count = seating.count();
+
+  const auto entry_of = [&](Node near, Node far) {
+    return neighbours.starts[equation_of[near]] +
+           static_cast<int>(std::ranges::lower_bound(adjacent[near], far) - adjacent[near].begin());
+  };
+  for (const auto& [from, to] : ends) {
+    places.push_back(
+        {entry_of(from, to), entry_of(to, from), std::min(equation_of[from], equation_of[to]) / pivots_in_a_stage});
+  }
+}
+
+std::shared_ptr<const Schedule> schedule_lanes(const grid::Grid& grid, const Pattern& pattern) {
+  return std::make_shared<const Schedule>(grid, pattern);
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,83 @@
+#pragma once
+
+// The order in which the kernels visit an area. It depends on the model alone.
+//
+// A bus costs the kernels about as much as two mispredicted branches. So the order puts like work together: long
+// loops with one body, over few enough buses to stay in the cache.
+
+#include <vector>
+
+#include "grid/model.hpp"
+#include "solver/algebra/bordered_lu.hpp"
+#include "solver/lanes/rows.hpp"
+
+namespace tieline::solver {
+
+/// For the triangular solves. Each node has a *position*, which comes before those of its ancestors in the
+/// elimination tree: first the twigs, then the trunk, then the X-nodes. The *trunk* is all that must be solved to learn
+/// the plants' outputs.
+struct SolveOrder {
+  /// The factors' two blocks between a bus and a node above it, as slots of the pattern.
+  struct Coupling {
+    int upper = 0;
+    int lower = 0;
+  };
+
+  SolveOrder(const grid::Grid& grid, const Pattern& pattern);
+
+  int bus_count = 0;
+  int node_count = 0;
+  int trunk_start = 0;
+  std::vector<Node> node_at;
+  std::vector<int> position_of;
+  std::vector<int> parents;         ///< By position; -1 for a root.
+  Rows<int> above;                  ///< By position: those that its row of the factors reaches, the nearest first.
+  std::vector<Coupling> couplings;  ///< Beside the entries of `above`.
+};
+
+/// For the AC equations. They are evaluated in *stages* of neighbouring buses. From the first stage that needs a bus's
+/// voltage to the last, it has a *seat* in a small array. Half tie t's X-node always has seat t.
+struct EvaluationOrder {
+  struct Seated {
+    int position = 0;
+    int seat = 0;
+  };
+
+  /// Where a line's mutual admittances stand among the entries of `neighbours`, and the first stage with both ends.
+  struct Places {
+    int from_by_to = 0;
+    int to_by_from = 0;
+    int stage = 0;
+  };
+
+  /// Where each stage's part of the lists below ends. Its equations are those of buses with no generator, and then
+  /// those of *stations*.
+  struct Stage {
+    int arrivals = 0;
+    int loads = 0;
+    int equations = 0;
+  };
+
+  EvaluationOrder(const grid::Grid& grid, const Pattern& pattern, const SolveOrder& solves);
+
+  [[nodiscard]] int seat_of(Node node) const { return equations[equation_of[node]].seat; }
+
+  int seat_count = 0;
+  std::vector<Stage> stages;
+  std::vector<Seated> arrivals;   ///< The buses, as they take their seats.
+  std::vector<Seated> equations;  ///< The buses as they are balanced, and then the X-nodes.
+  Rows<int> neighbours;           ///< By equation: their seats. Parallel lines have one entry.
+
+  std::vector<int> arrival_of;   ///< By bus.
+  std::vector<int> equation_of;  ///< By node.
+  std::vector<Places> places;    ///< By line.
+};
+
+struct Schedule {
+  Schedule(const grid::Grid& grid, const Pattern& pattern) : solves(grid, pattern), evaluation(grid, pattern, solves) {}
+
+  SolveOrder solves;
+  EvaluationOrder evaluation;
+};
+
+}  // namespace tieline::solver
