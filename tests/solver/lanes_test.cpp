@@ -78,6 +78,13 @@ TEST_P(Lanes, WhatIsRememberedOfAnotherSnapshotChangesNoAnswer) {
   EXPECT_THAT(audit(*federation.solve(), grid_, outages_, {}).faults, ::testing::IsEmpty());
 }
 
+// Here the island takes the only unit with headroom, and the search for a slack throws it past 1e10 pu.
+TEST(LaneIslands, ARunawayIslandDoesNotHideAShortfall) {
+  const auto [grid, outages, conditions] = random_study(1822);
+  const auto solve = Federation(grid, outages, conditions).solve();
+  EXPECT_EQ(solve->outage("branch-1").no_solution(), peer::REASON_SHORTFALL);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Lanes, ::testing::Range(0, 6));
 
 }  // namespace

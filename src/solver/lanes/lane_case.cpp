@@ -9,6 +9,9 @@ namespace tieline::solver {
 namespace {
 
 constexpr unsigned mode_count = 4;
+/// A dark island drifts with the steps. Its lost line's current is added to the live end's and taken out again, which
+/// would round that bus's residual away if the drift had no bound.
+constexpr double wildest_dark_vm_pu = 10;
 
 void cut_lines_out(const LaneArea& area, LaneCase& outage) {
   const auto cut = [&](Node near_node, Node far_node, Complex y_near, Complex y_far) {
@@ -72,6 +75,9 @@ void LaneCase::note(const LaneArea& area, const Excess& excess) {
   const bool is_flow = excess.kind == center::VIOLATION_KIND_FLOW;
   const Node bus = is_flow ? base.network.lines[excess.index].from : area.tables.solves.node_at[excess.index];
   const double value = std::sqrt(excess.squared);
+  if (!is_flow && value > wildest_dark_vm_pu) {
+    residual_pu.reset();
+  }
   if (is_dark(area.position_of(bus)) || (is_flow && std::ranges::count(cut_lines, excess.index) > 0)) {
     return;
   }
