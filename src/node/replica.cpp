@@ -70,7 +70,8 @@ store::Vault::Events Replica::vault_events() {
       .confirmed = [this](SnapshotId snapshot, const Digest& submission) { rounds_->confirmed(snapshot, submission); },
       .unconfirmed = [this](SnapshotId snapshot) { rounds_->unconfirmed(snapshot); },
       .model = [this](const Digest& model) { rounds_->model(model); },
-      .counted = [this](std::string_view what) { tell(&Observer::counted, what); }};
+      .counted = [this](std::string_view what) { tell(&Observer::counted, what); },
+      .rebuild = [this](SnapshotId snapshot, store::Rebuilt done) { rounds_->rebuild(snapshot, std::move(done)); }};
 }
 
 round::Rounds::Events Replica::round_events() {

@@ -1,34 +1,47 @@
 #include "round/attempt.hpp"
 
+#include "round/brief.hpp"
+
 namespace tieline::round {
 
-Attempt::Attempt(Solve solve) : solve_(std::move(solve)) {
-  const solver::AnswerId answer{solve_.base->result().answers().at(raw(solve_.site.self.center))};
-  solve_.area.open(solve_.scope.guard([this, answer](const auto& open) {
-    solve_.details.gather(
-        solve_.scope, pin_stamp(solve_.stamp()), {answer},
-        [this, area_case = open->area_case](Details::Held detail) { settle(area_case, std::move(detail)); },
-        solve_.lost);
-  }));
-  equivalents_.gather([this](Equivalents::All others) {
-    settled_.when([this, others = std::move(others)](const auto& settled) { own(settled, others); });
-  });
+Attempt::Attempt(Solve solve, const Attempt* earlier) : solve_(std::move(solve)) {
+  if (earlier != nullptr && earlier->solve_.stamp().base() == solve_.stamp().base()) {
+    settled_.set(earlier->settled_.get());
+    owner_.set(earlier->owner_.get());
+    batches_.inherit(earlier->batches_);
+  }
+  if (!settled_.get()) {
+    solve_.area.open(solve_.scope.guard([this](const auto& open) { settle(open->area_case); }));
+  }
+  if (!owner_.get()) {
+    equivalents_.gather([this](Equivalents::All others) {
+      settled_.when([this, others = std::move(others)](const auto& settled) { own(settled, others); });
+    });
+  }
 }
 
-void Attempt::settle(std::shared_ptr<const solver::AreaCase> area_case, Details::Held detail) {
-  solve_.scope.compute(
-      Urgency::critical,
-      [area_case = std::move(area_case), base = solve_.base, detail = std::move(detail)] {
-        return area_case->settle(base->result(), Details::unpack(detail, detail.begin()->first));
-      },
-      [this](auto settled) {
-        solve_.reached("settled");
-        settled_.set(std::move(settled));
-      });
+void Attempt::settle(std::shared_ptr<const solver::AreaCase> area_case) {
+  auto compute = [this, area_case = std::move(area_case)](Details::Held detail) {
+    solve_.scope.compute(
+        Urgency::critical,
+        [area_case, base = solve_.base, detail = std::move(detail)] {
+          return area_case->settle(expand(*base, area_case->outline()), Details::unpack(detail, detail.begin()->first));
+        },
+        [this](auto settled) {
+          solve_.reached("settled");
+          settled_.set(std::move(settled));
+        });
+  };
+  solve_.details.gather(solve_.scope, pin_stamp(solve_.stamp()), {solve_.base_answer()}, std::move(compute),
+                        [lost = solve_.lost](const auto&) { lost(); });
 }
 
 void Attempt::own(std::shared_ptr<const solver::AreaBase> settled, Equivalents::All others) {
   solve_.reached("equivalents");
+  // The link is idle for the moment.
+  if (solve_.lead_of(solve_.site.self.center) == solve_.site.self.index || solve_.site.liveness.siblings_far()) {
+    whole_.fetch([](const auto&) {});
+  }
   solve_.scope.compute(
       Urgency::critical,
       [settled = std::move(settled), others = std::move(others)] {
@@ -59,6 +72,8 @@ void Attempt::serve(const Duty& duty) {
     lead_.serve(duty);
   } else if (common.has_seal()) {
     sealer_.serve(duty);
+  } else if (common.has_base_result()) {
+    whole_.serve(duty);
   }
 }
 
@@ -73,6 +88,12 @@ void Attempt::serve_equivalent(const Duty& duty) {
 void Attempt::keep(center::FinishedBatch finished) {
   if (same(finished.stamp(), solve_.stamp())) {
     batches_.keep(finished.batch(), share(std::move(*finished.mutable_manifest())));
+  }
+}
+
+void Attempt::keep(center::RelayedManifest relayed) {
+  if (same(relayed.stamp(), solve_.stamp())) {
+    copyist_.take(std::move(relayed));
   }
 }
 

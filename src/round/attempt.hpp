@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "round/batches.hpp"
+#include "round/copyist.hpp"
 #include "round/equivalents.hpp"
 #include "round/lead.hpp"
 #include "round/sealer.hpp"
@@ -12,16 +13,19 @@ namespace tieline::round {
 /// This replica's part in all that follows one base solution. Requests that come early wait for what they need.
 class Attempt {
  public:
-  explicit Attempt(Solve solve);
+  /// It takes over what still holds of an `earlier` attempt from the same base. That may be null.
+  Attempt(Solve solve, const Attempt* earlier);
   Attempt(const Attempt&) = delete;
   Attempt& operator=(const Attempt&) = delete;
   ~Attempt() { solve_.site.discard(settled_.release(), owner_.release()); }
 
   void serve(const Duty& duty);
   void keep(center::FinishedBatch finished);
+  void keep(center::RelayedManifest relayed);
+  void rebuild(store::Rebuilt done) { copyist_.rebuild(std::move(done)); }
 
  private:
-  void settle(std::shared_ptr<const solver::AreaCase> area_case, Details::Held detail);
+  void settle(std::shared_ptr<const solver::AreaCase> area_case);
   void own(std::shared_ptr<const solver::AreaBase> settled, Equivalents::All others);
   void serve_equivalent(const Duty& duty);
 
@@ -31,7 +35,9 @@ class Attempt {
   Equivalents equivalents_{solve_};
   Batches batches_{solve_, owner_};
   Lead lead_{solve_, batches_};
-  Sealer sealer_{solve_};
+  WholeResult whole_{solve_};
+  Sealer sealer_{solve_, whole_};
+  Copyist copyist_{solve_, whole_};
 };
 
 }  // namespace tieline::round

@@ -1,5 +1,8 @@
 #include "round/batches.hpp"
 
+#include <algorithm>
+#include <set>
+
 #include "solver/results.hpp"
 
 namespace tieline::round {
@@ -32,6 +35,17 @@ void Batches::serve(const Duty& duty) {
 void Batches::keep(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest) {
   batches_[batch].scope.reset();
   batches_[batch].manifest.set(std::move(manifest));
+}
+
+void Batches::inherit(const Batches& earlier) {
+  const std::set<std::uint64_t> lost(solve_.base->lost_answers().begin(), solve_.base->lost_answers().end());
+  for (const auto& [batch, state] : earlier.batches_) {
+    const auto& manifest = state.manifest.get();
+    if (manifest &&
+        std::ranges::none_of(manifest->used(), [&](const auto& used) { return lost.contains(used.answer()); })) {
+      keep(batch, manifest);
+    }
+  }
 }
 
 std::shared_ptr<const peer::Manifest> Batches::finished(std::uint32_t batch) const {

@@ -20,6 +20,8 @@ class Batches {
   void serve(const Duty& duty);
   /// A sibling has finished it.
   void keep(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest);
+  /// Keeps the finished batches of an earlier attempt from the same base, unless they used an answer that is lost.
+  void inherit(const Batches& earlier);
   /// Null unless some replica is known to have finished it.
   [[nodiscard]] std::shared_ptr<const peer::Manifest> finished(std::uint32_t batch) const;
 

@@ -3,18 +3,12 @@
 #include <algorithm>
 #include <ranges>
 
-#include "solver/results.hpp"
+#include "round/brief.hpp"
 
 namespace tieline::round {
 namespace {
 
-/// An attempt's number is its generation, then its combiner's rank, so whoever took over last prevails.
-constexpr int rank_bits = 16;
 constexpr auto pause_per_generation = std::chrono::milliseconds(50);
-
-std::uint64_t generation(const std::shared_ptr<const peer::Base>& base) {
-  return base ? base->stamp().attempt() >> rank_bits : 0;
-}
 
 bool measured_apart(const Announcements& announcements, Duration cycle) {
   const auto [oldest, newest] = std::ranges::minmax(announcements | std::views::values |
@@ -103,30 +97,27 @@ void Combiner::conclude(peer::BaseResult result, const Delegates& answerers) {
     refuse(std::move(incomplete));
     return;
   }
-  peer::Base base;
+  std::vector<const peer::Outline*> outlines;
+  for (const auto& [center, offered] : offers_) {
+    outlines.push_back(offered.outline.get());
+  }
+  peer::Base base = brief(result, outlines);
   *base.mutable_stamp() = *roll_.pin();
-  base.mutable_stamp()->set_attempt((generation(base_) + 1) << rank_bits | rank_);
-  base.mutable_stamp()->set_base(Digest::of(solver::stable_bytes(result)).bytes());
-  *base.mutable_result() = std::move(result);
-  std::vector<ReplicaId> leads;
+  base.mutable_stamp()->set_attempt(next_attempt(followed_, rank_));
+  base.mutable_stamp()->set_base(digest_of(result));
+  base.set_author(raw(site_.self.center));
   for (const auto& [center, replica] : answerers) {
     (*base.mutable_leads())[raw(center)] = replica;
-    if (center != site_.self.center) {
-      leads.push_back({center, replica});
-    }
   }
-  peer::RoundMessage message = about(SnapshotId{base.stamp().snapshot()});
-  *message.mutable_base() = base;
-  site_.post.send(leads, std::move(message));
-  solved_(share(std::move(base)));
+  solved_(std::move(base), std::move(result));
 }
 
-void Combiner::follow(std::shared_ptr<const peer::Base> base) {
+void Combiner::follow(const peer::Base& base) {
   next_stage();
-  base_ = std::move(base);
+  followed_ = base.stamp();
   seals_.clear();
   for (const Center& center : site_.membership.centers) {
-    request_seal(center.id, base_->leads().at(raw(center.id)), {});
+    request_seal(center.id, base.leads().at(raw(center.id)), {});
   }
   site_.ledger.prepare();
 }
@@ -143,7 +134,7 @@ void Combiner::request_seal(CenterId center, std::uint32_t replica, const peer::
                        },
                    .lost = [this] { start_over(); }};
   *call.request.mutable_common()->mutable_seal() = wanted;
-  site_.calls.start(*scope_, base_->stamp(), std::move(call));
+  site_.calls.start(*scope_, followed_, std::move(call));
 }
 
 // A center that had two leads may have given out two manifests. The one that it sealed itself counts, and those who
@@ -174,8 +165,8 @@ void Combiner::compare_seals() {
 void Combiner::publish() {
   peer::Record record;
   peer::Published& published = *record.mutable_published();
-  published.set_snapshot(base_->stamp().snapshot());
-  published.set_pin(base_->stamp().pin());
+  published.set_snapshot(followed_.snapshot());
+  published.set_pin(followed_.pin());
   published.set_assessment(seals_.begin()->second->common().sealed().assessment());
   published.set_combiner_center(raw(site_.self.center));
   published.set_combiner_replica(site_.self.index);
@@ -208,7 +199,7 @@ void Combiner::refuse(peer::Incomplete incomplete) {
 void Combiner::start_over() {
   site_.post.count("fresh_attempt");
   next_stage();
-  scope_->after(generation(base_) * pause_per_generation, [this] { solve_base({}); });
+  scope_->after(generation(followed_) * pause_per_generation, [this] { solve_base({}); });
 }
 
 }  // namespace tieline::round

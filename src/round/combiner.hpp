@@ -18,7 +18,7 @@ struct Offer {
 /// all move to the best base, and the ledger takes one proposal.
 class Combiner {
  public:
-  using Solved = std::function<void(std::shared_ptr<const peer::Base>)>;
+  using Solved = std::function<void(peer::Base, peer::BaseResult whole)>;
 
   /// `roll` has its pin. `solved` must lead to `follow`, unless a better base is known.
   Combiner(Site& site, const Roll& roll, Details& details, std::uint32_t rank, Solved solved);
@@ -27,7 +27,7 @@ class Combiner {
   void solve_base(solver::PerCenter<Offer> offers);
   void offer(CenterId center, Offer offer);
   /// Drops what it was doing, and carries on from this base.
-  void follow(std::shared_ptr<const peer::Base> base);
+  void follow(const peer::Base& base);
 
  private:
   void next_stage();
@@ -46,7 +46,7 @@ class Combiner {
   Solved solved_;
   solver::PerCenter<Offer> offers_;
   bool awaiting_outlines_ = false;
-  std::shared_ptr<const peer::Base> base_;
+  peer::Stamp followed_;
   std::map<CenterId, Result> seals_;
   std::unique_ptr<Scope> scope_;  ///< Of the present stage.
 };

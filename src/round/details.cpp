@@ -1,6 +1,7 @@
 #include "round/details.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/check.hpp"
 
@@ -8,6 +9,16 @@ namespace tieline::round {
 namespace {
 
 constexpr std::size_t response_bytes = 4 << 20;
+
+/// Each answer in a base case has a detail with every bus, and only the last is used. Newton's steps shrink fast, so
+/// one this short is likely to be the last. A wrong guess costs time alone.
+bool looks_final(const peer::NewtonQuestion& question) {
+  constexpr double last_step = 3e-5;
+  const auto& path = question.path();
+  return path.size() > 1 &&
+         std::ranges::equal(path.rbegin()[0].voltages(), path.rbegin()[1].voltages(),
+                            [](double now, double before) { return std::abs(now - before) < last_step; });
+}
 
 }  // namespace
 
@@ -23,7 +34,8 @@ center::Detail Details::unpack(const Held& held, solver::AnswerId answer) {
 
 std::vector<ReplicaId> Details::keepers(const peer::Stamp& stamp) const {
   std::vector<ReplicaId> siblings(site_.post.siblings().begin(), site_.post.siblings().end());
-  if (stamp.base().empty()) {  // Every replica settles from the base case's detail.
+  // Every replica settles from the base case's detail, and far siblings all build the seal.
+  if (stamp.base().empty() || site_.liveness.siblings_far()) {
     return siblings;
   }
   const Center& home = site_.center();
@@ -34,20 +46,53 @@ std::vector<ReplicaId> Details::keepers(const peer::Stamp& stamp) const {
   return siblings;
 }
 
-void Details::publish(const peer::Stamp& stamp, solver::AnswerId answer, std::optional<std::string> detail) {
-  if (!detail) {
-    return;
-  }
+void Details::send(const peer::Stamp& stamp, solver::AnswerId answer) {
   center::CrewMessage message;
   message.set_snapshot(stamp.snapshot());
   message.mutable_detail()->set_answer(raw(answer));
-  message.mutable_detail()->set_detail(*detail);
+  message.mutable_detail()->set_detail(*held_.at(answer));
+  message.mutable_detail()->set_of_outages(!stamp.base().empty());
   site_.post.tell(keepers(stamp), std::move(message));
-  held_.emplace(answer, share(std::move(*detail)));
+}
+
+void Details::publish(const peer::Stamp& stamp, solver::AnswerId answer, std::optional<std::string> detail) {
+  if (detail) {
+    held_.emplace(answer, share(std::move(*detail)));
+    send(stamp, answer);
+  }
+}
+
+void Details::give(const Duty& duty, const peer::Question& question, solver::AnswerId id,
+                   std::pair<peer::Answer, std::optional<std::string>> reply) {
+  auto& [answer, detail] = reply;
+  const peer::Stamp& stamp = duty->common().stamp();
+  if (detail && stamp.base().empty() && !looks_final(question.newton())) {
+    held_.emplace(id, share(*std::exchange(detail, std::nullopt)));
+    withheld_.insert(id);
+  }
+  center::Response response;
+  *response.mutable_common()->mutable_answer() = std::move(answer);
+  site_.post.respond(duty, std::move(response));
+  publish(stamp, id, std::move(detail));
+}
+
+void Details::follow(const peer::Base& base) {
+  lead_ = base.leads().at(raw(site_.self.center));
+  if (const auto named = withheld_.extract(solver::AnswerId{base.result().answers().at(raw(site_.self.center))})) {
+    site_.post.count("base_detail_sent_late");
+    send(pin_stamp(base.stamp()), named.value());
+  }
 }
 
 void Details::keep(center::SharedDetail shared) {
-  held_.emplace(solver::AnswerId{shared.answer()}, share(std::move(*shared.mutable_detail())));
+  const solver::AnswerId answer{shared.answer()};
+  held_.emplace(answer, share(std::move(*shared.mutable_detail())));
+  for (auto& gathering : std::exchange(gatherings_, {})) {
+    gathering->missing.erase(answer);
+    if (*gathering->alive) {
+      gathering->missing.empty() ? finish(*gathering) : gatherings_.push_back(std::move(gathering));
+    }
+  }
 }
 
 void Details::serve(const Duty& duty) {
@@ -69,35 +114,60 @@ void Details::serve(const Duty& duty) {
   }
 }
 
-// Every response brings at least one more, so this ends.
 void Details::gather(const Scope& scope, const peer::Stamp& pin, std::vector<solver::AnswerId> answers,
-                     std::function<void(Held)> done, Task lost) {
-  Held gathered;
-  center::Request request;
-  for (const solver::AnswerId answer : answers) {
-    if (const auto found = held_.find(answer); found != held_.end()) {
-      gathered.insert(*found);
-    } else {
-      request.mutable_details()->add_answers(raw(answer));
-    }
+                     std::function<void(Held)> done, Lost lost) {
+  std::set<solver::AnswerId> missing(answers.begin(), answers.end());
+  std::erase_if(missing, [this](solver::AnswerId answer) { return held_.contains(answer); });
+  const auto gathering = std::make_shared<Gathering>(scope, scope.alive(), pin, std::move(answers), std::move(missing),
+                                                     std::move(done), std::move(lost));
+  if (gathering->missing.empty()) {
+    finish(*gathering);
+    return;
   }
-  if (!request.has_details()) {
-    done(std::move(gathered));
+  gatherings_.push_back(gathering);
+  await(gathering);
+}
+
+// While details keep coming, the missing ones are likely behind them, and a second copy would lengthen that queue.
+void Details::await(const std::shared_ptr<Gathering>& gathering) {
+  gathering->scope.after(site_.liveness.patience(site_.self.center), [this, gathering, before = held_.size()] {
+    held_.size() > before && !gathering->missing.empty() ? await(gathering) : fetch(gathering);
+  });
+}
+
+// Every response brings at least one more, so this ends.
+void Details::fetch(const std::shared_ptr<Gathering>& gathering) {
+  if (gathering->missing.empty()) {
     return;
   }
   site_.post.count("details_fetched");
-  auto again = [this, &scope, pin, answers = std::move(answers), done = std::move(done), lost](const Result& result) {
-    for (const center::SharedDetail& shared : result->details().details()) {
-      keep(shared);
-    }
-    gather(scope, pin, answers, done, lost);
-  };
-  site_.calls.start(scope, pin,
-                    {.center = site_.self.center,
-                     .preferred = site_.self.index + 1,
-                     .request = std::move(request),
-                     .done = std::move(again),
-                     .lost = std::move(lost)});
+  Calls::Call call{.center = site_.self.center,
+                   .preferred = lead_ + (lead_ == site_.self.index ? 1 : 0),
+                   .done =
+                       [this, gathering](const Result& result) {
+                         for (const center::SharedDetail& shared : result->details().details()) {
+                           keep(shared);
+                         }
+                         fetch(gathering);
+                       },
+                   .lost =
+                       [this, gathering] {
+                         if (std::erase(gatherings_, gathering) > 0) {
+                           gathering->lost({gathering->missing.begin(), gathering->missing.end()});
+                         }
+                       }};
+  for (const solver::AnswerId answer : gathering->missing) {
+    call.request.mutable_details()->add_answers(raw(answer));
+  }
+  site_.calls.start(gathering->scope, gathering->pin, std::move(call));
+}
+
+void Details::finish(const Gathering& gathering) const {
+  Held gathered;
+  for (const solver::AnswerId answer : gathering.answers) {
+    gathered.emplace(answer, held_.at(answer));
+  }
+  gathering.done(std::move(gathered));
 }
 
 }  // namespace tieline::round

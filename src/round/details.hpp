@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -11,12 +12,14 @@
 
 namespace tieline::round {
 
-/// The private sides of this center's answers for one snapshot. Each goes to a majority of the center before its
-/// answer leaves, so that a seal outlasts the loss of any minority.
+/// The private sides of this center's answers for one snapshot. Each that may be used is sent to a majority of the
+/// center along with its answer, so that a replica that fails seldom takes one with it.
 class Details {
  public:
   /// Serialised, by answer.
   using Held = std::map<solver::AnswerId, std::shared_ptr<const std::string>>;
+
+  using Lost = std::function<void(std::vector<solver::AnswerId> missing)>;
 
   explicit Details(Site& site) : site_(site) {}
   Details(const Details&) = delete;
@@ -27,15 +30,16 @@ class Details {
   static std::optional<std::string> pack(const std::optional<center::Detail>& detail);
   static center::Detail unpack(const Held& held, solver::AnswerId answer);
 
-  /// From now on that majority includes `lead`, which will seal.
-  void favour(std::uint32_t lead) { lead_ = lead; }
+  /// Shares the detail that a base names, if that is still to do. From now on the majority includes the base's lead,
+  /// which will seal.
+  void follow(const peer::Base& base);
   void publish(const peer::Stamp& stamp, solver::AnswerId answer, std::optional<std::string> detail);
   void keep(center::SharedDetail shared);
   void serve(const Duty& duty);
 
-  /// Gives all of `answers`, asking siblings for those that are not here, or calls `lost`.
+  /// Gives all of `answers`, asking siblings for those that do not come by themselves, or calls `lost`.
   void gather(const Scope& scope, const peer::Stamp& pin, std::vector<solver::AnswerId> answers,
-              std::function<void(Held)> done, Task lost);
+              std::function<void(Held)> done, Lost lost);
 
   /// Answers the duty's question from `area`, an AreaCase or an AreaBase.
   template <typename Area>
@@ -48,24 +52,37 @@ class Details {
     }
     scope.compute(
         Urgency::critical,
-        [area = std::move(area), question = std::move(question), id] {
+        [area = std::move(area), question, id] {
           solver::Reply reply = area->answer(*question, id);
           return std::pair(std::move(reply.answer), pack(reply.detail));
         },
-        [this, duty, id](auto reply) {
-          publish(duty->common().stamp(), id, std::move(reply.second));
-          center::Response response;
-          *response.mutable_common()->mutable_answer() = std::move(reply.first);
-          site_.post.respond(duty, std::move(response));
-        });
+        [this, duty, question, id](auto reply) { give(duty, *question, id, std::move(reply)); });
   }
 
  private:
+  struct Gathering {
+    const Scope& scope;
+    Scope::Alive alive;
+    peer::Stamp pin;
+    std::vector<solver::AnswerId> answers;
+    std::set<solver::AnswerId> missing;
+    std::function<void(Held)> done;
+    Lost lost;
+  };
+
+  void give(const Duty& duty, const peer::Question& question, solver::AnswerId id,
+            std::pair<peer::Answer, std::optional<std::string>> reply);
+  void send(const peer::Stamp& stamp, solver::AnswerId answer);
   [[nodiscard]] std::vector<ReplicaId> keepers(const peer::Stamp& stamp) const;
+  void await(const std::shared_ptr<Gathering>& gathering);
+  void fetch(const std::shared_ptr<Gathering>& gathering);
+  void finish(const Gathering& gathering) const;
 
   Site& site_;
   std::uint32_t lead_ = 0;
   Held held_;
+  std::set<solver::AnswerId> withheld_;  ///< Of the base case, and not yet sent to any sibling.
+  std::vector<std::shared_ptr<Gathering>> gatherings_;
   HeardPaths paths_;
 };
 

@@ -14,7 +14,7 @@ constexpr Duration least_patience = 80ms;
 constexpr Duration first_patience = 250ms;
 constexpr Duration most_patience = 2s;
 constexpr Duration silent_probe_period = 400ms;
-constexpr Duration gone_after = 1s;
+constexpr int gone_after_patiences = 3;
 constexpr Duration lagging_for = 3s;
 constexpr Duration long_pause = 500ms;
 constexpr Duration wide_area_round_trip = 10ms;
@@ -65,7 +65,7 @@ bool Liveness::gone(ReplicaId replica) const {
   const Peer& peer = peers_.at(replica);
   return !post_.connected(replica) ||
          (peer.silent && peer.waiting_since &&
-          context_.runtime.now() - *peer.waiting_since > gone_after + patience(replica.center));
+          context_.runtime.now() - *peer.waiting_since > gone_after_patiences * patience(replica.center));
 }
 
 bool Liveness::lagging(ReplicaId replica) const {
@@ -94,6 +94,10 @@ bool Liveness::quorum_reachable() const {
   const auto& centers = context_.membership.centers;
   return 2 * std::ranges::count_if(centers, [this](const Center& center) { return reachable(center); }) >
          std::ssize(centers);
+}
+
+bool Liveness::siblings_far() const {
+  return round_trips_.at(context_.self.center).least >= wide_area_round_trip;
 }
 
 void Liveness::probe(ReplicaId replica, std::span<const std::uint64_t> nonces) {
@@ -290,7 +294,7 @@ void Liveness::review(ReplicaId replica, Peer& peer) {
       watch_all(silent_probe_period);
     }
   }
-  if (now - peer.probed_at > (peer.silent ? silent_probe_period : limit * 2 / 3)) {
+  if (now - peer.probed_at > (peer.silent ? silent_probe_period : limit / 2)) {
     probe(replica, {});
   }
 }

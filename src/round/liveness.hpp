@@ -47,6 +47,8 @@ class Liveness {
   /// A majority of its replicas is trusted.
   [[nodiscard]] bool reachable(const Center& center) const;
   [[nodiscard]] bool quorum_reachable() const;
+  /// This center's replicas talk over a wide-area link, where bytes cost more than computing them again.
+  [[nodiscard]] bool siblings_far() const;
   [[nodiscard]] Instant heard_at(ReplicaId replica) const { return peers_.at(replica).heard_at; }
   /// When this replica itself last came out of a long pause.
   [[nodiscard]] std::optional<Instant> woke_at() const { return woke_at_; }

@@ -6,8 +6,8 @@
 namespace tieline::round {
 namespace {
 
-/// Most paths are shorter, and gain nothing.
-constexpr int least_moves = 4;
+/// Many paths end with their first move.
+constexpr int least_moves = 2;
 
 }  // namespace
 

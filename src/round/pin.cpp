@@ -8,6 +8,11 @@
 #include "base/digest.hpp"
 
 namespace tieline::round {
+namespace {
+
+constexpr int rank_bits = 16;
+
+}  // namespace
 
 std::string settings_digest(const Membership& membership, const Settings& settings) {
   std::string text = fmt::format("revision {} slack {} q_limits {} deadline {} cycle {}", membership.revision,
@@ -45,6 +50,14 @@ bool same(const peer::Stamp& left, const peer::Stamp& right) {
 
 bool better_base(const peer::Stamp& left, const peer::Stamp& right) {
   return left.attempt() != right.attempt() ? left.attempt() > right.attempt() : left.base() > right.base();
+}
+
+std::uint64_t generation(const peer::Stamp& stamp) {
+  return stamp.attempt() >> rank_bits;
+}
+
+std::uint64_t next_attempt(const peer::Stamp& stamp, std::uint32_t rank) {
+  return (generation(stamp) + 1) << rank_bits | rank;
 }
 
 std::vector<ReplicaId> rendezvous_order(SnapshotId snapshot, const Membership& membership) {

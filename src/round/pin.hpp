@@ -29,6 +29,13 @@ bool same(const peer::Stamp& left, const peer::Stamp& right);
 /// Whether `left` names a base that replaces the one `right` names. Every replica moves to the best that it hears of.
 bool better_base(const peer::Stamp& left, const peer::Stamp& right);
 
+/// How many attempts have replaced one another, up to the one that `stamp` names.
+std::uint64_t generation(const peer::Stamp& stamp);
+
+/// The number of an attempt that follows the one that `stamp` names. Of two that follow the same one, that of the
+/// replica with the higher rank prevails, since it took over last.
+std::uint64_t next_attempt(const peer::Stamp& stamp, std::uint32_t rank);
+
 /// All replicas in the order in which they take up a snapshot's duties. It differs from one snapshot to the next.
 std::vector<ReplicaId> rendezvous_order(SnapshotId snapshot, const Membership& membership);
 

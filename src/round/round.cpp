@@ -142,6 +142,11 @@ class ReplicaRounds final : public Rounds {
     scope_.after(site_.self.index * registration_turn, [this, record] { site_.ledger.propose(record); });
   }
 
+  void rebuild(SnapshotId snapshot, store::Rebuilt done) override {
+    const auto found = rounds_.find(snapshot);
+    found == rounds_.end() ? done(nullptr) : found->second.rebuild(std::move(done));
+  }
+
   void decided(const ledger::Entry& entry) override {
     const auto snapshot = subject(entry.record);
     // What the vault takes to be undecided at the start, it reports, and that is settled then.

@@ -78,6 +78,8 @@ class Rounds {
   virtual void unconfirmed(SnapshotId snapshot) = 0;
   /// From Vault::Events::model. The model is made ready to solve, and registered in the ledger.
   virtual void model(const Digest& model) = 0;
+  /// From Vault::Events::rebuild.
+  virtual void rebuild(SnapshotId snapshot, store::Rebuilt done) = 0;
   /// From Ledger::Events::decided. It settles the snapshot in the vault.
   virtual void decided(const ledger::Entry& entry) = 0;
 

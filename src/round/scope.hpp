@@ -72,7 +72,7 @@ class Later {
   }
 
   void set(Pointer value) {
-    if (value_) {
+    if (value_ || !value) {
       return;
     }
     value_ = std::move(value);

@@ -1,31 +1,8 @@
 #include "round/sealer.hpp"
 
-#include "round/salt.hpp"
-#include "solver/results.hpp"
+#include <algorithm>
 
 namespace tieline::round {
-namespace {
-
-/// The assessment comes first among the kept blobs.
-store::Bundle bundle_of(CenterId center, std::string_view center_key, Physics physics, const peer::Base& base,
-                        std::span<const peer::Manifest> manifests, const Details::Held& details) {
-  const SnapshotId snapshot{base.stamp().snapshot()};
-  const solver::AreaRecord record = solver::collect(
-      center, base.result(), manifests, [&](solver::AnswerId answer) { return Details::unpack(details, answer); });
-  const Blob assessment = Blob::of(solver::assess(snapshot, base.result(), manifests).SerializeAsString());
-  const Blob results = Blob::of(record.results.SerializeAsString());
-  const Blob states = Blob::of(record.states.SerializeAsString());
-  center::Seal seal;
-  seal.set_pin(base.stamp().pin());
-  seal.set_assessment(assessment.digest.bytes());
-  seal.set_results(results.digest.bytes());
-  seal.set_outage_states(states.digest.bytes());
-  seal.set_slack_at_reference(physics.slack == SlackRule::reference);
-  seal.set_without_q_limits(!physics.q_limits);
-  return {.seal = salted(center_key, std::move(seal)), .kept = {assessment, results}, .expiring = {states}};
-}
-
-}  // namespace
 
 void Sealer::serve(const Duty& duty) {
   const peer::WantSeal& wanted = duty->common().seal();
@@ -45,15 +22,13 @@ void Sealer::serve(const Duty& duty) {
 void Sealer::request_manifests(Job& job, const peer::WantSeal& wanted) {
   const Site& site = solve_.site;
   job.manifests.clear();
+  job.relayed = wanted.manifests().empty() && site.liveness.siblings_far();
   int position = 0;
   for (const Center& center : site.membership.centers) {
     Calls::Call call{.center = center.id,
                      .preferred = center.id == site.self.center ? site.self.index : solve_.lead_of(center.id),
                      .done = [this, &job](const Result& result) {
-                       job.manifests[result.from().center] = result.keep(result->common().manifest());
-                       if (job.manifests.size() == solve_.site.membership.centers.size()) {
-                         gather_details(job);
-                       }
+                       take(job, result.from().center, result.keep(result->common().manifest()));
                      }};
     peer::WantManifest& manifest = *call.request.mutable_common()->mutable_manifest();
     if (position < wanted.manifests_size()) {
@@ -65,33 +40,34 @@ void Sealer::request_manifests(Job& job, const peer::WantSeal& wanted) {
   }
 }
 
-void Sealer::gather_details(Job& job) {
-  solve_.reached("manifests");
-  const std::uint32_t home = raw(solve_.site.self.center);
-  std::vector<solver::AnswerId> answers{solver::AnswerId{solve_.base->result().answers().at(home)}};
-  for (const auto& [center, named] : job.manifests) {
-    for (const peer::UsedAnswer& used : named->manifest().used()) {
-      answers.push_back(solver::AnswerId{used.answer()});
-    }
+void Sealer::take(Job& job, CenterId owner, std::shared_ptr<const peer::NamedManifest> manifest) {
+  Site& site = solve_.site;
+  if (job.relayed) {
+    center::CrewMessage message;
+    message.set_snapshot(raw(solve_.snapshot()));
+    *message.mutable_relayed()->mutable_stamp() = solve_.stamp();
+    message.mutable_relayed()->set_owner(raw(owner));
+    *message.mutable_relayed()->mutable_manifest() = *manifest;
+    site.post.tell(site.post.siblings(), std::move(message));
   }
-  solve_.details.gather(
-      solve_.scope, pin_stamp(solve_.stamp()), std::move(answers),
-      [this, &job](Details::Held details) { pack(job, std::move(details)); }, solve_.lost);
+  job.manifests[owner] = std::move(manifest);
+  if (job.manifests.size() == site.membership.centers.size()) {
+    solve_.reached("manifests");
+    whole_.fetch([this, &job](const auto&) { pack(job); });
+  }
 }
 
-void Sealer::pack(Job& job, Details::Held details) {
-  solve_.scope.compute(
-      Urgency::critical,
-      [center = solve_.site.self.center, key = solve_.site.center_key, physics = solve_.site.settings.physics,
-       base = solve_.base, named = job.manifests, details = std::move(details)] {
-        std::vector<peer::Manifest> manifests;
-        manifests.reserve(named.size());
-        for (const auto& [owner, each] : named) {
-          manifests.push_back(each->manifest());
+void Sealer::pack(Job& job) {
+  make_bundle(
+      solve_, job.manifests, [this, &job](store::Bundle bundle) { store(job, std::move(bundle)); },
+      [this](std::vector<solver::AnswerId> missing) {
+        // A stranded replica cannot tell what its siblings hold.
+        if (solve_.site.liveness.stranded() || std::ranges::count(missing, solve_.base_answer()) > 0) {
+          Task(solve_.lost)();
+        } else {
+          solve_.reopen(std::move(missing));
         }
-        return bundle_of(center, key, physics, *base, manifests, details);
-      },
-      [this, &job](store::Bundle bundle) { store(job, std::move(bundle)); });
+      });
 }
 
 void Sealer::store(Job& job, store::Bundle bundle) {
@@ -105,6 +81,7 @@ void Sealer::store(Job& job, store::Bundle bundle) {
   for (const auto& [center, named] : job.manifests) {
     sealed.add_manifests(named->digest());
   }
+  bundle.rebuilt = job.relayed;
   solve_.site.vault.seal(solve_.snapshot(), std::move(bundle),
                          solve_.scope.guard([this, &job, sealed](store::Saved saved) {
                            if (saved == store::Saved::yes) {

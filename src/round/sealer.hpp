@@ -4,14 +4,15 @@
 #include <string>
 #include <vector>
 
-#include "round/solve.hpp"
+#include "round/bundle.hpp"
+#include "round/whole_result.hpp"
 
 namespace tieline::round {
 
 /// Gathers every center's manifest, and syncs exactly the answers that they name on a majority of this center.
 class Sealer {
  public:
-  explicit Sealer(const Solve& solve) : solve_(solve) {}
+  Sealer(const Solve& solve, WholeResult& whole) : solve_(solve), whole_(whole) {}
 
   void serve(const Duty& duty);
 
@@ -19,17 +20,19 @@ class Sealer {
   /// The work for one choice of manifests.
   struct Job {
     std::vector<Duty> duties;
-    solver::PerCenter<std::shared_ptr<const peer::NamedManifest>> manifests;
+    Manifests manifests;
+    bool relayed = false;  ///< Siblings get the manifests in place of the seal.
     std::optional<peer::Sealed> sealed;
   };
 
   void request_manifests(Job& job, const peer::WantSeal& wanted);
-  void gather_details(Job& job);
-  void pack(Job& job, Details::Held details);
+  void take(Job& job, CenterId owner, std::shared_ptr<const peer::NamedManifest> manifest);
+  void pack(Job& job);
   void store(Job& job, store::Bundle bundle);
   void respond(Job& job);
 
   const Solve& solve_;
+  WholeResult& whole_;
   std::map<std::string, Job> jobs_;  ///< By the digests asked for.
 };
 

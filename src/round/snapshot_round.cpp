@@ -97,13 +97,8 @@ void SnapshotRound::receive(ReplicaId from, peer::RoundMessage message) {
 }
 
 void SnapshotRound::receive(center::CrewMessage message) {
-  if (over()) {
-    return;
-  }
-  if (message.has_detail()) {
-    work_->details().keep(std::move(*message.mutable_detail()));
-  } else if (message.has_finished()) {
-    work_->receive(std::move(*message.mutable_finished()));
+  if (!over()) {
+    work_->receive(std::move(message));
   }
 }
 

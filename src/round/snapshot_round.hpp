@@ -31,6 +31,7 @@ class SnapshotRound {
   void serve(const Asked& asked);
   void receive(ReplicaId from, peer::RoundMessage message);
   void receive(center::CrewMessage message);
+  void rebuild(store::Rebuilt done) { over() ? done(nullptr) : work_->rebuild(std::move(done)); }
   void tick(bool may_inquire);
 
  private:

@@ -16,17 +16,24 @@ struct Solve {
   Details& details;
   const Scope& scope;
   std::shared_ptr<const peer::Base> base;
+  Later<peer::BaseResult>& whole;
   Instant deadline;
   /// Notes the end of a phase in the snapshot's timeline.
   std::function<void(std::string_view phase)> reached;
   /// Gives up the attempt at this replica: something that it rests on is gone.
   Task lost;
+  /// Starts the next attempt from the same base, without these answers.
+  std::function<void(std::vector<solver::AnswerId>)> reopen;
   /// Tells how the vault took a seal.
   std::function<void(store::Saved)> stored;
 
   [[nodiscard]] const peer::Stamp& stamp() const { return base->stamp(); }
   [[nodiscard]] SnapshotId snapshot() const { return SnapshotId{stamp().snapshot()}; }
   [[nodiscard]] std::uint32_t lead_of(CenterId center) const { return base->leads().at(raw(center)); }
+
+  [[nodiscard]] solver::AnswerId base_answer() const {
+    return solver::AnswerId{base->result().answers().at(raw(site.self.center))};
+  }
 
   void call(Calls::Call call) const {
     call.lost = lost;

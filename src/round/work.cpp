@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "round/brief.hpp"
+
 namespace tieline::round {
 namespace {
 
@@ -21,6 +23,10 @@ Work::Work(Context context)
 
 ReplicaId Work::first_fit() const {
   return *std::ranges::find_if(context_.order, [this](ReplicaId replica) { return site_.liveness.fit(replica); });
+}
+
+std::uint32_t Work::rank() const {
+  return static_cast<std::uint32_t>(std::ranges::find(context_.order, site_.self) - context_.order.begin());
 }
 
 peer::Stamp Work::best_base() const {
@@ -52,12 +58,11 @@ void Work::combine() {
     return;
   }
   under_way_ = true;
-  const auto rank = static_cast<std::uint32_t>(std::ranges::find(context_.order, site_.self) - context_.order.begin());
-  site_.post.count(rank == 0 ? "combined" : "combined_in_place_of_another");
-  combiner_ = std::make_unique<Combiner>(site_, context_.roll, details_, rank,
-                                         [this](auto base) { adopt(std::move(base), true); });
+  site_.post.count(rank() == 0 ? "combined" : "combined_in_place_of_another");
+  combiner_ = std::make_unique<Combiner>(site_, context_.roll, details_, rank(),
+                                         [this](auto base, auto whole) { spread(std::move(base), std::move(whole)); });
   if (base_) {
-    combiner_->follow(base_);
+    combiner_->follow(*base_);
     return;
   }
   solver::PerCenter<Offer> offers;
@@ -138,13 +143,45 @@ void Work::receive(ReplicaId from, peer::Base base) {
   if (!pin) {
     early_base_ = {from, std::move(base)};
   } else if (same(pin_stamp(base.stamp()), *pin)) {
-    adopt(share(std::move(base)), from.center != site_.self.center);
+    adopt(share(std::move(base)));
   } else {
     site_.post.count("dropped_for_pin");
   }
 }
 
-void Work::adopt(std::shared_ptr<const peer::Base> base, bool relay) {
+void Work::spread(peer::Base base) {
+  peer::RoundMessage message = about(context_.snapshot);
+  *message.mutable_base() = base;
+  std::vector<ReplicaId> others = site_.membership.replicas();
+  std::erase(others, site_.self);
+  site_.post.send(others, std::move(message));
+  adopt(share(std::move(base)));
+}
+
+// Siblings get the whole result at once, so that it outlasts this replica.
+void Work::spread(peer::Base base, peer::BaseResult whole) {
+  center::CrewMessage message;
+  message.set_snapshot(raw(context_.snapshot));
+  *message.mutable_base_result() = whole;
+  whole_results_[base.stamp().base()].set(share(std::move(whole)));
+  spread(std::move(base));
+  site_.post.tell(site_.post.siblings(), std::move(message));
+}
+
+// Nothing ever stands in for an answer that is gone: the batches that used it are solved again.
+void Work::reopen(const std::vector<solver::AnswerId>& lost) {
+  site_.post.count("fresh_attempt");
+  site_.post.count("batches_reopened");
+  peer::Base base = *base_;
+  base.mutable_stamp()->set_attempt(next_attempt(base.stamp(), rank()));
+  base.clear_lost_answers();
+  for (const solver::AnswerId answer : lost) {
+    base.add_lost_answers(raw(answer));
+  }
+  attempt_scope_->after({}, [this, base] { spread(base); });
+}
+
+void Work::adopt(std::shared_ptr<const peer::Base> base) {
   if (!better_base(base->stamp(), best_base())) {
     return;
   }
@@ -153,13 +190,8 @@ void Work::adopt(std::shared_ptr<const peer::Base> base, bool relay) {
   }
   under_way_ = true;
   base_ = std::move(base);
-  details_.favour(base_->leads().at(raw(site_.self.center)));
+  details_.follow(*base_);
   context_.reached("base");
-  if (relay) {
-    peer::RoundMessage message = about(context_.snapshot);
-    *message.mutable_base() = *base_;
-    site_.post.send(site_.post.siblings(), std::move(message));
-  }
   attempt_scope_ = std::make_unique<Scope>(site_.runtime);
   const Task give_up = [this] {
     site_.post.count("attempt_lost");
@@ -167,18 +199,20 @@ void Work::adopt(std::shared_ptr<const peer::Base> base, bool relay) {
     attempt_scope_.reset();
     attempt_.reset();
   };
-  attempt_ =
-      std::make_unique<Attempt>(Solve{.site = site_,
-                                      .area = area_,
-                                      .details = details_,
-                                      .scope = *attempt_scope_,
-                                      .base = base_,
-                                      .deadline = context_.deadline.at(),
-                                      .reached = context_.reached,
-                                      .lost = give_up,
-                                      .stored = [this](store::Saved saved) { context_.deadline.stored(saved); }});
+  attempt_ = std::make_unique<Attempt>(Solve{.site = site_,
+                                             .area = area_,
+                                             .details = details_,
+                                             .scope = *attempt_scope_,
+                                             .base = base_,
+                                             .whole = whole_results_[base_->stamp().base()],
+                                             .deadline = context_.deadline.at(),
+                                             .reached = context_.reached,
+                                             .lost = give_up,
+                                             .reopen = [this](const auto& lost) { reopen(lost); },
+                                             .stored = [this](store::Saved saved) { context_.deadline.stored(saved); }},
+                                       attempt_.get());
   if (combiner_) {
-    combiner_->follow(base_);
+    combiner_->follow(*base_);
   }
   serve_held();
 }
@@ -206,10 +240,21 @@ void Work::compare_bases(ReplicaId with) {
   site_.post.send(with, std::move(message));
 }
 
-void Work::receive(center::FinishedBatch finished) {
-  if (attempt_) {
-    attempt_->keep(std::move(finished));
+void Work::receive(center::CrewMessage message) {
+  if (message.has_detail()) {
+    details_.keep(std::move(*message.mutable_detail()));
+  } else if (message.has_base_result()) {
+    const auto whole = share(std::move(*message.mutable_base_result()));
+    whole_results_[digest_of(*whole)].set(whole);
+  } else if (attempt_ && message.has_finished()) {
+    attempt_->keep(std::move(*message.mutable_finished()));
+  } else if (attempt_ && message.has_relayed()) {
+    attempt_->keep(std::move(*message.mutable_relayed()));
   }
+}
+
+void Work::rebuild(store::Rebuilt done) {
+  attempt_ ? attempt_->rebuild(std::move(done)) : done(nullptr);
 }
 
 void Work::tick() {

@@ -26,7 +26,6 @@ class Work {
   explicit Work(Context context);
 
   Area& area() { return area_; }
-  Details& details() { return details_; }
   /// Some combiner has begun.
   [[nodiscard]] bool under_way() const { return under_way_; }
   /// Others are further, and wait for this replica.
@@ -44,7 +43,8 @@ class Work {
   void receive(ReplicaId from, peer::Opened opened);
   void receive(ReplicaId from, peer::Base base);
   void receive(ReplicaId from, const peer::Stamp& best_base);
-  void receive(center::FinishedBatch finished);
+  void receive(center::CrewMessage message);
+  void rebuild(store::Rebuilt done);
   void tick();
 
  private:
@@ -54,10 +54,14 @@ class Work {
   };
 
   [[nodiscard]] ReplicaId first_fit() const;
+  [[nodiscard]] std::uint32_t rank() const;
   [[nodiscard]] peer::Stamp best_base() const;
   void serve_base_case(const Duty& duty);
   void serve_held();
-  void adopt(std::shared_ptr<const peer::Base> base, bool relay);
+  void spread(peer::Base base);
+  void spread(peer::Base base, peer::BaseResult whole);
+  void reopen(const std::vector<solver::AnswerId>& lost);
+  void adopt(std::shared_ptr<const peer::Base> base);
   void compare_bases(ReplicaId with);
   void review_held();
   void watch_combiner();
@@ -76,7 +80,8 @@ class Work {
   solver::PerCenter<std::pair<std::string, Offer>> offers_;  ///< Each with the submission that it was made from.
   std::optional<Received<peer::Base>> early_base_;
   std::shared_ptr<const peer::Base> base_;
-  std::unique_ptr<Attempt> attempt_;  ///< Null with a base once the attempt is lost.
+  std::map<std::string, Later<peer::BaseResult>> whole_results_;  ///< By digest.
+  std::unique_ptr<Attempt> attempt_;                              ///< Null with a base once the attempt is lost.
   std::unique_ptr<Scope> attempt_scope_;
   std::unique_ptr<Combiner> combiner_;
   Scope scope_;

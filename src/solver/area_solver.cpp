@@ -31,8 +31,7 @@ Reply reply_at(const Point& point, const Question& question, AnswerId id) {
   *reply.answer.mutable_newton() = point.answer(question.known_jacobian());
   // The base case's first rung does as well on a rounded Jacobian. The surer rungs and hard outages get every bit.
   peer::NewtonAnswer& answer = *reply.answer.mutable_newton();
-  if (answer.has_jacobian() && question.outage() == 0 && question.path_size() == 1 &&
-      question.path(0).solve_interior()) {
+  if (answer.has_jacobian() && question.outage() == 0 && question.path(0).solve_interior()) {
     *answer.mutable_jacobian() = rounded(answer.jacobian(), answer.flows_size() / 2);
   }
   return reply;

@@ -59,7 +59,7 @@ void Calls::start(Call call) {
   const Duration delay = targets.empty() ? Duration() : first_retry_of(call);
   const Instant deadline = context_.runtime.now() + context_.patience + time_to_cross(call);
   open_.emplace(id, Open{.call = std::move(call), .deadline = deadline});
-  transmit(id, targets, true);
+  transmit(id, targets, !open_.at(id).call.blobs_only_if_asked);
   retry_after(id, delay);
 }
 
@@ -148,7 +148,7 @@ void Calls::transmit(std::uint64_t id, const std::vector<std::uint32_t>& to, boo
       siblings.push_back({context_.self.center, target});
       continue;
     }
-    serve_(call.request, blobs, [this, target, header = message](Reply reply) {
+    serve_(call.request, call.blobs_only_if_asked ? call.blobs : blobs, [this, target, header = message](Reply reply) {
       auto answer = header;
       *answer.mutable_reply() = std::move(reply);
       context_.runtime.after({}, [this, target, answer = std::move(answer)] { take_reply(target, answer); });

@@ -24,6 +24,7 @@ class Calls {
     Request request;
     /// Sent with the first transmission, and later only to a replica that asks for them.
     std::vector<Blob> blobs;
+    bool blobs_only_if_asked = false;
     /// Asked after each reply. Without it, the call waits for every target.
     std::function<bool(const Replies&)> enough;
     /// Called once: when there are enough replies, or all, or the patience has run out.

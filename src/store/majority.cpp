@@ -16,25 +16,29 @@ std::uint64_t highest(const Replies& replies, std::uint64_t (Reply::*field)() co
   return found;
 }
 
-/// Lists the bundle in `attempt`, and gives its blobs.
-std::vector<Blob> describe(const Bundle& bundle, center::StoredAttempt& attempt) {
-  std::vector<Blob> blobs = {bundle.seal};
+center::StoredAttempt describe(const Bundle& bundle) {
+  center::StoredAttempt attempt;
   attempt.set_seal(bundle.seal.digest.bytes());
   attempt.set_kept_bytes(bundle.seal.content->size());
   for (const Blob& blob : bundle.kept) {
     attempt.add_kept(blob.digest.bytes());
     attempt.set_kept_bytes(attempt.kept_bytes() + blob.content->size());
-    blobs.push_back(blob);
   }
   for (const Blob& blob : bundle.expiring) {
     attempt.add_expiring(blob.digest.bytes());
     attempt.set_expiring_bytes(attempt.expiring_bytes() + blob.content->size());
-    blobs.push_back(blob);
   }
-  return blobs;
+  return attempt;
 }
 
 }  // namespace
+
+std::vector<Blob> blobs_of(const Bundle& bundle) {
+  std::vector<Blob> blobs = {bundle.seal};
+  blobs.insert(blobs.end(), bundle.kept.begin(), bundle.kept.end());
+  blobs.insert(blobs.end(), bundle.expiring.begin(), bundle.expiring.end());
+  return blobs;
+}
 
 void Majority::write_content(const std::string& name, Blob content, Vault::Done done) {
   Record news;
@@ -43,7 +47,7 @@ void Majority::write_content(const std::string& name, Blob content, Vault::Done 
   Record proposal = news;
   proposal.mutable_content()->add_seen(content.digest.bytes());
   news.mutable_content()->set_confirmed(content.digest.bytes());
-  write(std::move(proposal), {std::move(content)},
+  write(std::move(proposal), {.blobs = {std::move(content)}},
         [this, news, done = std::move(done)](Saved saved, const Replies& replies) mutable {
           if (saved != Saved::yes) {
             done(saved);
@@ -60,11 +64,15 @@ void Majority::write_mark(SnapshotId snapshot, const std::optional<Bundle>& bund
   Record proposal;
   proposal.set_name(name_of(snapshot));
   proposal.mutable_mark()->add_seen(bundle ? "sealed" : "refused");
-  std::vector<Blob> blobs = bundle ? describe(*bundle, *proposal.add_attempts()) : std::vector<Blob>();
+  Calls::Call call;
+  if (bundle) {
+    *proposal.add_attempts() = describe(*bundle);
+    call = {.blobs = blobs_of(*bundle), .blobs_only_if_asked = bundle->rebuilt};
+  }
   Record news;
   news.set_name(proposal.name());
   news.mutable_mark()->set_confirmed(proposal.mark().seen(0));
-  write(std::move(proposal), std::move(blobs), [this, news, done = std::move(done)](Saved saved, const Replies& all) {
+  write(std::move(proposal), std::move(call), [this, news, done = std::move(done)](Saved saved, const Replies& all) {
     // Only a contested mark needs the news, and it would cost a sync while the ledger waits for its own.
     if (saved == Saved::yes && (news.mark().confirmed() == "refused" || count_of(all, Reply::YES) < all.size())) {
       write(news, {}, [](Saved, const Replies&) {});
@@ -109,8 +117,7 @@ void Majority::read_position(std::uint64_t known, Position done) {
   });
 }
 
-void Majority::write(Record proposal, std::vector<Blob> blobs, Written done) {
-  Calls::Call call{.blobs = std::move(blobs)};
+void Majority::write(Record proposal, Calls::Call call, Written done) {
   *call.request.mutable_write() = std::move(proposal);
   call.enough = [this](const Replies& replies) { return result_of(replies).has_value(); };
   call.done = [this, done = std::move(done)](const Replies& replies) {

@@ -10,6 +10,8 @@
 
 namespace tieline::store {
 
+std::vector<Blob> blobs_of(const Bundle& bundle);
+
 /// The operations that count at a majority. Each asks all replicas at once, this one among them.
 class Majority {
  public:
@@ -28,7 +30,7 @@ class Majority {
  private:
   using Written = std::function<void(Saved, const Replies&)>;
 
-  void write(Record proposal, std::vector<Blob> blobs, Written done);
+  void write(Record proposal, Calls::Call call, Written done);
   /// Nothing while more replies could change the result.
   [[nodiscard]] std::optional<Saved> result_of(const Replies& replies) const;
   /// Gives the replies that said yes, or none if they are no majority.

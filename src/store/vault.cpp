@@ -50,7 +50,7 @@ class ReplicatedVault final : public Vault {
                {.wanted = [this] { repair_.wake(); }, .damaged = [this] { scrub_.on_damage(); }}),
         catalog_(context_, rows_, shelf_, std::bind_front(&ReplicatedVault::changed, this)),
         server_(context_, rows_, shelf_, catalog_),
-        calls_(context_, link, std::bind_front(&Server::serve, &server_)),
+        calls_(context_, link, std::bind_front(&ReplicatedVault::serve, this)),
         majority_(context_, calls_),
         finder_(context_, shelf_, calls_),
         repair_(context_, shelf_, finder_),
@@ -117,6 +117,18 @@ class ReplicatedVault final : public Vault {
   }
 
  private:
+  void serve(const Request& request, const std::vector<Blob>& blobs, const Respond& respond) {
+    if (request.write().attempts().empty() || !blobs.empty() || !events_.rebuild) {
+      server_.serve(request, blobs, respond);
+      return;
+    }
+    events_.rebuild(*snapshot_of(request.write()), [this, request, respond](const auto& bundle) {
+      // The seal names the other blobs by their digests.
+      const bool same = bundle && bundle->seal.digest.bytes() == request.write().attempts(0).seal();
+      server_.serve(request, same ? blobs_of(*bundle) : std::vector<Blob>(), respond);
+    });
+  }
+
   void become_healthy() {
     context_.healthy = true;
     for (const Record& record : catalog_.undecided()) {

@@ -26,7 +26,12 @@ struct Bundle {
   Blob seal;  ///< Its digest is the one that the ledger may name.
   std::vector<Blob> kept;
   std::vector<Blob> expiring;
+  /// Siblings can make the same blobs, so only one that fails to is sent them. See Vault::Events::rebuild.
+  bool rebuilt = false;
 };
+
+/// Is given null if the bundle cannot be made.
+using Rebuilt = std::function<void(const std::shared_ptr<const Bundle>&)>;
 
 struct Retention {
   Duration detail_age = std::chrono::hours(24);
@@ -55,6 +60,8 @@ class Vault {
     std::function<void(const Digest& model)> model;
     /// Something happened that operators count, such as a damaged blob. May be left empty.
     std::function<void(std::string_view what)> counted;
+    /// A sibling seals without sending the blobs. It asks again if it gets no answer. May be left empty.
+    std::function<void(SnapshotId, Rebuilt)> rebuild;
   };
 
   struct Fetched {

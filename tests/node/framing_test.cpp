@@ -34,6 +34,20 @@ TEST(Framing, ShortEnvelopesShareAFrameAndPassLongOnes) {
   EXPECT_THAT(drain(outbox), ElementsAre("first", "second", long_text('a'), long_text('b')));
 }
 
+TEST(Framing, SmallFramesTakeHastyEnvelopesFirstAndPatientOnesLast) {
+  Outbox outbox;
+  outbox.push(std::make_shared<const std::string>(5000, 'p'), {}, Haste::patient);
+  EXPECT_GT(outbox.turn(), Instant());
+  push(outbox, std::string(5000, 't'));
+  outbox.push(std::make_shared<const std::string>("hasty"), {}, Haste::hasty);
+  Inbox inbox;
+  std::vector<std::vector<std::string>> frames;
+  while (!outbox.empty()) {
+    frames.push_back(*inbox.take(outbox.next_frame(3000)));
+  }
+  EXPECT_EQ(frames, (decltype(frames){{"hasty"}, {std::string(5000, 't')}, {}, {std::string(5000, 'p')}}));
+}
+
 TEST(Framing, ALongEnvelopeIsNotQueuedTwice) {
   Outbox outbox;
   push(outbox, long_text('a'));
@@ -77,7 +91,7 @@ TEST(Framing, APatientEnvelopeWaitsBehindALongOne) {
   Outbox outbox;
   Inbox inbox;
   push(outbox, long_text('a'));
-  outbox.push(std::make_shared<const std::string>("patient"), {}, true);
+  outbox.push(std::make_shared<const std::string>("patient"), {}, Haste::patient);
   push(outbox, "hasty");
   std::vector<std::string> arrived;
   while (!outbox.empty()) {

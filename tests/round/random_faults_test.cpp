@@ -38,6 +38,15 @@ void for_each_seed(const std::function<simulation::Counters(std::uint64_t)>& run
   }
 }
 
+/// Far siblings each build the seal, where near ones are sent it.
+enum class Siblings { near, far };
+
+void place(Siblings siblings, simulation::World& world) {
+  if (siblings == Siblings::far) {
+    world.conditions().within_center = {15ms, 25ms};
+  }
+}
+
 /// Crashes, pauses or cuts off one replica, and gives what undoes that.
 Task strike_replica(Federation& federation, ReplicaId id) {
   Machine& machine = federation.machine(id);
@@ -87,6 +96,7 @@ void strike_anything(Federation& federation) {
   }
 }
 
+template <Siblings siblings>
 simulation::Counters run_anything(std::uint64_t seed) {
   constexpr std::array<std::uint32_t, 4> replicas{3, 1, 3, 5};
   Federation federation(
@@ -97,6 +107,7 @@ simulation::Counters run_anything(std::uint64_t seed) {
                         .duplication = 0.02,
                         .late = random.chance(0.5) ? 0.01 : 0,
                         .between_centers = {1ms, 30ms}};
+  place(siblings, world);
   Duration at{};
   for (int snapshot = 1; snapshot <= snapshots; ++snapshot) {
     at += random.between(0s, 3s);
@@ -126,11 +137,13 @@ simulation::Counters run_anything(std::uint64_t seed) {
   return world.counters();
 }
 
+template <Siblings siblings>
 simulation::Counters run_minorities(std::uint64_t seed) {
   Federation federation(seed, {.replicas = seed % 4 == 0 ? 5U : 3U});
   simulation::World& world = federation.world();
   simulation::Random& random = world.random();
   world.conditions() = {.loss = random.chance(0.5) ? 0.01 : 0, .between_centers = {19ms, 21ms}};
+  place(siblings, world);
   for (int snapshot = 1; snapshot <= snapshots; ++snapshot) {
     std::vector<Task> repairs;
     for (const Center& center : federation.membership().centers) {
@@ -152,10 +165,12 @@ simulation::Counters run_minorities(std::uint64_t seed) {
 }
 
 /// In each snapshot, at any moment, every center loses the disk of one replica: a different one each time.
+template <Siblings siblings>
 simulation::Counters run_lost_disks(std::uint64_t seed) {
   Federation federation(seed, {});
   simulation::World& world = federation.world();
   world.conditions() = {.loss = 0.01, .between_centers = {19ms, 21ms}};
+  place(siblings, world);
   for (int snapshot = 1; snapshot <= snapshots; ++snapshot) {
     for (const Center& center : federation.membership().centers) {
       const ReplicaId id{center.id, (snapshot + raw(center.id)) % center.replicas};
@@ -175,17 +190,26 @@ simulation::Counters run_lost_disks(std::uint64_t seed) {
 }
 
 TEST(RandomFaults, LostDisksLoseNoSolution) {
-  for_each_seed(run_lost_disks, {"disk lost"});
+  for_each_seed(run_lost_disks<Siblings::near>, {"disk lost"});
 }
 
 TEST(RandomFaults, BreakNoPromise) {
-  for_each_seed(run_anything,
+  for_each_seed(run_anything<Siblings::near>,
                 {"published", "REASON_UNREACHABLE", "REASON_SUPERSEDED", "refused_alone", "fresh_attempt",
                  "base_replaced", "base_resent", "details_fetched", "request_resent", "hedge_for_silence"});
 }
 
 TEST(RandomFaults, InMinoritiesRefuseNoSnapshot) {
-  for_each_seed(run_minorities, {"hedge_for_silence", "combined_in_place_of_another"});
+  for_each_seed(run_minorities<Siblings::near>, {"hedge_for_silence", "combined_in_place_of_another"});
+}
+
+TEST(RandomFaults, AmongFarSiblingsBreakNoPromise) {
+  for_each_seed(run_anything<Siblings::far>, {"seal_rebuilt", "blobs_sent_again", "fresh_attempt", "details_fetched"});
+}
+
+TEST(RandomFaults, AmongFarSiblingsLoseNoSolutionAndRefuseNoSnapshot) {
+  for_each_seed(run_lost_disks<Siblings::far>, {"seal_rebuilt", "disk lost"});
+  for_each_seed(run_minorities<Siblings::far>, {"seal_rebuilt", "hedge_for_silence"});
 }
 
 /// In parts, which ctest runs side by side.

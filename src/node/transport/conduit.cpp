@@ -10,6 +10,10 @@ constexpr Duration keep_while_down = std::chrono::seconds(1);
 /// A living peer sends something at least every second tick. Ticks, unlike a clock, stop while this replica is paused.
 constexpr int most_quiet_ticks = 4;
 
+bool is_far(Connection& connection) {
+  return connection.tcp_state().least_round_trip >= std::chrono::milliseconds(5);
+}
+
 }  // namespace
 
 Conduit::~Conduit() {
@@ -22,6 +26,7 @@ void Conduit::open(std::shared_ptr<Connection> connection, Task ended) {
   close();
   drop_stale();
   session_ = std::make_shared<Session>(Session{.connection = std::move(connection), .ended = std::move(ended)});
+  session_->far = is_far(*session_->connection);
   connected_ = true;
   events_.changed(true);
   read(session_);
@@ -38,11 +43,11 @@ void Conduit::close() {
   }
 }
 
-void Conduit::queue(Outbox::Envelope envelope, bool patient) {
+void Conduit::queue(Outbox::Envelope envelope, Haste haste) {
   if (!session_) {
     drop_stale();
   }
-  if (!outbox_.push(std::move(envelope), std::chrono::steady_clock::now(), patient)) {
+  if (!outbox_.push(std::move(envelope), std::chrono::steady_clock::now(), haste)) {
     events_.dropped(1);
   }
 }
@@ -52,11 +57,16 @@ void Conduit::drop_stale() {
 }
 
 void Conduit::flush() {
-  if (session_ && !session_->writing && !outbox_.empty()) {
-    const wire::Frame frame = outbox_.next_frame();
-    events_.sent(frame);
-    write(frame);
+  if (can_send()) {
+    session_->far ? events_.waiting(*this) : write(outbox_.next_frame());
   }
+}
+
+std::size_t Conduit::send(std::size_t bytes, double bytes_per_s) {
+  const wire::Frame frame = outbox_.next_frame(bytes);
+  session_->connection->set_pace(bytes_per_s);
+  write(frame);
+  return frame.ByteSizeLong();
 }
 
 void Conduit::tick() {
@@ -66,11 +76,16 @@ void Conduit::tick() {
   if (session_->connection->tick() >= most_quiet_ticks) {
     close();
   } else if (!std::exchange(session_->wrote_since_tick, false) && !session_->writing) {
-    write({});
+    transmit({});
   }
 }
 
 void Conduit::write(const wire::Frame& frame) {
+  events_.sent(frame);
+  transmit(frame);
+}
+
+void Conduit::transmit(const wire::Frame& frame) {
   session_->writing = session_->wrote_since_tick = true;
   session_->connection->write(frame, [this, session = session_](bool ok) {
     session->writing = !ok;  // After a failure the read fails too, and ends the session.

@@ -22,6 +22,8 @@ class Conduit {
     std::function<void(const std::string& envelope)> received;
     std::function<void(const wire::Frame&)> sent;
     std::function<void(std::size_t envelopes)> dropped;
+    /// Towards a far peer, frames wait for `send`.
+    std::function<void(Conduit&)> waiting;
   };
 
   explicit Conduit(Events events) : events_(std::move(events)) {}
@@ -34,8 +36,15 @@ class Conduit {
   [[nodiscard]] bool connected() const { return connected_; }
 
   /// Envelopes that come before `flush`, or while a frame is being written, share the next one.
-  void queue(Outbox::Envelope envelope, bool patient);
+  void queue(Outbox::Envelope envelope, Haste haste);
   void flush();
+
+  [[nodiscard]] const Outbox& outbox() const { return outbox_; }
+  [[nodiscard]] TcpState tcp_state() const { return session_ ? session_->connection->tcp_state() : TcpState(); }
+  [[nodiscard]] bool can_send() const { return session_ && !session_->writing && !outbox_.empty(); }
+  /// Writes a frame of about `bytes`, at that pace, and gives its size.
+  std::size_t send(std::size_t bytes, double bytes_per_s);
+
   /// A paused or vanished peer's socket stays open. Empty frames show a peer that this end lives, and their absence
   /// ends the connection.
   void tick();
@@ -45,6 +54,7 @@ class Conduit {
     std::shared_ptr<Connection> connection;
     Task ended;
     Inbox inbox;
+    bool far = false;
     bool writing = false;
     bool wrote_since_tick = true;
   };
@@ -53,6 +63,7 @@ class Conduit {
   void read(const std::shared_ptr<Session>& session);
   void take_frame(const std::shared_ptr<Session>& session, std::optional<wire::Frame> frame);
   void write(const wire::Frame& frame);
+  void transmit(const wire::Frame& frame);
   void drop_stale();
 
   Events events_;

@@ -58,6 +58,11 @@ void Connection::set_tcp_option(int option, int value) {
   setsockopt(socket().native_handle(), IPPROTO_TCP, option, &value, sizeof value);
 }
 
+void Connection::set_pace(double bytes_per_s) {
+  const auto rate = static_cast<std::uint64_t>(bytes_per_s);
+  setsockopt(socket().native_handle(), SOL_SOCKET, SO_MAX_PACING_RATE, &rate, sizeof rate);
+}
+
 void Connection::handshake(asio::ssl::stream_base::handshake_type side, Done done) {
   close_on_exec(socket().native_handle());
   set_tcp_option(TCP_NODELAY, 1);

@@ -13,12 +13,13 @@
 #include <string>
 
 #include "node/config.hpp"
+#include "node/transport/tcp_state.hpp"
 #include "proto/frame.pb.h"
 
 namespace tieline::node {
 
 /// Raise it with any change to the messages that an older replica would misread.
-inline constexpr std::uint32_t protocol_version = 1;
+inline constexpr std::uint32_t protocol_version = 2;
 
 using Tcp = boost::asio::ip::tcp;
 
@@ -48,6 +49,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void read(Read done);
   void write(const wire::Frame& frame, Done done);
   void close();
+
+  [[nodiscard]] TcpState tcp_state() { return TcpState::of(socket().native_handle()); }
+  /// Has the kernel spread a frame's packets.
+  void set_pace(double bytes_per_s);
 
   /// Counts a tick of its owner's clock, and gives the number since anything last arrived.
   int tick() { return ++quiet_ticks_; }

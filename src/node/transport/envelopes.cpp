@@ -3,15 +3,30 @@
 #include "store/compression.hpp"
 
 namespace tieline::node {
+namespace {
 
-// A repeated write and a page of the vault's log name blobs without carrying them. If they passed the blobs, the
-// receiver would ask for those again, and on a slow link the copies would pile up.
-bool is_patient(const wire::CenterEnvelope& envelope) {
-  return envelope.vault().request().has_write() || envelope.vault().reply().records_size() > 0;
+/// The longest chains of exchanges are made of messages below this size.
+constexpr std::size_t most_hasty_bytes = 8 << 10;
+
+// A probe that passed a request, or a reply that passed a response, would have it sent again.
+Haste haste_of(const peer::RoundMessage& message, std::size_t bytes) {
+  const bool names_calls = message.probe().nonces_size() + message.probe_reply().nonces_size() > 0;
+  return bytes <= most_hasty_bytes && !names_calls ? Haste::hasty : Haste::in_turn;
 }
 
-bool is_patient(const wire::PeerEnvelope& /*envelope*/) {
-  return false;
+}  // namespace
+
+// A repeated write and a page of the vault's log name blobs without carrying them. If they passed the blobs, the
+// receiver would ask for those again, and on a slow link the copies would pile up. Nobody waits for an outage's detail
+// before the seal.
+Haste haste_of(const wire::CenterEnvelope& envelope, std::size_t bytes) {
+  const bool patient = envelope.vault().request().has_write() || envelope.vault().reply().records_size() > 0 ||
+                       (envelope.crew().detail().of_outages() && bytes > most_hasty_bytes);
+  return patient ? Haste::patient : haste_of(envelope.crew().common(), bytes);
+}
+
+Haste haste_of(const wire::PeerEnvelope& envelope, std::size_t bytes) {
+  return haste_of(envelope.round(), bytes);
 }
 
 // Details and seals repeat themselves. What goes to other centers is packed to the bit already.

@@ -4,13 +4,14 @@
 
 #include <string>
 
+#include "node/transport/framing.hpp"
 #include "proto/envelope.pb.h"
 
 namespace tieline::node {
 
-/// Whether it must wait behind long envelopes that were sent before it.
-bool is_patient(const wire::CenterEnvelope& envelope);
-bool is_patient(const wire::PeerEnvelope& envelope);
+/// `bytes` is its serialised size.
+Haste haste_of(const wire::CenterEnvelope& envelope, std::size_t bytes);
+Haste haste_of(const wire::PeerEnvelope& envelope, std::size_t bytes);
 
 /// `remote` is false on loopback, where saving bytes saves no time.
 std::string serialise(const wire::CenterEnvelope& envelope, bool remote);

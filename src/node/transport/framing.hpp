@@ -2,6 +2,7 @@
 
 // Serialised envelopes into frames and back. No I/O.
 
+#include <array>
 #include <cstddef>
 #include <deque>
 #include <memory>
@@ -17,7 +18,13 @@ namespace tieline::node {
 inline constexpr std::size_t piece_bytes = std::size_t{64} << 10;
 inline constexpr std::size_t longest_envelope_bytes = std::size_t{512} << 20;
 
-/// What waits to go to one peer. Short envelopes keep their order and pass long ones, which keep theirs.
+enum class Haste {
+  hasty,    ///< Passes all others.
+  in_turn,  ///< Keeps its order, except that short envelopes pass long ones.
+  patient,  ///< Waits behind long envelopes, however short it is, and for a while gives way to other peers' too.
+};
+
+/// What waits to go to one peer.
 class Outbox {
  public:
   /// Shared by all the receivers of a multicast.
@@ -28,21 +35,30 @@ class Outbox {
   static constexpr std::size_t long_limit_bytes = std::size_t{128} << 20;
 
   /// False if the envelope was dropped because the peer is too far behind.
-  /// An envelope that is `patient` waits behind long ones, however short it is.
-  bool push(Envelope envelope, Instant now, bool patient = false);
+  bool push(Envelope envelope, Instant now, Haste haste = Haste::in_turn);
   /// Drops what was queued before `limit`, and says how many envelopes that was.
   std::size_t drop_older(Instant limit);
   /// For a new stream, which has not seen the pieces sent so far.
   void rewind() { sent_of_long_ = 0; }
 
-  [[nodiscard]] bool empty() const { return short_.entries.empty() && long_.entries.empty(); }
+  [[nodiscard]] bool empty() const { return !first_queue(); }
+  [[nodiscard]] bool has_hasty() const { return !queues_[hasty_queue].entries.empty(); }
+  /// Of several peers that wait for one link, the one with the earliest turn goes first. Not for an empty outbox.
+  [[nodiscard]] Instant turn() const { return queues_.at(*first_queue()).entries.front().turn; }
+
+  /// With something from every queue.
   wire::Frame next_frame();
+  /// With only what has its turn, and no more than `bytes` unless one short envelope is longer.
+  wire::Frame next_frame(std::size_t bytes);
 
  private:
+  enum : std::size_t { hasty_queue, short_queue, long_queue, queue_count };
+
   struct Queue {
     struct Entry {
       Envelope envelope;
       Instant queued;
+      Instant turn;
     };
     std::deque<Entry> entries;
     std::size_t bytes = 0;
@@ -51,8 +67,11 @@ class Outbox {
     void pop();
   };
 
-  Queue short_;
-  Queue long_;
+  [[nodiscard]] std::optional<std::size_t> first_queue() const;
+  static void take_whole(Queue& queue, std::size_t bytes, wire::Frame& frame);
+  void take_piece(std::size_t bytes, wire::Frame& frame);
+
+  std::array<Queue, queue_count> queues_;
   std::size_t sent_of_long_ = 0;
 };
 

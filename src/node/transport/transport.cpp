@@ -12,6 +12,7 @@
 #include "node/transport/dialer.hpp"
 #include "node/transport/envelopes.hpp"
 #include "node/transport/listener.hpp"
+#include "node/transport/uplink.hpp"
 
 namespace tieline::node {
 namespace {
@@ -28,6 +29,7 @@ struct Wiring {
   const NodeConfig& config;
   Metrics& metrics;
   boost::asio::io_context& loop;
+  Uplink& uplink;
 };
 
 /// One service's conduits to all the replicas that share it with this one.
@@ -74,15 +76,16 @@ class ServiceLink final : public Link<Envelope> {
   struct Outgoing {
     std::vector<Conduit*> conduits;
     Outbox::Envelope envelope;
-    bool patient;
+    Haste haste;
   };
 
   // What the tasks now waiting send to one peer shares a frame.
   void enqueue(std::vector<Conduit*> conduits, const Envelope& envelope) {
     const bool remote = !wiring_.config.card().replicas.at(self_.index).is_loopback();
     auto bytes = std::make_shared<const std::string>(serialise(envelope, remote));
+    const Haste haste = haste_of(envelope, bytes->size());
     const std::scoped_lock lock(mutex_);
-    outgoing_.push_back({std::move(conduits), std::move(bytes), is_patient(envelope)});
+    outgoing_.push_back({std::move(conduits), std::move(bytes), haste});
     if (outgoing_.size() == 1) {
       boost::asio::post(wiring_.loop, [this] { flush(); });
     }
@@ -92,9 +95,9 @@ class ServiceLink final : public Link<Envelope> {
     std::unique_lock lock(mutex_);
     const std::vector<Outgoing> outgoing = std::exchange(outgoing_, {});
     lock.unlock();
-    for (const auto& [conduits, envelope, patient] : outgoing) {
+    for (const auto& [conduits, envelope, haste] : outgoing) {
       for (Conduit* conduit : conduits) {
-        conduit->queue(envelope, patient);
+        conduit->queue(envelope, haste);
       }
     }
     for (const Outgoing& each : outgoing) {
@@ -132,7 +135,8 @@ class ServiceLink final : public Link<Envelope> {
     return {.changed = [this, peer](bool connected) { note_change(peer, connected); },
             .received = [this, peer](const std::string& serialised) { deliver(peer, serialised); },
             .sent = [this, peer](const wire::Frame& frame) { count_sent(peer, frame); },
-            .dropped = [this](std::size_t envelopes) { wiring_.metrics.dropped_messages.Increment(envelopes); }};
+            .dropped = [this](std::size_t envelopes) { wiring_.metrics.dropped_messages.Increment(envelopes); },
+            .waiting = [this](Conduit& conduit) { wiring_.uplink.offer(conduit); }};
   }
 
   Wiring wiring_;
@@ -147,10 +151,11 @@ class TlsTransport final : public Transport {
  public:
   TlsTransport(const NodeConfig& config, Metrics& metrics, Delivery delivery)
       : tls_(peer_tls(config)),
-        peers_({config, metrics, delivery.loop}, config.federation.membership.replicas(),
+        uplink_(delivery.loop),
+        peers_({config, metrics, delivery.loop, uplink_}, config.federation.membership.replicas(),
                std::move(delivery.from_peer)),
-        siblings_({config, metrics, delivery.loop}, config.federation.membership.replicas_of(config.self.center),
-                  std::move(delivery.from_sibling)),
+        siblings_({config, metrics, delivery.loop, uplink_},
+                  config.federation.membership.replicas_of(config.self.center), std::move(delivery.from_sibling)),
         listener_(delivery.loop, tls_, config,
                   {.admitted =
                        [this](ReplicaId peer, wire::Service service, std::shared_ptr<Connection> connection) {
@@ -191,6 +196,7 @@ class TlsTransport final : public Transport {
   }
 
   boost::asio::ssl::context tls_;
+  Uplink uplink_;
   ServiceLink<wire::PeerEnvelope> peers_;
   ServiceLink<wire::CenterEnvelope> siblings_;
   Listener listener_;

@@ -51,6 +51,8 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"Assessment.ties", ties},
       {"Assessment.outages", centers * outages},
       {"Base.leads", centers},
+      {"Base.energised_ties", ties},
+      {"Base.lost_answers", centers * outages},
       {"WantSeal.manifests", centers},
       {"Sealed.manifests", centers},
       {"Probe.centers", 0},

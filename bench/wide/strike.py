@@ -1,0 +1,97 @@
+"""Fails this machine's replica again and again, while `bench.wide` runs elsewhere. Start it on every machine."""
+
+from __future__ import annotations
+
+import argparse
+import json
+import os
+import random
+import signal
+import time
+from pathlib import Path
+
+from bench.wide.remote import RemoteFederation
+
+POLL_S = 0.04
+COMBINED = 'events_total{event="combined"}'
+TIME_TO_REJOIN_S = 3
+
+
+class Victim:
+    """The one replica that `tieline up` started in a federation's folder. Signals go to that process alone."""
+
+    def __init__(self, folder: Path) -> None:
+        self.federation = RemoteFederation(folder)
+        (entry,) = json.loads((folder / "nodes.json").read_text())
+        self.siblings = len(self.federation.centers[entry["center"]])
+        self.replica = next(
+            each
+            for each in self.federation.remotes
+            if (each.center, each.replica) == (entry["center"], entry["replica"])
+        )
+        self.replica.pid, self.replica.command = entry["pid"], entry["command"]
+        self._entry, self._nodes_file = entry, folder / "nodes.json"
+
+    def pause(self, lasting_s: float) -> None:
+        os.kill(self.replica.pid, signal.SIGSTOP)
+        try:
+            time.sleep(lasting_s)
+        finally:
+            os.kill(self.replica.pid, signal.SIGCONT)
+
+    def kill(self, lasting_s: float) -> None:
+        self.federation.kill(self.replica)
+        time.sleep(lasting_s)
+        self.federation.restart([self.replica])
+        self._nodes_file.write_text(json.dumps([self._entry | {"pid": self.replica.pid}]))
+
+    def strike(self, faults: list[str], lasting_s: float) -> None:
+        fault = random.choice(faults)
+        print(f"{time.time():.3f} {fault} for {lasting_s:.1f} s", flush=True)
+        (self.kill if fault == "kill" else self.pause)(lasting_s)
+
+
+def strike_when_combining(victim: Victim, options: argparse.Namespace, stop_at: float) -> None:
+    before = victim.replica.metrics()[COMBINED]
+    while time.time() < stop_at:
+        time.sleep(POLL_S)
+        if victim.replica.metrics()[COMBINED] > before:
+            time.sleep(random.uniform(0, options.within))
+            victim.strike(options.faults, options.lasting)
+            before = victim.replica.metrics()[COMBINED]
+
+
+def strike_in_turns(victim: Victim, options: argparse.Namespace, stop_at: float) -> None:
+    """Siblings agree by the clock on whose turn it is, so a center has one fault at a time."""
+    turn_s = options.within + options.lasting + TIME_TO_REJOIN_S
+    while (turn := int(time.time() / turn_s) + 1) * turn_s < stop_at:
+        time.sleep(max(0, turn * turn_s - time.time()) + random.uniform(0, options.within))
+        if random.Random(f"{victim.replica.center} {turn}").randrange(victim.siblings) == victim.replica.replica:
+            victim.strike(options.faults, options.lasting)
+
+
+def slow_tenfold(victim: Victim, _: argparse.Namespace, stop_at: float) -> None:
+    while time.time() < stop_at:
+        victim.pause(0.09)
+        time.sleep(0.01)
+
+
+def main() -> None:
+    plans = {"combiner": strike_when_combining, "turns": strike_in_turns, "slow": slow_tenfold}
+    parser = argparse.ArgumentParser("python3 -m bench.wide.strike", description=__doc__)
+    parser.add_argument("federation", type=Path, help="the folder in which `tieline up` started one replica")
+    parser.add_argument(
+        "plan", choices=plans, help="whenever it combines; in turn with its siblings; or ten times slower"
+    )
+    parser.add_argument("--seconds", type=float, required=True, help="for how long")
+    parser.add_argument("--faults", nargs="+", choices=["kill", "pause"], default=["kill", "pause"])
+    parser.add_argument(
+        "--within", type=float, default=1.3, help="a fault begins within this many seconds (%(default)s)"
+    )
+    parser.add_argument("--lasting", type=float, default=2.5, help="seconds of each fault (%(default)s)")
+    options = parser.parse_args()
+    plans[options.plan](Victim(options.federation), options, time.time() + options.seconds)
+
+
+if __name__ == "__main__":
+    main()

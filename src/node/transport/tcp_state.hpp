@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/ports.hpp"
+
+namespace tieline::node {
+
+/// What the kernel knows of one connection's sending side. All zero for a closed socket.
+struct TcpState {
+  Duration least_round_trip{};
+  std::int64_t unsent_bytes = 0;
+  /// Without the last segment, whose acknowledgement the receiver may delay.
+  std::int64_t flying_bytes = 0;
+  std::int64_t delivered_bytes = 0;  ///< Since the connection began, like the next.
+  std::int64_t resent_bytes = 0;
+
+  static TcpState of(int socket);
+};
+
+}  // namespace tieline::node

@@ -1,0 +1,105 @@
+#include "node/transport/uplink.hpp"
+
+#include <algorithm>
+
+namespace tieline::node {
+namespace {
+
+using namespace std::chrono_literals;
+using Seconds = std::chrono::duration<double>;
+
+/// What may wait in the link's own buffer. It is also what lets the estimate of the capacity grow.
+constexpr Duration queue = 15ms;
+/// A frame takes about this long, and so does the wait of a hasty envelope.
+constexpr Duration slice = 4ms;
+constexpr std::size_t least_frame_bytes = 1400;
+constexpr std::size_t packet_overhead_bytes = 80;
+
+}  // namespace
+
+void Uplink::offer(Conduit& conduit) {
+  if (!busy_.contains(&conduit)) {
+    busy_[&conduit] = conduit.tcp_state();
+  }
+  wake_at(free_at_ - slice);
+}
+
+void Uplink::wake_at(Instant when) {
+  if (alarm_ && *alarm_ <= when) {
+    return;
+  }
+  alarm_ = when;
+  timer_.expires_at(when);
+  timer_.async_wait([this](boost::system::error_code cancelled) {
+    if (!cancelled) {
+      alarm_.reset();
+      serve();
+    }
+  });
+}
+
+void Uplink::read_sockets(Instant now) {
+  if (now - totals_.at < slice / 2) {
+    return;
+  }
+  Duration round_trip{};
+  for (auto& [conduit, state] : busy_) {
+    const TcpState before = std::exchange(state, conduit->tcp_state());
+    // A new connection counts from nothing.
+    totals_.delivered_bytes += std::max<std::int64_t>(0, state.delivered_bytes - before.delivered_bytes);
+    totals_.resent_bytes += std::max<std::int64_t>(0, state.resent_bytes - before.resent_bytes);
+    round_trip = std::max(round_trip, state.least_round_trip);
+  }
+  totals_.at = now;
+  // Acknowledgements come in bunches, which would inflate the rate over a shorter span.
+  capacity_.note(totals_, round_trip + 2 * queue);
+}
+
+double Uplink::load() const {
+  double rate = 0;
+  for (const auto& [conduit, state] : busy_) {
+    rate += static_cast<double>(state.flying_bytes) / Seconds(state.least_round_trip + queue).count();
+  }
+  return rate / capacity_.bytes_per_s();
+}
+
+Conduit* Uplink::next_in_turn(std::size_t frame_bytes) const {
+  const bool full = load() >= 1;
+  const auto rank = [](const Conduit* each) { return std::pair(!each->outbox().has_hasty(), each->outbox().turn()); };
+  Conduit* next = nullptr;
+  for (const auto& [conduit, state] : busy_) {
+    const bool may = conduit->can_send() &&
+                     (conduit->outbox().has_hasty() || (!full && std::cmp_less(state.unsent_bytes, 2 * frame_bytes)));
+    if (may && (next == nullptr || rank(conduit) < rank(next))) {
+      next = conduit;
+    }
+  }
+  return next;
+}
+
+void Uplink::serve() {
+  const Instant now = std::chrono::steady_clock::now();
+  read_sockets(now);
+  const auto frame_bytes =
+      std::max(least_frame_bytes, static_cast<std::size_t>(capacity_.bytes_per_s() * Seconds(slice).count()));
+  while (free_at_ <= now + slice) {
+    Conduit* conduit = next_in_turn(frame_bytes);
+    if (conduit == nullptr) {
+      break;
+    }
+    TcpState& state = busy_.at(conduit);
+    const double pace = capacity_.bytes_per_s() * (1 + Seconds(queue) / std::max(state.least_round_trip, queue));
+    const std::size_t bytes = conduit->send(frame_bytes, pace);
+    state.flying_bytes += static_cast<std::int64_t>(bytes);
+    free_at_ = std::max(free_at_, now) +
+               std::chrono::round<Duration>(Seconds(static_cast<double>(bytes + packet_overhead_bytes) / pace));
+  }
+  std::erase_if(busy_, [](const auto& each) {
+    return !each.first->can_send() && each.second.flying_bytes + each.second.unsent_bytes == 0;
+  });
+  if (!busy_.empty()) {
+    wake_at(now + slice);
+  }
+}
+
+}  // namespace tieline::node

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <utility>  // Boost 1.74 uses std::exchange without including it.
+
+#include <boost/asio/steady_timer.hpp>
+#include <map>
+
+#include "node/transport/capacity.hpp"
+#include "node/transport/conduit.hpp"
+
+namespace tieline::node {
+
+/// Lets the conduits to far peers take turns on the link that they share.
+///
+/// Left to itself each TCP connection sends a burst's share at once. Together they overflow the link's buffer, and each
+/// concludes that its path is slow, which then holds up its next long message. So frames leave one at a time, a little
+/// faster than the link's capacity, and only while less than a round trip and a short queue's worth is under way.
+class Uplink {
+ public:
+  explicit Uplink(boost::asio::io_context& loop) : timer_(loop) {}
+
+  /// The conduit has something to send. It must last as long as the loop runs.
+  void offer(Conduit& conduit);
+  [[nodiscard]] double bytes_per_s() const { return capacity_.bytes_per_s(); }
+
+ private:
+  void wake_at(Instant when);
+  void serve();
+  void read_sockets(Instant now);
+  /// The rate at which bytes are under way, as a share of the capacity.
+  [[nodiscard]] double load() const;
+  /// Null if none may send now.
+  [[nodiscard]] Conduit* next_in_turn(std::size_t frame_bytes) const;
+
+  boost::asio::steady_timer timer_;
+  std::optional<Instant> alarm_;
+  std::map<Conduit*, TcpState> busy_;  ///< With something to send, or under way.
+  Capacity::Reading totals_;
+  Capacity capacity_;
+  Instant free_at_;
+};
+
+}  // namespace tieline::node

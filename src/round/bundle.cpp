@@ -1,0 +1,54 @@
+#include "round/bundle.hpp"
+
+#include "round/salt.hpp"
+#include "solver/results.hpp"
+
+namespace tieline::round {
+namespace {
+
+store::Bundle bundle_of(CenterId center, std::string_view center_key, Physics physics, const peer::Stamp& stamp,
+                        const peer::BaseResult& base, std::span<const peer::Manifest> manifests,
+                        const Details::Held& details) {
+  const SnapshotId snapshot{stamp.snapshot()};
+  const solver::AreaRecord record = solver::collect(
+      center, base, manifests, [&](solver::AnswerId answer) { return Details::unpack(details, answer); });
+  const Blob assessment = Blob::of(solver::assess(snapshot, base, manifests).SerializeAsString());
+  const Blob results = Blob::of(record.results.SerializeAsString());
+  const Blob states = Blob::of(record.states.SerializeAsString());
+  center::Seal seal;
+  seal.set_pin(stamp.pin());
+  seal.set_assessment(assessment.digest.bytes());
+  seal.set_results(results.digest.bytes());
+  seal.set_outage_states(states.digest.bytes());
+  seal.set_slack_at_reference(physics.slack == SlackRule::reference);
+  seal.set_without_q_limits(!physics.q_limits);
+  return {.seal = salted(center_key, std::move(seal)), .kept = {assessment, results}, .expiring = {states}};
+}
+
+}  // namespace
+
+void make_bundle(const Solve& solve, Manifests manifests, std::function<void(store::Bundle)> done, Details::Lost lost) {
+  std::vector<solver::AnswerId> answers{solve.base_answer()};
+  for (const auto& [owner, named] : manifests) {
+    for (const peer::UsedAnswer& used : named->manifest().used()) {
+      answers.push_back(solver::AnswerId{used.answer()});
+    }
+  }
+  auto pack = [&solve, named = std::move(manifests), done = std::move(done)](Details::Held details) {
+    solve.scope.compute(
+        Urgency::critical,
+        [center = solve.site.self.center, key = solve.site.center_key, physics = solve.site.settings.physics,
+         stamp = solve.stamp(), base = solve.whole.get(), named, details = std::move(details)] {
+          std::vector<peer::Manifest> manifests;
+          manifests.reserve(named.size());
+          for (const auto& [owner, each] : named) {
+            manifests.push_back(each->manifest());
+          }
+          return bundle_of(center, key, physics, stamp, *base, manifests, details);
+        },
+        done);
+  };
+  solve.details.gather(solve.scope, pin_stamp(solve.stamp()), std::move(answers), std::move(pack), std::move(lost));
+}
+
+}  // namespace tieline::round

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "round/solve.hpp"
+
+namespace tieline::round {
+
+/// One from each center, with the answers that this center gave.
+using Manifests = solver::PerCenter<std::shared_ptr<const peer::NamedManifest>>;
+
+/// Makes what this center stores of a solution: the same bytes at each of its replicas. The assessment comes first
+/// among the kept blobs. The whole result of the base case must be known.
+void make_bundle(const Solve& solve, Manifests manifests, std::function<void(store::Bundle)> done, Details::Lost lost);
+
+}  // namespace tieline::round

@@ -1,0 +1,44 @@
+#include "node/transport/capacity.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tieline::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+class CapacityTest : public ::testing::Test {
+ protected:
+  /// Gives the estimate afterwards.
+  double deliver(double bytes_per_s, double resent_share, Duration lasting) {
+    for (const Instant end = totals_.at + lasting; totals_.at < end;) {
+      totals_.at += 4ms;
+      totals_.delivered_bytes += static_cast<std::int64_t>(0.004 * bytes_per_s);
+      totals_.resent_bytes += static_cast<std::int64_t>(0.004 * bytes_per_s * resent_share);
+      capacity_.note(totals_, 60ms);
+    }
+    return capacity_.bytes_per_s();
+  }
+
+ private:
+  Capacity::Reading totals_;
+  Capacity capacity_;
+};
+
+TEST_F(CapacityTest, RisesToWhatIsDeliveredAndOutlastsAQuietSpell) {
+  EXPECT_NEAR(deliver(4e6, 0, 100ms), 4e6, 1e3);
+  EXPECT_NEAR(deliver(1e3, 0, 30s), 4e6, 1e3);
+}
+
+TEST_F(CapacityTest, IsNotLoweredByRandomLoss) {
+  EXPECT_NEAR(deliver(12e6, 0.01, 10s), 12e6, 1e3);
+}
+
+TEST_F(CapacityTest, FallsWhenTheLinkOverflowsAndRecoversAfterwards) {
+  deliver(12e6, 0, 100ms);
+  EXPECT_LT(deliver(1e6, 0.3, 1s), 1e6);
+  EXPECT_NEAR(deliver(1e6, 0, 200ms), 1e6, 1e3);
+}
+
+}  // namespace
+}  // namespace tieline::node
