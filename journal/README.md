@@ -60,6 +60,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Auditing what crosses](auditing-what-crosses.md) | How would a leak between centers be noticed? |
 | [Ledger bugs](ledger-bugs-the-checks-found.md) | What did Spin and the simulator find? |
 | [The whole system, simulated](one-simulator-for-the-whole-system.md) | What did all faults at once find, and what do they miss? |
+| [Replicas that are up but cannot work](replicas-that-answer-but-cannot-work.md) | What does a starting or half cut-off replica cost? |
 | [An ID that nobody confirms](an-id-that-nobody-confirms.md) | How does a tie of rival submissions end? |
 | [The history checker](what-the-history-checker-found.md) | What did faults on real processes find? |
 | [Planted bugs](planted-bugs.md) | Do the checks notice a bug? |

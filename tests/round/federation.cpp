@@ -24,6 +24,7 @@ Federation::Federation(std::uint64_t seed, Shape shape)
     membership_.centers.push_back({center, "area-" + std::to_string(raw(center)),
                                    index < shape.sizes.size() ? shape.sizes[index] : shape.replicas});
   }
+  founding_ = membership_;
   peers_.tap([this](ReplicaId from, ReplicaId to, const wire::PeerEnvelope& envelope) {
     messages_sent_ += envelope.has_round() ? 1 : 0;
     std::erase_if(triggers_, [&](const auto& trigger) {
@@ -53,8 +54,10 @@ Federation::Federation(std::uint64_t seed, Shape shape)
 void Federation::install(ReplicaId id) {
   machine(id).install([this, id] {
     auto replica = std::make_shared<node::Replica>(
-        node::Replica::Setup{
-            .self = id, .membership = membership_, .settings = settings_, .center_key = center_key(id.center)},
+        node::Replica::Setup{.self = id,
+                             .membership = amended_.contains(id) ? membership_ : founding_,
+                             .settings = settings_,
+                             .center_key = center_key(id.center)},
         node::Replica::Ports{machine(id), machine(id).disk(), peers_.link(id), siblings_.link(id)});
     const auto receive = [raw = replica.get()](ReplicaId from, const auto& envelope) { raw->receive(from, envelope); };
     peers_.listen(id, receive);
@@ -68,14 +71,61 @@ void Federation::install(ReplicaId id) {
                EXPECT_FALSE(outcomes_.contains(snapshot) && outcomes_.at(snapshot).has_published())
                    << "P4: a center refused a published snapshot";
              },
-         .counted = [this](std::string_view what) { world_.count(what); }});
+         .counted = [this](std::string_view what) { world_.count(what); },
+         .superseded = [this, id] { take_new_charter(id); }});
     replicas_[id] = replica;
     return replica;
   });
 }
 
+void Federation::grow(CenterId center) {
+  peer::Amendment amendment;
+  amendment.set_revision(++membership_.revision);
+  amendment.set_charter("two more replicas");
+  membership_.charter = Digest::of(amendment.charter());
+  for (const Center& each : membership_.centers) {
+    amendment.add_approvers(raw(each.id));
+  }
+  for (std::uint32_t& size = std::ranges::find(membership_.centers, center, &Center::id)->replicas; size < 5; ++size) {
+    const ReplicaId newcomer{center, size};
+    amended_.insert(newcomer);
+    amnesiacs_.insert(newcomer);
+    install(newcomer);
+  }
+  std::ranges::for_each(amended_, [this](ReplicaId newcomer) { machine(newcomer).start(); });
+  for (const Center& each : membership_.centers) {
+    approve(each.id, amendment);
+  }
+}
+
+// As an operator would, at one replica after another.
+void Federation::approve(CenterId center, const peer::Amendment& amendment) {
+  if (const ReplicaId at = world_.random().pick(founding_.replicas_of(center)); serves(at)) {
+    peer::Record record;
+    record.mutable_approval()->set_center(raw(center));
+    *record.mutable_approval()->mutable_amendment() = amendment;
+    replica(at)->ledger().propose(std::move(record));
+  }
+  if (approvals_.size() < founding_.centers.size()) {
+    world_.after(200ms, [this, center, amendment] { approve(center, amendment); });
+  }
+}
+
+void Federation::take_new_charter(ReplicaId id) {
+  world_.count("charter replaced");
+  world_.after(world_.random().between(0ms, 100ms), [this, id, life = machine(id).life()] {
+    if (machine(id).life() == life) {
+      amended_.insert(id);
+      machine(id).restart();
+    }
+  });
+}
+
 void Federation::decided(const ledger::Entry& entry, SnapshotId& latest) {
   const peer::Record& record = entry.record;
+  if (record.has_approval()) {
+    approvals_.insert(entry.slot);
+  }
   if (!record.has_published() && !record.has_incomplete()) {
     return;
   }
@@ -91,7 +141,8 @@ void Federation::decided(const ledger::Entry& entry, SnapshotId& latest) {
   if (!record.has_published()) {
     return;
   }
-  expect_saved(record.published());
+  const bool amended = approvals_.size() == founding_.centers.size() && entry.slot > *approvals_.rbegin();
+  expect_saved(record.published(), amended ? membership_ : founding_);
   EXPECT_GT(snapshot, latest) << "P3: solutions out of order";
   latest = snapshot;
   for (const Center& center : membership_.centers) {
@@ -100,11 +151,11 @@ void Federation::decided(const ledger::Entry& entry, SnapshotId& latest) {
 }
 
 // A disk that was lost since the snapshot began may have held the seal.
-void Federation::expect_saved(const peer::Published& published) {
+void Federation::expect_saved(const peer::Published& published, const Membership& membership) {
   const auto began = first_submitted_at_.find(SnapshotId{published.snapshot()});
   for (const peer::SealedArea& area : published.areas()) {
-    const Center& center = membership_.at(CenterId{area.center()});
-    const auto holders = std::ranges::count_if(membership_.replicas_of(center.id), [&](ReplicaId id) {
+    const Center& center = membership.at(CenterId{area.center()});
+    const auto holders = std::ranges::count_if(membership.replicas_of(center.id), [&](ReplicaId id) {
       return machine(id).disk().holds(*Digest::from_bytes(area.seal())) ||
              (disk_lost_at_.contains(id) &&
               (began == first_submitted_at_.end() || disk_lost_at_.at(id) >= began->second));
@@ -114,7 +165,7 @@ void Federation::expect_saved(const peer::Published& published) {
 }
 
 bool Federation::serves(ReplicaId id) {
-  return replica(id) != nullptr && replica(id)->ready() && !machine(id).paused();
+  return replica(id) != nullptr && replica(id)->ready() && replica(id)->ledger().enrolled() && !machine(id).paused();
 }
 
 node::Replica* Federation::replica(ReplicaId id) {
@@ -123,9 +174,11 @@ node::Replica* Federation::replica(ReplicaId id) {
 
 bool Federation::await_ready(Duration limit) {
   const std::vector<ReplicaId> all = membership_.replicas();
-  return world_.run_until(
-      [&] { return std::ranges::all_of(all, [&](ReplicaId id) { return !replica(id) || replica(id)->ready(); }); },
-      limit);
+  const auto ready = [this](ReplicaId id) {
+    const node::Replica* running = replica(id);
+    return running == nullptr || (running->ready() && running->setup().membership.revision == membership_.revision);
+  };
+  return world_.run_until([&] { return std::ranges::all_of(all, ready); }, limit);
 }
 
 void Federation::add_model(CenterId center, const grid::Model& model) {

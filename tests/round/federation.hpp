@@ -52,6 +52,8 @@ class Federation {
   /// Once it is saved, the center's submissions name it. `offer_model` tries once, and does not wait.
   void add_model(CenterId center, const grid::Model& model);
   void offer_model(ReplicaId at, const grid::Model& model);
+  /// Starts two more replicas of a center of three, and has all centers approve that. `membership` has them at once.
+  void grow(CenterId center);
   void each_replica_of(CenterId center, void (simulation::Machine::*action)());
   /// Leaves the machine down, with `image` on its disk.
   void lose_disk(ReplicaId id, simulation::SimulatedDisk::Image image = {});
@@ -86,8 +88,10 @@ class Federation {
   using Drafts = std::map<Digest, Submission>;
 
   void install(ReplicaId id);
+  void approve(CenterId center, const peer::Amendment& amendment);
+  void take_new_charter(ReplicaId id);
   void send(ReplicaId first, int snapshot, Duration measured_ago, grid::Snapshot readings);
-  void expect_saved(const peer::Published& published);
+  void expect_saved(const peer::Published& published, const Membership& membership);
   void offer(ReplicaId at, SnapshotId snapshot, const Blob& submission);
   void decided(const ledger::Entry& entry, SnapshotId& latest);
   void audit_area(ReplicaId id, const peer::Published& published, const peer::SealedArea& area,
@@ -97,6 +101,9 @@ class Federation {
 
   const Inputs& inputs_;
   Membership membership_;
+  Membership founding_;
+  std::set<ReplicaId> amended_;  ///< Those that start under `membership_`, and not under `founding_`.
+  std::set<ledger::Slot> approvals_;
   Settings settings_;
   std::map<ReplicaId, std::weak_ptr<node::Replica>> replicas_;
   std::map<CenterId, Model> models_;

@@ -12,19 +12,22 @@ using simulation::Machine;
 using simulation::Random;
 using Image = simulation::SimulatedDisk::Image;
 
-Federation::Shape draw_shape(std::uint64_t seed) {
+Federation::Shape draw_shape(std::uint64_t seed, Members members) {
   Random random(~seed);
   Federation::Shape shape{.centers = random.pick(std::array{2, 3, 3, 4}), .buses = 100, .outages = 12, .deadline = 4s};
   const bool mixed = random.chance(0.4);
   for (int center = 0; center < shape.centers; ++center) {
     shape.sizes.push_back(mixed || center == 0 ? random.pick(std::array{1U, 3U, 3U, 5U}) : shape.sizes.front());
   }
+  if (members == Members::growing) {
+    shape.sizes.front() = 3;
+  }
   return shape;
 }
 
 class Storm {
  public:
-  explicit Storm(std::uint64_t seed) : federation_(seed, draw_shape(seed)) {}
+  Storm(std::uint64_t seed, Members members) : federation_(seed, draw_shape(seed, members)), members_(members) {}
 
   simulation::Counters run() {
     draw_conditions();
@@ -66,9 +69,13 @@ class Storm {
     if (random_.chance(0.3)) {
       std::swap(order[random_.below(snapshots)], order[random_.below(snapshots)]);
     }
+    const int grows_at = members_ == Members::growing ? random_.pick(order) : 0;
     Duration at{};
     for (const int snapshot : order) {
       at += random_.chance(0.3) ? random_.between(0s, solve_) : random_.between(solve_, 3s);
+      if (snapshot == grows_at) {
+        world_.after(at + random_.between(0s, solve_) - std::min(at, solve_ / 2), [this] { grow(); });
+      }
       for (const Center& center : federation_.membership().centers) {
         world_.after(at + random_.between(0s, solve_ / 4), [this, snapshot, &center] { submit(snapshot, center.id); });
       }
@@ -98,6 +105,15 @@ class Storm {
     }
     if (federation_.serves(at)) {
       federation_.offer_model(at, model);
+    }
+  }
+
+  /// The newcomers count as lost disks, so the center can spare no other.
+  void grow() {
+    const ReplicaId first = all_.front();
+    if (std::ranges::none_of(siblings_of(first), [this](ReplicaId id) { return federation_.has_amnesia(id); })) {
+      federation_.grow(first.center);
+      all_ = federation_.membership().replicas();
     }
   }
 
@@ -254,6 +270,7 @@ class Storm {
   std::vector<ReplicaId> siblings_of(ReplicaId id) { return federation_.membership().replicas_of(id.center); }
 
   Federation federation_;
+  Members members_;
   simulation::World& world_ = federation_.world();
   Random& random_ = world_.random();
   std::vector<ReplicaId> all_ = federation_.membership().replicas();
@@ -265,8 +282,8 @@ class Storm {
 
 }  // namespace
 
-simulation::Counters run_storm(std::uint64_t seed) {
-  return Storm(seed).run();
+simulation::Counters run_storm(std::uint64_t seed, Members members) {
+  return Storm(seed, members).run();
 }
 
 }  // namespace tieline::round::testing

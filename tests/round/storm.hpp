@@ -6,8 +6,10 @@
 
 namespace tieline::round::testing {
 
+enum class Members { fixed, growing };
+
 /// The whole system under every kind of fault at once, within the assumption about disks. The seed draws the
 /// federation's shape, the network, the load and the faults. It fails the running test if a promise is broken.
-simulation::Counters run_storm(std::uint64_t seed);
+simulation::Counters run_storm(std::uint64_t seed, Members members);
 
 }  // namespace tieline::round::testing
