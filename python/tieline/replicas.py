@@ -12,6 +12,8 @@ from typing import Any
 import httpx
 
 TRANSIENT = (503, 507)
+UNAUTHORIZED = 401
+"""New tokens reach the replicas one restart at a time, so one replica's word is not the center's."""
 PAUSE_S = 0.2
 LONGEST_SILENCE_S = 15
 """A replica sends a heartbeat every 5 s, so a stream this quiet comes from a paused or unreachable one."""
@@ -90,7 +92,7 @@ class Replicas:
         timeout = httpx.Timeout(silence_s, connect=3)
         deadline = time.monotonic() + self._patience_s
         while True:
-            causes = []
+            causes, refusals = [], []
             for url in list(self._urls):
                 request = self._http.build_request(
                     method, url + path, params=given, content=body, headers=headers, timeout=timeout
@@ -100,12 +102,15 @@ class Replicas:
                     if response.is_success:
                         return response
                     response.read()
-                    if response.status_code not in TRANSIENT:
-                        raise _refusal(response)
-                    causes.append(f"{url}: {_refusal(response)}")
+                    refusals.append(_refusal(response))
+                    if response.status_code not in (*TRANSIENT, UNAUTHORIZED):
+                        raise refusals[-1]
+                    causes.append(f"{url}: {refusals[-1]}")
                 except httpx.TransportError as error:
                     causes.append(f"{url}: {error}")
                 self._demote(url)
+            if refusals and all(refusal.status == UNAUTHORIZED for refusal in refusals):
+                raise refusals[0]
             if time.monotonic() >= deadline:
                 raise Unavailable("; ".join(causes))
             time.sleep(PAUSE_S)

@@ -18,13 +18,15 @@ Contact::Contact(const std::vector<Endpoint>& replicas) : clients_(replicas.begi
 }
 
 Response Contact::ask(const std::function<Response(Client&)>& call) {
+  constexpr int unauthorized = 401;
   Response best;
   for (std::size_t tries = 0; tries < clients_.size(); ++tries) {
     Response response = call(clients_[current_]);
-    if (!response.transient()) {
+    if (!response.transient() && response.status != unauthorized) {
       return response;
     }
-    if (best.status == 0) {  // A replica's own words say more than another's silence.
+    // A replica's own words say more than another's silence, and one that knows the token may yet serve.
+    if (best.status == 0 || (best.status == unauthorized && response.status != 0)) {
       best = std::move(response);
     }
     current_ = (current_ + 1) % clients_.size();
@@ -68,6 +70,10 @@ Response Contact::await_outcome(std::uint64_t snapshot, const std::function<bool
     response = insist([&](Client& client) { return client.get(path, 4s); }, keep_trying);
   } while (undecided(response) && keep_trying());
   return response;
+}
+
+std::string solution_path(std::uint64_t snapshot) {
+  return "/v1/solutions/" + (snapshot == 0 ? "latest" : std::to_string(snapshot));
 }
 
 Json expect(const Response& response) {

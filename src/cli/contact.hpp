@@ -15,7 +15,8 @@ class Contact {
  public:
   explicit Contact(const std::vector<Endpoint>& replicas);
 
-  /// Makes `call` at the replica that answered last, then at each other one while the failure is transient.
+  /// Makes `call` at the replica that answered last, then at each other one while the failure is transient. That
+  /// includes an unknown token, since new tokens reach the replicas one restart at a time.
   Response ask(const std::function<Response(Client&)>& call);
   /// Each other replica's URL and its answer, asked all at once.
   std::vector<std::pair<std::string, Response>> ask_others(const std::string& path, Client::Timeout timeout);
@@ -33,6 +34,9 @@ class Contact {
   std::vector<Client> clients_;
   std::size_t current_ = 0;
 };
+
+/// For 0, that of the latest.
+std::string solution_path(std::uint64_t snapshot);
 
 /// The answer's JSON. Throws InputError if the request was at fault, and std::runtime_error otherwise.
 Json expect(const Response& response);

@@ -76,9 +76,8 @@ void write_tables(Json area, const fs::path& folder) {
 void export_solution(const ExportOptions& options) {
   const node::Role role = options.case_file.empty() ? node::Role::read : node::Role::admin;
   Contact contact = options.where.contact(role, Whereabouts::Default::only_center);
-  const std::string wanted = options.snapshot == 0 ? "latest" : std::to_string(options.snapshot);
   const Json outline =
-      expect(contact.get("/v1/solutions/" + wanted + "/area?lists=contingencies", Client::usual_timeout));
+      expect(contact.get(solution_path(options.snapshot) + "/area?lists=contingencies", Client::usual_timeout));
   const std::string id = text_of(outline.at("snapshot"));
   const std::string query =
       options.contingency.empty() ? "" : "?contingency=" + key_of(options.contingency, names_in(outline));
@@ -100,7 +99,7 @@ void add_export(CLI::App& app) {
   auto options = std::make_shared<ExportOptions>();
   CLI::App& command = *app.add_subcommand("export", "Write a center's part of a solution as CSV or a MATPOWER case");
   options->where.declare(command);
-  command.add_option("id", options->snapshot, "The solution. Default: the latest")->check(positive_id());
+  add_solution_id(command, options->snapshot);
   command.add_option("--contingency", options->contingency, "The state after this outage: an own name, or any key");
   CLI::App& format = *command.add_option_group("Format")->require_option(1);
   format.add_option("--csv", options->csv_folder, "A folder, for one file per table");

@@ -18,6 +18,16 @@ CLI::Validator positive_id() {
   return {complaint, "ID"};
 }
 
+void add_solution_id(CLI::App& command, std::uint64_t& snapshot) {
+  const auto take = [&snapshot](const std::string& text) {
+    if (text != "latest" && !absl::SimpleAtoi(text, &snapshot)) {
+      throw CLI::ValidationError("id", text + " is too large");
+    }
+  };
+  command.add_option_function<std::string>("id", take, "The solution's ID. Default: latest")
+      ->check(positive_id() | CLI::IsMember({"latest"}));
+}
+
 CLI::Validator seconds_from(double least) {
   const auto complaint = [least](const std::string& text) {
     constexpr double day_s = 86400;

@@ -3,6 +3,7 @@
 // Options that several commands take.
 
 #include <CLI/CLI.hpp>
+#include <cstdint>
 #include <optional>
 #include <string>
 
@@ -12,6 +13,9 @@ namespace tieline::cli {
 
 /// Accepts a positive number in plain decimal digits.
 CLI::Validator positive_id();
+
+/// The positional ID of a solution. `snapshot` stays 0 for the latest.
+void add_solution_id(CLI::App& command, std::uint64_t& snapshot);
 
 /// Accepts a number of seconds from `least` to a day.
 CLI::Validator seconds_from(double least);

@@ -93,7 +93,7 @@ Witness take_part(Member& member, Submission submission, const std::function<boo
     expect(submit(member.contact, submission, keep_trying));
     witness.state = expect(member.contact.await_outcome(submission.snapshot, keep_trying));
     if (witness.state.at("state") == "published") {
-      Response read = get(fmt::format("/v1/solutions/{}", submission.snapshot));
+      Response read = get(solution_path(submission.snapshot));
       if (!read.ok()) {
         expect(read);
       }

@@ -17,7 +17,7 @@ namespace {
 
 struct ShowOptions {
   Whereabouts where;
-  std::string id = "latest";
+  std::uint64_t snapshot = 0;
   bool area = false;
   bool ties = false;
   bool contingencies = false;
@@ -171,9 +171,10 @@ void print_outages(const Json& outages, const Names& names, std::size_t rows) {
 
 Json read_solution(Contact& contact, const ShowOptions& options) {
   const Response response =
-      contact.get(fmt::format("/v1/solutions/{}?allow_stale={}", options.id, options.allow_stale));
-  if (response.status == 404 && options.id != "latest") {
-    fmt::print(stderr, "tieline: {}\n", state_line(expect(contact.get("/v1/snapshots/" + options.id))));
+      contact.get(fmt::format("{}?allow_stale={}", solution_path(options.snapshot), options.allow_stale));
+  if (response.status == 404 && options.snapshot != 0) {
+    fmt::print(stderr, "tieline: {}\n",
+               state_line(expect(contact.get(fmt::format("/v1/snapshots/{}", options.snapshot)))));
     throw Exit{ExitCode::incomplete};
   }
   return expect(response);
@@ -194,8 +195,7 @@ void show(const ShowOptions& options) {
   Contact contact = options.where.contact(node::Role::read, Whereabouts::Default::first_center);
   const Json read = read_solution(contact, options);
   const auto fetch = [&](const std::string& part) {
-    return contact.get(fmt::format("/v1/solutions/{}/{}", text_of(read.at("solution").at("snapshot")), part),
-                       Client::usual_timeout);
+    return contact.get(solution_path(read.at("solution").at("snapshot")) + "/" + part, Client::usual_timeout);
   };
   const auto get = [&](const std::string& part) { return expect(fetch(part)); };
   const auto own_names = [&] { return names_in(get("area?lists=contingencies")); };
@@ -233,9 +233,7 @@ void add_show(CLI::App& app) {
   auto options = std::make_shared<ShowOptions>();
   CLI::App& command = *app.add_subcommand("show", "Show a solution, and what it means for one center");
   options->where.declare(command);
-  command.add_option("id", options->id, "The snapshot's ID")
-      ->check(positive_id() | CLI::IsMember({"latest"}))
-      ->capture_default_str();
+  add_solution_id(command, options->snapshot);
   CLI::Option* area = command.add_flag("--area", options->area, "Also the center's voltages, outputs and flows");
   CLI::Option* outage =
       command.add_option("--contingency", options->contingency,

@@ -148,10 +148,15 @@ void await_health(const std::vector<Local>& locals, const std::function<bool()>&
   std::ranges::for_each(locals, require_running);
 }
 
-void load_model(const Local& local, const std::function<bool()>& keep_trying) {
+/// Through any of one center's replicas.
+void load_model(std::span<const Local> replicas, const std::function<bool()>& keep_trying) {
+  const Local& local = replicas.front();
   const fs::path outages = local.folder() / "contingencies.csv";
   const fs::path model = local.folder() / "model.m";
-  Contact contact({local.endpoint(node::Role::admin)});
+  std::vector<Endpoint> endpoints;
+  std::ranges::transform(replicas, std::back_inserter(endpoints),
+                         [](const Local& each) { return each.endpoint(node::Role::admin); });
+  Contact contact(endpoints);
   const Response response =
       register_model(contact, model, fs::exists(outages) ? std::optional(outages) : std::nullopt, keep_trying);
   if (response.status == 400) {
@@ -163,15 +168,14 @@ void load_model(const Local& local, const std::function<bool()>& keep_trying) {
 }
 
 void load_models(const std::vector<Local>& locals, const std::function<bool()>& keep_trying) {
-  std::map<CenterId, std::future<void>> loads;
-  for (const Local& local : locals) {
-    if (!loads.contains(local.config.self.center)) {
-      loads[local.config.self.center] = std::async(std::launch::async, load_model, std::cref(local), keep_trying);
-    }
+  std::vector<std::future<void>> loads;
+  for (auto next = locals.begin(); next != locals.end();) {
+    const std::span<const Local> replicas = std::ranges::equal_range(
+        locals, next->config.self.center, {}, [](const Local& local) { return local.config.self.center; });
+    loads.push_back(std::async(std::launch::async, load_model, replicas, keep_trying));
+    next += std::ssize(replicas);
   }
-  for (auto& [center, load] : loads) {
-    load.get();
-  }
+  std::ranges::for_each(loads, &std::future<void>::get);
 }
 
 }  // namespace

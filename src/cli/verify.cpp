@@ -33,7 +33,7 @@ void add_verify(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("verify", "Check a stored solution offline: the ledger, the inputs and the AC equations");
   command.add_option("--config", options->config, "The replica's settings, replica-I.toml")->required();
-  command.add_option("id", options->snapshot, "The solution. Default: the latest")->check(positive_id());
+  add_solution_id(command, options->snapshot);
   command.add_option("--data", options->data, "A backup, or another data folder than the settings name");
   command.add_option("--digest", options->request.digest, "The solution's digest, as another center shows it")
       ->transform([](const std::string& text) { return absl::AsciiStrToLower(text); });

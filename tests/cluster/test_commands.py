@@ -97,6 +97,7 @@ def test_status_show_and_watch_tell_what_was_published(program, federation, repl
     assert "60" in program.succeed("show", *where)
     lines = program.succeed("watch", *where, "--from-start", "--count", 4, "--json").splitlines()
     assert [json.loads(line)["snapshot"] for line in lines] == [1, 2, 3, 4]
+    assert "solution 4 to" in program.succeed("export", *where, "latest", "--csv", federation.folder / "tables")
     assert program.run("show", *where, 999).returncode == 1
 
 

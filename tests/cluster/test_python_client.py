@@ -121,6 +121,19 @@ def test_calls_and_events_move_to_another_replica(federation, clients):
         os.kill(paused.pid, signal.SIGCONT)
 
 
+def test_old_and_new_tokens_both_work_while_replicas_restart_in_turn(program, study, tmp_path):
+    with split(program, study, tmp_path).running() as federation:
+        center, (first, second, last) = tmp_path / "centers/area-1", federation.centers["area-1"]
+        program.succeed("renew", center, "--tokens")
+        federation.kill(last)
+        federation.up()
+        with tieline.Client([last.url, second.url], last.token) as old, tieline.Client.from_folder(center) as new:
+            assert (old.status()["replica"], new.status()["replica"]) == (1, 2)
+        assert "area-1/2, healthy" in program.succeed("status", center)
+        with tieline.Client([first.url, last.url], "guess") as stranger, pytest.raises(tieline.Refused, match="token"):
+            stranger.status()
+
+
 def test_the_example_runs_on_a_client_that_pip_took_from_git(federation, tmp_path):
     def run(*words, **options):
         return subprocess.run(words, check=True, stdout=subprocess.PIPE, text=True, cwd=tmp_path, **options).stdout
