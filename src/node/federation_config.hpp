@@ -1,6 +1,6 @@
 #pragma once
 
-// `federation.toml`, and the cards that it is made of. Readers throw InputError, naming the file, the line and the cause.
+// `federation.toml` and its cards. Readers throw InputError, naming the file, the line and the cause.
 
 #include <chrono>
 #include <cstdint>

@@ -125,7 +125,7 @@ class Interconnection:
                         story = tell(replica, snapshot)
                         assert story == first_told.setdefault(number, story), (replica.url, snapshot)
                     else:
-                        assert replica.call("GET", f"/v1/solutions/{snapshot}").status == 404
+                        assert replica.call("GET", f"/v1/solutions/{snapshot}").status == 410
 
 
 def tell(replica, snapshot: int) -> object:

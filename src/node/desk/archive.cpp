@@ -61,7 +61,7 @@ void Archive::solution(const ledger::Entry& entry, Answered<std::shared_ptr<cons
   using Shared = std::shared_ptr<const Solution>;
   const peer::Published& record = entry.record.published();
   if (std::ranges::count(record.areas(), raw(context_.self.center), &peer::SealedArea::center) == 0) {
-    done(Refusal{Obstacle::not_found, fmt::format("solution {} is from before this center joined", record.snapshot())});
+    done(Refusal{Obstacle::expired, fmt::format("solution {} is from before this center joined", record.snapshot())});
     return;
   }
   const auto load = [&](const Answered<Shared>& loaded) {
@@ -82,10 +82,7 @@ void Archive::solution(const ledger::Entry& entry, Answered<std::shared_ptr<cons
 
 void Archive::load_part(const peer::Published& record, const Answered<SharedPart>& done) {
   const auto own = std::ranges::find(record.areas(), raw(context_.self.center), &peer::SealedArea::center);
-  if (own == record.areas().end()) {
-    done(Refusal{Obstacle::not_found, fmt::format("this center had no part in solution {}", record.snapshot())});
-    return;
-  }
+  check(own != record.areas().end(), "a solution that was read has this center in it");
   const std::string what = fmt::format("this center's part of solution {}", record.snapshot());
   fetch(own->seal(), what, then<Blob>(done, [this, area = *own, what, done](const Blob& seal) {
           auto part = std::make_shared<Part>();

@@ -3,8 +3,8 @@
 #include <memory>
 #include <optional>
 
-#include "node/desk/desk.hpp"
 #include "node/desk/answers.hpp"
+#include "node/desk/desk.hpp"
 #include "proto/stored.pb.h"
 
 namespace tieline::node {

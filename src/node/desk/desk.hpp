@@ -27,7 +27,7 @@ enum class Obstacle {
   bad_input,
   not_found,
   conflict,
-  expired,      ///< Gone for good.
+  expired,      ///< Never to be had here.
   unavailable,  ///< Not now, or not at this replica. A write may still take effect, and may be tried again.
   disk_full,
   broken,  ///< Stored data that this program cannot read, or a fault of its own.
