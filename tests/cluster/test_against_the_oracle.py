@@ -1,7 +1,5 @@
 """Every outage of a running federation against the central oracle, and that the comparison can fail."""
 
-from pathlib import Path
-
 import pytest
 
 from bench.oracle import central_states, compare_all
@@ -11,7 +9,10 @@ from harness.case import read_case, read_outages
 from harness.federation import split
 from harness.physics import Rules, WrongAnswer
 
-ORACLE = Path(__file__).parents[2] / "build/bin/central_states"
+
+@pytest.fixture
+def oracle(program):
+    return program.path.with_name("central_states")
 
 
 @pytest.fixture(scope="module")
@@ -23,20 +24,20 @@ def ours(program, study, tmp_path_factory):
         yield Ours(federation, 1, problem, read_outages(study, model))
 
 
-def test_statuses_and_violations_equal_the_oracles(ours, study):
-    figures = compare_all(ours, central_states(ORACLE, study), sample=6)
+def test_statuses_and_violations_equal_the_oracles(ours, oracle, study):
+    figures = compare_all(ours, central_states(oracle, study), sample=6)
     assert figures["outages"] == {"equal": 60}
     assert figures["violations"] > 0
 
 
-def test_a_missed_violation_is_a_fault(ours, study, monkeypatch):
+def test_a_missed_violation_is_a_fault(ours, oracle, study, monkeypatch):
     listed = ours.assessment.violations
     monkeypatch.setattr(ours.assessment, "violations", lambda outage: [] if outage else listed(None))
     with pytest.raises(WrongAnswer, match="violations were missed"):
-        compare_all(ours, central_states(ORACLE, study), sample=0)
+        compare_all(ours, central_states(oracle, study), sample=0)
 
 
-def test_a_false_no_solution_is_a_fault(ours, study, monkeypatch):
+def test_a_false_no_solution_is_a_fault(ours, oracle, study, monkeypatch):
     monkeypatch.setitem(next(iter(ours.assessment.outages.values())), "status", "no_solution")
     with pytest.raises(WrongAnswer, match="only the peer solves"):
-        compare_all(ours, central_states(ORACLE, study), sample=0)
+        compare_all(ours, central_states(oracle, study), sample=0)

@@ -217,7 +217,7 @@ class WholeSystem : public ::testing::TestWithParam<int> {};
 
 TEST_P(WholeSystem, KeepsEveryPromise) {
   constexpr std::uint64_t seeds = 250;
-  for_each_seed([](std::uint64_t seed) { return run_storm(seed, Members::fixed); },
+  for_each_seed([](std::uint64_t seed) { return run_storm(seed, Twist::none); },
                 {"published",
                  "REASON_LATE",
                  "REASON_SUPERSEDED",
@@ -252,13 +252,18 @@ TEST_P(WholeSystem, KeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(RandomFaults, WholeSystem, ::testing::Range(0, 8));
 
 TEST(RandomFaults, WhileACenterGrowsBreakNoPromise) {
-  for_each_seed([](std::uint64_t seed) { return run_storm(seed, Members::growing); },
+  for_each_seed([](std::uint64_t seed) { return run_storm(seed, Twist::growth); },
                 {"published", "charter replaced", "dropped_for_settings", "disk lost"}, 0, 250);
+}
+
+TEST(RandomFaults, OfEveryKindAmongFarSiblingsBreakNoPromise) {
+  for_each_seed([](std::uint64_t seed) { return run_storm(seed, Twist::far_siblings); },
+                {"published", "seal_rebuilt", "disk lost", "power cut at an outcome"}, 0, 250);
 }
 
 TEST(RandomFaults, ReplayFromTheirSeed) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
-    EXPECT_EQ(run_storm(seed, Members::fixed), run_storm(seed, Members::fixed)) << "seed " << seed;
+    EXPECT_EQ(run_storm(seed, Twist::none), run_storm(seed, Twist::none)) << "seed " << seed;
   }
 }
 

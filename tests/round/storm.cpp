@@ -12,14 +12,14 @@ using simulation::Machine;
 using simulation::Random;
 using Image = simulation::SimulatedDisk::Image;
 
-Federation::Shape draw_shape(std::uint64_t seed, Members members) {
+Federation::Shape draw_shape(std::uint64_t seed, Twist twist) {
   Random random(~seed);
   Federation::Shape shape{.centers = random.pick(std::array{2, 3, 3, 4}), .buses = 100, .outages = 12, .deadline = 4s};
   const bool mixed = random.chance(0.4);
   for (int center = 0; center < shape.centers; ++center) {
     shape.sizes.push_back(mixed || center == 0 ? random.pick(std::array{1U, 3U, 3U, 5U}) : shape.sizes.front());
   }
-  if (members == Members::growing) {
+  if (twist == Twist::growth) {
     shape.sizes.front() = 3;
   }
   return shape;
@@ -27,7 +27,7 @@ Federation::Shape draw_shape(std::uint64_t seed, Members members) {
 
 class Storm {
  public:
-  Storm(std::uint64_t seed, Members members) : federation_(seed, draw_shape(seed, members)), members_(members) {}
+  Storm(std::uint64_t seed, Twist twist) : federation_(seed, draw_shape(seed, twist)), twist_(twist) {}
 
   simulation::Counters run() {
     draw_conditions();
@@ -54,6 +54,10 @@ class Storm {
                            .between_centers = {farthest / 10, farthest},
                            .sync = {100us, random_.pick(std::array<Duration, 2>{3ms, 30ms})}};
     solve_ = 20 * farthest + 4 * world_.conditions().sync.most;
+    if (twist_ == Twist::far_siblings) {
+      world_.conditions().within_center = {6ms, 15ms};
+      solve_ += 20 * world_.conditions().within_center.most;
+    }
     // Each seed favours some faults and lacks others, which reaches further than an even mix.
     for (const Fault fault : {&Storm::crash, &Storm::crash_between_writes, &Storm::pause, &Storm::isolate,
                               &Storm::cut_one_way, &Storm::crash_center, &Storm::pause_center, &Storm::cut_center,
@@ -69,7 +73,7 @@ class Storm {
     if (random_.chance(0.3)) {
       std::swap(order[random_.below(snapshots)], order[random_.below(snapshots)]);
     }
-    const int grows_at = members_ == Members::growing ? random_.pick(order) : 0;
+    const int grows_at = twist_ == Twist::growth ? random_.pick(order) : 0;
     Duration at{};
     for (const int snapshot : order) {
       at += random_.chance(0.3) ? random_.between(0s, solve_) : random_.between(solve_, 3s);
@@ -270,7 +274,7 @@ class Storm {
   std::vector<ReplicaId> siblings_of(ReplicaId id) { return federation_.membership().replicas_of(id.center); }
 
   Federation federation_;
-  Members members_;
+  Twist twist_;
   simulation::World& world_ = federation_.world();
   Random& random_ = world_.random();
   std::vector<ReplicaId> all_ = federation_.membership().replicas();
@@ -282,8 +286,8 @@ class Storm {
 
 }  // namespace
 
-simulation::Counters run_storm(std::uint64_t seed, Members members) {
-  return Storm(seed, members).run();
+simulation::Counters run_storm(std::uint64_t seed, Twist twist) {
+  return Storm(seed, twist).run();
 }
 
 }  // namespace tieline::round::testing

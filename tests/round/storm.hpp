@@ -6,10 +6,14 @@
 
 namespace tieline::round::testing {
 
-enum class Members { fixed, growing };
+enum class Twist {
+  none,
+  growth,        ///< A center goes from three replicas to five, in mid-solve.
+  far_siblings,  ///< They are a wide-area link apart, and so each builds the seal.
+};
 
 /// The whole system under every kind of fault at once, within the assumption about disks. The seed draws the
 /// federation's shape, the network, the load and the faults. It fails the running test if a promise is broken.
-simulation::Counters run_storm(std::uint64_t seed, Members members);
+simulation::Counters run_storm(std::uint64_t seed, Twist twist);
 
 }  // namespace tieline::round::testing
