@@ -36,3 +36,14 @@ the work exactly when the federation is short of time. Instead bases have a tota
 best. Among equal generations the later rank wins, so a combiner that wakes from a pause cannot undo its successor's
 progress. A successor that finds a solved base adopts it: in the simulator, with a 40 ms round trip and a stand-in
 solver, killing the combiner cost 0 to 71 ms in any phase.
+
+## A center that swaps replicas at the deadline
+
+The history checker restored two of a center's five replicas, and killed two others 0.1 s after those were healthy. A
+deadline fell 0.2 s later, for a snapshot that another center had not confirmed, and the refusal named both centers. A
+kill is seen at once, as a closed link, but a return only at the next probe, up to 0.4 s later.
+
+Asking that a center be unreachable for a while before it is named would have hidden that, and also a real absence under
+a short deadline. So the lag went instead: a replica that becomes ready tells everyone, and whoever holds it silent
+probes it. Scripted at 14 moments before the deadline, five named the wrong center before, and none after. My first
+greeting was itself a probe. At a common start its replies said "still starting", and healthy replicas began as silent.

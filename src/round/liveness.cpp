@@ -180,6 +180,12 @@ bool Liveness::starting(ReplicaId replica) {
   return true;
 }
 
+void Liveness::started(ReplicaId replica) {
+  if (peers_.at(replica).silent) {
+    probe(replica, {});
+  }
+}
+
 // The sibling has waited longer than this for that center, so a pause of the center itself is never vouched for.
 bool Liveness::vouch_for(const Center& center) {
   bool heard = false;

@@ -64,6 +64,8 @@ class Liveness {
   void reported_silent(ReplicaId replica);
   /// It says itself that it takes no part yet. False if that is no news.
   bool starting(ReplicaId replica);
+  /// It says that it now takes part. Until a probe has shown that, its center may be wrongly taken for missing.
+  void started(ReplicaId replica);
   /// For a sibling that has lost that center: whether it has just been heard here. Probes it for the next time.
   bool vouch_for(const Center& center);
   /// Gives the time at which the probe was sent.

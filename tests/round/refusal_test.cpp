@@ -78,6 +78,25 @@ TEST_P(AbsentCenter, LeftWithAMinority) {
   refuse_then_recover([&] { both(&Machine::crash); }, [&] { both(&Machine::start); });
 }
 
+// It has a healthy majority at every moment, though not the same one.
+TEST(Refusal, CenterThatSwapsReplicasJustBeforeTheDeadlineIsNotNamed) {
+  for (Duration back_at = 9'300ms; back_at < 10s; back_at += 50ms) {
+    Federation federation(1, {});
+    federation.publish(1);
+    const ReplicaId returning{CenterId{1}, 0};
+    federation.machine(returning).pause();
+    federation.submit(2, CenterId{3});
+    federation.submit(2, CenterId{1});
+    federation.world().run_for(back_at);
+    federation.machine(returning).crash();
+    federation.machine(returning).start();
+    ASSERT_TRUE(federation.await_ready(1s));
+    federation.world().run_for(20ms);
+    federation.machine({CenterId{1}, 1}).crash();
+    expect_refusal(federation, 2, peer::REASON_LATE, {raw(absent)});
+  }
+}
+
 TEST(Refusal, CenterThatSubmitsNothingIsLate) {
   Federation federation(1, {});
   federation.submit(1, CenterId{1});
