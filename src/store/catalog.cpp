@@ -107,31 +107,6 @@ Reply Catalog::page_after(const center::LogCursor& cursor) const {
   return page;
 }
 
-void Catalog::expire(const Retention& retention) {
-  expire({Table::detail, Record::DETAILS, retention.detail_age, retention.detail_bytes});
-  if (retention.solution_age || retention.solution_bytes) {
-    expire({Table::solution, Record::EVERYTHING, retention.solution_age, retention.solution_bytes});
-  }
-}
-
-void Catalog::expire(const Limit& limit) {
-  for (std::size_t step = 0; step < page_records && !rows_.overflowing(); ++step) {
-    const auto oldest = rows_.scan(limit.queue, "", 1);
-    if (oldest.empty() || from_sortable(oldest[0].first) >= head_.latest_published()) {
-      return;
-    }
-    Record record = get(name_of(SnapshotId{from_sortable(oldest[0].first)}));
-    const std::uint64_t bytes = limit.queue == Table::detail ? head_.detail_bytes() : head_.solution_bytes();
-    const bool too_old = limit.age && milliseconds(service_clock_ms() - record.decided_at_ms()) > *limit.age;
-    if (!too_old && bytes <= limit.bytes.value_or(bytes)) {
-      return;
-    }
-    record.set_expired(limit.expiry);
-    learn(record);
-    context_.count(limit.queue == Table::detail ? "details_expired" : "solution_expired");
-  }
-}
-
 void Catalog::log(Record& record) {
   if (record.change() != 0) {
     rows_.erase(Table::log, sortable(record.change()));

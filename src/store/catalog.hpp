@@ -9,7 +9,6 @@
 #include "store/record.hpp"
 #include "store/rows.hpp"
 #include "store/shelf.hpp"
-#include "store/vault.hpp"
 
 namespace tieline::store {
 
@@ -36,23 +35,13 @@ class Catalog {
   /// The next records of the log. If this disk has gone back since `cursor` was given, they are its first.
   [[nodiscard]] Reply page_after(const center::LogCursor& cursor) const;
 
-  /// Expires some of the oldest snapshots that are past a limit.
-  void expire(const Retention& retention);
+  /// Runs only while the replica does, so no wall clock can make it expire anything early.
+  [[nodiscard]] std::uint64_t service_clock_ms() const;
 
  private:
-  struct Limit {
-    Table queue;
-    Record::Expiry expiry;
-    std::optional<Duration> age;
-    std::optional<std::uint64_t> bytes;
-  };
-
   void log(Record& record);
   void index(const Record& before, const Record& after);
   void list(Table table, SnapshotId snapshot, bool was_listed, bool listed);
-  void expire(const Limit& limit);
-  /// Runs only while the replica does, so no wall clock can make it expire anything early.
-  [[nodiscard]] std::uint64_t service_clock_ms() const;
   void save_head();
 
   const Context& context_;

@@ -2,14 +2,15 @@
 
 #include <algorithm>
 #include <deque>
-#include <set>
 #include <utility>
 
 #include "store/catch_up.hpp"
+#include "store/expiry.hpp"
 #include "store/majority.hpp"
 #include "store/repair.hpp"
 #include "store/scrub.hpp"
 #include "store/server.hpp"
+#include "store/takeover.hpp"
 
 namespace tieline::store {
 namespace {
@@ -19,9 +20,6 @@ using namespace std::chrono_literals;
 constexpr Duration least_patience = 2s;
 constexpr Duration most_patience = 10s;
 constexpr Duration housekeeping_interval = 1s;
-/// How long the replica that took a submission has to confirm it, before the others that hold it step in.
-constexpr Duration first_takeover_delay = 250ms;
-constexpr Duration longest_takeover_delay = 2s;
 
 Context make_context(ReplicaId self, Center center, Duration grace, Runtime& runtime, const Vault::Events& events) {
   Context context{.self = self,
@@ -53,6 +51,7 @@ class ReplicatedVault final : public Vault {
         calls_(context_, link, std::bind_front(&ReplicatedVault::serve, this)),
         majority_(context_, calls_),
         finder_(context_, shelf_, calls_),
+        takeover_(context_, catalog_, finder_, majority_, events_.unconfirmed),
         repair_(context_, shelf_, finder_),
         scrub_(context_, rows_, shelf_),
         catch_up_(context_, {rows_, shelf_, catalog_, calls_, finder_, followers_}, [this] { become_healthy(); }) {
@@ -149,39 +148,13 @@ class ReplicatedVault final : public Vault {
       context_.runtime.after({}, [this, snapshot, digest = to_digest(after.content().confirmed())] {
         snapshot ? events_.confirmed(*snapshot, digest) : events_.model(digest);
       });
-    } else if (snapshot && !after.content().seen().empty() && unconfirmed_.insert(*snapshot).second) {
-      take_over(*snapshot, first_takeover_delay);
+    } else if (snapshot && !after.content().seen().empty()) {
+      takeover_.watch(*snapshot);
     }
   }
 
-  /// Submits this replica's vote again, after `delay`, unless the ID has been confirmed or decided by then.
-  void take_over(SnapshotId snapshot, Duration delay) {
-    context_.runtime.after(delay, [this, snapshot, delay] {
-      const Record record = catalog_.get(name_of(snapshot));
-      if (delay == first_takeover_delay && !record.decided() && record.content().seen_size() > 0) {
-        events_.unconfirmed(snapshot);
-      }
-      const auto vote = vote_of(record.content(), context_.boot);
-      if (!vote || record.decided()) {
-        unconfirmed_.erase(snapshot);
-        return;
-      }
-      const auto again = [this, snapshot, delay](Saved) {
-        take_over(snapshot, std::min(2 * delay, longest_takeover_delay));
-      };
-      fetch(to_digest(*vote), [this, snapshot, again](Fetched fetched) {
-        if (fetched.blob) {
-          context_.count("submission_taken_over");
-          submit(snapshot, std::move(*fetched.blob), again);
-        } else {
-          again(Saved::unavailable);
-        }
-      });
-    });
-  }
-
   void keep_house() {
-    catalog_.expire(retention_);
+    expire(retention_, context_, rows_, catalog_);
     shelf_.empty_trash();
     context_.runtime.after(housekeeping_interval, [this] { keep_house(); });
   }
@@ -196,11 +169,11 @@ class ReplicatedVault final : public Vault {
   Calls calls_;
   Majority majority_;
   Finder finder_;
+  Takeover takeover_;
   Repair repair_;
   Scrub scrub_;
   std::deque<Follower> followers_;
   CatchUp catch_up_;
-  std::set<SnapshotId> unconfirmed_;
 };
 
 }  // namespace

@@ -132,8 +132,8 @@ BUGS = (
     ),
     Bug(
         "no-deadline-for-a-tie",
-        "src/store/vault.cpp",
-        "events_.unconfirmed(snapshot);",
+        "src/store/takeover.cpp",
+        "unconfirmed_(snapshot);",
         "",
         (simulator("round", "Refusal.*"),),
     ),
