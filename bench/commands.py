@@ -9,6 +9,7 @@ import resource
 import statistics
 import sys
 import tempfile
+import textwrap
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, suppress
@@ -28,6 +29,8 @@ import tieline
 TIDEWATER: tuple[object, ...] = ()
 TENFOLD = "--areas", 2, "--buses", 104_000, "--ties", 690, "--contingencies", 4_600
 """Its larger center has ten times the buses of Tidewater's largest, and ten times an average one's ties."""
+
+QUICK_MS = 10
 
 TURNS = 1, 2, 3
 """Each step runs once per turn. Turn N reads solution N, so that a replica has the answer in none of its caches."""
@@ -232,6 +235,19 @@ class Tour:
         self.federation.restart([replica])
 
 
+def print_table(columns: Sequence[dict[str, Cost]]) -> None:
+    print("| Milliseconds | Tidewater | CPU | Tenfold | CPU |\n|---|--:|--:|--:|--:|")
+    quick = []
+    for name in columns[0]:
+        what, comma, how = name.partition(",")
+        figures_ms = [1000 * seconds for costs in columns for seconds in costs[name]]
+        if max(figures_ms) < QUICK_MS:
+            quick.append(f"`{what}`")
+        else:
+            print(f"| `{what}`{comma}{how} | {' | '.join(f'{figure:,.0f}' for figure in figures_ms)} |")
+    print("\n" + textwrap.fill(f"Under {QUICK_MS} ms at both sizes: {', '.join(quick)}.", 120))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m bench.commands", description=__doc__)
     parser.add_argument("program", type=Path)
@@ -242,11 +258,7 @@ def main() -> None:
     for sizes in TIDEWATER, TENFOLD:
         with tempfile.TemporaryDirectory() as scratch:
             columns.append(Tour(Program(options.program.resolve()), Path(scratch), sizes, ports).measure())
-    print("| Milliseconds | Tidewater | of CPU | Tenfold | of CPU |\n|---|--:|--:|--:|--:|")
-    for name in columns[0]:
-        what, comma, how = name.partition(",")
-        figures = " | ".join(f"{1000 * seconds:,.0f}" for costs in columns for seconds in costs[name])
-        print(f"| `{what}`{comma}{how} | {figures} |")
+    print_table(columns)
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@ Plays every center of a running study federation: submits its first snapshot wit
 """
 
 import sys
+from contextlib import ExitStack
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -12,10 +13,7 @@ import pandas as pd
 import tieline
 
 
-def main(federation: Path) -> None:
-    centers = {folder: tieline.Client.from_folder(folder) for folder in sorted(federation.glob("centers/*"))}
-    if not centers:
-        sys.exit(f"{federation} has no centers")
+def publish(centers: dict[Path, tieline.Client]) -> None:
     ours = next(iter(centers.values()))
     status = ours.status()
     snapshot = 1 + max((each["snapshot"] for each in status["recent"] + status["pending"]), default=0)
@@ -35,6 +33,8 @@ def main(federation: Path) -> None:
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 2:
+    folders = sorted(Path(sys.argv[1]).glob("centers/*")) if len(sys.argv) == 2 else []
+    if not folders:
         sys.exit(__doc__)
-    main(Path(sys.argv[1]))
+    with ExitStack() as clients:
+        publish({folder: clients.enter_context(tieline.Client.from_folder(folder)) for folder in folders})

@@ -118,7 +118,10 @@ void add_federate(CLI::App& app) {
   CLI::Option* out =
       command.add_option("--out", options->out, "The file to write. Without it, only the ties are compared");
   CLI::Option* amend =
-      command.add_option("--amend", options->amend, "A running federation's file: write its next revision")->needs(out);
+      command
+          .add_option("--amend", options->amend,
+                      "A running federation's file: write its next revision, with its settings as defaults")
+          ->needs(out);
   command.add_option("--without", options->leaving, "A center that leaves")->allow_extra_args(false)->needs(amend);
   for (CLI::Option* setting : options->settings.declare(command).get_options()) {
     setting->needs(out);

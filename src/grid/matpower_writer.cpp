@@ -32,7 +32,7 @@ class CaseWriter {
     numbers("gen_id", grid_.generators);
     numbers("branch_id", grid_.branches);
     table("bus", "BUS_I BUS_TYPE PD QD GS BS BUS_AREA VM VA BASE_KV ZONE VMAX VMIN", grid_.buses);
-    table("gen", "GEN_BUS PG QG QMAX QMIN VG MBASE GEN_STATUS PMAX PMIN", grid_.generators);
+    table("gen", "GEN_BUS PG QG QMAX QMIN VG MBASE GEN_STATUS PMAX PMIN, and PC1 to APF", grid_.generators);
     table("branch", "F_BUS T_BUS BR_R BR_X BR_B RATE_A RATE_B RATE_C TAP SHIFT BR_STATUS ANGMIN ANGMAX",
           grid_.branches);
     return fmt::to_string(text_);
@@ -56,6 +56,7 @@ class CaseWriter {
   void row(const Generator& unit) {
     cells(number(unit.bus), unit.pg_mw, unit.qg_mvar, unit.qmax_mvar, unit.qmin_mvar, unit.vg_pu, grid_.base_mva,
           unit.in_service, unit.pmax_mw, unit.pmin_mw);
+    cells(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);  // Version 2 has these columns, and MATPOWER's savecase needs them.
   }
 
   void row(const Circuit& circuit) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <span>
 
 #include "grid/islands.hpp"
@@ -50,6 +51,16 @@ Numbers overruled_setpoints(const Grid& grid) {
   return overruled;
 }
 
+Numbers dc_lines(const Grid& grid) {
+  std::set<std::int64_t> lines;
+  for (const DcTerminal& terminal : grid.dc_terminals) {
+    if (terminal.in_service) {
+      lines.insert(terminal.element);
+    }
+  }
+  return {lines.begin(), lines.end()};
+}
+
 template <typename Element>
 Numbers elements_where(const std::vector<Element>& elements, const auto& condition) {
   Numbers found;
@@ -84,6 +95,7 @@ std::vector<std::string> review(const Grid& grid) {
          }));
   remark("Branches with no rating, whose overloads cannot be found", elements_where(grid.branches, unrated));
   remark("Ties with no rating here", elements_where(grid.ties, unrated));
+  remark("DC lines, whose terminals inject fixed MVAr and hold no voltage", dc_lines(grid));
   return remarks;
 }
 

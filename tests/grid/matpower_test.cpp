@@ -185,6 +185,8 @@ TEST(Review, NamesWhatMayNotBeMeant) {
   EXPECT_THAT(review(grid), ElementsAre(EndsWith("de-energised: 30"), EndsWith("their bus: 3"), EndsWith("PMAX: 3")));
   grid.ties.push_back({.element = 9, .bus = 2});
   EXPECT_THAT(review(grid), testing::IsSupersetOf({EndsWith("de-energised: 1, 2, 40"), EndsWith("here: 9")}));
+  grid.dc_terminals = {{.element = 7, .bus = 0}, {.element = 7, .bus = 1}, {.element = 8, .in_service = false}};
+  EXPECT_THAT(review(grid), testing::Contains(EndsWith("hold no voltage: 7")));
 }
 
 }  // namespace

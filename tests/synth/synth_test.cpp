@@ -203,7 +203,7 @@ TEST(Synth, TheSeedAloneDecidesTheFiles) {
            grid::write_snapshot(make_snapshot(study, options, 3), study.grid, grid::Coverage::study);
   };
   // Any machine must give this digest. It changes when the generator or a file's layout is changed on purpose.
-  EXPECT_EQ(Digest::of(files(7)).hex(), "09b0d1bdca5d387e3efcb829c8697840548498edf63301ae9493a4c176b2392d");
+  EXPECT_EQ(Digest::of(files(7)).hex(), "0c77410879f82fb20b0a94b9dc73bf91e64927978ea73bd7865b3ef16a4a3ca6");
   EXPECT_NE(Digest::of(files(8)), Digest::of(files(7)));
 }
 
