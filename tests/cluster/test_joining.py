@@ -1,146 +1,28 @@
-"""Follows docs/joining.md with real processes. Only cards and charters pass between the centers' folders."""
+"""Follows docs/joining.md with real processes."""
 
 from __future__ import annotations
 
 import re
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from control_room import ControlRoom, free_addresses
-from steps import check
-from tiny import Bus, Line, Network, Unit
+from control_room import ControlRoom
+from interconnection import Interconnection, LoadedInterconnection, ring
 
-from harness.case import PV, REFERENCE
-from harness.checker import Assessment
-from harness.federation import Program, now
+from harness.federation import now
 from harness.replica import Refused, at_once, wait_until
-
-
-def ring(areas: Sequence[int], doubled_ties: int = 0) -> Network:
-    """Each area has a unit, a load and a line between them. Ties lead from each load to the next area's unit."""
-    network = Network([], [], [])
-    for place, area in enumerate(areas):
-        network.buses += [Bus(area, PV if place else REFERENCE), Bus(area, pd=40 * area, qd=5)]
-        network.units.append(Unit(2 * place + 1, 100))
-        network.lines += [Line(2 * place + 1, 2 * place + 2), Line(2 * place + 2, 2 * ((place + 1) % len(areas)) + 1)]
-    network.lines += [Line(2, 3, x=0.2)] * doubled_ties
-    network.outages = [f"branch-{row + 1}" for row in range(len(network.lines))]
-    return network
-
-
-class Interconnection:
-    """The real network, which no center knows, and all that has been published about it."""
-
-    def __init__(self, program: Program, folder: Path, cleanup: ExitStack) -> None:
-        self.program, self.folder, self.cleanup = program, folder, cleanup
-        self.rooms: dict[int, ControlRoom] = {}
-        self.addresses = free_addresses()
-        self.published: dict[int, dict[int, object]] = {}
-        self.snapshot = self.revision = self.layouts = 0
-
-    def rebuild(self, network: Network) -> None:
-        """Hands each center its own part. The study stays here, to check the answers against."""
-        self.layouts += 1
-        self.study = network.write(self.folder / f"study-{self.layouts}")
-        self.program.succeed("split", self.study, self.study / "parts")
-        for number in sorted({bus.area for bus in network.buses}):
-            if number in self.rooms:
-                self.rooms[number].declare(self.files(number))
-            else:
-                room = self.rooms[number] = ControlRoom(self.program, self.folder / str(number), number, self.addresses)
-                room.init(self.files(number))
-                self.cleanup.callback(self.program.run, "down", room.folder)
-
-    def files(self, number: int) -> Path:
-        return self.study / f"parts/centers/area-{number}"
-
-    def cards(self) -> list[Path]:
-        return [room.card for room in self.rooms.values()]
-
-    def found(self) -> None:
-        self.program.succeed("federate", *self.cards(), "--out", self.folder / "founding.toml")
-        for room in self.rooms.values():
-            shutil.copy(self.folder / "founding.toml", room.charter)
-        self.start_and_load()
-
-    def start_and_load(self) -> None:
-        at_once(list(self.rooms.values()), ControlRoom.start)
-        at_once(list(self.rooms.values()), ControlRoom.load)
-
-    def draft(self, *options: object) -> Path:
-        self.revision += 1
-        amendment = self.folder / f"revision-{self.revision}.toml"
-        self.program.succeed("federate", *self.cards(), "--amend", self.rooms[1].charter, "--out", amendment, *options)
-        return amendment
-
-    def adopt(self, amendment: Path, approvers: Sequence[int]) -> None:
-        self.approve(amendment, approvers)
-        self.follow(amendment)
-
-    def approve(self, amendment: Path, approvers: Sequence[int]) -> None:
-        for place, number in enumerate(approvers, 1):
-            awaited = ", ".join(f"area-{other}" for other in approvers[place:])
-            verdict = f"awaits {awaited}" if awaited else "is adopted"
-            assert f"Revision {self.revision} {verdict}." in self.rooms[number].approve(amendment)
-
-    def follow(self, amendment: Path) -> None:
-        for room in self.rooms.values():
-            room.await_charter(amendment)
-        self.start_and_load()
-        replicas = [replica for room in self.rooms.values() for replica in room.replicas]
-        wait_until(lambda: all(map(self.is_at_revision, replicas)), "every replica serves under the new charter")
-
-    def is_at_revision(self, replica) -> bool:
-        with suppress(OSError):
-            status = replica.call("GET", "/v1/status").json()
-            return status["healthy"] and status["revision"] == self.revision
-        return False
-
-    def submit(self, numbers: Sequence[int], measured_at: str) -> None:
-        for number in numbers:
-            room, readings = self.rooms[number], self.files(number) / "snapshots/1.csv"
-            options = ("--measured-at", measured_at, "--model-version", room.model_version)
-            self.program.succeed("submit", room.center, self.snapshot, readings, *options)
-
-    def publish(self) -> None:
-        self.snapshot += 1
-        self.submit(list(self.rooms), now())
-        self.audit()
-
-    def audit(self) -> None:
-        """The newest solution is right, and every replica still tells each earlier one as its center first did."""
-        newest = [room.replicas[-1] for room in self.rooms.values()]
-        assert [replica.outcome(self.snapshot)["state"] for replica in newest] == ["published"] * len(newest)
-        assessment = Assessment(newest, self.snapshot)
-        check(assessment, self.study, 1, sample=3)
-        self.published[self.snapshot] = {}
-        for snapshot, first_told in self.published.items():
-            for number, room in self.rooms.items():
-                for replica in room.replicas:
-                    if snapshot == self.snapshot or number in first_told:
-                        story = tell(replica, snapshot)
-                        assert story == first_told.setdefault(number, story), (replica.url, snapshot)
-                    else:
-                        assert replica.call("GET", f"/v1/solutions/{snapshot}").status == 410
-
-
-def tell(replica, snapshot: int) -> object:
-    answers = [replica.get(f"/v1/solutions/{snapshot}{tail}") for tail in ("", "/contingencies", "/area")]
-    key = answers[1]["contingencies"][0]["key"]
-    answers.append(replica.get(f"/v1/solutions/{snapshot}/area?contingency={key}"))
-    return [{name: part for name, part in answer.items() if name != "age_s"} for answer in answers]
+from history.check import report
+from history.record import Record
 
 
 @pytest.fixture
 def grid(program, tmp_path) -> Iterator[Interconnection]:
     with ExitStack() as cleanup:
-        interconnection = Interconnection(program, tmp_path, cleanup)
-        interconnection.rebuild(ring([1, 2, 3]))
-        yield interconnection
+        yield Interconnection(program, tmp_path, cleanup)
 
 
 def add_a_tie(grid):
@@ -166,6 +48,7 @@ def admit_a_fourth(grid):
 def replace_a_machine(grid):
     room = grid.rooms[2]
     dead = room.replicas[0]
+    grid.disturb("dead machine", ["area-2/0"])
     room.kill(dead)
     shutil.rmtree(dead.data_dir)
     old_settings = Path(shutil.copy(dead.command[-1], room.center / "old-machine.toml"))
@@ -185,6 +68,7 @@ def grow_to_five(grid):
 
 def lose_two_of_the_first_three_disks(grid):
     room = grid.rooms[1]
+    grid.disturb("lost disks", ["area-1/0", "area-1/1"])
     for replica in [replica for replica in room.replicas if replica.replica < 2]:
         room.kill(replica)
         shutil.rmtree(replica.data_dir)
@@ -194,6 +78,8 @@ def lose_two_of_the_first_three_disks(grid):
 def renew_certificates_and_tokens(grid):
     room = grid.rooms[3]
     certificate, old_token = (room.center / "keys/replica-1.pem").read_text(), room.replicas[0].token
+    replicas = [f"{room.name}/{replica.replica}" for replica in room.replicas]
+    grid.disturb("renewal", replicas, new_tokens=replicas)
     grid.program.succeed("renew", room.center)
     grid.program.succeed("renew", room.center, "--tokens")
     room.restart_in_turn()
@@ -210,8 +96,11 @@ def let_one_leave(grid):
     assert grid.rooms[1].replicas[0].get("/v1/solutions/1/contingencies?center=area-2")["contingencies"]
 
 
-def test_a_federation_is_founded_and_changed_without_losing_a_solution(grid):
-    grid.found()
+def change_a_setting(grid):
+    grid.adopt(grid.draft("--cycle", 45), [1, 3, 4])
+
+
+def go_through_the_guide(grid):
     grid.publish()
     for step in (
         add_a_tie,
@@ -221,9 +110,26 @@ def test_a_federation_is_founded_and_changed_without_losing_a_solution(grid):
         lose_two_of_the_first_three_disks,
         renew_certificates_and_tokens,
         let_one_leave,
+        change_a_setting,
     ):
         step(grid)
         grid.publish()
+
+
+def test_a_federation_is_founded_and_changed_without_losing_a_solution(grid):
+    grid.found()
+    go_through_the_guide(grid)
+
+
+def test_the_history_checker_passes_through_every_change(program, tmp_path):
+    with ExitStack() as cleanup:
+        grid = LoadedInterconnection(program, tmp_path, cleanup)
+        grid.found()
+        with grid.recording(tmp_path / "record"):
+            go_through_the_guide(grid)
+    record = Record(tmp_path / "record")
+    assert [len(layout.centers) for layout in record.layouts] == [3, 3, 4, 3]
+    assert report(record, grid.networks)
 
 
 def test_a_snapshot_under_way_outlives_an_amendment_and_a_stale_file_does_no_harm(grid):
