@@ -53,12 +53,18 @@ class Episode:
 
     def _await_health(self, machines: Sequence[Machine]) -> None:
         give_up_s = now_s() + RECOVERY_S
-        while (machines := [each for each in machines if not each.node.is_healthy()]) and now_s() < give_up_s:
+        while (machines := [each for each in machines if not self._is_back(each)]) and now_s() < give_up_s:
             time.sleep(0.1)
             for machine in machines:
                 machine.start()
         self._fault.complaints += [f"{machine.node.name} is not healthy after {RECOVERY_S} s" for machine in machines]
         self._fault.complaints += [complaint for machine in self._all for complaint in machine.take_complaints()[:3]]
+
+    def _is_back(self, machine: Machine) -> bool:
+        if (is_healthy := machine.node.is_healthy()) and machine.has_restarted:
+            self._fault.restarts.append((machine.node.name, now_s()))
+            machine.has_restarted = False
+        return is_healthy
 
     def _strike(self, machines: Iterable[Machine], *actions: Callable[[Machine], object]) -> list[Machine]:
         machines = list(machines)

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
+from statistics import median_high
 
 from history.evidence import grouped, shows_published
 from history.faults import DECISION_S
@@ -85,6 +87,19 @@ def _check_refusal(record: Record, life: Life, outcome: Call, overtaken: bool) -
         yield Violation("names the absent", outcome.end_s, f"{outcome} may name only {sorted(may_miss)}")
 
 
+def _known_to_a_quorum_s(record: Record, life: Life) -> float:
+    """A restart begins a replica's deadline anew. That may delay a refusal only if no quorum is left without one."""
+    known_s = dict.fromkeys(record.ending.nodes, life.start_s)
+    decided_s = life.outcome.end_s if life.outcome else life.start_s
+    for node, healthy_s in (restart for fault in record.faults for restart in fault.restarts):
+        if healthy_s < decided_s:
+            known_s[node] = max(known_s[node], healthy_s)
+    by_center = defaultdict(list)
+    for node, since_s in known_s.items():
+        by_center[node.split("/")[0]].append(since_s)
+    return median_high(map(median_high, by_center.values()))
+
+
 def _check_absence(record: Record, snapshot: int, life: Life) -> Iterator[Violation]:
     """A center that was away for a snapshot's whole life is named, and in time."""
     due_s = life.start_s + record.run.deadline_s + DECISION_S
@@ -96,6 +111,7 @@ def _check_absence(record: Record, snapshot: int, life: Life) -> Iterator[Violat
         elif fault.may_miss:
             return
     outcome = life.outcome
+    due_s += _known_to_a_quorum_s(record, life) - life.start_s if absent else 0
     if absent and not (outcome and outcome.end_s < due_s and absent <= set(outcome.answer["missing_areas"])):
         yield Violation("names the absent", due_s, f"snapshot {snapshot} lacked {sorted(absent)}, but got {outcome}")
 

@@ -93,6 +93,7 @@ class Machine:
         self._log = folder / f"replica-{node.replica}.log"
         self._process: subprocess.Popen[bytes] | None = None
         self._complaints: list[str] = []
+        self.has_restarted = False
 
     def command(self, settings: Path) -> list[str]:
         """Runs a replica on this machine."""
@@ -103,6 +104,7 @@ class Machine:
         self._notice_exit()
         if self._process:
             return
+        self.has_restarted = self._log.exists()
         environment = dict(os.environ)
         if clock_offset_s:
             environment |= {"LD_PRELOAD": _clock_libraries(), "FAKETIME": f"{clock_offset_s:+}"}

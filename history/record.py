@@ -99,6 +99,8 @@ class Fault:
     new_tokens: list[str] = field(default_factory=list)
     orphans_ties: bool = False
     """A center leaves, and for a while the clients still name models with ties to it."""
+    restarts: list[tuple[str, float]] = field(default_factory=list)
+    """Replicas, with when they were healthy again. Their deadlines begin anew."""
     aimed_s: list[float] = field(default_factory=list)
     """When it struck, if it aimed at a snapshot under way."""
     intrusions: list[str] = field(default_factory=list)

@@ -175,6 +175,12 @@ def refuses_long_after_the_deadline(record):
         event.end_s += record.run.deadline_s
 
 
+def refuses_late_after_a_minority_restarted(record):
+    restarted_s = min(event.end_s for event in record.refusals_during_the_absence())
+    refuses_long_after_the_deadline(record)
+    record.faults[0].restarts += [(node, restarted_s) for node in record.ending.nodes if node.endswith("/0")]
+
+
 def names_nobody(record):
     for event in record.refusals_during_the_absence():
         event.answer |= {"reason": "late", "missing_areas": []}
@@ -407,7 +413,12 @@ FORGERIES = {
     "events": [skips_an_event, publishes_out_of_order],
     "age": [gives_no_age, gives_a_young_age, counts_the_age_from_a_later_center],
     "one outcome": [publishes_what_was_refused],
-    "names the absent": [blames_a_healthy_center, refuses_long_after_the_deadline, names_nobody],
+    "names the absent": [
+        blames_a_healthy_center,
+        refuses_long_after_the_deadline,
+        refuses_late_after_a_minority_restarted,
+        names_nobody,
+    ],
     "publishes": [refuses_under_a_minority_fault, disputes_a_sound_tie, is_overtaken_by_a_mistyped_id],
     "decided": [never_decides],
     "stays readable": [
