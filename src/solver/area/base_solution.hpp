@@ -6,6 +6,7 @@
 
 #include "solver/algebra/bordered_lu.hpp"
 #include "solver/algebra/boundary_system.hpp"
+#include "solver/area/kink.hpp"
 #include "solver/area/network.hpp"
 #include "solver/solver.hpp"
 
@@ -36,6 +37,7 @@ struct BaseSolution {
   std::vector<int> x_node_of_tie;  ///< Its number in the interconnection, or -1 for a half that is not live.
   /// This area's J, over its live halves in their order, rounded exactly as in its peer::Equivalent.
   BoundaryPart part;
+  Kink kink;
 };
 
 /// What an owner knows of the whole interconnection at the base solution.
@@ -49,6 +51,7 @@ struct Interconnection {
 
   std::vector<XNode> x_nodes;     ///< The live ones, in order of ID.
   PerCenter<BoundaryPart> parts;  ///< Of every area, the owner's too. An area with no live half has an empty one.
+  PerCenter<std::vector<float>> kinks;  ///< Each area's Kink::flows.
   double base_mismatch_pu = 0;
 };
 

@@ -164,6 +164,8 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
   jacobian_ = std::make_shared<const peer::Jacobian>(pack(boundary_jacobian(base->factors, ties, base->p_by_slack)));
   *equivalent_.mutable_jacobian() = rounded(*jacobian_, static_cast<int>(ties.size()));
   base->part.jacobian = unpack(equivalent_.jacobian(), static_cast<int>(ties.size()));
+  base->kink = find_kink(base->network, base->state.slack, base->factors);
+  equivalent_.mutable_kink()->Assign(base->kink.flows.begin(), base->kink.flows.end());
   base_ = std::move(base);
 
   *equivalent_.mutable_scope() = scope;

@@ -42,7 +42,7 @@ Matrix predictions_for(const LaneArea& area, std::span<const LaneCase> cases) {
   const Matrix boundaries = from_columns(jacobian.columns(), static_cast<int>(cases.size()),
                                          [&](int index) { return std::span(cases[index].boundary); });
   Matrix flows(jacobian.rows(), boundaries.columns());
-  multiply_add(flows.view(), 1, jacobian.view(), boundaries.view());
+  area.prediction.add_to(flows, boundaries);
   return flows;
 }
 
@@ -74,7 +74,7 @@ Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, An
   Reply reply{{}, center::Detail{}};
   reply.answer.set_id(raw(id));
   peer::BatchAnswer& answer = *reply.answer.mutable_batch();
-  answer.set_without_prediction(question.equivalent() != area.fingerprint);
+  answer.set_without_prediction(question.equivalent() != area.prediction.fingerprint());
   if (!answer.without_prediction()) {
     zip_columns(
         predictions.view(), [&](int index) { return std::span(cases[index].flow_changes_pu); },

@@ -126,7 +126,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
 
   /// Finds each attempt's boundary, and hands on the outages that the owner could not solve.
   void solve_own_area(Step& step) {
-    const std::vector<int>& own_rows = owner_->self.rows;
+    const std::vector<int>& own_rows = owner_->own_rows;
     Matrix whole(rows_ + 1, count());
     bool any = false;
     zip_columns(
@@ -148,10 +148,11 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     zip_columns(
         gather(whole, own_rows).view(), [&](int index) { return std::span(cases[index]->surroundings_side); },
         copy_out);
-    solve_in_lanes(area_, *model_, owner_->self.grid, cases);
-    scatter(from_columns(static_cast<int>(own_rows.size()), count(),
-                         [&](int index) { return std::span(cases[index]->boundary); }),
-            own_rows, whole);
+    solve_in_lanes(area_, *model_, owner_->own_grid, cases);
+    const Matrix own = from_columns(static_cast<int>(own_rows.size()), count(),
+                                    [&](int index) { return std::span(cases[index]->boundary); });
+    add_kink(whole, owner_->reduced_kink, area_.base->state.slack, own[own.rows() - 1]);
+    scatter(own, own_rows, whole);
     owner_->reduction->expand(whole);
     zip_columns(whole.view(), [&](int index) { return std::span(attempts_[index]->boundary); }, copy_out);
 
@@ -182,7 +183,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
         peer::BatchQuestion& question = *step.questions[party.center].mutable_batch();
         if (index == 0) {
           question.set_exponents(party.grid.exponents());
-          question.set_equivalent(party.fingerprint);
+          question.set_equivalent(party.prediction.fingerprint());
         }
         boundary.resize(party.rows.size());
         std::ranges::transform(party.rows, boundary.begin(), [&](int row) { return attempt.boundary[row]; });
@@ -212,9 +213,9 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
 
   /// Adds J_a z to the party's rows of `flows`.
   static void add_prediction(const Owner::Party& party, const Matrix& boundaries, Matrix& flows) {
-    const auto rows = std::span(party.rows).first(party.rows.size() - 1);
+    const auto rows = flow_rows(party.rows);
     Matrix own = gather(flows, rows);
-    multiply_add(own.view(), 1, party.part->jacobian.view(), gather(boundaries, party.rows).view());
+    party.prediction.add_to(own, gather(boundaries, party.rows));
     scatter(own, rows, flows);
   }
 
@@ -248,7 +249,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
 
   /// The flows that fail to cancel at each X-node, a column for each attempt, and a row for the slack.
   [[nodiscard]] Matrix mismatches_of(std::span<Attempt* const> attempts, const Matrix& boundaries) const {
-    const auto own_rows = std::span(owner_->self.rows).first(owner_->self.rows.size() - 1);
+    const auto own_rows = flow_rows(owner_->own_rows);
     Matrix mismatches(rows_ + 1, boundaries.columns());
     scatter(from_columns(static_cast<int>(own_rows.size()), boundaries.columns(),
                          [&](int index) { return std::span(attempts[index]->own.flow_changes_pu); }),
@@ -346,7 +347,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
       used.mutable_outages()->Assign(finished.begin(), finished.end());
     };
     if (!finished.empty()) {
-      name(owner_->self.center, raw(own_id));
+      name(area_.base->solver->center(), raw(own_id));
       for (const auto& [center, answer] : answers) {
         name(center, answer.id());
       }
@@ -356,7 +357,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
   void finish(Attempt& attempt, Step& step) const {
     peer::OutageResult& result = *step.finished.add_outages() = std::move(attempt.result);
     result.set_key(raw(attempt.own.key));
-    result.set_center(raw(owner_->self.center));
+    result.set_center(raw(area_.base->solver->center()));
     result.set_islanding(!attempt.own.change.dark.empty());
     result.set_max_tie_mismatch_pu(static_cast<float>(attempt.closed_within_pu.value()));
     result.set_rotation_rad(area_.base->rotation_rad - attempt.own.reference_turn_rad);
@@ -368,7 +369,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     if (!step.detail) {
       step.detail.emplace();
     }
-    attempt.own.record(area_, owner_->self.grid, owner_->self.grid.pack(attempt.own.boundary), *step.detail);
+    attempt.own.record(area_, owner_->own_grid, owner_->own_grid.pack(attempt.own.boundary), *step.detail);
   }
 
   std::shared_ptr<const Owner> owner_;

@@ -39,6 +39,9 @@ Border::Border(const LaneArea& area, const Surroundings* surroundings, std::span
     for (int row = 0; row <= rows_; ++row) {
       std::copy_n(boundary_[row], linear.width, &linear.steps(position_of(row), row % 2, 0));
     }
+    for (int lane = 0; lane < count(); ++lane) {
+      linear.steps(tables.node_count, 1, lane) = static_cast<float>(past_zero_of(equations.slacks[lane]));
+    }
     return;
   }
   wanted_ = Matrix(rows_, linear.width);
@@ -80,6 +83,7 @@ Matrix Border::flow_changes() const {
 void Border::add_sides(const Matrix& flows, PerLane<double>& worst) {
   Matrix sides = wanted_;
   multiply_add(sides.view(), -1, surroundings_->jacobian.view(), boundary_.view());
+  add_kink(sides, surroundings_->kink_sides, area_.base->state.slack, boundary_[rows_]);
   for (const auto& [row, lane] : dead_) {
     sides[row][lane] = flows[row][lane];
   }
@@ -107,6 +111,22 @@ PerLane<double> Border::balance() {
   }
   linear_.steps.clear_from(area_.tables.bus_count);
   return worst;
+}
+
+void Border::follow_kink() {
+  const Matrix& steps = surroundings_->kink_steps;
+  const double feedback = steps[rows_][0];
+  constexpr double most_feedback = 0.99;  // At 1, no unit has headroom past zero.
+  for (int lane = 0; lane < count() && feedback < most_feedback; ++lane) {
+    // The new slack is `straight` plus `feedback` times its own part past zero.
+    const double before = past_zero_of(equations_.slacks[lane]);
+    const double straight = equations_.slacks[lane] + linear_.steps(position_of(rows_), 0, lane) - feedback * before;
+    const double change = past_zero_of(straight) / (1 - feedback) - before;
+    linear_.steps(position_of(rows_), 1, lane) = static_cast<float>(change);
+    for (int row = 0; change != 0 && row <= rows_; ++row) {
+      linear_.steps(position_of(row), row % 2, lane) += static_cast<float>(change * steps[row][0]);
+    }
+  }
 }
 
 void Border::move(const VoltageGrid& grid, PerLane<float>& moving) {

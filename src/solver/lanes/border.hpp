@@ -17,6 +17,8 @@ class Border {
   /// After an evaluation and the forward solve. Starts the next step, and gives each lane's worst residual at the
   /// X-nodes, on the scale of the interior's tolerance.
   PerLane<double> balance();
+  /// Bends an owner's step where it takes the slack across zero.
+  void follow_kink();
   /// Takes an owner's step, to the nearest point of `grid`. Stops the lanes that it throws too far.
   void move(const VoltageGrid& grid, PerLane<float>& moving);
   /// Gives the cases their tie flows.
@@ -29,6 +31,7 @@ class Border {
   [[nodiscard]] int count() const { return static_cast<int>(cases_.size()); }
   [[nodiscard]] int position_of(int row) const;
   [[nodiscard]] Matrix flow_changes() const;
+  [[nodiscard]] double past_zero_of(double slack) const { return past_zero(slack, area_.base->state.slack); }
   void place();
   void add_sides(const Matrix& flows, PerLane<double>& worst);
 

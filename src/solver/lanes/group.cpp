@@ -100,6 +100,9 @@ class Group {
 
   void choose_step(std::span<const Side> sides) {
     model_.add_step(sides, linear_);
+    if (is_owner()) {
+      border_.follow_kink();
+    }
     model_.probe(voltages_.get(), linear_);
     const bool corrected = correct_step(model_, cases_, moving_, *voltages_, equations_, linear_);
     kernels_.backward(tables_, 0, corrected ? tables_.bus_count : tables_.solves.trunk_start, linear_);

@@ -72,7 +72,8 @@ struct LinearLanes {
   int width;
   /// By position: the forward solve's result, and at an X-node the side that it leaves there.
   LaneArray<float, 2> halfway;
-  /// By position, and then the slack's. The caller sets that and the X-nodes', and the backward solve finds the rest.
+  /// By position, and then of the slack and of its part past zero. The caller sets those and the X-nodes', and the
+  /// backward solve finds the rest.
   LaneArray<float, 2> steps;
   LaneArray<float, 2> scratch;
   LaneArray<float, 1> outputs;  ///< By regulator: its output after the step.

@@ -1,8 +1,5 @@
 #include "solver/lanes/lane_area.hpp"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <numeric>
 
 #include "solver/lanes/batches.hpp"
@@ -22,7 +19,7 @@ LaneArea::LaneArea(const Schedule& schedule, std::shared_ptr<const BaseSolution>
     : base(std::move(solution)),
       tables(schedule, *base),
       live_ties(solver::live_ties(base->network)),
-      fingerprint(fingerprint_of(base->part)),
+      prediction(base->part, base->kink.flows, base->state.slack),
       held(tables, live_ties, nullptr, ends_of(half_ties_of(base->network))) {
   for (const int tie : live_ties) {
     const Line& line = base->network.lines[base->network.branch_count + tie];
@@ -40,11 +37,6 @@ std::vector<int> LaneArea::ends_of(std::span<const int> lines) const {
     positions.insert(positions.end(), {position_of(line.from), position_of(line.to)});
   }
   return positions;
-}
-
-std::uint64_t fingerprint_of(const BoundaryPart& part) {
-  const auto size = sizeof(double) * part.jacobian.rows() * part.jacobian.columns();
-  return XXH3_64bits(part.jacobian.view().data, size);
 }
 
 std::shared_ptr<const LaneArea> prepare_lanes(const Schedule& schedule, std::shared_ptr<const BaseSolution> base) {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <cstdint>
 #include <memory>
 #include <vector>
 
 #include "solver/lanes/linear_model.hpp"
+#include "solver/lanes/prediction.hpp"
 #include "solver/lanes/tables.hpp"
 
 namespace tieline::solver {
@@ -22,11 +22,8 @@ class LaneArea {
   const Tables tables;
   const std::vector<int> live_ties;   ///< A boundary has these half ties' X-nodes, in this order.
   std::vector<double> base_flows_pu;  ///< P and Q into each, at its X-node.
-  const std::uint64_t fingerprint;    ///< Of `base->part`.
-  const LinearModel held;             ///< For other centers' outages.
+  const Prediction prediction;
+  const LinearModel held;  ///< For other centers' outages.
 };
-
-/// Tells apart two copies of an equivalent that differ in any bit.
-std::uint64_t fingerprint_of(const BoundaryPart& part);
 
 }  // namespace tieline::solver

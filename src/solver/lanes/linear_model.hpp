@@ -21,7 +21,9 @@ inline Row row_at(int position, int part) {
 /// The rest of the interconnection as an owner sees it, over the owner's live halves in their order.
 struct Surroundings {
   Matrix jacobian;
-  Matrix closed;  ///< From sides to steps, for that and the owner's own J together.
+  Matrix closed;      ///< From sides to steps, for that and the owner's own J together.
+  Matrix kink_sides;  ///< What its kink adds to its sides, for each unit of slack past zero.
+  Matrix kink_steps;  ///< The steps that answer that and the owner's own kink.
 };
 
 /// An area linearised at the base solution: held at its X-nodes, or joined to its surroundings if it has any.

@@ -19,19 +19,26 @@ VoltageGrid grid_of(const Interconnection& whole, const BoundaryPart& own) {
   return VoltageGrid(std::move(exponents));
 }
 
-Owner::Party party_of(CenterId center, const Interconnection& whole, const VoltageGrid& grid) {
-  const BoundaryPart& part = whole.parts.at(center);
+/// Where a part's boundary stands among the interconnection's rows.
+std::vector<int> rows_of(const BoundaryPart& part, int x_count) {
   std::vector<int> rows;
-  std::string exponents;
   for (const int x_node : part.x_nodes) {
     rows.insert(rows.end(), {2 * x_node, 2 * x_node + 1});
-    exponents += grid.exponents()[x_node];
   }
-  rows.push_back(2 * static_cast<int>(whole.x_nodes.size()));
-  return {center, &part, std::move(rows), VoltageGrid(exponents), fingerprint_of(part)};
+  rows.push_back(2 * x_count);
+  return rows;
 }
 
-Surroundings surroundings_of(const BoundaryPart& own, const BoundaryPart& outside) {
+VoltageGrid grid_of(const BoundaryPart& part, const VoltageGrid& whole) {
+  std::string exponents;
+  for (const int x_node : part.x_nodes) {
+    exponents += whole.exponents()[x_node];
+  }
+  return VoltageGrid(std::move(exponents));
+}
+
+/// From sides to steps.
+Matrix closed_inverse(const BoundaryPart& own, const BoundaryPart& outside) {
   BoundaryPart closed{std::vector<int>(own.x_nodes.size()), own.jacobian};
   std::iota(closed.x_nodes.begin(), closed.x_nodes.end(), 0);
   const int size = own.jacobian.rows() * own.jacobian.columns();
@@ -41,7 +48,17 @@ Surroundings surroundings_of(const BoundaryPart& own, const BoundaryPart& outsid
     inverse[row][row] = 1;
   }
   GaugedLu(closed).solve(inverse);
-  return {outside.jacobian, std::move(inverse)};
+  return inverse;
+}
+
+Surroundings surroundings_of(const BaseSolution& own, const BoundaryPart& outside, Matrix kink_sides) {
+  Surroundings surroundings{outside.jacobian, closed_inverse(own.part, outside), kink_sides,
+                            Matrix(kink_sides.rows() + 1, 1)};
+  for (int row = 0; row < std::ssize(own.kink.flows); ++row) {
+    kink_sides[row][0] -= own.kink.flows[row];
+  }
+  multiply_add(surroundings.kink_steps.view(), 1, surroundings.closed.view(), kink_sides.view());
+  return surroundings;
 }
 
 }  // namespace
@@ -63,27 +80,35 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
   std::vector<TieId> ids(halves.size());
   std::ranges::transform(interconnection->x_nodes, ids.begin(), &Interconnection::XNode::id);
   ties = std::make_shared<const std::vector<TieId>>(std::move(ids));
-  self = party_of(center, *interconnection, grid);
+  const int x_count = static_cast<int>(halves.size());
+  own_rows = rows_of(own, x_count);
+  own_grid = grid_of(own, grid);
+  reduced_kink = Matrix(2 * x_count + 1, 1);
   std::vector<const BoundaryPart*> parts;
   for (const auto& [other, part] : interconnection->parts) {
     for (const int x_node : part.x_nodes) {
       ++halves[x_node];
     }
     if (other != center) {
-      others.push_back(party_of(other, *interconnection, grid));
+      const std::vector<float>& kink = interconnection->kinks.at(other);
+      others.push_back({other, rows_of(part, x_count), grid_of(part, grid), {part, kink, area->base->state.slack}});
       parts.push_back(&part);
+      for (std::size_t row = 0; row < kink.size(); ++row) {
+        reduced_kink[others.back().rows[row]][0] -= kink[row];
+      }
     }
   }
-  reduction.emplace(parts, static_cast<int>(halves.size()), own.x_nodes);
-  surroundings = surroundings_of(own, reduction->equivalent());
+  reduction.emplace(parts, x_count, own.x_nodes);
+  reduction->reduce(reduced_kink);
+  surroundings = surroundings_of(*area->base, reduction->equivalent(), gather(reduced_kink, flow_rows(own_rows)));
 }
 
 void Owner::solve_boundary(Matrix& sides) const {
   reduction->reduce(sides);
-  const Matrix own = gather(sides, std::span(self.rows).first(self.rows.size() - 1));
+  const Matrix own = gather(sides, flow_rows(own_rows));
   Matrix steps(surroundings->closed.rows(), sides.columns());
   multiply_add(steps.view(), 1, surroundings->closed.view(), own.view());
-  scatter(steps, self.rows, sides);
+  scatter(steps, own_rows, sides);
   reduction->expand(sides);
 }
 

@@ -11,16 +11,20 @@
 
 namespace tieline::solver {
 
+/// The rows of a boundary without the slack's.
+inline std::span<const int> flow_rows(std::span<const int> rows) {
+  return rows.first(rows.size() - 1);
+}
+
 /// What all of an owner's batches share: the rest of the interconnection, reduced to the owner's X-nodes.
 class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
  public:
   /// An area with a live tie, as the owner addresses it.
   struct Party {
     CenterId center{};
-    const BoundaryPart* part = nullptr;
     std::vector<int> rows;  ///< Where its boundary stands among the interconnection's rows.
     VoltageGrid grid;
-    std::uint64_t fingerprint = 0;
+    Prediction prediction;
   };
 
   Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Interconnection> whole,
@@ -36,12 +40,14 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
   OutageMemory& memory;
   OutageMemory::Ties ties;  ///< By X-node.
   VoltageGrid grid;         ///< Of every X-node.
-  Party self;
+  std::vector<int> own_rows;
+  VoltageGrid own_grid;
   std::vector<Party> others;
   std::vector<int> halves;  ///< By X-node: how many live halves it has.
   /// Both are absent for an owner with no live tie, whose outages all take the general path.
   std::optional<Reduction> reduction;
   std::optional<Surroundings> surroundings;
+  Matrix reduced_kink;  ///< The sides that the other areas' kinks make, after the reduction.
 
  private:
   std::vector<std::vector<int>> batches_;

@@ -64,7 +64,7 @@ class Solves {
     const Solves solves(tables);
     const float* halfway = linear.halfway.data();
     float* steps = linear.steps.data();
-    const Single slack = Step::load(steps, tables.node_count).x;
+    const Step slack = Step::load(steps, tables.node_count);
     for (int bus = end - 1; bus >= first; --bus) {
       solves.substitute(bus, Step::load(halfway, bus), slack, steps).store(steps, bus);
     }
@@ -73,19 +73,22 @@ class Solves {
  private:
   // A vector store may alias anything, so pointers that stayed in the tables would be loaded again after each.
   explicit Solves(const Tables& tables)
-      : starts_(tables.solves.above.starts.data()),
+      : trunk_start_(tables.solves.trunk_start),
+        starts_(tables.solves.above.starts.data()),
         above_(tables.solves.above.entries.data()),
         inverse_pivots_(tables.inverse_pivots.data()),
         by_slack_(tables.by_slack.data()),
         uppers_(tables.uppers.data()),
         lowers_(tables.lowers.data()) {}
 
+  HWY_INLINE static Step times(const Tables::SingleBlock& block, const Step& step) {
+    return {step.x * block.p_by_angle + step.y * block.p_by_magnitude,
+            step.x * block.q_by_angle + step.y * block.q_by_magnitude};
+  }
+
   /// Takes a bus out of the sides above it, and gives its own result.
   HWY_INLINE Step eliminate(int bus, float* sides) const {
-    const Tables::SingleBlock& inverse = inverse_pivots_[bus];
-    const Step side = Step::load(sides, bus);
-    const Step solved{side.x * inverse.p_by_angle + side.y * inverse.p_by_magnitude,
-                      side.x * inverse.q_by_angle + side.y * inverse.q_by_magnitude};
+    const Step solved = times(inverse_pivots_[bus], Step::load(sides, bus));
     for (std::ptrdiff_t index = starts_[bus], end = starts_[bus + 1]; index < end; ++index) {
       const Tables::SingleBlock& block = lowers_[index];
       const int node = above_[index];
@@ -98,8 +101,11 @@ class Solves {
   }
 
   /// The nearest ancestor was stored last, so it is read last. Two sums halve the wait for each term.
-  HWY_INLINE Step substitute(int bus, Step by_angles, const Single& slack, const float* steps) const {
-    Step by_magnitudes{slack * by_slack_[bus].angle, slack * by_slack_[bus].magnitude};
+  HWY_INLINE Step substitute(int bus, Step by_angles, const Step& slack, const float* steps) const {
+    Step by_magnitudes{Single::all(0), Single::all(0)};
+    if (bus >= trunk_start_) {
+      by_magnitudes = times(by_slack_[bus], slack);
+    }
     for (std::ptrdiff_t index = starts_[bus + 1] - 1, first = starts_[bus]; index >= first; --index) {
       const Tables::SingleBlock& block = uppers_[index];
       const Step known = Step::load(steps, above_[index]);
@@ -110,10 +116,11 @@ class Solves {
     return by_angles - by_magnitudes;
   }
 
+  int trunk_start_;
   const int* starts_;
   const int* above_;
   const Tables::SingleBlock* inverse_pivots_;
-  const Tables::BySlack* by_slack_;
+  const Tables::SingleBlock* by_slack_;
   const Tables::SingleBlock* uppers_;
   const Tables::SingleBlock* lowers_;
 };

@@ -82,7 +82,7 @@ void Tables::add_factors() {
   by_slack.reserve(bus_count);
   for (const Node bus : std::span(solves.node_at).first(bus_count)) {
     inverse_pivots.push_back(single(blocks[base.factors.pattern().diagonal_slot(bus)]));
-    by_slack.push_back({static_cast<float>(column[bus].p), static_cast<float>(column[bus].q)});
+    by_slack.push_back(single({column[bus].p, base.kink.halfway[bus].p, column[bus].q, base.kink.halfway[bus].q}));
   }
   uppers.reserve(solves.couplings.size());
   lowers.reserve(solves.couplings.size());

@@ -18,12 +18,6 @@ struct Tables {
     float q_by_magnitude = 0;
   };
 
-  /// The slack's column, after the forward solve.
-  struct BySlack {
-    float angle = 0;
-    float magnitude = 0;
-  };
-
   struct Arrival {
     Complex voltage = 1;
     double low_squared = 0;
@@ -94,8 +88,8 @@ struct Tables {
   std::vector<Complex> voltages;  ///< By position, as are the next three.
   std::vector<int> plant_at;      ///< Its regulator, or -1.
   std::vector<SingleBlock> inverse_pivots;
-  std::vector<BySlack> by_slack;
-  std::vector<SingleBlock> uppers;  ///< By coupling.
+  std::vector<SingleBlock> by_slack;  ///< The slack's column and its kink, after the forward solve.
+  std::vector<SingleBlock> uppers;    ///< By coupling.
   std::vector<SingleBlock> lowers;
 
   std::vector<Arrival> arrivals;

@@ -47,6 +47,7 @@ std::shared_ptr<const OwnerView> view_interconnection(std::shared_ptr<const Sett
       part.x_nodes.push_back(static_cast<int>(found - whole->x_nodes.begin()));
     }
     part.jacobian = unpack(equivalent->jacobian(), static_cast<int>(part.x_nodes.size()));
+    whole->kinks[center].assign(equivalent->kink().begin(), equivalent->kink().end());
     view->equivalents[center] = without_values(*equivalent);
   }
   whole->base_mismatch_pu = area->base_mismatch_pu();

@@ -34,6 +34,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"NewtonAnswer.overloaded_ties", halves},
       {"Equivalent.voltages", 2 * halves},
       {"Equivalent.flows", 2 * halves},
+      {"Equivalent.kink", 2 * halves},
       {"Equivalent.admittances_pu", halves},
       {"BaseResult.disputed_ties", ties},
       {"BaseResult.answers", centers},
