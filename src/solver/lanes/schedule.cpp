@@ -66,19 +66,36 @@ std::vector<bool> find_trunk(const grid::Grid& grid, const Pattern& pattern) {
   return in_trunk;
 }
 
+/// By pivot: the one that it is solved together with, or -1.
+std::vector<int> find_twins(const Pattern& pattern, const std::vector<bool>& in_trunk) {
+  constexpr std::size_t shortest_row = 3;
+  std::vector<int> twins(pattern.interior_count(), -1);
+  for (int pivot = 0; pivot < pattern.interior_count(); ++pivot) {
+    const int parent = parent_of(pattern, pivot);
+    const std::size_t length = reach_of(pattern, pivot).size();
+    if (in_trunk[pivot] && parent >= 0 && twins[pivot] < 0 && twins[parent] < 0 && length >= shortest_row &&
+        length == reach_of(pattern, parent).size() + 1 && pivot / pivots_in_a_run == parent / pivots_in_a_run) {
+      twins[pivot] = parent;
+      twins[parent] = pivot;
+    }
+  }
+  return twins;
+}
+
 /// Within a run, rows of one height do not wait for each other, and those of one length stand together.
-std::vector<int> sorted_pivots(const Pattern& pattern, const std::vector<bool>& in_trunk) {
+std::vector<int> sorted_pivots(const Pattern& pattern, const std::vector<bool>& in_trunk, std::span<const int> twins) {
   const auto run_of = [&](int pivot) { return std::pair(in_trunk[pivot], pivot / pivots_in_a_run); };
   std::vector<int> heights(pattern.interior_count());
   for (int pivot = 0; pivot < pattern.interior_count(); ++pivot) {
     if (const int parent = parent_of(pattern, pivot); parent >= 0 && run_of(parent) == run_of(pivot)) {
-      heights[parent] = std::max(heights[parent], heights[pivot] + 1);
+      heights[parent] = std::max(heights[parent], heights[pivot] + (twins[pivot] == parent ? 0 : 1));
     }
   }
   std::vector<int> pivots(pattern.node_count());
   std::iota(pivots.begin(), pivots.end(), 0);
   std::ranges::sort(std::span(pivots).first(heights.size()), {}, [&](int pivot) {
-    return std::tuple(run_of(pivot), heights[pivot], reach_of(pattern, pivot).size(), pivot);
+    const int last = std::max(pivot, twins[pivot]);
+    return std::tuple(run_of(last), heights[last], twins[last] >= 0, reach_of(pattern, last).size(), last, pivot);
   });
   return pivots;
 }
@@ -141,7 +158,8 @@ SolveOrder::SolveOrder(const grid::Grid& grid, const Pattern& pattern)
     : bus_count(pattern.interior_count()), node_count(pattern.node_count()), position_of(node_count) {
   const std::vector<bool> in_trunk = find_trunk(grid, pattern);
   trunk_start = static_cast<int>(std::ranges::count(in_trunk, false));
-  const std::vector<int> pivots = sorted_pivots(pattern, in_trunk);
+  const std::vector<int> twins = find_twins(pattern, in_trunk);
+  const std::vector<int> pivots = sorted_pivots(pattern, in_trunk, twins);
   for (const int pivot : pivots) {
     position_of[pattern.node_at(pivot)] = static_cast<int>(node_at.size());
     node_at.push_back(pattern.node_at(pivot));
@@ -154,6 +172,7 @@ SolveOrder::SolveOrder(const grid::Grid& grid, const Pattern& pattern)
       couplings.push_back({pattern.slot(bus, node), pattern.slot(node, bus)});
     }
     above.close_row();
+    is_twin.push_back(twins[pivots[position]] >= 0 ? 1 : 0);
     parents.push_back(parent_of(pattern, pivots[position]) < 0 ? -1 : above[position].front());
   }
 }

@@ -5,6 +5,7 @@
 // A bus costs the kernels about as much as two mispredicted branches. So the order puts like work together: long
 // loops with one body, over few enough buses to stay in the cache.
 
+#include <cstdint>
 #include <vector>
 
 #include "grid/model.hpp"
@@ -30,7 +31,9 @@ struct SolveOrder {
   int trunk_start = 0;
   std::vector<Node> node_at;
   std::vector<int> position_of;
-  std::vector<int> parents;         ///< By position; -1 for a root.
+  std::vector<int> parents;  ///< By position; -1 for a root.
+  /// By position. *Twins* are a bus of the trunk and its parent, next to it, whose rows reach the same nodes above.
+  std::vector<std::uint8_t> is_twin;
   Rows<int> above;                  ///< By position: those that its row of the factors reaches, the nearest first.
   std::vector<Coupling> couplings;  ///< Beside the entries of `above`.
 };

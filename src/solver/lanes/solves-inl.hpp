@@ -27,7 +27,11 @@ class Solves {
     float* sides = linear.halfway.data();
     linear.halfway.clear_from(tables.bus_count);
     for (int bus = 0, end = tables.bus_count; bus < end; ++bus) {
-      solves.eliminate(bus, sides).store(sides, bus);
+      if (solves.is_twin_[bus] != 0) {
+        solves.eliminate_twins(bus++, sides);
+      } else {
+        solves.eliminate(bus, sides).store(sides, bus);
+      }
     }
   }
 
@@ -66,7 +70,11 @@ class Solves {
     float* steps = linear.steps.data();
     const Step slack = Step::load(steps, tables.node_count);
     for (int bus = end - 1; bus >= first; --bus) {
-      solves.substitute(bus, Step::load(halfway, bus), slack, steps).store(steps, bus);
+      if (solves.is_twin_[bus] != 0) {
+        solves.substitute_twins(--bus, halfway, slack, steps);
+      } else {
+        solves.substitute(bus, halfway, slack, steps);
+      }
     }
   }
 
@@ -74,6 +82,7 @@ class Solves {
   // A vector store may alias anything, so pointers that stayed in the tables would be loaded again after each.
   explicit Solves(const Tables& tables)
       : trunk_start_(tables.solves.trunk_start),
+        is_twin_(tables.solves.is_twin.data()),
         starts_(tables.solves.above.starts.data()),
         above_(tables.solves.above.entries.data()),
         inverse_pivots_(tables.inverse_pivots.data()),
@@ -86,37 +95,79 @@ class Solves {
             step.x * block.q_by_angle + step.y * block.q_by_magnitude};
   }
 
+  HWY_INLINE static Step less(const Step& rest, const Tables::SingleBlock& block, const Step& known) {
+    return {rest.x - known.x * block.p_by_angle - known.y * block.p_by_magnitude,
+            rest.y - known.x * block.q_by_angle - known.y * block.q_by_magnitude};
+  }
+
   /// Takes a bus out of the sides above it, and gives its own result.
   HWY_INLINE Step eliminate(int bus, float* sides) const {
     const Step solved = times(inverse_pivots_[bus], Step::load(sides, bus));
     for (std::ptrdiff_t index = starts_[bus], end = starts_[bus + 1]; index < end; ++index) {
-      const Tables::SingleBlock& block = lowers_[index];
       const int node = above_[index];
-      const Step rest = Step::load(sides, node);
-      Step{rest.x - solved.x * block.p_by_angle - solved.y * block.p_by_magnitude,
-           rest.y - solved.x * block.q_by_angle - solved.y * block.q_by_magnitude}
-          .store(sides, node);
+      less(Step::load(sides, node), lowers_[index], solved).store(sides, node);
     }
     return solved;
   }
 
-  /// The nearest ancestor was stored last, so it is read last. Two sums halve the wait for each term.
-  HWY_INLINE Step substitute(int bus, Step by_angles, const Step& slack, const float* steps) const {
-    Step by_magnitudes{Single::all(0), Single::all(0)};
-    if (bus >= trunk_start_) {
-      by_magnitudes = times(by_slack_[bus], slack);
+  HWY_INLINE void eliminate_twins(int child, float* sides) const {
+    const int parent = child + 1;
+    const Tables::SingleBlock* below = lowers_ + starts_[child];
+    const Step first = times(inverse_pivots_[child], Step::load(sides, child));
+    const Step second = times(inverse_pivots_[parent], less(Step::load(sides, parent), *below, first));
+    first.store(sides, child);
+    second.store(sides, parent);
+    for (std::ptrdiff_t index = starts_[parent], end = starts_[parent + 1]; index < end; ++index) {
+      const int node = above_[index];
+      less(less(Step::load(sides, node), *++below, first), lowers_[index], second).store(sides, node);
     }
-    for (std::ptrdiff_t index = starts_[bus + 1] - 1, first = starts_[bus]; index >= first; --index) {
-      const Tables::SingleBlock& block = uppers_[index];
-      const Step known = Step::load(steps, above_[index]);
+  }
+
+  /// A row of the backward solve on its way. Two sums halve the wait for each term.
+  struct Row {
+    Step by_angles;
+    Step by_magnitudes;
+
+    HWY_INLINE void take(const Tables::SingleBlock& block, const Step& known) {
       by_angles = {by_angles.x - known.x * block.p_by_angle, by_angles.y - known.x * block.q_by_angle};
       by_magnitudes = {by_magnitudes.x + known.y * block.p_by_magnitude,
                        by_magnitudes.y + known.y * block.q_by_magnitude};
     }
-    return by_angles - by_magnitudes;
+
+    [[nodiscard]] HWY_INLINE Step step() const { return by_angles - by_magnitudes; }
+  };
+
+  HWY_INLINE Row start_row(int bus, const float* halfway, const Step& slack) const {
+    return {Step::load(halfway, bus),
+            bus >= trunk_start_ ? times(by_slack_[bus], slack) : Step{Single::all(0), Single::all(0)}};
+  }
+
+  /// The nearest ancestor was stored last, so it is read last.
+  HWY_INLINE void substitute(int bus, const float* halfway, const Step& slack, float* steps) const {
+    Row row = start_row(bus, halfway, slack);
+    for (std::ptrdiff_t index = starts_[bus + 1] - 1, first = starts_[bus]; index >= first; --index) {
+      row.take(uppers_[index], Step::load(steps, above_[index]));
+    }
+    row.step().store(steps, bus);
+  }
+
+  HWY_INLINE void substitute_twins(int child, const float* halfway, const Step& slack, float* steps) const {
+    const int parent = child + 1;
+    const Tables::SingleBlock* below = uppers_ + starts_[parent];
+    Row lower = start_row(child, halfway, slack);
+    Row upper = start_row(parent, halfway, slack);
+    for (std::ptrdiff_t index = starts_[parent + 1] - 1, first = starts_[parent]; index >= first; --index) {
+      const Step known = Step::load(steps, above_[index]);
+      upper.take(uppers_[index], known);
+      lower.take(*--below, known);
+    }
+    lower.take(*--below, upper.step());
+    upper.step().store(steps, parent);
+    lower.step().store(steps, child);
   }
 
   int trunk_start_;
+  const std::uint8_t* is_twin_;
   const int* starts_;
   const int* above_;
   const Tables::SingleBlock* inverse_pivots_;
