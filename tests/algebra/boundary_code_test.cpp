@@ -51,7 +51,9 @@ TEST(VoltageGrid, TheRoundedVoltageIsTheQuestion) {
     const VoltageGrid grid(exponents);
     std::vector<double> rounded = exact;
     grid.round(rounded);
-    EXPECT_EQ(grid.unpack(grid.pack(rounded)), rounded);
+    std::vector<double> unpacked(rounded.size());
+    grid.unpack(grid.pack(rounded), unpacked);
+    EXPECT_EQ(unpacked, rounded);
     for (std::size_t row = 0; row + 1 < exact.size(); ++row) {
       EXPECT_LT(std::abs(rounded[row] - exact[row]) * admittances_pu[row / 2], fine[row / 2] ? 1e-6 : 1.51e-5);
     }

@@ -22,15 +22,19 @@ constexpr int most_vectors = lanes == 8 ? 4 : 2;
 /// A strip this deep stays in the first-level cache.
 constexpr int strip_depth = 96;
 
-/// c += scale * a * strip, for a tile of c that is `Rows` high and at most `Vectors` wide.
+/// c += scale * a * strip, for a tile of c that is `Rows` high and at most `Vectors` wide. Meanwhile it fetches the
+/// eight rows from `next` on, if that is given: they are too short for the processor to see them coming.
 template <int Rows, int Vectors>
-HWY_INLINE void add_tile(View<double> c, double scale, View<const double> a, const double* strip) {
+HWY_INLINE void add_tile(View<double> c, double scale, View<const double> a, const double* strip, const double* next) {
   hn::Vec<Tag> sums[Rows * Vectors];
 #pragma GCC unroll 32
   for (auto& sum : sums) {
     sum = hn::Zero(Tag{});
   }
-  for (int k = 0; k < a.columns; ++k, strip += Vectors * lanes) {
+  for (unsigned k = 0; k < a.columns; ++k, strip += Vectors * lanes) {
+    if (next != nullptr) {
+      __builtin_prefetch(next + k % 8 * a.stride + k / 8 * 8);
+    }
 #pragma GCC unroll 32
     for (int i = 0; i < Rows * Vectors; ++i) {
       sums[i] = hn::MulAdd(hn::Set(Tag{}, a[i / Vectors][k]), hn::Load(Tag{}, strip + i % Vectors * lanes), sums[i]);
@@ -73,14 +77,15 @@ void add_strip(View<double> c, double scale, View<const double> a, View<const do
   }
   int row = 0;
   for (; row + tile_rows <= c.rows; row += tile_rows) {
+    const double* next = row + tile_rows + 8 <= a.rows ? a[row + tile_rows] : nullptr;
     add_tile<tile_rows, Vectors>(c.part(row, 0, tile_rows, c.columns), scale, a.part(row, 0, tile_rows, a.columns),
-                                 strip);
+                                 strip, next);
   }
   for (; row + 2 <= c.rows; row += 2) {
-    add_tile<2, Vectors>(c.part(row, 0, 2, c.columns), scale, a.part(row, 0, 2, a.columns), strip);
+    add_tile<2, Vectors>(c.part(row, 0, 2, c.columns), scale, a.part(row, 0, 2, a.columns), strip, nullptr);
   }
   if (row < c.rows) {
-    add_tile<1, Vectors>(c.part(row, 0, 1, c.columns), scale, a.part(row, 0, 1, a.columns), strip);
+    add_tile<1, Vectors>(c.part(row, 0, 1, c.columns), scale, a.part(row, 0, 1, a.columns), strip, nullptr);
   }
 }
 

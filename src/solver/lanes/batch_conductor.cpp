@@ -26,6 +26,7 @@ constexpr double slow_voltage_tolerance_pu = 2e-6;
 struct Attempt {
   int outage = 0;
   LaneCase own;
+  std::pair<int, double> effort;    ///< What is expected, so that like outages share a group: iterations, then size.
   std::vector<double> corrections;  ///< The sum of the c_a, by row of the interconnection, as are the next two.
   std::vector<double> boundary;     ///< z, rounded.
   std::vector<double> answered;     ///< The sum of the c_a at z.
@@ -114,14 +115,15 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     if (admitted.empty()) {
       return;
     }
-    std::ranges::stable_sort(admitted, std::greater{}, [this](const auto& each) { return size_of(each.second); });
     model_.emplace(area_.tables, area_.live_ties, &*owner_->surroundings, area_.ends_of(lines));
     for (auto& [outage, change] : admitted) {
       const std::vector<int> dead = dead_ties(change);
+      const std::pair effort(owner_->memory.iterations(outage), size_of(change));
       attempts_.push_back(std::make_unique<Attempt>(
-          outage, LaneCase(area_, *model_, area_.base->solver->keys()[outage], std::move(change), dead),
+          outage, LaneCase(area_, *model_, area_.base->solver->keys()[outage], std::move(change), dead), effort,
           owner_->memory.recall(outage, owner_->ties)));
     }
+    std::ranges::stable_sort(attempts_, std::greater{}, &Attempt::effort);
   }
 
   /// Finds each attempt's boundary, and hands on the outages that the owner could not solve.
@@ -330,7 +332,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
       if (attempt->closed_within_pu) {
         finished.push_back(step.finished.outages_size());
         finish(*attempt, step);
-        owner_->memory.keep(attempt->outage, owner_->ties, attempt->answered);
+        owner_->memory.keep(attempt->outage, owner_->ties, attempt->answered, attempt->own.iterations);
         attempt.reset();
       } else {
         attempt->failed |= exchanges_ == most_exchanges;

@@ -54,7 +54,7 @@ inline std::uint64_t peek(std::string_view bytes, std::size_t position) {
 void BitWriter::make_room(std::size_t bit_count) {
   // A whole word is written for each code.
   if (const std::size_t needed = (position_ + bit_count) / 8 + sizeof(std::uint64_t); needed > bytes_.size()) {
-    bytes_.resize(std::max(needed, 2 * bytes_.size()));
+    bytes_.resize(needed, boost::container::default_init);
   }
 }
 
@@ -98,7 +98,7 @@ void BitWriter::put_run(std::span<const std::int64_t> values) {
 }
 
 std::string BitWriter::finish() const {
-  return bytes_.substr(0, (position_ + 7) / 8);
+  return {bytes_.data(), (position_ + 7) / 8};
 }
 
 std::uint64_t BitReader::get(int count) {

@@ -3,6 +3,7 @@
 // Runs of integers in an Exp-Golomb code. Each run has its own order, so a run of zeros costs six bits in all and a
 // run of large values costs about two bits more than each value needs.
 
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -21,7 +22,7 @@ class BitWriter {
  private:
   void make_room(std::size_t bit_count);
 
-  std::string bytes_;
+  boost::container::small_vector<char, 2048> bytes_;
   std::size_t position_ = 0;
   std::uint64_t pending_ = 0;
 };

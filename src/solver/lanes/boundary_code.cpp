@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/container/small_vector.hpp>
 #include <cmath>
 
 #include "base/check.hpp"
@@ -14,6 +15,13 @@ constexpr double voltage_step_pu = 3e-5;
 constexpr double least_admittance_pu = 25;
 constexpr int owners_extra_bits = 4;
 constexpr int most_bits = 46;
+
+/// There is a run for each outage, area and exchange, which is too often for the heap.
+using Counts = boost::container::small_vector<std::int64_t, 512>;
+
+std::span<std::int64_t> span_of(Counts& counts) {
+  return {counts.data(), counts.size()};
+}
 
 /// Without SSE4, std::llrint is a library call.
 std::int64_t nearest(double value) {
@@ -52,9 +60,8 @@ inline std::int64_t VoltageGrid::on_grid_of(std::size_t x_node, std::int64_t cou
 
 // An area mostly turns as a whole, so each angle is given against the one before it.
 std::string VoltageGrid::pack(std::span<const double> boundary) const {
-  std::vector<std::int64_t> counts(2 * quanta_.size());
-  const std::span angles = std::span(counts).first(quanta_.size());
-  const std::span magnitudes = std::span(counts).last(quanta_.size());
+  Counts angles(quanta_.size(), boost::container::default_init);
+  Counts magnitudes(quanta_.size(), boost::container::default_init);
   std::int64_t previous = 0;
   for (std::size_t x_node = 0; x_node < quanta_.size(); ++x_node) {
     const std::int64_t angle = nearest(boundary[2 * x_node] * per_unit_[x_node]);
@@ -64,20 +71,19 @@ std::string VoltageGrid::pack(std::span<const double> boundary) const {
   }
   BitWriter writer;
   writer.put(std::bit_cast<std::uint32_t>(static_cast<float>(boundary.back())), 32);
-  writer.put_run(angles);
-  writer.put_run(magnitudes);
+  writer.put_run(span_of(angles));
+  writer.put_run(span_of(magnitudes));
   return writer.finish();
 }
 
-std::vector<double> VoltageGrid::unpack(std::string_view bytes) const {
-  std::vector<double> boundary(2 * quanta_.size() + 1);
-  std::vector<std::int64_t> counts(2 * quanta_.size());
-  const std::span angles = std::span(counts).first(quanta_.size());
-  const std::span magnitudes = std::span(counts).last(quanta_.size());
+void VoltageGrid::unpack(std::string_view bytes, std::span<double> boundary) const {
+  check(boundary.size() == 2 * quanta_.size() + 1, "a grid covers the area's X-nodes");
+  Counts angles(quanta_.size(), boost::container::default_init);
+  Counts magnitudes(quanta_.size(), boost::container::default_init);
   BitReader reader(bytes);
   boundary.back() = std::bit_cast<float>(static_cast<std::uint32_t>(reader.get(32)));
-  reader.get_run(angles);
-  reader.get_run(magnitudes);
+  reader.get_run(span_of(angles));
+  reader.get_run(span_of(magnitudes));
   check(reader.at_end(), "a boundary covers the area's X-nodes");
   std::int64_t angle = 0;
   for (std::size_t x_node = 0; x_node < quanta_.size(); ++x_node) {
@@ -85,7 +91,6 @@ std::vector<double> VoltageGrid::unpack(std::string_view bytes) const {
     boundary[2 * x_node] = static_cast<double>(angle) * quanta_[x_node];
     boundary[2 * x_node + 1] = static_cast<double>(magnitudes[x_node]) * quanta_[x_node];
   }
-  return boundary;
 }
 
 bool encodable(std::span<const double> values) {
@@ -94,14 +99,14 @@ bool encodable(std::span<const double> values) {
 }
 
 void put_flows(BitWriter& writer, std::span<const double> flows_pu) {
-  std::vector<std::int64_t> counts(flows_pu.size());
+  Counts counts(flows_pu.size(), boost::container::default_init);
   std::ranges::transform(flows_pu, counts.begin(), [](double flow) { return nearest(flow * (1 / flow_quantum_pu)); });
-  writer.put_run(counts);
+  writer.put_run(span_of(counts));
 }
 
 void get_flows(BitReader& reader, std::span<double> flows_pu) {
-  std::vector<std::int64_t> counts(flows_pu.size());
-  reader.get_run(counts);
+  Counts counts(flows_pu.size(), boost::container::default_init);
+  reader.get_run(span_of(counts));
   std::ranges::transform(counts, flows_pu.begin(),
                          [](std::int64_t count) { return static_cast<double>(count) * flow_quantum_pu; });
 }

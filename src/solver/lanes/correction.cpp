@@ -78,7 +78,7 @@ void Correction::alter(int plant, const Plant& rest) {
 }
 
 void Correction::ignore(int plant) {
-  ignored_.push_back(plant);
+  ignored_.insert(std::ranges::upper_bound(ignored_, plant), plant);
 }
 
 void Correction::mark(EquationLanes& equations, int lane, double in_base_mode) const {
@@ -125,11 +125,7 @@ double Correction::worst_error(const Voltages& state, int lane) const {
 }
 
 void Correction::begin(const Voltages& state, const LinearLanes& linear, int lane) {
-  start_.resize(tables_.lowest.size());
-  outputs_.resize(start_.size());
-  for (int plant = 0; plant < std::ssize(tables_.regulators); ++plant) {
-    start_[plant] = linear.outputs(plant, 0, lane);
-  }
+  start_ = linear.outputs_of(lane);
   for (Cut& cut : cuts_) {
     const int near = raw(cut.row) / 2;
     cut.start = std::exchange(cut.base_flow, 0) + cut.by_step[0] * linear.steps(near, 0, lane) +
@@ -157,6 +153,7 @@ void Correction::list_wanted(std::vector<Row>& rows) const {
 
 void Correction::take(std::span<const float* const>& responses) {
   responses_.clear();
+  responses_.reserve(cuts_.size() + switches_.size());
   const auto fill = [&](const float*& response) {
     if (response == nullptr) {
       response = responses.front();
@@ -197,7 +194,7 @@ void Correction::factor() {
   factors_.emplace(std::move(matrix));
 }
 
-bool Correction::solve() {
+bool Correction::solve(Workspace& workspace) {
   if (!factors_) {
     factor();
   }
@@ -212,44 +209,41 @@ bool Correction::solve() {
   factors_->solve(sides.view());
   weights_.assign(sides[0], side);
 
-  std::vector<int> outside;
+  workspace.outside.clear();
+  workspace.outputs.resize(tables_.lowest.size());
   kernels_for(most_lanes)
-      .superpose(tables_, start_.data(), responses_, weights_, switch_margin_pu, outputs_.data(), outside);
-  if (++rounds_ == most_rounds || !switch_modes(outside)) {
+      .superpose(tables_, start_, responses_, weights_, switch_margin_pu, workspace.outputs.data(), workspace.outside);
+  if (++rounds_ == most_rounds || !switch_modes(workspace)) {
     return true;
   }
   factors_.reset();
   return false;
 }
 
-bool Correction::switch_modes(std::span<const int> outside) {
+bool Correction::switch_modes(const Workspace& workspace) {
   const std::size_t known = switches_.size();
-  std::vector<bool> listed(tables_.regulators.size());
-  for (const Switch& change : switches_) {
-    listed[change.plant] = true;
-  }
-  for (const int plant : ignored_) {
-    listed[plant] = true;
-  }
-  for (const int plant : outside) {
-    if (!listed[plant]) {
+  const auto by_plant = [](int plant) { return [plant](const Switch& change) { return change.plant == plant; }; };
+  for (const int plant : workspace.outside) {
+    if (std::ranges::none_of(std::span(switches_).first(known), by_plant(plant)) &&
+        !std::ranges::binary_search(ignored_, plant)) {
       switches_.push_back(switch_of(plant, base_.network.buses[tables_.regulators[plant].bus].plant));
     }
   }
 
-  std::vector<Wish> wishes;
-  double least = switch_margin_pu;
-  for (std::size_t index = 0; index < switches_.size(); ++index) {
+  const auto wish_at = [&](std::size_t index) {
     const Switch& change = switches_[index];
     const double input = index < known ? change.input + weights_[cuts_.size() + index] : 0;
-    const auto [voltage, q] = voltage_and_q(change, input, outputs_[change.plant]);
-    wishes.push_back(wish_of(change, voltage, q));
-    least = rounds_ > joint_rounds ? std::max(least, wishes.back().strength) : least;
+    const auto [voltage, q] = voltage_and_q(change, input, workspace.outputs[change.plant]);
+    return wish_of(change, voltage, q);
+  };
+  double least = switch_margin_pu;
+  for (std::size_t index = 0; rounds_ > joint_rounds && index < switches_.size(); ++index) {
+    least = std::max(least, wish_at(index).strength);
   }
   bool changed = switches_.size() > known;
   for (std::size_t index = 0; index < switches_.size(); ++index) {
-    if (wishes[index].strength >= least) {
-      switches_[index].mode = wishes[index].mode;
+    if (const Wish wish = wish_at(index); wish.strength >= least) {
+      switches_[index].mode = wish.mode;
       changed = true;
     }
   }

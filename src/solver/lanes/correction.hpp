@@ -33,6 +33,12 @@ class Correction {
     const float* response = nullptr;
   };
 
+  /// What one `solve` predicts. The lanes take turns with it.
+  struct Workspace {
+    std::vector<float> outputs;
+    std::vector<int> outside;  ///< The regulators whose outputs pass a bound.
+  };
+
   /// Below the tolerance, so that a mode that is left alone passes the check.
   static constexpr double switch_margin_pu = interior_tolerance_pu / 2;
 
@@ -54,12 +60,13 @@ class Correction {
   /// The worst error of those regulators at the evaluated state.
   [[nodiscard]] double worst_error(const Voltages& state, int lane) const;
 
-  /// Reads d0. Then, until `solve` says that the modes have settled: `list_wanted`, `take` the responses, `solve`.
+  /// Reads d0, which must stay in `linear`. Then, until `solve` says that the modes have settled: `list_wanted`, `take`
+  /// the responses, `solve`.
   void begin(const Voltages& state, const LinearLanes& linear, int lane);
   void list_wanted(std::vector<Row>& rows) const;
   /// Takes from the front of `responses`, in the order of `list_wanted`.
   void take(std::span<const float* const>& responses);
-  bool solve();
+  bool solve(Workspace& workspace);
   /// Adds w to the sides.
   void finish(int lane, std::vector<Side>& sides);
 
@@ -82,7 +89,7 @@ class Correction {
   [[nodiscard]] std::pair<double, double> voltage_and_q(const Switch& change, double input, double output) const;
   static double target(const Switch& change);
   void factor();
-  bool switch_modes(std::span<const int> outside);
+  bool switch_modes(const Workspace& workspace);
 
   const BaseSolution& base_;
   const LinearModel& model_;
@@ -95,8 +102,7 @@ class Correction {
   std::optional<DenseLu> factors_;
   std::vector<const float*> responses_;  ///< Of the cuts, then the switches, as are the `weights_`.
   std::vector<float> weights_;
-  std::vector<float> start_;
-  std::vector<float> outputs_;
+  const float* start_ = nullptr;  ///< The outputs after d0.
   int rounds_ = 0;
 };
 

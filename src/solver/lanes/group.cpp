@@ -94,6 +94,7 @@ class Group {
       if (each.residual_pu || !std::isfinite(residual) || iteration_ == most_iterations ||
           iteration_ - best_at_[lane] == patience) {
         moving_[lane] = 0;
+        each.iterations = std::max(each.iterations, iteration_ + 1);
       }
     }
   }

@@ -4,61 +4,13 @@
 //
 // Voltages and residuals are in double precision. Steps are in single precision: they only steer.
 
-#include <hwy/aligned_allocator.h>
-
-#include <array>
-#include <cstdint>
 #include <span>
 #include <vector>
 
+#include "solver/lanes/lane_array.hpp"
 #include "solver/lanes/tables.hpp"
 
 namespace tieline::solver {
-
-inline constexpr int most_lanes = 16;
-/// The last few outages of a batch run in a narrow group, which costs less.
-inline constexpr int fewest_lanes = 8;
-
-template <typename Value>
-using PerLane = std::array<Value, most_lanes>;
-
-/// For each row, `Parts` values in each lane. It starts undefined.
-template <typename Value, int Parts>
-class LaneArray {
- public:
-  LaneArray(int rows, int width)
-      : width_(width),
-        size_(static_cast<std::size_t>(rows) * Parts * width),
-        values_(hwy::AllocateAligned<Value>(size_ + 1)) {}
-
-  Value* data() { return values_.get(); }
-  [[nodiscard]] const Value* data() const { return values_.get(); }
-  Value& operator()(int row, int part, int lane) { return values_[(row * Parts + part) * width_ + lane]; }
-  Value operator()(int row, int part, int lane) const { return values_[(row * Parts + part) * width_ + lane]; }
-  void fill(Value value) { std::fill_n(data(), size_, value); }
-  void clear(int first, int end) { std::fill(data() + first * Parts * width_, data() + end * Parts * width_, Value{}); }
-  void clear_from(int row) { clear(row, static_cast<int>(size_ / (Parts * width_))); }
-
-  /// Copies each lane from some lane of another array.
-  void gather(const PerLane<std::pair<const LaneArray*, int>>& sources) {
-    PerLane<const Value*> from{};
-    PerLane<int> strides{};
-    for (int lane = 0; lane < width_; ++lane) {
-      from[lane] = sources[lane].first->data() + sources[lane].second;
-      strides[lane] = sources[lane].first->width_;
-    }
-    for (std::size_t row = 0; row < size_ / width_; ++row) {
-      for (int lane = 0; lane < width_; ++lane) {
-        values_[row * width_ + lane] = from[lane][row * strides[lane]];
-      }
-    }
-  }
-
- private:
-  int width_;
-  std::size_t size_;
-  hwy::AlignedFreeUniquePtr<Value[]> values_;
-};
 
 /// What a linear solve works on.
 struct LinearLanes {
@@ -67,7 +19,14 @@ struct LinearLanes {
         halfway(tables.node_count, width),
         steps(tables.node_count + 1, width),
         scratch(tables.node_count, width),
-        outputs(static_cast<int>(tables.regulators.size()), width) {}
+        outputs(static_cast<int>(tables.lowest.size()), width),
+        turned_outputs(width, static_cast<int>(tables.lowest.size())) {
+    outputs.clear_from(static_cast<int>(tables.regulators.size()));
+  }
+
+  /// Makes `outputs_of` give a lane's `outputs` in one run.
+  void turn_outputs() { transpose(outputs, turned_outputs); }
+  [[nodiscard]] const float* outputs_of(int lane) const { return turned_outputs.row(lane); }
 
   int width;
   /// By position: the forward solve's result, and at an X-node the side that it leaves there.
@@ -77,6 +36,7 @@ struct LinearLanes {
   LaneArray<float, 2> steps;
   LaneArray<float, 2> scratch;
   LaneArray<float, 1> outputs;  ///< By regulator: its output after the step.
+  LaneArray<float, 1> turned_outputs;
 };
 
 /// Where an area stands under several outages.

@@ -132,7 +132,8 @@ std::vector<TieId> overloaded_ties(const LaneArea& area, const LaneCase& solved)
 
 std::pair<Change, State> unpack(const center::BatchState& saved, const BaseSolution& base) {
   const std::vector<int> ties = live_ties(base.network);
-  const std::vector<double> boundary = VoltageGrid(saved.exponents()).unpack(saved.boundary());
+  std::vector<double> boundary(2 * ties.size() + 1);
+  VoltageGrid(saved.exponents()).unpack(saved.boundary(), boundary);
   State state = base.state;
   state.slack += boundary.back();
   for (std::size_t index = 0; index < ties.size(); ++index) {

@@ -43,6 +43,7 @@ struct LaneCase {
   /// For an owner: the group, and the lane in it, where its last solve ended.
   std::shared_ptr<const Voltages> last_group;
   int last_lane = 0;
+  int iterations = 0;  ///< Of its longest solve.
 
   /// The worst residual at the end, unless the solve failed. The fields below go with it.
   std::optional<double> residual_pu;

@@ -84,13 +84,12 @@ void LinearModel::compute(std::span<const Row> rows) const {
   }
   add_step(sides, linear);
   probe(nullptr, linear);
+  linear.turn_outputs();
 
   const std::size_t first_watched = tables_.lowest.size();
   for (int lane = 0; lane < std::ssize(rows); ++lane) {
     std::vector<float> response(response_size());
-    for (int plant = 0; plant < std::ssize(tables_.regulators); ++plant) {
-      response[plant] = linear.outputs(plant, 0, lane);
-    }
+    std::copy_n(linear.outputs_of(lane), first_watched, response.begin());
     for (int place = 0; place < 2 * std::ssize(watched_); ++place) {
       response[first_watched + place] = linear.steps(watched_[place / 2], place % 2, lane);
     }

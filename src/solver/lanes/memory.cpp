@@ -7,13 +7,14 @@
 
 namespace tieline::solver {
 
-void OutageMemory::keep(int outage, const Ties& ties, std::span<const double> corrections) {
+void OutageMemory::keep(int outage, const Ties& ties, std::span<const double> corrections, int iterations) {
   // Most outages of a long list need none.
   const auto matters = [](double correction) { return std::abs(correction) > tie_tolerance_pu / 4; };
   Entry entry;
   if (std::ranges::any_of(corrections, matters)) {
     entry = {ties, {corrections.begin(), corrections.end()}};
   }
+  entry.iterations = iterations;
   const std::scoped_lock lock(mutex_);
   entries_[outage] = std::move(entry);
 }
@@ -32,6 +33,11 @@ std::vector<double> OutageMemory::recall(int outage, const Ties& ties) const {
     }
   }
   return corrections;
+}
+
+int OutageMemory::iterations(int outage) const {
+  const std::scoped_lock lock(mutex_);
+  return entries_[outage].iterations;
 }
 
 void OutageMemory::note_failure(int outage) {

@@ -17,9 +17,12 @@ class OutageMemory {
   explicit OutageMemory(std::size_t outage_count) : entries_(outage_count) {}
 
   /// `corrections` has two rows for each of `ties`, which are in order.
-  void keep(int outage, const Ties& ties, std::span<const double> corrections);
+  void keep(int outage, const Ties& ties, std::span<const double> corrections, int iterations);
   /// The last corrections, in the rows of today's `ties`; zero where there were none.
   [[nodiscard]] std::vector<double> recall(int outage, const Ties& ties) const;
+
+  /// How many the owner's longest solve took; 0 if that is not known.
+  [[nodiscard]] int iterations(int outage) const;
 
   void note_failure(int outage);
   /// Whether to skip the lanes, where the outage has failed lately. Now and then it gets another try.
@@ -29,6 +32,7 @@ class OutageMemory {
   struct Entry {
     Ties ties;
     std::vector<float> corrections;
+    int iterations = 0;
     int skips = 0;
   };
 

@@ -99,6 +99,8 @@ bool correct_step(const LinearModel& model, std::span<LaneCase* const> cases, co
     return false;
   }
 
+  linear.turn_outputs();
+  Correction::Workspace workspace;
   // The lanes go in step, so that the responses they lack are computed together.
   for (std::vector<int> unsettled = corrected; !unsettled.empty();) {
     std::vector<Row> wanted;
@@ -110,7 +112,7 @@ bool correct_step(const LinearModel& model, std::span<LaneCase* const> cases, co
     for (const int lane : unsettled) {
       cases[lane]->correction.take(responses);
     }
-    std::erase_if(unsettled, [cases](int lane) { return cases[lane]->correction.solve(); });
+    std::erase_if(unsettled, [&](int lane) { return cases[lane]->correction.solve(workspace); });
   }
   std::vector<Side> sides;
   for (const int lane : corrected) {

@@ -4,53 +4,122 @@
 // outages of like size go together, and the largest, which take longest, go first.
 
 #include <algorithm>
+#include <limits>
 #include <numbers>
 #include <numeric>
 #include <utility>
 
 #include "solver/lanes/batches.hpp"
 #include "solver/lanes/kernels.hpp"
+#include "solver/lanes/rows.hpp"
 
 namespace tieline::solver {
 namespace {
 
-/// Roughly how far an outage disturbs the other areas, by the model's stored voltages. They may be stale, or flat.
-double reach_of(const grid::Outage& outage, const grid::Grid& grid) {
-  constexpr double far = 1e6;
-  const auto voltage = [&](grid::BusIndex bus) {
-    return std::polar(grid.buses[bus].vm_pu, grid.buses[bus].va_deg * std::numbers::pi / 180);
-  };
-  double reach = far * static_cast<double>(outage.ties.size());
-  for (const int generator : outage.generators) {
-    reach += far * (1 + std::abs(grid.generators[generator].pg_mw));
+/// Roughly how far an outage disturbs the other areas, in pu of power.
+class Reach {
+ public:
+  explicit Reach(const grid::Grid& grid) : grid_(grid), shares_(grid.buses.size()), radial_(grid.branches.size()) {
+    std::vector<std::pair<int, End>> ends;
+    for (int index = 0; index < std::ssize(grid.branches); ++index) {
+      if (const grid::Branch& branch = grid.branches[index]; branch.circuit.in_service) {
+        ends.push_back({branch.from, {index, branch.to}});
+        ends.push_back({branch.to, {index, branch.from}});
+      }
+    }
+    const Rows<End> by_bus = by_row(static_cast<int>(grid.buses.size()), ends);
+    fade_from_ties(by_bus);
+    find_radial_branches(by_bus);
   }
-  for (const int index : outage.branches) {
-    const grid::Branch& branch = grid.branches[index];
+
+  [[nodiscard]] double of(const grid::Outage& outage) const {
+    constexpr double tie_pu = 10;
+    double reach = tie_pu * static_cast<double>(outage.ties.size());
+    for (const int generator : outage.generators) {
+      reach += std::abs(grid_.generators[generator].pg_mw) / grid_.base_mva;
+    }
+    for (const int index : outage.branches) {
+      const grid::Branch& branch = grid_.branches[index];
+      reach += flow_pu(branch) * (radial_[index] ? 1 : std::max(shares_[branch.from], shares_[branch.to]));
+    }
+    return reach;
+  }
+
+ private:
+  struct End {
+    int branch = 0;
+    int far = 0;
+  };
+
+  /// By the model's stored voltages. They may be stale, or flat, so no branch counts as idle.
+  [[nodiscard]] double flow_pu(const grid::Branch& branch) const {
+    const auto voltage = [&](grid::BusIndex bus) {
+      return std::polar(grid_.buses[bus].vm_pu, grid_.buses[bus].va_deg * std::numbers::pi / 180);
+    };
     const Complex ratio = std::polar(branch.circuit.tap, branch.circuit.shift_deg * std::numbers::pi / 180);
     const double impedance = std::max(std::hypot(branch.circuit.r_pu, branch.circuit.x_pu), 1e-4);
-    reach += std::abs(voltage(branch.from) / ratio - voltage(branch.to)) / impedance;
+    return 0.01 + std::abs(voltage(branch.from) / ratio - voltage(branch.to)) / impedance;
   }
-  return reach;
-}
+
+  /// The flow of a lost branch finds other ways. The further it is from a tie, the fewer of them leave the area.
+  void fade_from_ties(const Rows<End>& by_bus) {
+    constexpr double fading = 0.6;
+    std::vector<int> queue;
+    const auto reach = [&](int bus, double share) {
+      if (shares_[bus] == 0) {
+        shares_[bus] = std::max(share, std::numeric_limits<double>::min());
+        queue.push_back(bus);
+      }
+    };
+    for (const grid::HalfTie& tie : grid_.ties) {
+      reach(tie.bus, 1);
+    }
+    for (std::size_t next = 0; next < queue.size(); ++next) {
+      for (const End& end : by_bus[queue[next]]) {
+        reach(end.far, fading * shares_[queue[next]]);
+      }
+    }
+  }
+
+  /// The flow of a radial branch has no other way, so the slack takes it up everywhere.
+  void find_radial_branches(const Rows<End>& by_bus) {
+    std::vector<bool> is_tied(grid_.buses.size());
+    for (const grid::HalfTie& tie : grid_.ties) {
+      is_tied[tie.bus] = true;
+    }
+    const auto is_meshed = [this](const End& end) { return !radial_[end.branch]; };
+    for (int first = 0; first < std::ssize(is_tied); ++first) {
+      for (int bus = first; !is_tied[bus] && std::ranges::count_if(by_bus[bus], is_meshed) == 1;) {
+        const End last = *std::ranges::find_if(by_bus[bus], is_meshed);
+        radial_[last.branch] = true;
+        bus = last.far;
+      }
+    }
+  }
+
+  const grid::Grid& grid_;
+  std::vector<double> shares_;  ///< By bus.
+  std::vector<bool> radial_;    ///< By branch.
+};
 
 }  // namespace
 
 std::vector<std::vector<int>> plan_batches(const grid::Model& model) {
+  const Reach reach(model.grid);
   std::vector<double> reaches(model.outages.size());
-  std::ranges::transform(model.outages, reaches.begin(),
-                         [&](const grid::Outage& outage) { return reach_of(outage, model.grid); });
+  std::ranges::transform(model.outages, reaches.begin(), [&](const grid::Outage& outage) { return reach.of(outage); });
   std::vector<int> order(reaches.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, std::greater{}, [&](int index) { return reaches[index]; });
 
-  // A batch is one thread's job at the owner, so the first are the smallest. Other centers see the sizes, which
-  // therefore say nothing of the area.
-  constexpr std::ptrdiff_t first_groups = 3;
-  constexpr std::ptrdiff_t most_groups = 8;
+  // A batch is one thread's job at the owner, so the first is the smallest. A short remainder is not worth its
+  // exchanges. Other centers see the sizes, which therefore say nothing of the area.
+  constexpr std::ptrdiff_t first_size = 4 * most_lanes;
+  constexpr std::ptrdiff_t later_size = 8 * most_lanes;
   std::vector<std::vector<int>> batches;
   for (auto next = order.begin(); next != order.end();) {
-    const auto size = most_lanes * std::min(first_groups + 2 * std::ssize(batches), most_groups);
-    const auto end = next + std::min(size, order.end() - next);
+    const auto size = batches.empty() ? first_size : later_size;
+    const auto end = order.end() - next < size + size / 2 ? order.end() : next + size;
     batches.emplace_back(std::exchange(next, end), end);
   }
   return batches;

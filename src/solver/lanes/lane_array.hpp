@@ -1,0 +1,73 @@
+#pragma once
+
+#include <hwy/aligned_allocator.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace tieline::solver {
+
+inline constexpr int most_lanes = 16;
+/// The last few outages of a batch run in a narrow group, which costs less.
+inline constexpr int fewest_lanes = 8;
+
+template <typename Value>
+using PerLane = std::array<Value, most_lanes>;
+
+/// For each row, `Parts` values in each lane. It starts undefined.
+template <typename Value, int Parts>
+class LaneArray {
+ public:
+  LaneArray(int rows, int width)
+      : width_(width),
+        size_(static_cast<std::size_t>(rows) * Parts * width),
+        values_(hwy::AllocateAligned<Value>(size_ + 1)) {}
+
+  [[nodiscard]] int width() const { return width_; }
+  Value* data() { return values_.get(); }
+  [[nodiscard]] const Value* data() const { return values_.get(); }
+  Value& operator()(int row, int part, int lane) { return values_[(row * Parts + part) * width_ + lane]; }
+  Value operator()(int row, int part, int lane) const { return values_[(row * Parts + part) * width_ + lane]; }
+  void fill(Value value) { std::fill_n(data(), size_, value); }
+  void clear(int first, int end) { std::fill(data() + first * Parts * width_, data() + end * Parts * width_, Value{}); }
+  void clear_from(int row) { clear(row, static_cast<int>(size_ / (Parts * width_))); }
+  [[nodiscard]] const Value* row(int row) const { return data() + row * Parts * width_; }
+
+  /// Copies each lane from some lane of another array.
+  void gather(const PerLane<std::pair<const LaneArray*, int>>& sources) {
+    PerLane<const Value*> from{};
+    PerLane<int> strides{};
+    for (int lane = 0; lane < width_; ++lane) {
+      from[lane] = sources[lane].first->data() + sources[lane].second;
+      strides[lane] = sources[lane].first->width_;
+    }
+    for (std::size_t row = 0; row < size_ / width_; ++row) {
+      for (int lane = 0; lane < width_; ++lane) {
+        values_[row * width_ + lane] = from[lane][row * strides[lane]];
+      }
+    }
+  }
+
+ private:
+  int width_;
+  std::size_t size_;
+  hwy::AlignedFreeUniquePtr<Value[]> values_;
+};
+
+/// Both widths are multiples of four.
+inline void transpose(const LaneArray<float, 1>& from, LaneArray<float, 1>& to) {
+  using Four = float __attribute__((vector_size(4 * sizeof(float)), may_alias));
+  for (int row = 0; row < to.width(); row += 4) {
+    for (int lane = 0; lane < from.width(); lane += 4) {
+      const auto in = [&](int below) { return *reinterpret_cast<const Four*>(from.row(row + below) + lane); };
+      const Four block[4]{in(0), in(1), in(2), in(3)};
+#pragma GCC unroll 4
+      for (int at = 0; at < 4; ++at) {
+        *reinterpret_cast<Four*>(&to(lane + at, 0, row)) = Four{block[0][at], block[1][at], block[2][at], block[3][at]};
+      }
+    }
+  }
+}
+
+}  // namespace tieline::solver
