@@ -5,11 +5,17 @@
 namespace tieline::solver {
 namespace {
 
-void add(Block& block, Complex by_angle, Complex by_magnitude) {
-  block.p_by_angle += by_angle.real();
-  block.q_by_angle += by_angle.imag();
-  block.p_by_magnitude += by_magnitude.real();
-  block.q_by_magnitude += by_magnitude.imag();
+/// A bus that is `holding` its voltage has no equation for Q.
+void add(Block& block, const Block& more, bool holding) {
+  block.p_by_angle += more.p_by_angle;
+  block.p_by_magnitude += more.p_by_magnitude;
+  block.q_by_angle += holding ? 0 : more.q_by_angle;
+  block.q_by_magnitude += holding ? 0 : more.q_by_magnitude;
+}
+
+void add_by_magnitude(Block& block, Complex power) {
+  block.p_by_magnitude += power.real();
+  block.q_by_magnitude += power.imag();
 }
 
 }  // namespace
@@ -90,15 +96,11 @@ BorderedLu factor_jacobian(const Layout& layout, const Network& network, const S
   BorderedLu factors(layout.pattern);
   const Pattern& pattern = *layout.pattern;
   const auto add_end = [&](Node here, Node there, Complex own_admittance, Complex mutual_admittance, int slot) {
-    Complex mutual = voltages[here] * std::conj(mutual_admittance * voltages[there]);
-    Complex turned(-mutual.imag(), mutual.real());
-    if (here < network.bus_count() && state.modes[here] == Mode::holding) {
-      mutual.imag(0);
-      turned.imag(0);
-    }
-    add(factors.at(slot), -turned, mutual / state.vm[there]);
-    add(factors.at(pattern.diagonal_slot(here)), turned,
-        2 * state.vm[here] * std::conj(own_admittance) + mutual / state.vm[here]);
+    const EndFlow flow = end_flow(own_admittance, mutual_admittance, {voltages[here], state.vm[here]},
+                                  {voltages[there], state.vm[there]});
+    const bool holding = here < network.bus_count() && state.modes[here] == Mode::holding;
+    add(factors.at(slot), flow.by_far, holding);
+    add(factors.at(pattern.diagonal_slot(here)), flow.by_near, holding);
   };
   for (std::size_t index = 0; index < network.lines.size(); ++index) {
     if (const Line& line = network.lines[index]; line.live) {
@@ -108,9 +110,9 @@ BorderedLu factor_jacobian(const Layout& layout, const Network& network, const S
   }
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
     Block& block = factors.at(pattern.diagonal_slot(bus));
-    add(block, 0, 2 * state.vm[bus] * std::conj(network.buses[bus].shunt));
+    add_by_magnitude(block, 2 * state.vm[bus] * std::conj(network.buses[bus].shunt));
     if (!residuals.empty()) {
-      add(block, 0, -Complex(residuals[bus].p, residuals[bus].q) / state.vm[bus]);
+      add_by_magnitude(block, -Complex(residuals[bus].p, residuals[bus].q) / state.vm[bus]);
     }
     if (network.energised[bus] == 0) {
       block = {1, 0, 0, 1};

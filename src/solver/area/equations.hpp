@@ -29,6 +29,29 @@ struct Layout {
 
 std::vector<Complex> phasors(const State& state);
 
+/// A node's voltage.
+struct Terminal {
+  Complex voltage;
+  double vm = 1;
+};
+
+/// Power into a line at one end, and its derivatives by the voltage at that end and at the far one.
+struct EndFlow {
+  Complex power;
+  Block by_near;
+  Block by_far;
+};
+
+inline EndFlow end_flow(Complex y_near, Complex y_far, const Terminal& near, const Terminal& far) {
+  const Complex own = near.vm * std::conj(y_near);
+  const Complex mutual = near.voltage * std::conj(y_far * far.voltage);
+  const Complex by_near = 2.0 * own + mutual / near.vm;
+  const Complex by_far = mutual / far.vm;
+  return {own * near.vm + mutual,
+          {-mutual.imag(), by_near.real(), mutual.real(), by_near.imag()},
+          {mutual.imag(), by_far.real(), -mutual.real(), by_far.imag()}};
+}
+
 /// Into the line at its from end and at its to end.
 std::pair<Complex, Complex> line_flows(const Line& line, std::span<const Complex> voltages);
 

@@ -23,9 +23,7 @@ LaneArea::LaneArea(const Schedule& schedule, std::shared_ptr<const BaseSolution>
       held(tables, live_ties, nullptr, ends_of(half_ties_of(base->network))) {
   for (const int tie : live_ties) {
     const Line& line = base->network.lines[base->network.branch_count + tie];
-    const Complex flow =
-        end_flow(line.y_tt, line.y_tf, tables.voltages[position_of(line.to)], tables.voltages[position_of(line.from)])
-            .power;
+    const Complex flow = end_flow(line.y_tt, line.y_tf, tables.terminal(line.to), tables.terminal(line.from)).power;
     base_flows_pu.insert(base_flows_pu.end(), {flow.real(), flow.imag()});
   }
 }

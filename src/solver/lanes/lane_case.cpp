@@ -19,7 +19,8 @@ void cut_lines_out(const LaneArea& area, LaneCase& outage) {
     const int far = area.position_of(far_node);
     // A dark end keeps its line in the factors: the island then follows the rest without acting on it.
     if (!outage.is_dark(near)) {
-      outage.correction.cut(near, far, end_flow(y_near, y_far, area.tables.voltages[near], area.tables.voltages[far]));
+      outage.correction.cut(near, far,
+                            end_flow(y_near, y_far, area.tables.terminal(near_node), area.tables.terminal(far_node)));
     }
   };
   for (const int index : outage.change.lines) {

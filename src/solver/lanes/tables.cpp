@@ -39,16 +39,6 @@ double most_across(const Line& line, double ratio, double threshold_pu, const St
 
 }  // namespace
 
-EndFlow end_flow(Complex y_near, Complex y_far, Complex v_near, Complex v_far) {
-  const Complex own = std::norm(v_near) * std::conj(y_near);
-  const Complex across = v_near * std::conj(y_far * v_far);
-  const Complex by_near = (2.0 * own + across) / std::sqrt(std::norm(v_near));
-  const Complex by_far = across / std::sqrt(std::norm(v_far));
-  return {own + across,
-          {-across.imag(), by_near.real(), across.real(), by_near.imag()},
-          {across.imag(), by_far.real(), -across.real(), by_far.imag()}};
-}
-
 Tables::Tables(const Schedule& schedule, const BaseSolution& solution)
     : base(solution),
       solves(schedule.solves),
@@ -175,10 +165,10 @@ void Tables::add_regulators() {
   std::vector<std::pair<int, Reach>> ends;
   for (const Line& line : network.lines) {
     if (line.live && regulates(line.from)) {
-      ends.push_back({line.from, {line.y_ff, line.y_ft, solves.position_of[line.to]}});
+      ends.push_back({line.from, {line.y_ff, line.y_ft, line.to}});
     }
     if (line.live && regulates(line.to)) {
-      ends.push_back({line.to, {line.y_tt, line.y_tf, solves.position_of[line.from]}});
+      ends.push_back({line.to, {line.y_tt, line.y_tf, line.from}});
     }
   }
   const Rows<Reach> reaches = by_row(bus_count, ends);
@@ -195,7 +185,6 @@ void Tables::add_regulators() {
 void Tables::add_regulator(int position, std::span<const Reach> lines) {
   const Node bus = solves.node_at[position];
   const Plant& plant = base.network.buses[bus].plant;
-  const Complex voltage = voltages[position];
   Complex self_admittance = base.network.buses[bus].shunt;
   for (const Reach& line : lines) {
     self_admittance += line.near_by_near;
@@ -209,15 +198,15 @@ void Tables::add_regulator(int position, std::span<const Reach> lines) {
 
   if (regulator.mode == Mode::holding) {
     ++holding_count;
-    const EndFlow own = end_flow(self_admittance, 0, voltage, voltage);
+    const EndFlow own = end_flow(self_admittance, 0, terminal(bus), terminal(bus));
     regulator.base_q = own.power.imag() + base.network.buses[bus].load.imag();
     Pair by_own{0, own.by_near.q_by_magnitude};
     for (const Reach& line : lines) {
-      const EndFlow flow = end_flow(0, line.near_by_far, voltage, voltages[line.far]);
+      const EndFlow flow = end_flow(0, line.near_by_far, terminal(bus), terminal(line.far));
       regulator.base_q += flow.power.imag();
       by_own = {by_own.p + flow.by_near.q_by_angle, by_own.q + flow.by_near.q_by_magnitude};
-      outputs.entries.push_back(
-          {static_cast<float>(flow.by_far.q_by_angle), static_cast<float>(flow.by_far.q_by_magnitude), line.far});
+      outputs.entries.push_back({static_cast<float>(flow.by_far.q_by_angle),
+                                 static_cast<float>(flow.by_far.q_by_magnitude), solves.position_of[line.far]});
     }
     outputs.entries.push_back({static_cast<float>(by_own.p), static_cast<float>(by_own.q), position});
     lowest.push_back(static_cast<float>(plant.q_min - regulator.base_q));

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "solver/area/base_solution.hpp"
+#include "solver/area/equations.hpp"
 #include "solver/lanes/schedule.hpp"
 
 namespace tieline::solver {
@@ -77,6 +78,7 @@ struct Tables {
   Tables(const Schedule& schedule, const BaseSolution& solution);
 
   [[nodiscard]] int tie_count() const { return node_count - bus_count; }
+  [[nodiscard]] Terminal terminal(Node node) const { return {voltages[solves.position_of[node]], base.state.vm[node]}; }
   [[nodiscard]] LoadedLine loaded_line(int index) const;
 
   const BaseSolution& base;
@@ -108,7 +110,7 @@ struct Tables {
  private:
   struct Reach {
     Complex near_by_near, near_by_far;
-    int far = 0;
+    Node far = 0;
   };
 
   void add_factors();
@@ -124,14 +126,5 @@ struct Tables {
 /// could be the low one.
 inline constexpr double deepest_sag = 0.7;
 inline constexpr double highest_swell = 1.2;
-
-/// Power into a line at one end, and its derivatives by the voltage at that end and at the far one.
-struct EndFlow {
-  Complex power;
-  Block by_near;
-  Block by_far;
-};
-
-EndFlow end_flow(Complex y_near, Complex y_far, Complex v_near, Complex v_far);
 
 }  // namespace tieline::solver
