@@ -51,9 +51,7 @@ TEST(VoltageGrid, TheRoundedVoltageIsTheQuestion) {
     const VoltageGrid grid(exponents);
     std::vector<double> rounded = exact;
     grid.round(rounded);
-    std::vector<double> unpacked(rounded.size());
-    grid.unpack(grid.pack(rounded), unpacked);
-    EXPECT_EQ(unpacked, rounded);
+    EXPECT_EQ(grid.unpack(grid.pack(rounded)), rounded);
     for (std::size_t row = 0; row + 1 < exact.size(); ++row) {
       EXPECT_LT(std::abs(rounded[row] - exact[row]) * admittances_pu[row / 2], fine[row / 2] ? 1e-6 : 1.51e-5);
     }

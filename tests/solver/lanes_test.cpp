@@ -85,6 +85,22 @@ TEST(LaneIslands, ARunawayIslandDoesNotHideAShortfall) {
   EXPECT_EQ(solve->outage("branch-1").no_solution(), peer::REASON_SHORTFALL);
 }
 
+TEST(LaneIslands, AnAreaWithNoTieUsesTheLanes) {
+  grid::Grid grid = random_grid(60, 1);
+  cut_at_random(grid, 1, 1);
+  const std::vector<grid::Outage> outages = single_and_busbar_outages(grid);
+  const auto solve = Federation(grid, outages).solve();
+  EXPECT_LT(2 * solve->hard_outages.size(), outages.size());
+  EXPECT_THAT(audit(*solve, grid, outages, {}).faults, ::testing::IsEmpty());
+}
+
+// A plant stands behind a link and a tie of 1e-7 pu each, so 1e-10 pu of its voltage is 1e-3 pu of the tie's flow.
+TEST(LaneReads, APlantBehindAStiffLinkIsHeldAsFirmlyAsTheTie) {
+  const auto [grid, outages, conditions] = random_study(6620);
+  EXPECT_THAT(audit(*Federation(grid, outages, conditions).solve(), grid, outages, conditions).faults,
+              ::testing::IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Lanes, ::testing::Range(0, 6));
 
 }  // namespace

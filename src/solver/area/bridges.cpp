@@ -11,7 +11,7 @@ Bridges::Bridges(std::shared_ptr<const Settled> area, const PerCenter<peer::Equi
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
     load_mw_ += network.energised[bus] != 0 ? network.buses[bus].load_mw : 0;
   }
-  if (live_tie_count_ > 0) {
+  if (live_tie_count_ > 0 || area_->base()->reference) {
     link(equivalents);
     search();
   }
@@ -41,6 +41,10 @@ void Bridges::link(const PerCenter<peer::Equivalent>& equivalents) {
       count += x_nodes.try_emplace(half.id(), count).second ? 1 : 0;
       edges.emplace_back(root_ = pieces[half.piece()], x_nodes[half.id()]);
     }
+  }
+
+  if (live_tie_count_ == 0) {
+    root_ = area_->base()->reference.value();
   }
 
   arc_starts_.assign(count + 1, 0);
@@ -142,7 +146,8 @@ bool Bridges::keeps_reference(const Change& change) const {
 std::optional<Change> Bridges::local_change(int outage) const {
   const Network& network = area_->base()->network;
   Change change = area_->elements_of(outage);
-  if (std::ranges::count_if(change.lines, [&](int line) { return line >= network.branch_count; }) == live_tie_count_) {
+  const auto is_tie = [&](int line) { return line >= network.branch_count; };
+  if (live_tie_count_ > 0 && std::ranges::count_if(change.lines, is_tie) == live_tie_count_) {
     return std::nullopt;
   }
   for (const int vertex : change.lines.empty() ? std::vector<int>() : cut_off(change.lines)) {

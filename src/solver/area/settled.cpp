@@ -301,6 +301,9 @@ std::optional<Point> Settled::recover(const center::OutageState& saved, int stag
     problem->start = target;
     return Point::at_start(problem);
   }
+  if (saved.has_batch() && live_ties(base_->network).empty()) {
+    problem->anchor = reference_bus(base_->network);
+  }
   problem->start.modes = target.modes;
   fit_modes(network, problem->start.modes);
   if (stages > 1) {

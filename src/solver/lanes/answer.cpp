@@ -31,7 +31,7 @@ std::vector<LaneCase> cases_of(const LaneArea& area, const VoltageGrid& grid, co
       change.lines.push_back(area.base->network.branch_count + tie);
     }
     cases.emplace_back(area, area.held, OutageKey{question.keys(index)}, std::move(change), opened[index]);
-    grid.unpack(question.boundaries(index), cases.back().boundary);
+    cases.back().boundary = grid.unpack(question.boundaries(index));
   }
   return cases;
 }

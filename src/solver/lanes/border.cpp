@@ -2,13 +2,15 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace tieline::solver {
 
-Border::Border(const LaneArea& area, const Surroundings* surroundings, std::span<LaneCase* const> cases,
+Border::Border(const LaneArea& area, const LinearModel& model, std::span<LaneCase* const> cases,
                EquationLanes& equations, LinearLanes& linear)
     : area_(area),
-      surroundings_(surroundings),
+      model_(model),
+      surroundings_(model.surroundings()),
       cases_(cases),
       equations_(equations),
       linear_(linear),
@@ -25,7 +27,7 @@ Border::Border(const LaneArea& area, const Surroundings* surroundings, std::span
     }
     // A common turn of a held area's X-nodes changes no flow. Leaving it out keeps the single-precision step small.
     double sum = 0;
-    for (int row = 0; surroundings == nullptr && row < rows_; row += 2) {
+    for (int row = 0; surroundings_ == nullptr && row < rows_; row += 2) {
       sum += cases[lane]->boundary[row];
     }
     turns_[lane] = sum * 2 / std::max(rows_, 1);
@@ -35,7 +37,7 @@ Border::Border(const LaneArea& area, const Surroundings* surroundings, std::span
   linear.steps.clear_from(tables.bus_count);
   place();
 
-  if (surroundings == nullptr) {
+  if (surroundings_ == nullptr) {
     for (int row = 0; row <= rows_; ++row) {
       std::copy_n(boundary_[row], linear.width, &linear.steps(position_of(row), row % 2, 0));
     }
@@ -110,7 +112,21 @@ PerLane<double> Border::balance() {
     add_sides(flow_changes(), worst);
   }
   linear_.steps.clear_from(area_.tables.bus_count);
+  if (surroundings_ != nullptr && surroundings_->slack_by_turn) {
+    add_slack_error(worst);
+  }
   return worst;
+}
+
+// With no tie to take it, a read leaves the sum of all the residuals at the reference bus.
+void Border::add_slack_error(PerLane<double>& worst) {
+  constexpr double margin = 4;
+  const std::vector<double>& slopes = area_.base->p_by_slack;
+  const double power_by_turn = surroundings_->slack_by_turn.value() * std::reduce(slopes.begin(), slopes.end());
+  const PerLane<double> turns = model_.reference_turns(linear_);
+  for (int lane = 0; lane < count(); ++lane) {
+    worst[lane] = std::max(worst[lane], margin * std::abs(power_by_turn * turns[lane]));
+  }
 }
 
 void Border::follow_kink() {

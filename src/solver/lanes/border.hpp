@@ -11,8 +11,8 @@ namespace tieline::solver {
 class Border {
  public:
   /// Puts the X-nodes and slacks where the cases say, and starts the step that takes the interior there.
-  Border(const LaneArea& area, const Surroundings* surroundings, std::span<LaneCase* const> cases,
-         EquationLanes& equations, LinearLanes& linear);
+  Border(const LaneArea& area, const LinearModel& model, std::span<LaneCase* const> cases, EquationLanes& equations,
+         LinearLanes& linear);
 
   /// After an evaluation and the forward solve. Starts the next step, and gives each lane's worst residual at the
   /// X-nodes, on the scale of the interior's tolerance.
@@ -32,10 +32,12 @@ class Border {
   [[nodiscard]] int position_of(int row) const;
   [[nodiscard]] Matrix flow_changes() const;
   [[nodiscard]] double past_zero_of(double slack) const { return past_zero(slack, area_.base->state.slack); }
+  void add_slack_error(PerLane<double>& worst);
   void place();
   void add_sides(const Matrix& flows, PerLane<double>& worst);
 
   const LaneArea& area_;
+  const LinearModel& model_;
   const Surroundings* surroundings_;
   std::span<LaneCase* const> cases_;
   EquationLanes& equations_;

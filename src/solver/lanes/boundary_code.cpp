@@ -76,8 +76,8 @@ std::string VoltageGrid::pack(std::span<const double> boundary) const {
   return writer.finish();
 }
 
-void VoltageGrid::unpack(std::string_view bytes, std::span<double> boundary) const {
-  check(boundary.size() == 2 * quanta_.size() + 1, "a grid covers the area's X-nodes");
+std::vector<double> VoltageGrid::unpack(std::string_view bytes) const {
+  std::vector<double> boundary(2 * quanta_.size() + 1);
   Counts angles(quanta_.size(), boost::container::default_init);
   Counts magnitudes(quanta_.size(), boost::container::default_init);
   BitReader reader(bytes);
@@ -91,6 +91,7 @@ void VoltageGrid::unpack(std::string_view bytes, std::span<double> boundary) con
     boundary[2 * x_node] = static_cast<double>(angle) * quanta_[x_node];
     boundary[2 * x_node + 1] = static_cast<double>(magnitudes[x_node]) * quanta_[x_node];
   }
+  return boundary;
 }
 
 bool encodable(std::span<const double> values) {

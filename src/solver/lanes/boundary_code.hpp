@@ -32,7 +32,7 @@ class VoltageGrid {
   void round(std::span<double> boundary) const;
   /// `unpack` gives back the rounded boundary exactly.
   [[nodiscard]] std::string pack(std::span<const double> boundary) const;
-  void unpack(std::string_view bytes, std::span<double> boundary) const;
+  [[nodiscard]] std::vector<double> unpack(std::string_view bytes) const;
 
  private:
   /// A count of the steps of the X-node before `x_node`, as the nearest count of its own.

@@ -28,7 +28,7 @@ class Group {
         voltages_(std::make_shared<Voltages>(tables_, width_)),
         equations_(overlay(area, cases)),
         linear_(tables_, width_),
-        border_(area, model.surroundings(), cases, equations_, linear_) {
+        border_(area, model, cases, equations_, linear_) {
     for (int lane = 0; lane < count(); ++lane) {
       cases_[lane]->residual_pu.reset();
       moving_[lane] = 1;

@@ -58,7 +58,6 @@ LaneCase::LaneCase(const LaneArea& area, const LinearModel& model, OutageKey out
     : key(outage_key),
       change(std::move(outage)),
       correction(*area.base, model),
-      boundary(area.base_flows_pu.size() + 1),
       flow_changes_pu(area.base_flows_pu.size()) {
   for (const Node bus : change.dark) {
     dark.push_back(area.position_of(bus));
@@ -133,8 +132,7 @@ std::vector<TieId> overloaded_ties(const LaneArea& area, const LaneCase& solved)
 
 std::pair<Change, State> unpack(const center::BatchState& saved, const BaseSolution& base) {
   const std::vector<int> ties = live_ties(base.network);
-  std::vector<double> boundary(2 * ties.size() + 1);
-  VoltageGrid(saved.exponents()).unpack(saved.boundary(), boundary);
+  const std::vector<double> boundary = VoltageGrid(saved.exponents()).unpack(saved.boundary());
   State state = base.state;
   state.slack += boundary.back();
   for (std::size_t index = 0; index < ties.size(); ++index) {

@@ -36,7 +36,7 @@ struct LaneCase {
   std::vector<int> dark;       ///< Positions, in order.
   Correction correction;
 
-  /// Given to a held area. An owner finds it.
+  /// Given to a held area. An owner starts it at zero, and finds it.
   std::vector<double> boundary;
   /// For an owner: its flows' change plus the surroundings' J times the boundary must equal this.
   std::vector<double> surroundings_side;

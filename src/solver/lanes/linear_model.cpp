@@ -10,6 +10,9 @@ namespace tieline::solver {
 LinearModel::LinearModel(const Tables& tables, std::span<const int> live_ties, const Surroundings* surroundings,
                          std::vector<int> watched)
     : tables_(tables), live_ties_(live_ties), surroundings_(surroundings), watched_(std::move(watched)) {
+  if (const auto reference = tables.base.reference; reference && live_ties.empty()) {
+    watched_.push_back(tables.solves.position_of[*reference]);
+  }
   sort_unique(watched_);
   for (const int position : watched_) {
     for (int bus = position; bus >= 0 && bus < tables.solves.trunk_start; bus = tables.solves.parents[bus]) {
@@ -24,7 +27,12 @@ void LinearModel::add_step(std::span<const Side> sides, LinearLanes& linear) con
   if (!sides.empty()) {
     kernels_for(linear.width).spread(tables_, sides, linear);
   }
-  if (surroundings_ != nullptr) {
+  if (surroundings_ != nullptr && surroundings_->slack_by_turn) {
+    const PerLane<double> turns = reference_turns(linear);
+    for (int lane = 0; lane < linear.width; ++lane) {
+      linear.steps(tables_.node_count, 0, lane) += static_cast<float>(*surroundings_->slack_by_turn * turns[lane]);
+    }
+  } else if (surroundings_ != nullptr) {
     const int rows = 2 * static_cast<int>(live_ties_.size());
     Matrix reduced(rows, linear.width);
     Matrix steps(rows + 1, linear.width);
@@ -40,13 +48,25 @@ void LinearModel::add_step(std::span<const Side> sides, LinearLanes& linear) con
   linear.halfway.clear_from(tables_.bus_count);
 }
 
-void LinearModel::probe(const Voltages* from, LinearLanes& linear) const {
+void LinearModel::unfold_probed(LinearLanes& linear) const {
   const Kernels& kernels = kernels_for(linear.width);
   kernels.backward(tables_, tables_.solves.trunk_start, tables_.bus_count, linear);
   for (const int bus : probed_twigs_) {
     kernels.backward(tables_, bus, bus + 1, linear);
   }
-  kernels.predict(tables_, from, linear);
+}
+
+void LinearModel::probe(const Voltages* from, LinearLanes& linear) const {
+  unfold_probed(linear);
+  kernels_for(linear.width).predict(tables_, from, linear);
+}
+
+PerLane<double> LinearModel::reference_turns(LinearLanes& linear) const {
+  unfold_probed(linear);
+  PerLane<double> turns{};
+  std::copy_n(linear.steps.row(tables_.solves.position_of[tables_.base.reference.value()]), linear.width,
+              turns.begin());
+  return turns;
 }
 
 std::vector<const float*> LinearModel::responses(std::span<const Row> rows) const {

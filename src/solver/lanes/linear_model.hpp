@@ -24,6 +24,9 @@ struct Surroundings {
   Matrix closed;      ///< From sides to steps, for that and the owner's own J together.
   Matrix kink_sides;  ///< What its kink adds to its sides, for each unit of slack past zero.
   Matrix kink_steps;  ///< The steps that answer that and the owner's own kink.
+  /// An area that is the whole island has a spring at its reference bus in place of X-nodes. The slack must leave that
+  /// bus still, and takes this step for each radian by which it would turn.
+  std::optional<double> slack_by_turn;
 };
 
 /// An area linearised at the base solution: held at its X-nodes, or joined to its surroundings if it has any.
@@ -42,6 +45,9 @@ class LinearModel {
   /// Finds what that step does to the trunk, the watched positions and the outputs.
   void probe(const Voltages* from, LinearLanes& linear) const;
 
+  /// For an area that is the whole island: how far the step turns its reference bus.
+  [[nodiscard]] PerLane<double> reference_turns(LinearLanes& linear) const;
+
   /// What one unit on the side of `row` does: to every regulator's output, then to the watched positions. Each is
   /// computed when first asked for, and kept. A holding bus's Q row counts in units of its input.
   [[nodiscard]] std::vector<const float*> responses(std::span<const Row> rows) const;
@@ -52,6 +58,7 @@ class LinearModel {
   [[nodiscard]] Side side_of(Row row, int lane, float units) const;
 
  private:
+  void unfold_probed(LinearLanes& linear) const;
   void compute(std::span<const Row> rows) const;
 
   const Tables& tables_;

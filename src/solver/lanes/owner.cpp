@@ -61,6 +61,19 @@ Surroundings surroundings_of(const BaseSolution& own, const BoundaryPart& outsid
   return surroundings;
 }
 
+/// For an area that is the whole island.
+Surroundings empty_surroundings(const LaneArea& area) {
+  LinearLanes linear(area.tables, fewest_lanes);
+  linear.halfway.clear_from(0);
+  linear.steps.clear_from(area.tables.bus_count);
+  linear.steps(area.tables.node_count, 0, 0) = 1;
+  linear.steps(area.tables.node_count, 1, 1) = 1;
+  const PerLane<double> turns = area.held.reference_turns(linear);
+  Surroundings surroundings{Matrix(0, 1), Matrix(1, 0), Matrix(0, 1), Matrix(1, 1), -1 / turns[0]};
+  surroundings.kink_steps[0][0] = -turns[1] / turns[0];
+  return surroundings;
+}
+
 }  // namespace
 
 Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Interconnection> whole,
@@ -73,7 +86,7 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
       batches_(std::move(batches)) {
   const CenterId center = area->base->solver->center();
   const BoundaryPart& own = area->base->part;
-  if (own.x_nodes.empty() || batches_.empty()) {
+  if ((own.x_nodes.empty() && !area->base->reference) || batches_.empty()) {
     return;
   }
   grid = grid_of(*interconnection, own);
@@ -100,7 +113,9 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
   }
   reduction.emplace(parts, x_count, own.x_nodes);
   reduction->reduce(reduced_kink);
-  surroundings = surroundings_of(*area->base, reduction->equivalent(), gather(reduced_kink, flow_rows(own_rows)));
+  surroundings = own.x_nodes.empty()
+                     ? empty_surroundings(*area)
+                     : surroundings_of(*area->base, reduction->equivalent(), gather(reduced_kink, flow_rows(own_rows)));
 }
 
 void Owner::solve_boundary(Matrix& sides) const {

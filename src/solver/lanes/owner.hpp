@@ -44,7 +44,7 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
   VoltageGrid own_grid;
   std::vector<Party> others;
   std::vector<int> halves;  ///< By X-node: how many live halves it has.
-  /// Both are absent for an owner with no live tie, whose outages all take the general path.
+  /// Both are absent for an owner that is dark, whose outages all take the general path.
   std::optional<Reduction> reduction;
   std::optional<Surroundings> surroundings;
   Matrix reduced_kink;  ///< The sides that the other areas' kinks make, after the reduction.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <utility>
 
 #include "solver/lanes/kernels.hpp"
 
@@ -35,6 +36,30 @@ double most_across(const Line& line, double ratio, double threshold_pu, const St
   constexpr double rounding = 1 - 1e-6;
   return rounding * std::min(at_end(line.from, line.y_ft, line.y_ff + ratio * line.y_ft),
                              at_end(line.to, line.y_tf / ratio, line.y_tt + line.y_tf / ratio));
+}
+
+/// By node: how firmly an X-node holds it. That is the least admittance on its best path of a tie and stiff lines.
+std::vector<double> grips_of_x_nodes(const Network& network) {
+  std::vector<const Line*> stiff;
+  for (const Line& line : network.lines) {
+    if (line.live && (line.to >= network.bus_count() || std::norm(line.y_ft) > squared(most_stiffness_pu))) {
+      stiff.push_back(&line);
+    }
+  }
+  std::vector<double> grips(network.bus_count());
+  grips.resize(network.node_count(), unbounded);
+  for (bool grew = true; std::exchange(grew, false);) {
+    for (const Line* line : stiff) {
+      const auto [weaker, firmer] =
+          std::minmax(line->from, line->to, [&](Node a, Node b) { return grips[a] < grips[b]; });
+      const double grip = std::min(grips[firmer], std::sqrt(std::norm(line->y_ft)));
+      if (grip > grips[weaker]) {
+        grips[weaker] = grip;
+        grew = true;
+      }
+    }
+  }
+  return grips;
 }
 
 }  // namespace
@@ -171,10 +196,11 @@ void Tables::add_regulators() {
       ends.push_back({line.to, {line.y_tt, line.y_tf, line.from}});
     }
   }
+  const std::vector<double> grips = grips_of_x_nodes(network);
   const Rows<Reach> reaches = by_row(bus_count, ends);
   for (const auto [position, seat] : evaluation.equations) {
     if (const Node bus = solves.node_at[position]; regulates(bus)) {
-      add_regulator(position, reaches[bus]);
+      add_regulator(position, reaches[bus], grips[bus]);
     }
   }
   const std::size_t padded = (regulators.size() + most_lanes - 1) / most_lanes * most_lanes;
@@ -182,18 +208,16 @@ void Tables::add_regulators() {
   highest.resize(padded, unbounded);
 }
 
-void Tables::add_regulator(int position, std::span<const Reach> lines) {
+void Tables::add_regulator(int position, std::span<const Reach> lines, double grip_pu) {
   const Node bus = solves.node_at[position];
   const Plant& plant = base.network.buses[bus].plant;
   Complex self_admittance = base.network.buses[bus].shunt;
   for (const Reach& line : lines) {
     self_admittance += line.near_by_near;
   }
-  double stiffness = std::clamp(std::sqrt(std::norm(self_admittance)), least_stiffness_pu, most_stiffness_pu);
   // A report puts the bus exactly at its setpoint and keeps the X-nodes, which must not change the flow of a stiff tie.
-  for (const Reach& line : lines) {
-    stiffness = std::max(stiffness, line.far >= bus_count ? std::sqrt(std::norm(line.near_by_far)) : 0);
-  }
+  const double stiffness =
+      std::max(std::clamp(std::sqrt(std::norm(self_admittance)), least_stiffness_pu, most_stiffness_pu), grip_pu);
   Regulator regulator{bus, position, base.state.modes[bus], stiffness, plant.set_point};
 
   if (regulator.mode == Mode::holding) {

@@ -119,7 +119,7 @@ struct Tables {
   void add_thresholds();
   void add_shares();
   void add_regulators();
-  void add_regulator(int position, std::span<const Reach> lines);
+  void add_regulator(int position, std::span<const Reach> lines, double grip_pu);
 };
 
 /// A voltage beyond these shares of its base value sends the outage to the general path. Below the first, the root
