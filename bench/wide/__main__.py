@@ -10,7 +10,7 @@ from pathlib import Path
 from bench.cli import positive, run_command
 from bench.measure import Figures
 from bench.wide.measure import RemoteRun, heavy_reading
-from bench.wide.remote import RemoteFederation
+from bench.wide.remote import TURN_TO_SIBLING_AFTER_S, RemoteFederation
 from bench.workload import Workload
 from harness.physics import Rules
 
@@ -23,6 +23,12 @@ def options() -> argparse.ArgumentParser:
     parser.add_argument("--seconds", type=float, default=float("inf"), help="start no snapshot after this long")
     parser.add_argument("--first", type=positive, default=1, help="the first snapshot ID, unused so far (%(default)s)")
     parser.add_argument("--period", type=float, default=0, help="least seconds between snapshots (%(default)s)")
+    parser.add_argument(
+        "--turn-after",
+        type=float,
+        default=TURN_TO_SIBLING_AFTER_S,
+        help="seconds after which a submission goes to a sibling too (%(default)s)",
+    )
     parser.add_argument("--overload", action="store_true", help="submit every --period, without waiting for results")
     parser.add_argument("--readers", type=int, default=0, help="clients that read at one center without pause")
     parser.add_argument("--every-outage", action="store_true", help="the split had --contingencies all")
@@ -32,7 +38,7 @@ def options() -> argparse.ArgumentParser:
 
 
 def benchmark(arguments: argparse.Namespace, _scratch: Path) -> Figures:
-    federation = RemoteFederation(arguments.federation)
+    federation = RemoteFederation(arguments.federation, arguments.turn_after)
     settings = tomllib.loads((arguments.federation / "federation.toml").read_text())["settings"]
     rules = Rules(shared_slack=settings["slack"] == "shared", q_limits=settings["q_limits"])
     workload = Workload(arguments.study, federation, seed=1)

@@ -72,8 +72,9 @@ def first_success(replicas: Sequence[Replica], action: Callable[[Replica], Resul
 class RemoteFederation(Federation):
     """Read from the folder that `split` wrote. Nothing is started or stopped."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, turn_after_s: float = TURN_TO_SIBLING_AFTER_S) -> None:
         super().__init__(Program(Path("tieline")), folder)
+        self.turn_after_s = turn_after_s
         self.remotes = [read_replica(file) for file in sorted(folder.glob("centers/*/replica-*.toml"))]
         if not self.remotes:
             raise FileNotFoundError(f"{folder} has no centers/NAME/replica-I.toml; `tieline split` writes them")
@@ -90,7 +91,7 @@ class RemoteFederation(Federation):
         def submit_at(replica: Replica) -> None:
             replica.submit(snapshot, measured_at, body)
 
-        first_success(self.from_replica(first), submit_at, TURN_TO_SIBLING_AFTER_S)
+        first_success(self.from_replica(first), submit_at, self.turn_after_s)
 
     def submit_and_read(self, replica: Replica, snapshot: int, measured_at: str, body: bytes) -> tuple[Any, bytes]:
         """Waits and reads at all of the center's replicas, and takes the first answer."""

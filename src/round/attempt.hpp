@@ -19,6 +19,7 @@ class Attempt {
   Attempt& operator=(const Attempt&) = delete;
   ~Attempt() { solve_.site.discard(settled_.release(), owner_.release()); }
 
+  [[nodiscard]] bool settled() const { return settled_.get() != nullptr; }
   void serve(const Duty& duty);
   void keep(center::FinishedBatch finished);
   void keep(center::RelayedManifest relayed);

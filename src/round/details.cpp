@@ -97,6 +97,9 @@ void Details::keep(center::SharedDetail shared) {
 
 void Details::serve(const Duty& duty) {
   center::Response response;
+  if (duty->details().answers().empty()) {
+    response.mutable_details();
+  }
   std::size_t bytes = 0;
   for (const std::uint64_t answer : duty->details().answers()) {
     const auto found = held_.find(solver::AnswerId{answer});
@@ -125,14 +128,25 @@ void Details::gather(const Scope& scope, const peer::Stamp& pin, std::vector<sol
     return;
   }
   gatherings_.push_back(gathering);
-  await(gathering);
+  scope.after(site_.liveness.patience(site_.self.center), [this, gathering] { drain(gathering); });
 }
 
-// While details keep coming, the missing ones are likely behind them, and a second copy would lengthen that queue.
-void Details::await(const std::shared_ptr<Gathering>& gathering) {
-  gathering->scope.after(site_.liveness.patience(site_.self.center), [this, gathering, before = held_.size()] {
-    held_.size() > before && !gathering->missing.empty() ? await(gathering) : fetch(gathering);
-  });
+// They may wait in a long queue, which a second copy would only lengthen. An empty response comes behind them.
+void Details::drain(const std::shared_ptr<Gathering>& gathering) {
+  if (gathering->missing.empty()) {
+    return;
+  }
+  const auto awaited = std::make_shared<std::uint32_t>(site_.center().replicas);
+  for (std::uint32_t index = 0; index < site_.center().replicas; ++index) {
+    Calls::Call call{
+        .center = site_.self.center, .preferred = index, .done = [this, gathering, awaited](const Result&) {
+          if (--*awaited == 0) {
+            fetch(gathering);
+          }
+        }};
+    call.request.mutable_details();
+    site_.calls.start(gathering->scope, gathering->pin, std::move(call));
+  }
 }
 
 // Every response brings at least one more, so this ends.

@@ -74,7 +74,7 @@ class Details {
             std::pair<peer::Answer, std::optional<std::string>> reply);
   void send(const peer::Stamp& stamp, solver::AnswerId answer);
   [[nodiscard]] std::vector<ReplicaId> keepers(const peer::Stamp& stamp) const;
-  void await(const std::shared_ptr<Gathering>& gathering);
+  void drain(const std::shared_ptr<Gathering>& gathering);
   void fetch(const std::shared_ptr<Gathering>& gathering);
   void finish(const Gathering& gathering) const;
 

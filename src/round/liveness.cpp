@@ -18,8 +18,15 @@ constexpr int gone_after_patiences = 3;
 constexpr Duration lagging_for = 3s;
 constexpr Duration long_pause = 500ms;
 constexpr Duration wide_area_round_trip = 10ms;
-constexpr int longest_queue_round_trips = 12;
-constexpr Duration queueing_remembered = 5min;
+constexpr Duration loss_remembered = 5min;
+/// A link counts as lossy when more than one probe in 300 comes as late as a packet that was sent again.
+constexpr double credit_per_probe = 1.0 / 300;
+constexpr double most_credit = 2;
+
+/// TCP sends a lone packet again after 200 ms and a round trip or two.
+Duration with_retransmission(const Usual& round_trip) {
+  return 250ms + 3 * round_trip.least;
+}
 
 }  // namespace
 
@@ -45,8 +52,8 @@ Duration Liveness::patience(CenterId center) const {
   const Usual& round_trip = round_trips_.at(center);
   const Duration usual =
       round_trip.samples == 0 ? first_patience : least_patience + round_trip.mean + 4 * round_trip.spread;
-  const bool queues = context_.runtime.now() < queueing_until_ && round_trip.least >= wide_area_round_trip;
-  return std::min(std::max(usual, queues ? queueing_ : Duration()), most_patience);
+  const bool lossy = context_.runtime.now() < lossy_until_ && round_trip.least >= wide_area_round_trip;
+  return std::min(std::max(usual, lossy ? with_retransmission(round_trip) : Duration()), most_patience);
 }
 
 Duration Liveness::probe_period(Duration age) const {
@@ -137,23 +144,10 @@ void Liveness::watch_all(Duration recently) {
 void Liveness::heard(ReplicaId replica) {
   Peer& peer = peers_.at(replica);
   peer.heard_at = context_.runtime.now();
-  if (const auto since = std::exchange(peer.waiting_since, std::nullopt); since && peer.silent) {
-    note_false_alarm(replica.center, peer.heard_at - *since);
-  }
+  peer.waiting_since.reset();
   if (std::exchange(peer.silent, false)) {
     peer.revived_at = peer.heard_at;
     take_stock();
-  }
-}
-
-// A snapshot's traffic comes in bursts, which fill a link's queue faster than a mean can follow. Turning to a sibling
-// then only adds to the queue. A much longer silence was a pause, and teaches nothing.
-void Liveness::note_false_alarm(CenterId center, Duration waited) {
-  const Duration longest = longest_queue_round_trips * round_trips_.at(center).least;
-  if (waited < 2 * longest) {
-    const Instant now = context_.runtime.now();
-    queueing_ = std::max(now < queueing_until_ ? queueing_ : Duration(), std::min(waited * 3 / 2, longest));
-    queueing_until_ = now + queueing_remembered;
   }
 }
 
@@ -222,9 +216,20 @@ bool Liveness::measures_the_link(ReplicaId replica, Instant sent_at) const {
   if (replica == context_.self || sent_at < peer.revived_at || (woke_at_ && sent_at < *woke_at_)) {
     return false;
   }
-  return !peer.silent || std::ranges::none_of(context_.membership.replicas_of(replica.center), [&](ReplicaId sibling) {
-    return sibling != context_.self && heard_at(sibling) > sent_at;
-  });
+  const bool in_time = !peer.silent && context_.runtime.now() - sent_at <= patience(replica.center);
+  return in_time || std::ranges::none_of(context_.membership.replicas_of(replica.center), [&](ReplicaId sibling) {
+           return sibling != context_.self && heard_at(sibling) > sent_at;
+         });
+}
+
+// Taking a replica for silent whenever a packet is lost would double its work, on a link that is short of room already.
+void Liveness::look_for_loss(CenterId center, Duration waited) {
+  const Usual& round_trip = round_trips_.at(center);
+  const bool resent = waited > round_trip.least + 150ms && waited < with_retransmission(round_trip);
+  loss_credit_ = std::clamp(loss_credit_ + (resent ? -1 : credit_per_probe), -1.0, most_credit);
+  if (resent && loss_credit_ < 0) {
+    lossy_until_ = context_.runtime.now() + loss_remembered;
+  }
 }
 
 Instant Liveness::replied(ReplicaId replica, const peer::Probe& reply) {
@@ -233,6 +238,9 @@ Instant Liveness::replied(ReplicaId replica, const peer::Probe& reply) {
     // With this cap one sample at most doubles the patience.
     const Duration sample = std::clamp(context_.runtime.now() - sent_at, Duration{}, patience(replica.center));
     round_trips_.at(replica.center).add(sample);
+  }
+  if (const auto since = peers_.at(replica).waiting_since) {
+    look_for_loss(replica.center, context_.runtime.now() - *since);
   }
   heard(replica);
   peers_.at(replica).stranded = reply.stranded();

@@ -97,15 +97,15 @@ class Liveness {
   [[nodiscard]] bool measures_the_link(ReplicaId replica, Instant sent_at) const;
   [[nodiscard]] bool lost(const Center& center) const;
   void take_stock();
-  void note_false_alarm(CenterId center, Duration waited);
+  void look_for_loss(CenterId center, Duration waited);
   void review(ReplicaId replica, Peer& peer);
 
   const Rounds::Context& context_;
   Post& post_;
   std::map<ReplicaId, Peer> peers_;
   std::map<CenterId, Usual> round_trips_;
-  Duration queueing_{};  ///< What a probe may spend in the queues of a busy link.
-  Instant queueing_until_ = Instant::min();
+  double loss_credit_ = 1;
+  Instant lossy_until_ = Instant::min();
   std::optional<Instant> woke_at_;
   std::map<CenterId, Loss> lost_;
   bool stranded_ = false;

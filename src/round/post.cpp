@@ -34,6 +34,16 @@ void Post::count(std::string_view what) const {
   }
 }
 
+void Post::report_silent(std::vector<std::uint32_t> siblings) {
+  const bool news = !std::ranges::includes(silent_siblings_, siblings);
+  silent_siblings_ = std::move(siblings);
+  if (news) {
+    std::vector<ReplicaId> far = context_.membership.replicas();
+    std::erase_if(far, [this](ReplicaId replica) { return inside(replica); });
+    send_far(far, {});
+  }
+}
+
 // All traffic to one replica takes one link, so that a probe does not overtake the request that it asks about.
 void Post::send(std::span<const ReplicaId> to, peer::RoundMessage message) {
   std::vector<ReplicaId> near;

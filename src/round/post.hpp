@@ -25,8 +25,8 @@ class Post {
   /// The other replicas of this center.
   [[nodiscard]] std::span<const ReplicaId> siblings() const { return siblings_; }
   void count(std::string_view what) const;
-  /// Every message to another center says so from now on.
-  void report_silent(std::vector<std::uint32_t> siblings) { silent_siblings_ = std::move(siblings); }
+  /// Tells the other centers at once of a sibling that is new on the list, and again with every message.
+  void report_silent(std::vector<std::uint32_t> siblings);
 
   void send(std::span<const ReplicaId> to, peer::RoundMessage message);
   void send(ReplicaId to, peer::RoundMessage message) { send(std::span(&to, 1), std::move(message)); }

@@ -52,6 +52,7 @@ class ReplicaRounds final : public Rounds {
     peer::RoundMessage greeting;
     greeting.mutable_probe_reply()->set_started(true);
     site_.post.send(site_.membership.replicas(), std::move(greeting));
+    site_.started_at = site_.runtime.now();
     if (const auto latest = site_.ledger.latest_published()) {
       latest_published_ = *subject(latest->record);
     }

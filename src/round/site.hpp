@@ -39,6 +39,7 @@ struct Site : Rounds::Context {
   Liveness liveness;
   Calls calls;
   std::string agreed_settings = settings_digest(membership, settings);
+  Instant started_at;
   bool closing = false;
 };
 

@@ -15,11 +15,17 @@ constexpr int patiences_held = 8;
 /// The next two in order watch the combiner from the start. More join as time passes, in case those are down too.
 constexpr int first_watchers = 2;
 constexpr Duration watcher_joins_after = 300ms;
+constexpr Duration newcomer_for = 2s;
 
 }  // namespace
 
 Work::Work(Context context)
-    : context_(std::move(context)), site_(context_.site), area_(site_), details_(site_), scope_(site_.runtime) {}
+    : context_(std::move(context)),
+      site_(context_.site),
+      area_(site_),
+      details_(site_),
+      newcomer_(site_.runtime.now() - site_.started_at < newcomer_for),
+      scope_(site_.runtime) {}
 
 ReplicaId Work::first_fit() const {
   return *std::ranges::find_if(context_.order, [this](ReplicaId replica) { return site_.liveness.fit(replica); });
@@ -90,8 +96,9 @@ void Work::serve(const Asked& asked) {
   const auto& pin = context_.roll.pin();
   if (pin && !same(pin_stamp(stamp), *pin)) {
     site_.post.count("dropped_for_pin");
-  } else if (!asked->message.has_details() && !site_.liveness.reachable(site_.center())) {
-    // Its siblings would not get the details of its answers, and it could not seal them.
+  } else if ((base_ && catching_up(asked)) ||
+             (!asked->message.has_details() && !site_.liveness.reachable(site_.center()))) {
+    // Without its siblings, the details of its answers would be nowhere else, and it could not seal them.
     site_.post.decline(*asked, peer::EXCUSE_BUSY);
   } else if (!pin || better_base(stamp, best_base())) {
     if (held_.size() < most_held) {
@@ -261,7 +268,8 @@ void Work::tick() {
   review_held();
   watch_combiner();
   if (begun_at_) {
-    site_.liveness.watch_siblings(site_.liveness.probe_period(site_.runtime.now() - *begun_at_));
+    // Siblings watch each other more closely than others do, since what they find spares all others the wait.
+    site_.liveness.watch_siblings(site_.liveness.probe_period((site_.runtime.now() - *begun_at_) / 4));
   }
 }
 
@@ -273,16 +281,23 @@ void Work::review_held() {
     return (site_.runtime.now() - held.since) / site_.liveness.patience(held.asked->from.center);
   };
   const Held& chosen = held_[site_.runtime.random() % held_.size()];
-  if (context_.roll.pin() && patiences_waited(chosen) >= 1) {
+  if (patiences_waited(chosen) >= 1 && !chosen.asked->message.common().stamp().base().empty()) {
     compare_bases(chosen.asked->from);
+    missed_base_ = newcomer_;
   }
   std::erase_if(held_, [&](const Held& held) {
-    const bool stale = patiences_waited(held) >= patiences_held;
+    const bool stale = catching_up(held.asked) || patiences_waited(held) >= patiences_held;
     if (stale) {
       site_.post.decline(*held.asked, peer::EXCUSE_BUSY);
     }
     return stale;
   });
+}
+
+// It has much to fetch and to compute, which its siblings have done already.
+bool Work::catching_up(const Asked& asked) const {
+  const bool ready = base_ && (!attempt_ || attempt_->settled());
+  return missed_base_ && !ready && !site_.post.siblings().empty() && !asked->message.common().stamp().base().empty();
 }
 
 void Work::watch_combiner() {

@@ -63,6 +63,7 @@ class Work {
   void reopen(const std::vector<solver::AnswerId>& lost);
   void adopt(std::shared_ptr<const peer::Base> base);
   void compare_bases(ReplicaId with);
+  [[nodiscard]] bool catching_up(const Asked& asked) const;
   void review_held();
   void watch_combiner();
 
@@ -70,8 +71,10 @@ class Work {
   Site& site_;
   Area area_;
   Details details_;
+  bool newcomer_;  ///< This replica has only just started, so the solve may have begun without it.
   bool under_way_ = false;
   bool prepared_ = false;
+  bool missed_base_ = false;
   bool combine_when_pinned_ = false;
   std::optional<Instant> begun_at_;
   Instant watched_at_;

@@ -116,8 +116,14 @@ void Calls::take_reply(std::uint32_t from, const center::VaultMessage& message) 
   }
   contacts_[from] = {message.boot(), context_.runtime.now()};
   if (message.reply().verdict() == Reply::SEND_BLOBS) {
-    context_.count("blobs_sent_again");
-    transmit(message.call(), {from}, true);
+    // A sibling that wakes from a pause asks once for each retry that waited for it. One that could not rebuild a seal
+    // that a majority has copies it later, when no snapshot waits for the link.
+    const bool needed = open.call.done || !open.call.blobs_only_if_asked;
+    if (needed && message.transmission() > open.blobs_sent[from]) {
+      context_.count("blobs_sent_again");
+      transmit(message.call(), {from}, true);
+      open.blobs_sent[from] = transmissions_;
+    }
     return;
   }
   open.replies.emplace(from, message.reply());

@@ -55,6 +55,7 @@ class Calls {
     Call call;
     Replies replies;
     Instant deadline;
+    std::map<std::uint32_t, std::uint64_t> blobs_sent;  ///< By replica: the last transmission that answered its asking.
   };
 
   void serve(std::uint32_t from, const center::VaultMessage& message);

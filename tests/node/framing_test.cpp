@@ -45,7 +45,23 @@ TEST(Framing, SmallFramesTakeHastyEnvelopesFirstAndPatientOnesLast) {
   while (!outbox.empty()) {
     frames.push_back(*inbox.take(outbox.next_frame(3000)));
   }
-  EXPECT_EQ(frames, (decltype(frames){{"hasty"}, {std::string(5000, 't')}, {}, {std::string(5000, 'p')}}));
+  EXPECT_EQ(frames, (decltype(frames){{"hasty"}, {}, {std::string(5000, 't')}, {}, {std::string(5000, 'p')}}));
+}
+
+TEST(Framing, OtherLanesPassAHalfSentEnvelope) {
+  Outbox outbox;
+  Inbox inbox;
+  std::vector<std::string> arrived;
+  const auto pass_frame = [&] { std::ranges::move(*inbox.take(outbox.next_frame(3000)), std::back_inserter(arrived)); };
+  for (const auto& [letter, haste] :
+       {std::pair('b', Haste::background), {'p', Haste::patient}, {'t', Haste::in_turn}}) {
+    outbox.push(std::make_shared<const std::string>(5000, letter), {}, haste);
+    pass_frame();
+  }
+  while (!outbox.empty()) {
+    pass_frame();
+  }
+  EXPECT_EQ(arrived, (std::vector{std::string(5000, 't'), std::string(5000, 'p'), std::string(5000, 'b')}));
 }
 
 TEST(Framing, ALongEnvelopeIsNotQueuedTwice) {

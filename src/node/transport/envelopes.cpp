@@ -7,6 +7,8 @@ namespace {
 
 /// The longest chains of exchanges are made of messages below this size.
 constexpr std::size_t most_hasty_bytes = 8 << 10;
+/// A longer blob most likely goes to a replica that fills the gaps on its disk, which no snapshot waits for.
+constexpr std::size_t most_awaited_blob_bytes = 128 << 10;
 
 // A probe that passed a request, or a reply that passed a response, would have it sent again.
 Haste haste_of(const peer::RoundMessage& message, std::size_t bytes) {
@@ -17,10 +19,14 @@ Haste haste_of(const peer::RoundMessage& message, std::size_t bytes) {
 }  // namespace
 
 // A repeated write and a page of the vault's log name blobs without carrying them. If they passed the blobs, the
-// receiver would ask for those again, and on a slow link the copies would pile up. Nobody waits for an outage's detail
-// before the seal.
+// receiver would ask for those again, and on a slow link the copies would pile up. So it is with a response that has no
+// details. Nobody waits for an outage's detail before the seal.
 Haste haste_of(const wire::CenterEnvelope& envelope, std::size_t bytes) {
+  if (envelope.vault().reply().content().size() > most_awaited_blob_bytes) {
+    return Haste::background;
+  }
   const bool patient = envelope.vault().request().has_write() || envelope.vault().reply().records_size() > 0 ||
+                       envelope.crew().response().has_details() ||
                        (envelope.crew().detail().of_outages() && bytes > most_hasty_bytes);
   return patient ? Haste::patient : haste_of(envelope.crew().common(), bytes);
 }

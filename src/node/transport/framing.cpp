@@ -9,19 +9,36 @@ namespace {
 
 // Counted for each entry, so that the limits also bound a queue of tiny envelopes.
 constexpr std::size_t entry_bytes = 128;
-/// Long enough for a burst of questions to go first, and short enough to bound what a crash takes with it.
-constexpr Duration patience = std::chrono::milliseconds(300);
+
+Lane lane_of(Haste haste, std::size_t bytes) {
+  if (haste == Haste::background) {
+    return background_lane;
+  }
+  if (haste == Haste::patient || bytes > piece_bytes) {
+    return long_lane;
+  }
+  return haste == Haste::hasty ? hasty_lane : short_lane;
+}
+
+Duration giving_way(Haste haste) {
+  using namespace std::chrono_literals;
+  // Long enough for a burst of questions to go first, and short enough to bound what a crash takes with it.
+  constexpr Duration moment = 300ms;
+  return haste == Haste::background ? 20s : (haste == Haste::patient ? moment : 0s);
+}
 
 }  // namespace
 
 void Outbox::Queue::pop() {
   bytes -= front().size() + entry_bytes;
+  sent_of_first = 0;
   entries.pop_front();
 }
 
 bool Outbox::push(Envelope envelope, Instant now, Haste haste) {
-  const bool is_long = haste == Haste::patient || envelope->size() > piece_bytes;
-  Queue& queue = queues_.at(is_long ? long_queue : (haste == Haste::hasty ? hasty_queue : short_queue));
+  const Lane lane = lane_of(haste, envelope->size());
+  const bool is_long = lane >= long_lane;
+  Queue& queue = queues_.at(lane);
   // On a slow link a sender may repeat itself before its first copy has left. Queuing both would slow the link more.
   if (is_long && std::ranges::any_of(queue.entries, [&](const auto& entry) { return *entry.envelope == *envelope; })) {
     return true;
@@ -30,7 +47,7 @@ bool Outbox::push(Envelope envelope, Instant now, Haste haste) {
     return false;
   }
   queue.bytes += envelope->size() + entry_bytes;
-  queue.entries.push_back({std::move(envelope), now, haste == Haste::patient ? now + patience : now});
+  queue.entries.push_back({std::move(envelope), now, now + giving_way(haste)});
   return true;
 }
 
@@ -39,72 +56,87 @@ std::size_t Outbox::drop_older(Instant limit) {
   for (Queue& queue : queues_) {
     for (; !queue.entries.empty() && queue.entries.front().queued < limit; ++dropped) {
       queue.pop();
-      sent_of_long_ = &queue == &queues_[long_queue] ? 0 : sent_of_long_;
     }
   }
   return dropped;
 }
 
-std::optional<std::size_t> Outbox::first_queue() const {
-  if (has_hasty()) {
-    return hasty_queue;
+void Outbox::rewind() {
+  for (Queue& queue : queues_) {
+    queue.sent_of_first = 0;
   }
-  const auto& shorts = queues_[short_queue].entries;
-  const auto& longs = queues_[long_queue].entries;
-  // A long envelope must not hold up the short ones behind it.
-  return !shorts.empty() ? std::optional(short_queue) : (longs.empty() ? std::nullopt : std::optional(long_queue));
 }
 
-void Outbox::take_whole(Queue& queue, std::size_t bytes, wire::Frame& frame) {
-  for (std::size_t taken = 0; !queue.entries.empty(); queue.pop()) {
-    const bool first = taken == 0;
-    taken += queue.front().size() + entry_bytes;
-    if (taken > bytes && !first) {
+std::optional<Lane> Outbox::first_lane() const {
+  for (const Lane lane : {hasty_lane, short_lane}) {
+    if (!queues_.at(lane).entries.empty()) {
+      return lane;
+    }
+  }
+  return first_long_lane();
+}
+
+std::optional<Lane> Outbox::first_long_lane() const {
+  const auto& usual = queues_[long_lane].entries;
+  const auto& background = queues_[background_lane].entries;
+  if (!background.empty() && (usual.empty() || background.front().turn < usual.front().turn)) {
+    return background_lane;
+  }
+  return usual.empty() ? std::nullopt : std::optional(long_lane);
+}
+
+void Outbox::take_whole(Lane lane, std::size_t bytes, wire::Frame& frame) {
+  Queue& queue = queues_.at(lane);
+  for (std::size_t taken = 0; !queue.entries.empty() && queue.sent_of_first == 0; queue.pop()) {
+    if (taken + queue.front().size() > bytes) {
       return;
     }
+    taken += queue.front().size() + entry_bytes;
     frame.add_envelopes(queue.front());
   }
 }
 
-void Outbox::take_piece(std::size_t bytes, wire::Frame& frame) {
-  Queue& queue = queues_[long_queue];
-  if (queue.entries.empty()) {
-    return;
-  }
-  frame.set_piece(queue.front().substr(sent_of_long_, bytes));
-  sent_of_long_ += frame.piece().size();
-  if (sent_of_long_ == queue.front().size()) {
+void Outbox::take_piece(Lane lane, std::size_t bytes, wire::Frame& frame) {
+  Queue& queue = queues_.at(lane);
+  frame.set_lane(lane);
+  frame.set_piece(queue.front().substr(queue.sent_of_first, bytes));
+  queue.sent_of_first += frame.piece().size();
+  if (queue.sent_of_first == queue.front().size()) {
     frame.set_last_piece(true);
     queue.pop();
-    sent_of_long_ = 0;
   }
 }
 
 wire::Frame Outbox::next_frame() {
   wire::Frame frame;
-  take_whole(queues_[hasty_queue], piece_bytes, frame);
-  take_whole(queues_[short_queue], piece_bytes, frame);
-  take_piece(piece_bytes, frame);
+  take_whole(hasty_lane, piece_bytes, frame);
+  take_whole(short_lane, piece_bytes, frame);
+  if (const auto lane = first_long_lane()) {
+    take_piece(*lane, piece_bytes, frame);
+  }
   return frame;
 }
 
 wire::Frame Outbox::next_frame(std::size_t bytes) {
   wire::Frame frame;
-  const std::size_t first = first_queue().value_or(long_queue);
+  const Lane lane = *first_lane();
   bytes = std::min(bytes, piece_bytes);
-  first == long_queue ? take_piece(bytes, frame) : take_whole(queues_.at(first), bytes, frame);
+  take_whole(lane, bytes, frame);
+  if (frame.envelopes().empty()) {
+    take_piece(lane, bytes, frame);
+  }
   return frame;
 }
 
 std::optional<std::vector<std::string>> Inbox::take(wire::Frame frame) {
-  if (pieces_.size() + frame.piece().size() > longest_envelope_bytes) {
+  if (frame.lane() >= lane_count || pieces_.at(frame.lane()).size() + frame.piece().size() > longest_envelope_bytes) {
     return std::nullopt;
   }
   std::vector<std::string> whole;
   std::ranges::move(*frame.mutable_envelopes(), std::back_inserter(whole));
-  pieces_ += frame.piece();
+  std::string& pieces = pieces_.at(frame.lane()) += frame.piece();
   if (frame.last_piece()) {
-    whole.push_back(std::exchange(pieces_, {}));
+    whole.push_back(std::exchange(pieces, {}));
   }
   return whole;
 }

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -19,10 +20,14 @@ inline constexpr std::size_t piece_bytes = std::size_t{64} << 10;
 inline constexpr std::size_t longest_envelope_bytes = std::size_t{512} << 20;
 
 enum class Haste {
-  hasty,    ///< Passes all others.
-  in_turn,  ///< Keeps its order, except that short envelopes pass long ones.
-  patient,  ///< Waits behind long envelopes, however short it is, and for a while gives way to other peers' too.
+  hasty,       ///< Passes all others.
+  in_turn,     ///< Keeps its order, except that short envelopes pass long ones.
+  patient,     ///< Waits behind long envelopes, however short it is, and for a moment gives way to other peers' too.
+  background,  ///< Gives way to all others, unless they leave it no room for a long time.
 };
+
+/// The envelopes of one lane keep their order.
+enum Lane : std::uint8_t { hasty_lane, short_lane, long_lane, background_lane, lane_count };
 
 /// What waits to go to one peer.
 class Outbox {
@@ -39,21 +44,19 @@ class Outbox {
   /// Drops what was queued before `limit`, and says how many envelopes that was.
   std::size_t drop_older(Instant limit);
   /// For a new stream, which has not seen the pieces sent so far.
-  void rewind() { sent_of_long_ = 0; }
+  void rewind();
 
-  [[nodiscard]] bool empty() const { return !first_queue(); }
-  [[nodiscard]] bool has_hasty() const { return !queues_[hasty_queue].entries.empty(); }
+  [[nodiscard]] bool empty() const { return !first_lane(); }
+  [[nodiscard]] bool has_hasty() const { return first_lane() == hasty_lane; }
   /// Of several peers that wait for one link, the one with the earliest turn goes first. Not for an empty outbox.
-  [[nodiscard]] Instant turn() const { return queues_.at(*first_queue()).entries.front().turn; }
+  [[nodiscard]] Instant turn() const { return queues_.at(*first_lane()).entries.front().turn; }
 
-  /// With something from every queue.
+  /// With short envelopes, and a piece of a long one.
   wire::Frame next_frame();
-  /// With only what has its turn, and no more than `bytes` unless one short envelope is longer.
+  /// With about `bytes` of the lane whose turn it is. Not for an empty outbox.
   wire::Frame next_frame(std::size_t bytes);
 
  private:
-  enum : std::size_t { hasty_queue, short_queue, long_queue, queue_count };
-
   struct Queue {
     struct Entry {
       Envelope envelope;
@@ -62,17 +65,18 @@ class Outbox {
     };
     std::deque<Entry> entries;
     std::size_t bytes = 0;
+    std::size_t sent_of_first = 0;
 
     [[nodiscard]] const std::string& front() const { return *entries.front().envelope; }
     void pop();
   };
 
-  [[nodiscard]] std::optional<std::size_t> first_queue() const;
-  static void take_whole(Queue& queue, std::size_t bytes, wire::Frame& frame);
-  void take_piece(std::size_t bytes, wire::Frame& frame);
+  [[nodiscard]] std::optional<Lane> first_lane() const;
+  [[nodiscard]] std::optional<Lane> first_long_lane() const;
+  void take_whole(Lane lane, std::size_t bytes, wire::Frame& frame);
+  void take_piece(Lane lane, std::size_t bytes, wire::Frame& frame);
 
-  std::array<Queue, queue_count> queues_;
-  std::size_t sent_of_long_ = 0;
+  std::array<Queue, lane_count> queues_;
 };
 
 /// Puts one stream's envelopes together again.
@@ -82,7 +86,7 @@ class Inbox {
   std::optional<std::vector<std::string>> take(wire::Frame frame);
 
  private:
-  std::string pieces_;
+  std::array<std::string, lane_count> pieces_;
 };
 
 }  // namespace tieline::node
