@@ -4,6 +4,7 @@
 #   make demo      14 centers on this machine; pass options with DEMO='...'
 #   make test      every test
 #   make planted-bugs  shows, in a scratch copy, that the checks catch bugs; name some with BUGS='...'
+#   make sanitize  the unit and cluster tests under SANITIZERS=address,undefined (the default) or thread
 #   make lint      formatting, static analysis and types; `make format` mends the formatting
 #   make fuzz      a short seeded run of each parser; search longer with FUZZ='-max_total_time=600'
 #   make install   the program, its service unit and docs, under PREFIX (/usr/local); DESTDIR works too
@@ -14,15 +15,18 @@ JOBS ?= $(shell scripts/job-count)
 CMAKE_FLAGS ?=
 DEMO ?=
 FUZZ ?= -seed=1 -runs=20000
+SANITIZERS ?= address,undefined
 PREFIX ?= /usr/local
 
 # Debian's interpreter, which sees Debian's numpy, scipy and pytest.
 PYTHON := /usr/bin/python3
 CPP_FILES = $(shell find $(wildcard src tests bench experiments fuzz) -name '*.cpp' -o -name '*.hpp')
+comma := ,
+SANITIZED = build-$(subst $(comma),-,$(SANITIZERS))
 
 configure = cmake -S . -B build -G Ninja --log-level=WARNING -DBUILD_TESTING=$(1) $(CMAKE_FLAGS)
 
-.PHONY: build demo test planted-bugs fuzz lint format install deb package clean everything
+.PHONY: build demo test planted-bugs sanitize fuzz lint format install deb package clean everything
 .NOTPARALLEL:
 
 build:
@@ -48,6 +52,12 @@ build/bin/promtool:
 planted-bugs:
 	@scripts/install-packages build test
 	$(PYTHON) tests/planted/plant.py --jobs $(JOBS) $(BUGS)
+
+sanitize:
+	@scripts/install-packages build test
+	@$(call configure,ON) -B $(SANITIZED) -DCMAKE_CXX_FLAGS='-fsanitize=$(SANITIZERS) -D_GLIBCXX_ASSERTIONS'
+	cmake --build $(SANITIZED) --parallel $(JOBS)
+	scripts/sanitize $(SANITIZED) $(JOBS)
 
 # The fuzzer takes the generated headers from the build.
 fuzz: build
@@ -88,4 +98,4 @@ package: build
 	scripts/package build/bin/tieline dist
 
 clean:
-	rm -rf build build-fuzz dist .venv
+	rm -rf build build-* dist .venv
