@@ -9,7 +9,6 @@ import resource
 import statistics
 import sys
 import tempfile
-import textwrap
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, suppress
@@ -63,7 +62,7 @@ class Tour:
 
     def __init__(self, program: Program, scratch: Path, sizes: Sequence[object], ports: Sequence[object]) -> None:
         self.run = program.succeed
-        self.scratch, self.sizes, self.ports = scratch, sizes, ports
+        self.scratch, self.sizes, self.options = scratch, sizes, ("--deadline", 300, *ports)
         self.federation = Federation(program, scratch / "federation-1")
         self.center = scratch
         self.version = ""
@@ -102,14 +101,13 @@ class Tour:
             yield Step("node, until healthy again", lambda _: self.restart_one())
             yield Step("down", lambda _: self.federation.down(), before=self.federation.up)
             yield Step("up", lambda _: self.federation.up(), before=self.federation.down)
-        demo = "demo", "--snapshots", 1, *self.sizes, *self.ports, "--folder"
+        demo = "demo", "--snapshots", 1, *self.sizes, *self.options, "--folder"
         yield Step("demo, one snapshot", lambda turn: self.run(*demo, self.scratch / f"demo-{turn}"))
 
     def preparing(self) -> Iterator[Step]:
         study = self.scratch / "study"
         yield Step("synth, one snapshot", lambda _: self.run("synth", study, "--snapshots", 1, *self.sizes))
-        options = "--deadline", 600, *self.ports
-        yield Step("split", lambda turn: self.run("split", study, self.scratch / f"federation-{turn}", *options))
+        yield Step("split", lambda turn: self.run("split", study, self.scratch / f"federation-{turn}", *self.options))
         self.center = max(self.federation.folder.glob("centers/*"), key=lambda each: (each / "model.m").stat().st_size)
         print(self.run("check", self.center).splitlines()[0].rpartition("/centers/")[2], file=sys.stderr)
         yield Step("check", lambda _: self.run("check", self.center))
@@ -126,7 +124,7 @@ class Tour:
         centers = list(self.federation.folder.glob("centers/*"))
         for center in centers:
             self.run("card", center)
-        amend = "--amend", self.federation.folder / "federation.toml", "--deadline", 500, "--out"
+        amend = "--amend", self.federation.folder / "federation.toml", "--deadline", 200, "--out"
         cards = [center / "card.toml" for center in centers]
         yield Step("federate", lambda turn: self.run("federate", *cards, *amend, self.scratch / f"next-{turn}.toml"))
 
@@ -245,7 +243,8 @@ def print_table(columns: Sequence[dict[str, Cost]]) -> None:
             quick.append(f"`{what}`")
         else:
             print(f"| `{what}`{comma}{how} | {' | '.join(f'{figure:,.0f}' for figure in figures_ms)} |")
-    print("\n" + textwrap.fill(f"Under {QUICK_MS} ms at both sizes: {', '.join(quick)}.", 120))
+    print(f"\nUnder {QUICK_MS} ms at both sizes:")
+    print(",\n".join(", ".join(quick[first : first + 4]) for first in range(0, len(quick), 4)) + ".")
 
 
 def main() -> None:

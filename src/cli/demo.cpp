@@ -130,7 +130,7 @@ void add_demo(CLI::App& app) {
   for (const char* name : {"--areas", "--buses", "--ties", "--contingencies", "--snapshots", "--seed"}) {
     command.add_option(name, options->synth[name], "As for synth")->type_name("N");
   }
-  for (const char* name : {"--replicas", "--base-port"}) {
+  for (const char* name : {"--replicas", "--base-port", "--deadline"}) {
     command.add_option(name, options->split[name], "As for split")->type_name("N");
   }
   command.add_option("--period", options->replay["--period"], "As for replay")

@@ -194,7 +194,7 @@ bool replay(const ReplayOptions& options) {
   std::vector<Endpoint> everyone;
   for (const Center& center : federation.membership.centers) {
     const fs::path folder = node::center_folder(options.federation, center.name);
-    const std::vector<Endpoint> replicas = center_endpoints(folder, node::Role::submit);
+    const std::vector<Endpoint> replicas = center_endpoints(folder, node::Role::submit, federation);
     members.push_back({center.name, grid::snapshot_files(folder), Contact(replicas)});
     everyone.insert(everyone.end(), replicas.begin(), replicas.end());
   }

@@ -81,7 +81,7 @@ std::vector<Local> read_locals(const UpOptions& options) {
   for (const ReplicaId replica : choose(federation, options.only)) {
     const fs::path folder = node::center_folder(options.federation, federation.membership.at(replica.center).name);
     const fs::path file = node::replica_file(folder, replica.index);
-    node::NodeConfig config = node::read_node_config(file);
+    node::NodeConfig config = node::read_node_config(file, federation);
     locals.push_back({fs::canonical(file), std::move(config)});
   }
   return locals;

@@ -35,11 +35,13 @@ void require_private(const std::string& url) {
 
 }  // namespace
 
-std::vector<Endpoint> center_endpoints(const fs::path& center, node::Role role) {
+std::vector<Endpoint> center_endpoints(const fs::path& center, node::Role role,
+                                       std::optional<node::FederationConfig> federation) {
   std::vector<Endpoint> endpoints;
   // The folder may hold settings for further replicas, which the federation has yet to approve.
   for (std::uint32_t index = 0, count = 1; index < count && fs::exists(node::replica_file(center, index)); ++index) {
-    const node::NodeConfig config = node::read_node_config(node::replica_file(center, index));
+    const node::NodeConfig config = node::read_node_config(node::replica_file(center, index), federation);
+    federation = config.federation;
     count = config.center().replicas;
     const auto token = config.tokens.lower_bound(role);
     endpoints.push_back({config.url(), token == config.tokens.end() ? "" : token->second, config.card().authority_pem});
@@ -81,10 +83,7 @@ std::vector<Endpoint> Whereabouts::by_url() const {
   return endpoints;
 }
 
-std::vector<fs::path> Whereabouts::center_folders(Default unnamed) const {
-  if (center_.empty() && fs::exists(node::replica_file(where_, 0))) {
-    return {where_};
-  }
+std::vector<Endpoint> Whereabouts::by_federation(node::Role role, Default unnamed) const {
   if (!fs::exists(node::federation_file(where_))) {
     throw InputError(
         fmt::format("{} is neither a federation's folder nor a URL that starts with http:// or https://", where_));
@@ -105,7 +104,11 @@ std::vector<fs::path> Whereabouts::center_folders(Default unnamed) const {
                                  names.empty() ? "none" : fmt::format("{}", fmt::join(names, ", "))));
   }
   folders.resize(unnamed == Default::any_center ? folders.size() : 1);
-  return folders;
+  std::vector<Endpoint> endpoints;
+  for (const fs::path& folder : folders) {
+    std::ranges::move(center_endpoints(folder, role, federation), std::back_inserter(endpoints));
+  }
+  return endpoints;
 }
 
 Contact Whereabouts::contact(node::Role role, Default unnamed) const {
@@ -115,11 +118,8 @@ Contact Whereabouts::contact(node::Role role, Default unnamed) const {
   if (!token_file_.empty() || !authority_file_.empty()) {
     throw InputError("--token-file and --authority go with URLs; a folder holds its own");
   }
-  std::vector<Endpoint> endpoints;
-  for (const fs::path& folder : center_folders(unnamed)) {
-    std::ranges::move(center_endpoints(folder, role), std::back_inserter(endpoints));
-  }
-  return Contact(endpoints);
+  const bool is_center = center_.empty() && fs::exists(node::replica_file(where_, 0));
+  return Contact(is_center ? center_endpoints(where_, role) : by_federation(role, unnamed));
 }
 
 }  // namespace tieline::cli

@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,8 +13,10 @@
 
 namespace tieline::cli {
 
-/// The replicas whose settings lie in a center's folder, with the token for `role`.
-std::vector<Endpoint> center_endpoints(const std::filesystem::path& center, node::Role role);
+/// The replicas whose settings lie in a center's folder, with the token for `role`. Pass the `federation` if it
+/// is at hand: reading it checks every center's certificate.
+std::vector<Endpoint> center_endpoints(const std::filesystem::path& center, node::Role role,
+                                       std::optional<node::FederationConfig> federation = std::nullopt);
 
 /// The options that say which replicas a command talks to.
 class Whereabouts {
@@ -26,7 +29,7 @@ class Whereabouts {
 
  private:
   [[nodiscard]] std::vector<Endpoint> by_url() const;
-  [[nodiscard]] std::vector<std::filesystem::path> center_folders(Default unnamed) const;
+  [[nodiscard]] std::vector<Endpoint> by_federation(node::Role role, Default unnamed) const;
 
   std::string where_;
   std::string center_;
