@@ -55,7 +55,7 @@ class SettledBase final : public AreaBase {
     const auto point = trail_.reach(newton, [&] { return area_->start({}, newton.scope(), newton.start()); });
     Reply reply = reply_at(*point, newton, id);
     if (point->is_solution()) {
-      reply.detail = area_->conclude(*point, {}, OutageKey{newton.outage()}, *reply.answer.mutable_newton());
+      reply.detail = area_->conclude(point->interior(), {}, OutageKey{newton.outage()}, *reply.answer.mutable_newton());
     }
     return reply;
   }
@@ -102,8 +102,8 @@ class OpenCase final : public AreaCase {
     const auto point = trail_.reach(newton, [&] { return start(newton.scope(), newton.start()); });
     Reply reply = reply_at(*point, newton, id);
     if (point->is_solution()) {
-      *reply.detail.emplace().mutable_base() = save_base(*point);
-      conclude(*point, *reply.answer.mutable_newton());
+      *reply.detail.emplace().mutable_base() = save_base(point->interior());
+      conclude(point->interior(), *reply.answer.mutable_newton());
     }
     return reply;
   }
@@ -160,15 +160,15 @@ class OpenCase final : public AreaCase {
     return Point(problem);
   }
 
-  void conclude(const Point& point, peer::NewtonAnswer& answer) const {
-    const Network& network = *point.problem().network;
+  void conclude(const Interior& interior, peer::NewtonAnswer& answer) const {
+    const Network& network = *interior.problem().network;
     for (const int tie : live_ties(network)) {
-      const Complex flow = line_flows(network.lines[network.branch_count + tie], point.voltages()).first;
+      const Complex flow = line_flows(network.lines[network.branch_count + tie], interior.voltages()).first;
       answer.add_end_flows(flow.real());
       answer.add_end_flows(flow.imag());
     }
-    if (point.problem().scope.gives_reference()) {
-      answer.set_rotation_rad(rotation_to_reference(network, point.state(), *grid_));
+    if (interior.problem().scope.gives_reference()) {
+      answer.set_rotation_rad(rotation_to_reference(network, interior.state(), *grid_));
     }
   }
 

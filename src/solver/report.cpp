@@ -180,12 +180,12 @@ OutageReporter outage_reporter(const AreaSolver& solver, const grid::Snapshot& s
                                                     build_network(base->grid, solver.physics()), base->result,
                                                     results.base(), Settled::Purpose::reading);
   return [base, area, &results](const peer::OutageResult& outage, const center::OutageState& state) {
-    const Point point = area->rebuild(state);
-    const Problem& problem = point.problem();
+    const Interior interior = area->rebuild(state);
+    const Problem& problem = interior.problem();
     // An area that is the whole island has no X-node to keep it in the gauge that it was solved in.
     const double rotation_rad =
-        problem.anchor ? rotation_to_reference(*problem.network, point.state(), base->grid) : outage.rotation_rad();
-    AreaReport report = describe(base->grid, *problem.network, point.state(), rotation_rad);
+        problem.anchor ? rotation_to_reference(*problem.network, interior.state(), base->grid) : outage.rotation_rad();
+    AreaReport report = describe(base->grid, *problem.network, interior.state(), rotation_rad);
     report.unrated_branches = base->unrated_branches();
     for (const center::OutageFindings& findings : results.findings()) {
       if (findings.key() == outage.key()) {

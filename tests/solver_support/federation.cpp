@@ -129,7 +129,7 @@ PerCenter<peer::Answer> Solve::ask(const PerCenter<peer::Question>& questions, C
 }
 
 Step Solve::drive(Conductor& conductor, Cost& cost, std::vector<std::shared_ptr<Conductor>>& offshoots) {
-  constexpr int most_exchanges = 1000;
+  constexpr int most_exchanges = 2500;
   PerCenter<peer::Answer> answers;
   for (;;) {
     const AnswerId own_id{++last_id_};

@@ -81,10 +81,8 @@ double given_reactive(const Plant& plant, Mode mode) {
 std::vector<double> slack_slopes(const Network& network, double slack, bool spreading) {
   std::vector<double> slopes(network.bus_count());
   for (const Unit& unit : network.units) {
-    const double wanted = unit.weight * slack;
-    const bool free = (slack >= 0 && wanted < unit.room_up) || (slack <= 0 && -wanted < unit.room_down);
-    if (unit.running && (spreading || free)) {
-      slopes[unit.bus] -= spreading ? unit.spread : unit.weight;
+    if (unit.running) {
+      slopes[unit.bus] -= spreading ? unit.spread : unit.slope(slack);
     }
   }
   return slopes;

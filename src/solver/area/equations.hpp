@@ -61,8 +61,7 @@ std::vector<Complex> node_powers(const Network& network, std::span<const Complex
 /// What a plant that is not holding its voltage makes.
 double given_reactive(const Plant& plant, Mode mode);
 
-/// By bus: dF_P by the slack or, when `spreading`, by the excess. At a slack of zero, a unit with headroom in either
-/// direction counts, so that Newton's method falls short of the next limit instead of leaping over it.
+/// By bus: dF_P by the slack or, when `spreading`, by the excess.
 std::vector<double> slack_slopes(const Network& network, double slack, bool spreading);
 
 /// Factors dF/d(va, vm). An area that is the whole island has no X-node to hold its angles, so a spring holds those of

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/check.hpp"
+#include "solver/area/resonance.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -25,14 +26,14 @@ struct Gap {
   std::vector<Pair> weights;  ///< By node.
 };
 
-Gap widest_gap(const Point& point, std::span<const float> sketch, const BaseSolution& base) {
+Gap widest_gap(const Interior& interior, std::span<const float> sketch, const BaseSolution& base) {
   const std::vector<int> ties = live_ties(base.network);
   const std::vector<Complex> base_voltages = phasors(base.state);
-  const Network& network = *point.problem().network;
+  const Network& network = *interior.problem().network;
   std::vector<double> changes;
   for (const int tie : ties) {
     const int line = network.branch_count + tie;
-    const Complex change = line_flows(network.lines[line], point.voltages()).second -
+    const Complex change = line_flows(network.lines[line], interior.voltages()).second -
                            line_flows(base.network.lines[line], base_voltages).second;
     changes.insert(changes.end(), {change.real(), change.imag()});
   }
@@ -62,22 +63,22 @@ FlowSketch sketch_of(std::span<const double> flow_changes_pu) {
   return {static_cast<float>(totals[0]), static_cast<float>(totals[1]), static_cast<float>(totals[2])};
 }
 
-bool match_sketch(Point& point, const center::BatchState& saved, const BaseSolution& base) {
+bool match_sketch(Interior& interior, const center::BatchState& saved, const BaseSolution& base) {
   const std::span<const float> sketch(saved.flow_sketch().data(), saved.flow_sketch_size());
   // As much as if every tie flow were out by the whole tolerance, and all the same way.
   const double allowed_pu = tie_tolerance_pu * (10 + 2 * base.network.tie_count());
   for (int crossings = 0; crossings <= most_crossings; ++crossings) {
-    const Gap gap = widest_gap(point, sketch, base);
+    const Gap gap = widest_gap(interior, sketch, base);
     if (std::abs(gap.size_pu) < negligible_gap_pu) {
       return true;
     }
-    Point nudged = point;
-    nudged.follow_resonance(gap.weights, gap.size_pu);
+    Interior nudged = interior;
+    follow_resonance(nudged, gap.weights, gap.size_pu);
     if (std::abs(widest_gap(nudged, sketch, base).size_pu) < allowed_pu) {
-      point = std::move(nudged);
+      interior = std::move(nudged);
       return true;
     }
-    if (!point.cross_resonance(gap.weights, gap.size_pu)) {
+    if (!cross_resonance(interior, gap.weights, gap.size_pu)) {
       return false;
     }
   }

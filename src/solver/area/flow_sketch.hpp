@@ -7,7 +7,7 @@
 #include <span>
 
 #include "solver/area/base_solution.hpp"
-#include "solver/area/point.hpp"
+#include "solver/area/interior.hpp"
 
 namespace tieline::solver {
 
@@ -17,6 +17,6 @@ using FlowSketch = std::array<float, 3>;
 FlowSketch sketch_of(std::span<const double> flow_changes_pu);
 
 /// Brings a rebuilt state's tie flows back to those that were checked. False if it is another state, and stays so.
-bool match_sketch(Point& point, const center::BatchState& saved, const BaseSolution& base);
+bool match_sketch(Interior& interior, const center::BatchState& saved, const BaseSolution& base);
 
 }  // namespace tieline::solver

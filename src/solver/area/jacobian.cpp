@@ -12,6 +12,8 @@
 namespace tieline::solver {
 namespace {
 
+/// Beside a derivative this large, single precision loses those of ordinary lines.
+constexpr double stiff_pu = 1e5;
 constexpr double moved_row_share = 3e-3;
 constexpr double moved_slack_share = 0.02;
 
@@ -98,18 +100,25 @@ Matrix boundary_jacobian(const BorderedLu& factors, std::span<const int> ties, s
 
 peer::Jacobian pack(const Matrix& jacobian) {
   const int size = jacobian.rows();
+  const bool is_stiff =
+      std::any_of(jacobian[0], jacobian[size], [](double value) { return std::abs(value) > stiff_pu; });
   peer::Jacobian packed;
   auto& values = *packed.mutable_values();
   values.Resize(size * (size + 1), 0);
+  std::vector<double> exact(size + 1);
   for (int row = 0; row < size; ++row) {
-    float* target = &values[row * (size + 1)];
-    std::copy_n(jacobian[row], size + 1, target);
+    std::copy_n(jacobian[row], size + 1, exact.begin());
     double by_magnitudes = 0;
     for (int column = 1; column < size; column += 2) {
-      by_magnitudes += jacobian[row][column];
+      by_magnitudes += exact[column];
     }
-    target[row / 2 * 2] = 0;
-    target[row / 2 * 2 + 1] = static_cast<float>(by_magnitudes);
+    exact[row / 2 * 2] = 0;
+    exact[row / 2 * 2 + 1] = by_magnitudes;
+    float* target = &values[row * (size + 1)];
+    std::ranges::copy(exact, target);
+    for (int column = 0; is_stiff && column <= size; ++column) {
+      packed.add_remainders(static_cast<float>(exact[column] - target[column]));
+    }
   }
   packed.set_id(
       std::hash<std::string_view>{}({reinterpret_cast<const char*>(values.data()), sizeof(float) * values.size()}));
@@ -118,7 +127,7 @@ peer::Jacobian pack(const Matrix& jacobian) {
 
 peer::Jacobian rounded(const peer::Jacobian& packed, int x_count) {
   constexpr int least_x_count = 16;  // Below it there is little to save.
-  if (x_count < least_x_count ||
+  if (x_count < least_x_count || !packed.remainders().empty() ||
       !std::ranges::all_of(packed.values(), [](float each) { return std::isfinite(each); })) {
     return packed;
   }
@@ -156,11 +165,16 @@ Matrix unpack(const peer::Jacobian& packed, int x_count) {
       packed.rounded().empty() ? std::vector<float>() : unround(packed.rounded(), x_count);
   const std::span<const float> values =
       unrounded.empty() ? std::span(packed.values().data(), packed.values_size()) : std::span(unrounded);
-  check(std::ssize(values) == size * (size + 1), "a Jacobian covers its area's live halves");
+  check(std::ssize(values) == size * (size + 1) &&
+            (packed.remainders().empty() || packed.remainders_size() == std::ssize(values)),
+        "a Jacobian covers its area's live halves");
   Matrix jacobian(size, size + 1);
   for (int row = 0; row < size; ++row) {
     double* target = jacobian[row];
     std::copy_n(values.data() + row * (size + 1), size + 1, target);
+    if (!packed.remainders().empty()) {
+      std::transform(target, target + size + 1, packed.remainders().data() + row * (size + 1), target, std::plus{});
+    }
     const int own = row / 2 * 2;
     Pair others;
     for (int column = 0; column < size; column += 2) {

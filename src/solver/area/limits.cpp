@@ -1,9 +1,11 @@
 #include "solver/area/limits.hpp"
 
+#include <array>
 #include <cmath>
+#include <cstring>
 #include <functional>
-#include <string_view>
 
+#include "base/digest.hpp"
 #include "solver/area/equations.hpp"
 
 namespace tieline::solver {
@@ -58,10 +60,10 @@ void fit_modes(const Network& network, std::vector<Mode>& modes) {
 }
 
 void switch_worst(std::vector<Breach> breaches, double share, peer::Move::Resort resort, std::vector<Mode>& modes) {
-  if (resort == peer::Move::RELEASE_OTHERS || resort == peer::Move::RELEASE_MINIMA) {
+  if (resort == peer::Move::RELEASE_MINIMA) {
     std::ranges::replace(modes, Mode::at_q_min, Mode::holding);
   }
-  if (resort == peer::Move::RELEASE_OTHERS || resort == peer::Move::RELEASE_MAXIMA) {
+  if (resort == peer::Move::RELEASE_MAXIMA) {
     std::ranges::replace(modes, Mode::at_q_max, Mode::holding);
   }
   std::ranges::stable_sort(breaches, std::greater{}, &Breach::size);
@@ -74,12 +76,18 @@ void switch_worst(std::vector<Breach> breaches, double share, peer::Move::Resort
   }
 }
 
-std::uint32_t ModeLabels::label(std::span<const Mode> modes) {
-  const std::size_t hash = std::hash<std::string_view>{}({reinterpret_cast<const char*>(modes.data()), modes.size()});
-  const auto label = std::ranges::find(hashes_, hash) - hashes_.begin();
-  if (label == std::ssize(hashes_)) {
-    hashes_.push_back(hash);
+std::uint32_t label_of(const Network& network, std::span<const Mode> modes) {
+  std::array<Complex, 2> salt{};
+  for (const Bus& bus : network.buses) {
+    salt[0] += bus.load;
   }
+  for (const Line& line : network.lines) {
+    salt[1] += line.y_ff;
+  }
+  const Digest digest = Digest::keyed({reinterpret_cast<const char*>(salt.data()), sizeof salt},
+                                      {reinterpret_cast<const char*>(modes.data()), modes.size()});
+  std::uint32_t label = 0;
+  std::memcpy(&label, digest.value.data(), sizeof label);
   return label;
 }
 

@@ -27,13 +27,7 @@ void fit_modes(const Network& network, std::vector<Mode>& modes);
 /// Switches the worst `share` of the breaches, rounded up.
 void switch_worst(std::vector<Breach> breaches, double share, peer::Move::Resort resort, std::vector<Mode>& modes);
 
-/// Numbers sets of modes in the order in which they first come up, which tells a cycle and nothing else.
-class ModeLabels {
- public:
-  std::uint32_t label(std::span<const Mode> modes);
-
- private:
-  std::vector<std::size_t> hashes_;
-};
+/// A digest of `modes`, salted with the network's private values. It tells whether two sets are the same, and no more.
+std::uint32_t label_of(const Network& network, std::span<const Mode> modes);
 
 }  // namespace tieline::solver

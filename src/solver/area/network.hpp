@@ -46,6 +46,11 @@ struct Unit {
 
   /// How far the unit moves from its schedule at a value of the slack scalar.
   [[nodiscard]] double move(double slack) const { return std::clamp(weight * slack, -room_down, room_up); }
+  /// Its derivative. At a slack of zero, headroom in either direction counts, so that Newton's method falls short of
+  /// the next limit instead of leaping over it.
+  [[nodiscard]] double slope(double slack) const {
+    return (slack >= 0 && weight * slack < room_up) || (slack <= 0 && -weight * slack < room_down) ? weight : 0;
+  }
 };
 
 /// The running units of one bus, together.

@@ -39,11 +39,11 @@ std::vector<int> number_x_nodes(const grid::Grid& grid, const Network& network, 
 }
 
 /// With the voltages of the X-nodes alone, or of every node.
-center::SavedState save_outage(const Point& point, const Change& change, const State& base, bool whole) {
-  const State& state = point.state();
-  const int bus_count = point.problem().network->bus_count();
+center::SavedState save_outage(const Interior& interior, const Change& change, const State& base, bool whole) {
+  const State& state = interior.state();
+  const int bus_count = interior.problem().network->bus_count();
   center::SavedState saved;
-  *saved.mutable_scope() = point.problem().scope;
+  *saved.mutable_scope() = interior.problem().scope;
   saved.set_slack(state.slack);
   saved.mutable_vm()->Add(state.vm.begin() + (whole ? 0 : bus_count), state.vm.end());
   saved.mutable_va()->Add(state.va.begin() + (whole ? 0 : bus_count), state.va.end());
@@ -80,10 +80,11 @@ peer::Move move_between(const State& from, const State& to, const Network& netwo
   move.set_slack(std::lerp(from.slack, to.slack, part));
   move.set_ramp(part);
   move.set_length(1);
+  move.set_solve_interior(true);
   return move;
 }
 
-bool is_same(const Point& one, const Point& other) {
+bool is_same(const Interior& one, const Interior& other) {
   const Network& network = *one.problem().network;
   return one.distance_from(other.state()) < same_state_distance &&
          std::ranges::all_of(
@@ -96,10 +97,10 @@ bool is_same(const Point& one, const Point& other) {
 
 }  // namespace
 
-center::SavedState save_base(const Point& point) {
-  const State& state = point.state();
+center::SavedState save_base(const Interior& interior) {
+  const State& state = interior.state();
   center::SavedState saved;
-  *saved.mutable_scope() = point.problem().scope;
+  *saved.mutable_scope() = interior.problem().scope;
   saved.set_slack(state.slack);
   saved.mutable_vm()->Add(state.vm.begin(), state.vm.end());
   saved.mutable_va()->Add(state.va.begin(), state.va.end());
@@ -255,10 +256,10 @@ Point Settled::start(const Change& change, const peer::Scope& scope, peer::Newto
   return Point(problem);
 }
 
-center::Detail Settled::conclude(const Point& point, const Change& change, OutageKey key,
+center::Detail Settled::conclude(const Interior& interior, const Change& change, OutageKey key,
                                  peer::NewtonAnswer& answer) const {
-  const Network& network = *point.problem().network;
-  center::OutageFindings findings = find_violations(network, point.state(), point.voltages(), base_->thresholds);
+  const Network& network = *interior.problem().network;
+  center::OutageFindings findings = find_violations(network, interior.state(), interior.voltages(), base_->thresholds);
   findings.set_key(raw(key));
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
     if (network.energised[bus] != base_->network.energised[bus]) {
@@ -272,19 +273,19 @@ center::Detail Settled::conclude(const Point& point, const Change& change, Outag
       answer.add_overloaded_ties(raw(model_grid().ties[violation.index() - network.branch_count].id));
     }
   }
-  if (point.problem().scope.gives_reference()) {
-    answer.set_rotation_rad(rotation_to_reference(network, point.state(), model_grid()));
+  if (interior.problem().scope.gives_reference()) {
+    answer.set_rotation_rad(rotation_to_reference(network, interior.state(), model_grid()));
   }
 
   center::Detail detail;
   center::OutageState& state = *detail.add_states();
   state.set_key(raw(key));
   // Held at its X-nodes, an area may have other roots, or be near resonance. So the short form is tried out first.
-  *state.mutable_saved() = save_outage(point, change, base_->state, false);
-  const std::optional<Point> again =
-      point.distance_from(base_->state) < far_distance ? recover(state, 1) : std::nullopt;
-  if (!again || !is_same(point, *again)) {
-    *state.mutable_saved() = save_outage(point, change, base_->state, true);
+  *state.mutable_saved() = save_outage(interior, change, base_->state, false);
+  const std::optional<Interior> again =
+      interior.distance_from(base_->state) < far_distance ? recover(state, 1) : std::nullopt;
+  if (!again || !is_same(interior, *again)) {
+    *state.mutable_saved() = save_outage(interior, change, base_->state, true);
   }
   if (findings.violations_size() > 0 || findings.dark_buses() > 0) {
     *detail.add_findings() = std::move(findings);
@@ -292,14 +293,16 @@ center::Detail Settled::conclude(const Point& point, const Change& change, Outag
   return detail;
 }
 
-std::optional<Point> Settled::recover(const center::OutageState& saved, int stages) const {
+std::optional<Interior> Settled::recover(const center::OutageState& saved, int stages) const {
   const auto [change, target] =
       saved.has_batch() ? unpack(saved.batch(), *base_) : load_outage(saved.saved(), base_->state);
   const std::shared_ptr<Problem> problem = pose(change, saved.has_batch() ? nullptr : &saved.saved().scope());
   const Network& network = *problem->network;
   if (saved.saved().vm_size() == network.node_count()) {
     problem->start = target;
-    return Point::at_start(problem);
+    Interior interior(problem);
+    interior.evaluate();
+    return interior;
   }
   if (saved.has_batch() && live_ties(base_->network).empty()) {
     problem->anchor = reference_bus(base_->network);
@@ -315,20 +318,20 @@ std::optional<Point> Settled::recover(const center::OutageState& saved, int stag
   const bool keeps_factors = purpose_ == Purpose::solving && change.lines.empty() && change.dark.empty() &&
                              (saved.has_batch() || leaves_alone(problem->scope, equivalent_)) &&
                              problem->start.modes == base_->state.modes;
-  Point point(problem, keeps_factors ? base_tangent() : Tangent{});
+  Interior interior(problem, keeps_factors ? base_tangent() : Tangent{});
   for (int stage = 1; stage <= stages; ++stage) {
-    if (!point.solve_interior(move_between(problem->start, target, network, 1.0 * stage / stages))) {
+    if (!interior.solve_at(move_between(problem->start, target, network, 1.0 * stage / stages))) {
       return std::nullopt;
     }
   }
-  return point;
+  return interior;
 }
 
-Point Settled::rebuild(const center::OutageState& saved) const {
+Interior Settled::rebuild(const center::OutageState& saved) const {
   for (const int stages : {1, rebuilding_stages}) {
-    std::optional<Point> point = recover(saved, stages);
-    if (point && (!saved.has_batch() || match_sketch(*point, saved.batch(), *base_))) {
-      return std::move(*point);
+    std::optional<Interior> interior = recover(saved, stages);
+    if (interior && (!saved.has_batch() || match_sketch(*interior, saved.batch(), *base_))) {
+      return std::move(*interior);
     }
   }
   throw std::runtime_error("the state after this outage could not be rebuilt from what was saved");

@@ -10,7 +10,7 @@
 
 namespace tieline::solver {
 
-center::SavedState save_base(const Point& point);
+center::SavedState save_base(const Interior& interior);
 State load_base(const center::SavedState& saved, const Network& network);
 
 /// The bus whose angles a spring holds, if `scope` leaves the area with no X-node to do that.
@@ -43,14 +43,15 @@ class Settled {
   [[nodiscard]] Network network_after(const Change& change, const peer::Scope* scope) const;
   /// Where the path of an outage begins. `change` is empty unless this area owns it.
   [[nodiscard]] Point start(const Change& change, const peer::Scope& scope, peer::NewtonQuestion::Start how) const;
-  /// For a point that is a solution: completes the answer, and gives its private side.
-  center::Detail conclude(const Point& point, const Change& change, OutageKey key, peer::NewtonAnswer& answer) const;
+  /// For a solution: completes the answer, and gives its private side.
+  center::Detail conclude(const Interior& interior, const Change& change, OutageKey key,
+                          peer::NewtonAnswer& answer) const;
 
   /// The area after an outage, from either kind of saved state.
-  [[nodiscard]] Point rebuild(const center::OutageState& saved) const;
+  [[nodiscard]] Interior rebuild(const center::OutageState& saved) const;
 
  private:
-  [[nodiscard]] std::optional<Point> recover(const center::OutageState& saved, int stages) const;
+  [[nodiscard]] std::optional<Interior> recover(const center::OutageState& saved, int stages) const;
   void describe(std::span<const Complex> voltages);
   [[nodiscard]] Tangent base_tangent() const { return {{base_, &base_->factors}, {base_, &base_->state}}; }
   [[nodiscard]] std::shared_ptr<Problem> pose(const Change& change, const peer::Scope* scope) const;

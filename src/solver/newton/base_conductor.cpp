@@ -4,6 +4,7 @@
 #include <complex>
 
 #include "solver/newton/rungs.hpp"
+#include "solver/newton/search.hpp"
 #include "solver/newton/ties.hpp"
 
 namespace tieline::solver {
@@ -12,8 +13,9 @@ namespace {
 using Question = peer::NewtonQuestion;
 
 constexpr double tolerance_pu = 5e-7;
-constexpr Walk::Budget budget{.exchanges = 600, .moves = 600};
-constexpr Walk::Budget search_budget{.exchanges = 150, .moves = 150};
+/// A refusal costs the whole assessment, so limits that work against each other get a long search. Past a collapse it
+/// would only put the refusal off.
+constexpr int most_exploring_exchanges = 1000;
 constexpr Goal exact{.tolerance_pu = tolerance_pu};
 
 Step refusal(peer::Reason reason, const TieSet& disputed = {}) {
@@ -25,11 +27,11 @@ Step refusal(peer::Reason reason, const TieSet& disputed = {}) {
 
 /// From nothing injected to the whole case. Losses grow with the square of the ramp, so on the way every running unit
 /// takes a part of the imbalance: one reference bus could not.
-Task<bool> solve_from_flat(Walk& walk, bool limits) {
+Task<bool> solve_from_flat(Walk& walk, LimitSearch& search, bool limits) {
   walk.position().slack.spread(false);
   bool solved = co_await walk.hold({.ramp = 0});
   if (solved) {
-    solved = co_await climb(walk, {.limits = limits, .patience = 1, .retries = 1}, {0.25, 1.0 / 256});
+    solved = co_await climb(walk, {.limits = limits, .patience = 1}, {0.25, 1.0 / 256});
   }
   if (!solved) {
     co_return false;
@@ -46,7 +48,7 @@ Task<bool> solve_from_flat(Walk& walk, bool limits) {
       }
     }
     if (solved) {
-      co_return co_await solve_in_lockstep(walk, exact);
+      co_return co_await search.descend();
     }
   }
   co_return false;
@@ -58,11 +60,12 @@ class BaseConductor final : public ScriptedConductor {
       : outlines_(std::move(outlines)), physics_(physics), ties_(match_halves(outlines_)) {}
 
  private:
+  enum class Way : std::uint8_t { by_areas, lockstep, descent, ramp, ramp_with_limits, exploration };
+
   struct Rung {
     Start start{};
-    bool by_areas = false;
-    bool early_limits = false;  ///< From a flat start, the reactive limits hold all the way up.
-    bool searches = false;
+    Way way{};
+    int exchanges = 0;
   };
 
   Task<Step> script(Channel& channel) override {
@@ -80,14 +83,17 @@ class BaseConductor final : public ScriptedConductor {
       x_nodes_.emplace(id, static_cast<int>(x_nodes_.size()));
     }
 
-    Walk walk(channel, parties(*main), static_cast<int>(x_nodes_.size()) + 1, {}, budget);
+    Walk walk(channel, parties(*main), static_cast<int>(x_nodes_.size()) + 1, {});
+    LimitSearch search(walk, tolerance_pu, LimitSearch::Effort::lavish);
     std::optional<Position> found;
     bool found_from_flat = false;
+    bool shows_nose = false;
     for (const Rung rung : ladder()) {
-      if (rung.searches && !walk.is_tangled()) {
-        break;
+      if (rung.way == Way::exploration && (shows_nose || !search.may_have_missed())) {
+        continue;
       }
-      const bool solved = co_await attempt(walk, rung);
+      const bool solved = co_await attempt(walk, search, rung);
+      shows_nose = shows_nose || (rung.way == Way::ramp_with_limits && !solved && has_given_way(walk.position()));
       const bool trusted =
           solved && (!walk.verdict().doubtful || (rung.start == Question::FLAT && walk.verdict().holds_voltage));
       if (solved && (trusted || !found_from_flat)) {
@@ -118,37 +124,36 @@ class BaseConductor final : public ScriptedConductor {
   }
 
   [[nodiscard]] std::vector<Rung> ladder() const {
-    std::vector<Rung> rungs;
-    if (!x_nodes_.empty()) {
-      rungs.push_back({Question::SEEDED, true});
+    std::vector<Rung> rungs{
+        {Question::SEEDED, Way::by_areas, 20},   {Question::SEEDED, Way::lockstep, 60},
+        {Question::STORED, Way::descent, 200},   {Question::STORED, Way::exploration, 100},
+        {Question::FLAT, Way::ramp, 250},        {Question::FLAT, Way::ramp_with_limits, 250},
+        {Question::RELEASED, Way::descent, 200}, {Question::RELEASED, Way::exploration, most_exploring_exchanges},
+    };
+    if (x_nodes_.empty()) {
+      rungs.erase(rungs.begin());
     }
-    rungs.insert(rungs.end(), {{Question::SEEDED},
-                               {Question::STORED},
-                               {Question::FLAT},
-                               {Question::FLAT, false, true},
-                               {Question::RELEASED},
-                               {.start = Question::STORED, .searches = true},
-                               {.start = Question::RELEASED, .searches = true}});
     return rungs;
   }
 
-  Task<bool> attempt(Walk& walk, Rung rung) {
+  Task<bool> attempt(Walk& walk, LimitSearch& search, Rung rung) {
     walk.position() = starting_position(rung.start);
+    walk.set_budget({rung.exchanges, rung.exchanges});
     if (rung.start == Question::FLAT) {
-      co_return co_await solve_from_flat(walk, rung.early_limits);
+      co_return co_await solve_from_flat(walk, search, rung.way == Way::ramp_with_limits);
     }
-    if (rung.searches) {
-      walk.set_budget(search_budget);
+    if (rung.way == Way::exploration) {
+      co_return co_await search.explore();
     }
-    const bool held = co_await walk.hold({.solve_interior = rung.by_areas});
+    const bool held = co_await walk.hold({.solve_interior = rung.way == Way::by_areas});
     if (!held) {
       co_return false;
     }
-    if (rung.by_areas) {
+    if (rung.way == Way::by_areas) {
       co_return co_await solve_by_areas(walk, tolerance_pu);
     }
-    if (rung.searches) {
-      co_return co_await search_limits(walk, tolerance_pu);
+    if (rung.way == Way::descent) {
+      co_return co_await search.descend();
     }
     co_return co_await solve_in_lockstep(walk, exact);
   }

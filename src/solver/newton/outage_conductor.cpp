@@ -9,8 +9,6 @@
 namespace tieline::solver {
 namespace {
 
-constexpr Walk::Budget budget{.exchanges = 250, .moves = 500};
-
 class OutageConductor final : public ScriptedConductor {
  public:
   OutageConductor(std::shared_ptr<const OwnerView> view, int outage)
@@ -26,7 +24,7 @@ class OutageConductor final : public ScriptedConductor {
     if (!main.has_unit) {
       co_return no_solution(peer::REASON_SHORTFALL);
     }
-    Walk walk(channel, parties(main), static_cast<int>(view_->interconnection->x_nodes.size()) + 1, key_, budget);
+    Walk walk(channel, parties(main), static_cast<int>(view_->interconnection->x_nodes.size()) + 1, key_);
     const Position base = base_position(walk.parties());
     const bool solved = co_await solve_outage(walk, base);
     if (!solved) {
@@ -133,7 +131,7 @@ class OutageConductor final : public ScriptedConductor {
       peer::NewtonAnswer answer = *standing->answer;
       if (party.center == owner_) {
         check(standing->point->is_solution(), "the owner's area is solved");
-        step.detail = area_.conclude(*standing->point, change_, key_, answer);
+        step.detail = area_.conclude(standing->point->interior(), change_, key_, answer);
       }
       result.set_islanding(result.islanding() || answer.islanding());
       overloaded.insert(answer.overloaded_ties().begin(), answer.overloaded_ties().end());

@@ -1,168 +1,238 @@
-// The ladder for an outage. Exchanges are dear, so each rung is first tried with the quiet areas frozen into their
-// equivalents, and the true network is asked only to confirm where that led.
+// The ladder for an outage. The quick rungs solve nearly all that can be solved. An outage is given up, or left at a
+// doubtful solution, only after a central solver's procedure has been gone through with equivalents that held.
 
 #include "solver/newton/outage_ladder.hpp"
 
+#include <limits>
 #include <numeric>
 
-#include "solver/newton/rungs.hpp"
+#include "solver/newton/quiet_areas.hpp"
+#include "solver/newton/search.hpp"
 
 namespace tieline::solver {
 namespace {
 
 using Question = peer::NewtonQuestion;
 
-constexpr Goal exact{.tolerance_pu = tie_tolerance_pu / 10, .repeats = 3};
-constexpr Goal stubborn{.tolerance_pu = exact.tolerance_pu};
-constexpr Goal rough{.patience = 1, .repeats = 1, .retries = 0};
-constexpr Goal patient{.patience = 3, .repeats = 1, .retries = 0};
-constexpr Goal stage{.patience = 0, .repeats = 1, .retries = 0};
-constexpr Walk::Budget search_budget{.exchanges = 250, .moves = 400};
-/// A search among limit states takes hundreds of exchanges in a row, each with bytes for every X-node. Past this many
-/// X-nodes, one outage's search would cost its snapshot the deadline.
-constexpr std::size_t most_x_nodes_to_search = 100;
+constexpr double tolerance_pu = tie_tolerance_pu / 10;
+constexpr Goal exact{.tolerance_pu = tolerance_pu, .patience = 2, .repeats = 2};
+constexpr Goal rough{.patience = 1, .repeats = 1};
+constexpr Goal stage{.patience = 0, .repeats = 1};
+constexpr Rise rises{.first = 0.5, .least = 1.0 / 64, .least_share = 0.2, .has_failed = true};
+/// The error of an equivalent could decide an outage that the ramp takes this far.
+constexpr double close_ramp = 0.85;
+
+/// Of all rungs together. Confirming what they find comes on top.
+constexpr int most_exchanges = 500;
+constexpr int quick_exchanges = 60;
+constexpr int descent_exchanges = 150;
+constexpr int exploring_exchanges = 250;
+constexpr Walk::Budget confirming_budget{.exchanges = 40, .moves = 100};
+/// A rung may make this many moves beyond its exchanges, if the owner makes them alone.
+constexpr int free_moves = 50;
+
+/// Past a nose Newton's method flails, and where its steps happen to take the X-nodes says little.
+constexpr double trust_radius_past_nose = 0.1;
 constexpr double same_height_pu = 0.01;
-constexpr double least_rise = 1.0 / 20;
-/// An outage that the ramp takes this far is close enough to a solution to deserve the dear rungs.
-constexpr double close_ramp = 0.9;
+constexpr double same_solution_pu = 0.005;
 
-void go_to_start(Walk& walk, const Position& base, Start start) {
-  walk.position() = base;
-  for (Standing& standing : walk.position().standings) {
-    standing.start = start;
+/// Of the voltages that the owner can see.
+double height_of(const Position& position) {
+  double sum = 0;
+  for (std::size_t place = 1; place < position.voltages.size(); place += 2) {
+    sum += position.voltages[place];
   }
+  for (const Standing& standing : position.standings) {
+    if (standing.point) {
+      sum =
+          std::reduce(standing.point->interior().state().vm.begin(), standing.point->interior().state().vm.end(), sum);
+    }
+  }
+  return sum;
 }
 
-Task<bool> search_from(Walk& walk, const Position& base, Start start) {
-  go_to_start(walk, base, start);
-  walk.set_budget(search_budget);
-  const bool held = co_await walk.hold({.ramp = 1});
-  if (!held) {
-    co_return false;
-  }
-  co_return co_await search_limits(walk, *exact.tolerance_pu);
+/// A doubtful solution is no proof of a shortfall. It also loses if the owner sees no difference in height, as when the
+/// main island lies inside another area.
+bool is_better(const Position& solution, const Position& best) {
+  const bool trusted = !solution.verdict.doubtful;
+  return (trusted && best.verdict.overdrawn) || height_of(solution) + (trusted ? same_height_pu : 0) > height_of(best);
 }
 
-/// The whole outage at once, and first with the quiet areas frozen if there is a goal for that.
-Task<bool> solve_directly(Walk& walk, const Position& base, Start start, std::optional<Goal> frozen,
-                          Goal goal = exact) {
-  go_to_start(walk, base, start);
-  if (frozen) {
-    walk.freeze();
-  }
-  bool solved = co_await walk.hold({.ramp = 1});
-  if (solved && frozen) {
-    solved = co_await solve_in_lockstep(walk, *frozen);
-    walk.thaw();
-  }
-  if (solved) {
-    solved = co_await solve_in_lockstep(walk, goal);
-  }
-  co_return solved;
+bool is_same(const Position& one, const Position& other) {
+  const auto is_close = [](double a, double b) { return std::abs(a - b) < same_solution_pu; };
+  const auto is_near = [](const Standing& a, const Standing& b) {
+    return !a.point || a.point->interior().distance_from(b.point->interior().state()) < same_solution_pu;
+  };
+  return std::ranges::equal(one.voltages, other.voltages, is_close) &&
+         std::ranges::equal(one.standings, other.standings, is_near);
 }
 
-/// Takes the outage's relief away in steps, and stays at the last solution of the true network on that way.
-Task<bool> solve_by_ramp(Walk& walk, const Position& base, bool& misled) {
-  Position& position = walk.position() = base;
-  walk.freeze();
-  bool solved = co_await walk.hold({.ramp = 0});
-  if (solved) {
-    solved = co_await solve_in_lockstep(walk, rough);
+class OutageLadder {
+ public:
+  OutageLadder(Walk& walk, const Position& base) : walk_(walk), quiet_(walk, base) {}
+
+  Task<bool> solve() {
+    bool done = false;
+    // With another busy area each step of lockstep is an exchange, so it pays to take fewer and longer ones.
+    if (std::ranges::count(walk_.parties(), false, &Party::quiet) > 1) {
+      done = co_await attempt(solve_each_area(), quick_exchanges);
+    }
+    if (!done) {
+      done = co_await attempt(solve_directly(), quick_exchanges);
+    }
+    if (!done) {
+      done = co_await attempt(solve_by_ramp(), quick_exchanges);
+    }
+    for (bool woke = wake_suspects(); !done; woke = true) {
+      done = co_await solve_thoroughly(woke);
+      if (!wake_suspects()) {
+        break;
+      }
+    }
+    if (best_) {
+      walk_.position() = *best_;
+    }
+    co_return best_.has_value();
   }
-  for (double rise = 0.5; solved && position.ramp < 1; rise = least_rise) {
-    const Position before = position;
-    co_await climb(walk, stage, {rise, least_rise, true});
-    if (position.ramp == before.ramp) {
+
+ private:
+  Task<bool> solve_each_area() {
+    walk_.position() = quiet_.base();
+    const bool held = co_await walk_.hold({.ramp = 1, .solve_interior = true});
+    if (!held) {
       co_return false;
     }
-    walk.thaw();
-    solved = co_await solve_in_lockstep(walk, rough);
-    if (!solved) {
-      // The trouble is in an area that was frozen.
-      misled = true;
-      const double reached = position.ramp;
-      position = before;
-      walk.thaw();
-      solved = co_await solve_in_lockstep(walk, rough);
-      if (solved) {
-        solved = co_await climb(walk, stage, {(reached - before.ramp) / 2, least_rise, true});
-      }
-      break;
-    }
-    walk.freeze();
+    co_return co_await solve_by_areas(walk_, tolerance_pu);
   }
-  if (solved) {
-    walk.thaw();
-    solved = co_await solve_in_lockstep(walk, exact);
-  }
-  co_return solved;
-}
 
-/// Of two solutions, the one with the higher voltages, as far as the owner can
-/// see them.
-void keep_better(std::optional<Position>& best, const Position& other) {
-  const auto height = [](const Position& position) {
-    double sum = 0;
-    for (std::size_t place = 1; place < position.voltages.size(); place += 2) {
-      sum += position.voltages[place];
+  Task<bool> solve_directly() {
+    const bool held = co_await quiet_.start_over(Question::SEEDED, 1);
+    if (!held) {
+      co_return false;
     }
-    for (const Standing& standing : position.standings) {
-      if (standing.point) {
-        sum = std::reduce(standing.point->state().vm.begin(), standing.point->state().vm.end(), sum);
+    co_return co_await solve_in_lockstep(walk_, rough);
+  }
+
+  /// Takes the outage's relief away in steps.
+  Task<bool> solve_by_ramp() {
+    bool solved = co_await quiet_.start_over(Question::SEEDED, 0);
+    if (solved) {
+      solved = co_await solve_in_lockstep(walk_, rough);
+    }
+    if (!solved) {
+      co_return false;
+    }
+    solved = co_await climb(walk_, stage, rises);
+    if (!solved && !has_given_way(walk_.position())) {
+      solved = co_await climb(walk_, stage, {rises.least_share * (1 - walk_.position().ramp) / 2, rises.least});
+    }
+    const Position& top = top_.emplace(walk_.position());
+    came_close_ = top.ramp >= close_ramp;
+    if (has_given_way(top) && walk_.has_budget()) {
+      shows_nose_ = true;
+      quiet_.set_trust_radius(trust_radius_past_nose);
+    }
+    if (solved || !came_close_ || !top.frozen || !quiet_.are_trusted()) {
+      co_return solved;
+    }
+    solved = co_await quiet_.examine(top);
+    if (solved) {
+      solved = co_await solve_in_lockstep(walk_, rough);
+    }
+    if (solved) {
+      solved = co_await climb(walk_, stage, {1 - top.ramp, rises.least, rises.least_share});
+    }
+    top_.reset();
+    co_return solved;
+  }
+
+  Task<bool> descend(LimitSearch& search, Start start) {
+    const bool held = co_await quiet_.start_over(start, 1);
+    if (!held) {
+      co_return false;
+    }
+    co_return co_await search.descend();
+  }
+
+  /// Ends early if an equivalent becomes suspect.
+  Task<bool> solve_thoroughly(bool has_woken) {
+    bool done = false;
+    const auto goes_on = [&] { return !done && quiet_.are_trusted(); };
+    if (has_woken && came_close_ && !best_) {
+      done = co_await attempt(solve_by_ramp(), quick_exchanges, quiet_.trust_radius());
+    }
+    LimitSearch search(walk_, tolerance_pu, shows_nose_ ? LimitSearch::Effort::frugal : LimitSearch::Effort::lavish);
+    for (const Start start : {Question::SEEDED, Question::RELEASED}) {
+      if (goes_on()) {
+        const int exchanges = shows_nose_ ? quick_exchanges : descent_exchanges;
+        done = co_await attempt(descend(search, start), exchanges, quiet_.trust_radius());
       }
     }
-    return sum;
-  };
-  // A doubtful solution is no proof of a shortfall. It also loses if the owner sees no difference, as when the main
-  // island lies inside another area.
-  const bool trusted = !other.verdict.doubtful;
-  if (!best || (trusted && best->verdict.overdrawn) || height(other) + (trusted ? same_height_pu : 0) > height(*best)) {
-    best = other;
+    if (goes_on() && !best_) {
+      co_await doubt_equivalents(search);
+    }
+    if (goes_on() && !shows_nose_ && search.may_have_missed() && !(best_ && best_->verdict.holds_voltage)) {
+      done = co_await attempt(search.explore(), exploring_exchanges, quiet_.trust_radius());
+    }
+    co_return done;
   }
-}
+
+  /// A failure with no nose comes from limits that work against each other, maybe across a border. Linear equivalents
+  /// cannot show that, however little their X-nodes move.
+  Task<bool> doubt_equivalents(const LimitSearch& search) {
+    const Position* furthest = search.dead_end() != nullptr || !top_ ? search.dead_end() : &*top_;
+    if (!shows_nose_) {
+      quiet_.suspect_all();
+    } else if (furthest != nullptr && furthest->frozen) {
+      walk_.set_budget(confirming_budget);
+      co_await quiet_.examine(*furthest);
+    }
+    co_return quiet_.are_trusted();
+  }
+
+  /// Takes what a rung finds to a solution of the true network. True if that needs no second opinion.
+  Task<bool> attempt(Task<bool> rung, int exchanges, double strain = std::numeric_limits<double>::infinity()) {
+    walk_.set_budget({std::min(exchanges, most_exchanges - walk_.exchanges()), exchanges + free_moves, strain});
+    bool solved = co_await rung;
+    const Position& position = walk_.position();
+    if (!solved || std::ranges::any_of(offered_, [&](const Position& each) { return is_same(each, position); })) {
+      co_return false;
+    }
+    if (position.frozen) {
+      offered_.push_back(position);
+    }
+    walk_.set_budget(confirming_budget);
+    solved = co_await quiet_.confirm(exact);
+    if (solved && (!best_ || is_better(position, *best_))) {
+      best_ = position;
+    }
+    co_return solved && !position.verdict.doubtful;
+  }
+
+  bool wake_suspects() {
+    const bool woke = quiet_.wake_suspects();
+    if (woke) {
+      offered_.clear();
+      top_.reset();
+    }
+    return woke;
+  }
+
+  Walk& walk_;
+  QuietAreas quiet_;
+  std::vector<Position> offered_;  ///< Frozen solutions that the true network has been asked about.
+  std::optional<Position> best_;
+  std::optional<Position> top_;  ///< The ramp's last solution, until the equivalents have been examined there.
+  bool came_close_ = false;
+  /// The ramp rose, and some voltage gave way as it did. Any other failure is more likely the method's own.
+  bool shows_nose_ = false;
+};
 
 }  // namespace
 
 Task<bool> solve_outage(Walk& walk, const Position& base) {
-  std::optional<Position> best;
-  const auto is_final = [&](bool solved) {
-    if (solved) {
-      keep_better(best, walk.position());
-    }
-    return solved && !walk.verdict().doubtful;
-  };
-  bool done = is_final(co_await solve_directly(walk, base, Question::SEEDED, rough));
-  bool misled = false;
-  if (!done) {
-    done = is_final(co_await solve_by_ramp(walk, base, misled));
-  }
-  // A ramp that rises and then ends shows the nose of the curve. Any other failure may be the method's own.
-  const double reached = walk.position().ramp;
-  const bool unsure = best || reached == 0 || reached >= close_ramp || misled || walk.is_tangled();
-  // A nose that a switch led to can be false: a plant nearby may have had to leave its limit at the same time.
-  if (!done && !unsure && walk.has_failed_after_switching()) {
-    done = is_final(co_await solve_directly(walk, base, Question::RELEASED, patient));
-  }
-  if (!done && unsure) {
-    done = is_final(co_await solve_directly(walk, base, Question::SEEDED, {}));
-  }
-  // A plant that starts at its limit can hide a solution in which it holds its voltage.
-  if (!done && unsure) {
-    done = is_final(co_await solve_directly(walk, base, Question::RELEASED, {}));
-  }
-  const bool can_search = base.voltages.size() / 2 <= most_x_nodes_to_search;
-  if (can_search && !best && walk.is_tangled()) {
-    done = is_final(co_await solve_directly(walk, base, Question::SEEDED, {}, stubborn));
-  }
-  for (const Start start : {Question::SEEDED, Question::RELEASED}) {
-    if (can_search && !done && walk.is_tangled() && !(best && best->verdict.holds_voltage)) {
-      done = is_final(co_await search_from(walk, base, start));
-    }
-  }
-  if (best) {
-    walk.position() = *best;
-  }
-  co_return best.has_value();
+  OutageLadder ladder(walk, base);
+  co_return co_await ladder.solve();
 }
 
 }  // namespace tieline::solver

@@ -11,8 +11,7 @@ struct Goal {
   std::optional<double> tolerance_pu;
   bool limits = true;
   int patience = 4;  ///< Steps of one Newton solve that may stall or be shortened.
-  int repeats = 20;  ///< Times that switching may lead back to earlier modes.
-  int retries = 3;   ///< Times that switching may be undone and tried with fewer buses.
+  int repeats = 3;   ///< Times that switching may lead back to earlier modes.
 };
 
 /// Every area solves its own interior, limits included, at each exchange. It takes the fewest exchanges, but an area
@@ -22,19 +21,23 @@ Task<bool> solve_by_areas(Walk& walk, double tolerance_pu);
 /// Newton solves of the whole network with the modes fixed, and switching between them.
 Task<bool> solve_in_lockstep(Walk& walk, Goal goal);
 
-/// For when switching goes round in a circle or leads to no solution: a search among the limit states, best first,
-/// that solves each exactly and goes on from none twice. It is bounded by the walk's budget.
-Task<bool> search_limits(Walk& walk, double tolerance_pu);
+/// Newton's method with the modes fixed, to the end.
+Task<bool> converge(Walk& walk, double tolerance_pu, int patience);
 
 struct Rise {
   double first = 0;
   double least = 0;
+  double least_share = 0;   ///< Of the way that is left.
   bool has_failed = false;  ///< Twice the first is known to be too much.
 };
 
 /// From a solution, raises the ramp as far toward 1 as there are solutions, and stays at the last. Small rises keep to
 /// the high-voltage root.
 Task<bool> climb(Walk& walk, Goal goal, Rise rises);
+
+/// At the top of a ramp that has risen: a voltage has sunk or soared, or an angle has opened wide. If the ramp goes no
+/// further, this is the nose of the curve.
+bool has_given_way(const Position& top);
 
 /// The true equations hold everywhere, but for what `Verdict::overdrawn` says.
 bool is_solved(const Verdict& verdict, double tolerance_pu);

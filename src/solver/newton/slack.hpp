@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 namespace tieline::solver {
 
 /// Steers the slack scalar, in which generation is piecewise linear and flattens as units reach their limits.
@@ -32,7 +34,9 @@ class Slack {
       excess_ += change;
       if (returns_ && excess_ * value_ < 0) {
         // The value may be far past the last limit, where nothing tells the way back.
-        value_ = last_with_headroom_ * value_ > 0 ? last_with_headroom_ : 0;
+        // A frozen area can be wrong about its headroom, so one value is returned to only once.
+        const bool may_return = last_with_headroom_ * value_ > 0 && !std::exchange(has_returned_, true);
+        value_ = may_return ? last_with_headroom_ : 0;
         stop_spreading(0);
       }
       return;
@@ -50,6 +54,7 @@ class Slack {
   double last_with_headroom_ = 0;
   bool spreading_ = false;
   bool returns_ = false;
+  bool has_returned_ = false;
   bool has_crossed_ = false;
 };
 

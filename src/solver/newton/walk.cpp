@@ -56,13 +56,21 @@ std::vector<double> change_since(const Frozen& frozen, const Position& position)
 
 }  // namespace
 
-Walk::Walk(Channel& channel, std::vector<Party> parties, int x_count, OutageKey outage, Budget budget)
+bool is_finite(const Matrix& matrix) {
+  return std::all_of(matrix[0], matrix[matrix.rows()], [](double value) { return std::isfinite(value); });
+}
+
+Walk::Walk(Channel& channel, std::vector<Party> parties, int x_count, OutageKey outage)
     : channel_(channel),
       parties_(std::move(parties)),
+      x_count_(x_count),
       outage_(outage),
-      budget_(budget),
       steps_(x_count, shared_x_nodes(parties_)) {
   check(!x_nodes_of(parties_, false).empty(), "a busy party is in the main island");
+}
+
+bool Walk::has_budget() const {
+  return budget_.moves > 0 && budget_.exchanges > 0 && std::ranges::max(strains_) <= budget_.strain;
 }
 
 Parts Walk::parts(bool quiet) const {
@@ -76,7 +84,7 @@ Parts Walk::parts(bool quiet) const {
 }
 
 void Walk::freeze() {
-  if (position_.slack.is_spreading()) {
+  if (position_.slack.is_spreading() || std::ranges::none_of(parties_, &Party::quiet)) {
     return;
   }
   Frozen frozen{steps_.reduce(parts(true)), new_sides(), position_.voltages, position_.slack.value()};
@@ -87,6 +95,47 @@ void Walk::freeze() {
   }
   frozen.rest->reduce(frozen.sides);
   position_.frozen = std::make_shared<const Frozen>(std::move(frozen));
+}
+
+void Walk::wake(const std::set<int>& parties) {
+  for (const int party : parties) {
+    parties_[party].quiet = false;
+  }
+  steps_ = BoundarySteps(x_count_, shared_x_nodes(parties_));
+  forget_strain();
+}
+
+void Walk::note_strain() {
+  const std::vector<int>& shared = position_.frozen->rest->equivalent().x_nodes;
+  const std::vector<double> change = change_since(*position_.frozen, position_);
+  double rotation = 0;
+  for (const int x_node : shared) {
+    rotation += change[2 * x_node] / static_cast<double>(shared.size());
+  }
+  // A shared slack is a part of each unit's PMAX, and bends at their limits. One unit's slack is linear.
+  const bool is_shared = std::ranges::none_of(parties_, [](const Party& each) { return each.scope.takes_slack(); });
+  for (int party = 0; party < std::ssize(parties_); ++party) {
+    if (!parties_[party].quiet) {
+      continue;
+    }
+    strains_[party] = std::max(strains_[party], is_shared ? std::abs(change.back()) : 0);
+    for (const int x_node : parties_[party].x_nodes) {
+      if (std::ranges::binary_search(shared, x_node)) {
+        strains_[party] =
+            std::max({strains_[party], std::abs(change[2 * x_node] - rotation), std::abs(change[2 * x_node + 1])});
+      }
+    }
+  }
+}
+
+std::set<int> Walk::strained(double radius) const {
+  std::set<int> parties;
+  for (int party = 0; party < std::ssize(parties_); ++party) {
+    if (strains_[party] > radius) {
+      parties.insert(party);
+    }
+  }
+  return parties;
 }
 
 void Walk::thaw() {
@@ -227,7 +276,7 @@ Task<bool> Walk::step(Stride stride) {
   }
   const Matrix change = newton_step();
   const int size = change.rows() - 1;
-  if (!std::all_of(change[0], change[size + 1], [](double value) { return std::isfinite(value); })) {
+  if (!is_finite(change)) {
     co_return false;
   }
   double length = 1;
@@ -273,7 +322,7 @@ peer::Move Walk::move_for(int party, const Stride& stride, double length) const 
     move.set_switching_share(static_cast<float>(stride.switching_share));
   }
   move.set_resort(stride.resort);
-  move.set_solve_interior(stride.solve_interior);
+  move.set_solve_interior(stride.solve_interior || (stride.solve_quiet && parties_[party].quiet));
   move.set_renew(parties_[party].quiet ? stride.renew_quiet : !stride.solve_interior);
   return move;
 }
@@ -307,10 +356,11 @@ void Walk::record(int party, peer::NewtonAnswer answer, AnswerId id) {
 }
 
 Task<bool> Walk::exchange(Stride stride, double length) {
-  if (budget_.moves-- <= 0 || budget_.exchanges <= 0) {
+  if (!has_budget()) {
     position_.verdict = {};
     co_return false;
   }
+  --budget_.moves;
   position_.ramp = stride.ramp.value_or(position_.ramp);
 
   std::vector<int> remote;
@@ -330,7 +380,6 @@ Task<bool> Walk::exchange(Stride stride, double length) {
     record(party, standing.point->answer(standing.part_id), {});
     if (standing.answer->balance() < Answer::FAR) {
       position_.verdict = {.balance = standing.answer->balance()};
-
       troubled_ = true;
       co_return false;
     }
@@ -340,15 +389,18 @@ Task<bool> Walk::exchange(Stride stride, double length) {
     channel_.questions[parties_[party].center] = question_for(party);
   }
   budget_.exchanges -= remote.empty() ? 0 : 1;
+  exchanges_ += remote.empty() ? 0 : 1;
   co_await channel_.exchange();
   for (const int party : remote) {
     const peer::Answer& answer = channel_.answers->at(parties_[party].center);
     record(party, answer.newton(), AnswerId{answer.id()});
   }
   position_.verdict = judge();
+  if (position_.frozen) {
+    note_strain();
+  }
   const bool answered = verdict().balance >= Answer::FAR;
   troubled_ = troubled_ || !answered;
-  tangled_ = tangled_ || (answered && !verdict().holds_voltage);
   co_return answered;
 }
 

@@ -7,8 +7,10 @@
 // so when every area takes one interior step for each exchange, this is exactly a central solver's iteration.
 
 #include <functional>
+#include <limits>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "solver/area/point.hpp"
@@ -19,6 +21,9 @@
 namespace tieline::solver {
 
 using Start = peer::NewtonQuestion::Start;
+
+/// One for each party.
+using ModeLabels = std::vector<std::uint32_t>;
 
 /// An area, as the conductor deals with it.
 struct Party {
@@ -52,7 +57,7 @@ struct Verdict {
   peer::NewtonAnswer::Balance balance = peer::NewtonAnswer::FAILED;
   bool stalled = false;
   std::vector<int> switchers;  ///< The parties that want to switch modes.
-  std::vector<std::uint32_t> mode_labels;
+  ModeLabels mode_labels;
   bool has_headroom = false;
   bool overdrawn = false;
   bool doubtful = false;
@@ -87,19 +92,23 @@ struct Stride {
   std::optional<int> only_switcher;
   peer::Move::Resort resort = peer::Move::NONE;
   bool solve_interior = false;
+  bool solve_quiet = false;  ///< Only the quiet parties solve their interiors.
   bool renew_quiet = false;
   bool may_shorten = true;
 };
 
+bool is_finite(const Matrix& matrix);
+
 class Walk {
  public:
   struct Budget {
-    int exchanges = 0;  ///< Between centers.
-    int moves = 0;      ///< Those too that the local party makes alone.
+    int exchanges = 0;                                        ///< Between centers.
+    int moves = 0;                                            ///< Those too that the local party makes alone.
+    double strain = std::numeric_limits<double>::infinity();  ///< Of any frozen party.
   };
 
-  /// `x_count` includes the anchor's.
-  Walk(Channel& channel, std::vector<Party> parties, int x_count, OutageKey outage, Budget budget);
+  /// `x_count` includes the anchor's. It cannot move until it is given a budget.
+  Walk(Channel& channel, std::vector<Party> parties, int x_count, OutageKey outage);
 
   [[nodiscard]] std::span<const Party> parties() const { return parties_; }
   Position& position() { return position_; }
@@ -109,15 +118,16 @@ class Walk {
   /// Before anything went wrong, a step asked for more than all headroom.
   [[nodiscard]] bool ran_out_of_headroom() const { return ran_out_; }
 
+  /// So far, between centers.
+  [[nodiscard]] int exchanges() const { return exchanges_; }
   void set_budget(Budget budget) { budget_ = budget; }
-  [[nodiscard]] bool has_budget() const { return budget_.moves > 0 && budget_.exchanges > 0; }
+  [[nodiscard]] bool has_budget() const;
 
-  /// At some time the reactive limits went round in a circle, or left no voltage held.
-  [[nodiscard]] bool is_tangled() const { return tangled_; }
-  void note_tangle() { tangled_ = true; }
-  /// At some time there was a solution until buses switched.
-  [[nodiscard]] bool has_failed_after_switching() const { return failed_after_switching_; }
-  void note_failure_after_switching() { failed_after_switching_ = true; }
+  /// The quiet parties that have had an X-node further than this from where it was frozen, in pu or radians.
+  [[nodiscard]] std::set<int> strained(double radius) const;
+  void forget_strain() { strains_.assign(parties_.size(), 0); }
+  /// They are never frozen again. Positions that are frozen now can no longer be used.
+  void wake(const std::set<int>& parties);
 
   /// Lets the quiet parties' last answers stand in for them.
   void freeze();
@@ -143,19 +153,21 @@ class Walk {
   [[nodiscard]] peer::Move move_for(int party, const Stride& stride, double length) const;
   [[nodiscard]] peer::Question question_for(int party) const;
   void record(int party, peer::NewtonAnswer answer, AnswerId id);
+  void note_strain();
   Task<bool> exchange(Stride stride, double length);
 
   Channel& channel_;
   std::vector<Party> parties_;
+  int x_count_;
   OutageKey outage_;
   Budget budget_;
+  int exchanges_ = 0;
   Position position_;
   BoundarySteps steps_;
   bool shortened_ = false;
   bool troubled_ = false;
   bool ran_out_ = false;
-  bool tangled_ = false;
-  bool failed_after_switching_ = false;
+  std::vector<double> strains_ = std::vector<double>(parties_.size());  ///< By party.
 };
 
 }  // namespace tieline::solver

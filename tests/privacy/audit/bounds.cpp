@@ -27,6 +27,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"Move.voltages", 2 * halves},
       {"NewtonQuestion.path", moves},
       {"Jacobian.values", 2 * halves * (2 * halves + 1)},
+      {"Jacobian.remainders", 2 * halves * (2 * halves + 1)},
       {"NewtonAnswer.pieces", halves + 1},
       {"NewtonAnswer.flows", 2 * halves},
       {"NewtonAnswer.balanced_flows", 2 * halves},

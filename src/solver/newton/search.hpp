@@ -1,0 +1,67 @@
+#pragma once
+
+// The thorough way to settle reactive limits. Each set of limit states is solved to the end before it is judged.
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "solver/newton/walk.hpp"
+
+namespace tieline::solver {
+
+class LimitSearch {
+ public:
+  enum class Effort : std::uint8_t {
+    /// Newton's method is given up once it stalls, and a descent takes over what earlier ones found for the same modes.
+    frugal,
+    /// Newton's method may wander as long as a central solver's does, and from each start it may find another root.
+    lavish,
+  };
+
+  LimitSearch(Walk& walk, double tolerance_pu, Effort effort)
+      : walk_(walk), tolerance_pu_(tolerance_pu), effort_(effort) {}
+
+  /// A central solver's procedure, from a position that has been asked about. All buses that break the rules switch
+  /// together, or ever fewer of the worst while that fails or leads back to earlier modes. How badly they break
+  /// them stays in their areas, so where it would choose between areas, this guesses, and comes back for the others.
+  Task<bool> descend();
+
+  /// Goes on from whatever the descents came by, best first and in more ways, for as long as the walk's budget lasts.
+  /// It looks for a solution that is not doubtful, and failing that ends at one that holds a voltage.
+  Task<bool> explore();
+
+  /// Where a descent first got stuck, if any solved the equations at all.
+  [[nodiscard]] const Position* dead_end() const { return dead_end_ != nullptr ? &dead_end_->position : nullptr; }
+  /// Some descent went round in a circle, held no voltage, or had to guess.
+  [[nodiscard]] bool may_have_missed() const { return may_have_missed_; }
+
+ private:
+  /// A solution of the equations, which may break the limit rules.
+  struct Fork {
+    Position position;
+    bool natural = true;  ///< No bus was sent to its other limit on the way.
+    std::vector<Stride> ways;
+    std::size_t tried = 0;
+
+    [[nodiscard]] std::size_t remoteness() const;
+  };
+
+  Task<bool> descend_from(const Fork& fork, int failures);
+  Task<bool> leave(const Fork& fork, Stride way);
+  /// The solution with the walk's present modes, if there is one.
+  Task<Fork*> solve(Effort effort, bool natural);
+
+  Walk& walk_;
+  double tolerance_pu_;
+  Effort effort_;
+  std::deque<Fork> forks_;
+  std::map<ModeLabels, Fork*> known_;  ///< Null where Newton's method failed.
+  std::set<ModeLabels> tried_;         ///< In the present descent.
+  const Fork* dead_end_ = nullptr;
+  bool may_have_missed_ = false;
+};
+
+}  // namespace tieline::solver
