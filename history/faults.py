@@ -156,6 +156,7 @@ class Episode:
         victims = self._minority()
         senders, receivers = self._draw.sample([victims, self._others(victims)], 2)
         self._cut(senders, receivers, both_ways=False)
+        self._fault.struck = [victim.node.name for victim in victims]  # Whichever way, the others keep their majority.
         self._hold(alone=victims)
 
     def cut_inside_centers(self) -> None:
@@ -259,6 +260,17 @@ class Episode:
         self._hold_absent()
         self._fault.alone = [each.node.name for each in center if each.node.name not in self._fault.struck]
         self._fault.alone_s = self._fault.absent_s
+
+    def swap_minorities_at_a_deadline(self) -> None:
+        """While one center is gone. The others have a majority throughout, but a different one at the deadline."""
+        gone = self._strike(self._lose_center(), Machine.kill)
+        first = self._strike([each for each in self._minority() if each not in gone], Machine.kill)
+        rest = [[each for each in group if each not in first + gone] for group in self._centers.values()]
+        self._workload.await_submissions()
+        time.sleep(self._deadline_s - self._draw.uniform(0.2, 0.7))
+        self._await_health(self._strike(first, Machine.start))
+        self._strike([each for group in rest for each in group[: len(gone) // 2]], Machine.kill)
+        time.sleep(2)
 
     def cut_two_centers_apart(self) -> None:
         """Both still reach all the others."""
