@@ -28,6 +28,11 @@ harmless: a spreadsheet writes bus 123456 as `1.23E+05`, which may be another re
 Of 152 machine-made variants of one snapshot, one outage list and one case, none was silently misread. Three ordinary
 forms were refused: the exponent, and in both CSV files a column named `Remarks`, which is now accepted.
 
+Reading the code later found a misread that no variant had: under the header `table,element,field,value,comment`, the row
+`bus,2,pd,101,25` gave 101 with the remark 25. Refusing every remark of digits after a whole number would also refuse
+`branch,3,status,0,1042`, where 1042 is a name. So it is refused only if no number in the file has a decimal point. An
+element in exponent form is now accepted when it has as many digits as its value, as `2.8E+01` does and `1.23E+05` does not.
+
 ## Truncation
 
 The first version skipped an unterminated file's last row, since it might be half a row. A file that only forgot `end,,,`
@@ -47,4 +52,10 @@ builds were using.
 | Apply to a copy of the model | 0.3 ms |
 
 Readings go into one dense array per field, which finds duplicates and gives the canonical order with no sort. A profile
-of the parser showed no one hot spot, and it is under 0.3% of a 0.5 s publication, so it was left there.
+of the parser showed no one hot spot, and it is under 0.3% of a 0.5 s publication.
+
+A second pass, on 13,498 rows, took it from 22.7 to 17.7 million instructions (0.88 to 0.75 ms): a table for the ends of
+cells, one look to skip trimming, and two functions inlined. I had expected to halve it. What is left is flat, with
+`from_chars` a fifth of it, and the parser is 14% of the CPU that a replica spends on a submission. A second, fast
+parser for clean files might save 0.4 ms, and was not built. Models fell from 20 to 12 ms, by taking runs of numbers in one
+piece.
