@@ -14,8 +14,8 @@ class Border {
   Border(const LaneArea& area, const LinearModel& model, std::span<LaneCase* const> cases, EquationLanes& equations,
          LinearLanes& linear);
 
-  /// After an evaluation and the forward solve. Starts the next step, and gives each lane's worst residual at the
-  /// X-nodes, on the scale of the interior's tolerance.
+  /// After an evaluation, and its forward solve unless that is known to leave little. Starts the next step, and gives
+  /// each lane's worst residual at the X-nodes, on the scale of the interior's tolerance.
   PerLane<double> balance();
   /// Bends an owner's step where it takes the slack across zero.
   void follow_kink();

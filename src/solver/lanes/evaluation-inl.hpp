@@ -24,8 +24,8 @@ class Evaluation {
   using Step = Twin<float, Width>;
 
  public:
-  static PerLane<double> run(const Tables& tables, const PerLane<float>& moving, bool from_base, Voltages& voltages,
-                             EquationLanes& equations, LinearLanes& linear, std::vector<Excess>& found) {
+  static Residuals run(const Tables& tables, const PerLane<float>& moving, bool from_base, Voltages& voltages,
+                       EquationLanes& equations, LinearLanes& linear, std::vector<Excess>& found) {
     Evaluation evaluation(tables, voltages, equations, linear, found);
     EvaluationOrder::Stage done;
     for (int index = 0; const EvaluationOrder::Stage& stage : tables.evaluation.stages) {
@@ -40,33 +40,38 @@ class Evaluation {
       done = stage;
     }
     evaluation.find_tie_flows(equations.flows.data());
-    return lanes_of(Real::widen(evaluation.worst_.size()));
+    linear.halfway.clear_from(tables.bus_count);
+    return evaluation.worst_.result();
   }
 
  private:
-  /// The largest size in each lane.
   class Worst {
    public:
-    Worst() : largest_(Single::all(0)), poison_(largest_) {}
+    Worst() : largest_(Single::all(0)), sum_(largest_) {}
 
     HWY_INLINE void add(const Single& one, const Single& other) {
       largest_ = largest_.max(one.abs().max(other.abs()));
-      poison_ = poison_ + (one + other);
+      sum_ = sum_ + (one.abs() + other.abs());
     }
 
-    [[nodiscard]] Single size() const { return largest_ + poison_ * 0.0F; }
+    // Unlike a maximum, a sum keeps a NaN.
+    [[nodiscard]] HWY_INLINE Residuals result() const { return {lanes_of(largest_ + sum_ * 0.0F), lanes_of(sum_)}; }
 
    private:
     Single largest_;
-    Single poison_;  ///< Unlike a maximum, a sum keeps a NaN.
+    Single sum_;
   };
 
-  Evaluation(const Tables& tables, Voltages& voltages, EquationLanes& equations, LinearLanes& linear,
-             std::vector<Excess>& found)
+  HWY_INLINE Evaluation(const Tables& tables, Voltages& voltages, EquationLanes& equations, LinearLanes& linear,
+                        std::vector<Excess>& found)
       : tables_(tables),
-        order_(tables.evaluation),
         equations_(equations),
         found_(found),
+        equation_order_(tables.evaluation.equations.data()),
+        neighbour_starts_(tables.evaluation.neighbours.starts.data()),
+        neighbours_(tables.evaluation.neighbours.entries.data()),
+        base_equations_(tables.equations.data()),
+        mutuals_(tables.mutuals.data()),
         patch_(equations.patches.data()),
         steps_(linear.steps.data()),
         sides_(linear.halfway.data()),
@@ -96,13 +101,17 @@ class Evaluation {
 
   /// Moves the buses that arrive, and checks their voltages.
   template <bool FromBase>
-  HWY_NOINLINE void seat_buses(int first, int end, const PerLane<float>& moving) {
+  HWY_INLINE void seat_buses(std::ptrdiff_t first, std::ptrdiff_t end, const PerLane<float>& moving) {
+    constexpr int foresight = 16;
     const Single factor = Single::load(moving.data());
-    for (int index = first; index < end; ++index) {
-      const auto [position, seat] = order_.arrivals[index];
-      const Tables::Arrival& bus = tables_.arrivals[index];
-      const int later = std::min(index + 16, tables_.bus_count - 1);
-      Step::prefetch(steps_, order_.arrivals[later].position);
+    const EvaluationOrder::Seated* order = tables_.evaluation.arrivals.data();
+    const Tables::Arrival* arrivals = tables_.arrivals.data();
+    const std::ptrdiff_t last = tables_.bus_count - 1;
+    for (std::ptrdiff_t index = first; index < end; ++index) {
+      const auto [position, seat] = order[index];
+      const Tables::Arrival& bus = arrivals[index];
+      const std::ptrdiff_t later = std::min(index + foresight, last);
+      Step::prefetch(steps_, order[later].position);
       Phasor::prefetch(buses_, later);
       const Phasor old =
           FromBase ? Phasor{Real::all(bus.voltage.real()), Real::all(bus.voltage.imag())} : Phasor::load(buses_, index);
@@ -111,12 +120,13 @@ class Evaluation {
       voltage.store(seats_, seat);
       const Real squared = voltage.norm();
       if (squared.passes(Real::all(bus.high_squared)) || Real::all(bus.low_squared).passes(squared)) [[unlikely]] {
-        list(lanes_of(squared), bus.low_squared, bus.high_squared, center::VIOLATION_KIND_HIGH_VOLTAGE, position);
+        list(found_, lanes_of(squared), bus.low_squared, bus.high_squared, center::VIOLATION_KIND_HIGH_VOLTAGE,
+             position);
       }
     }
   }
 
-  HWY_NOINLINE void check_lines(int stage) {
+  HWY_INLINE void check_lines(int stage) {
     for (const Tables::CalmLine& line : tables_.calm_lines[stage]) {
       const Phasor across =
           Phasor::load(seats_, line.to_seat) - Phasor::load(seats_, line.from_seat) * Real::all(line.ratio);
@@ -135,26 +145,23 @@ class Evaluation {
     const Real at_from = plus_product(times(line.y_ff, from), line.y_ft, to).norm() * from.norm();
     const Real flow = at_from.max(plus_product(times(line.y_tf, from), line.y_tt, to).norm() * to.norm());
     if (flow.passes(Real::all(line.threshold_squared))) [[unlikely]] {
-      list(lanes_of(flow), 0, line.threshold_squared, center::VIOLATION_KIND_FLOW, line.line);
+      list(found_, lanes_of(flow), 0, line.threshold_squared, center::VIOLATION_KIND_FLOW, line.line);
     }
   }
 
   /// What leaves a node through its lines, shunt and load, less its scheduled generation: V conj(I) + load.
-  [[nodiscard]] HWY_INLINE Phasor power_at(int index, const Phasor& voltage) const {
-    const Tables::Equation& equation = tables_.equations[index];
-    const int* seats = order_.neighbours.entries.data();
-    const Complex* mutuals = tables_.mutuals.data();
+  [[nodiscard]] HWY_INLINE Phasor power_at(std::ptrdiff_t index, const Phasor& voltage) const {
+    const Tables::Equation& equation = base_equations_[index];
     Phasor current = times(equation.admittance, voltage);
-    for (std::ptrdiff_t entry = order_.neighbours.starts[index], end = order_.neighbours.starts[index + 1]; entry < end;
-         ++entry) {
-      current = plus_product(current, mutuals[entry], Phasor::load(seats_, seats[entry]));
+    for (std::ptrdiff_t entry = neighbour_starts_[index], end = neighbour_starts_[index + 1]; entry < end; ++entry) {
+      current = plus_product(current, mutuals_[entry], Phasor::load(seats_, neighbours_[entry]));
     }
     return {voltage.x * current.x + equation.load.real() + voltage.y * current.y,
             voltage.y * current.x + equation.load.imag() - voltage.x * current.y};
   }
 
   /// Takes the lost lines and units out of an equation's residual, if it has any.
-  HWY_INLINE Phasor patched(int index, const Phasor& voltage, Phasor residual) {
+  HWY_INLINE Phasor patched(std::ptrdiff_t index, const Phasor& voltage, Phasor residual) {
     if (index != patch_->equation) [[likely]] {
       return residual;
     }
@@ -169,25 +176,23 @@ class Evaluation {
   }
 
   template <bool Stations>
-  HWY_NOINLINE void balance(int first, int end) {
-    Worst worst = worst_;
-    for (int index = first; index < end; ++index) {
-      const auto [position, seat] = order_.equations[index];
+  HWY_INLINE void balance(std::ptrdiff_t first, std::ptrdiff_t end) {
+    for (std::ptrdiff_t index = first; index < end; ++index) {
+      const auto [position, seat] = equation_order_[index];
       Step::prefetch(sides_, position);
       const Phasor voltage = Phasor::load(seats_, seat);
       Phasor residual = power_at(index, voltage);
       if constexpr (Stations) {
-        residual.x = residual.x - share_of_slack(index);
+        residual.x = residual.x - share_of_slack(static_cast<int>(index));
       }
       residual = patched(index, voltage, residual);
       if (Stations && tables_.plant_at[position] >= 0) {
-        residual.y = regulate(tables_.plant_at[position], voltage, residual.y, worst);
+        residual.y = regulate(tables_.plant_at[position], voltage, residual.y);
       }
       const Step side{-Single::narrow(residual.x), -Single::narrow(residual.y)};
-      worst.add(side.x, side.y);
+      worst_.add(side.x, side.y);
       side.store(sides_, position);
     }
-    worst_ = worst;
   }
 
   [[nodiscard]] HWY_INLINE Real share_of_slack(int index) const {
@@ -199,7 +204,7 @@ class Evaluation {
     return sum;
   }
 
-  void find_tie_flows(double* flows) {
+  HWY_INLINE void find_tie_flows(double* flows) {
     for (int tie = 0; tie < tables_.tie_count(); ++tie) {
       const Phasor voltage = Phasor::load(seats_, tie);
       patched(tables_.bus_count + tie, voltage, power_at(tables_.bus_count + tie, voltage)).store(flows, tie);
@@ -207,7 +212,7 @@ class Evaluation {
   }
 
   /// Gives the residual of the plant's second equation.
-  HWY_INLINE Real regulate(int plant, const Phasor& voltage, const Real& generation, Worst& worst) {
+  HWY_INLINE Real regulate(int plant, const Phasor& voltage, const Real& generation) {
     const Tables::Regulator& regulator = tables_.regulators[plant];
     const Real q = generation - regulator.base_q;
     const Real v = (voltage.norm().sqrt() - regulator.set_point) * regulator.stiffness;
@@ -216,24 +221,29 @@ class Evaluation {
     both.store(regulators_, plant);
     const Real counts = Real::load(equations_.in_base_mode.data() + plant * Width);
     const Real allowed = both.y.max(Real::all(tables_.lowest[plant])).min(Real::all(tables_.highest[plant]));
-    worst.add(Single::narrow(both.x * counts), Single::narrow((both.y - allowed) * counts));
+    worst_.add(Single::narrow(both.x * counts), Single::narrow((both.y - allowed) * counts));
     return both.x * counts * (holding ? 1 / regulator.stiffness : 1);
   }
 
-  HWY_NOINLINE void list(const PerLane<double>& values, double low, double high, center::ViolationKind kind_above,
-                         int index) {
+  HWY_NOINLINE static void list(std::vector<Excess>& found, const PerLane<double>& values, double low, double high,
+                                center::ViolationKind kind_above, int index) {
     for (int lane = 0; lane < Width; ++lane) {
       if (values[lane] > high || values[lane] < low) {
-        found_.push_back(
+        found.push_back(
             {lane, values[lane] > high ? kind_above : center::VIOLATION_KIND_LOW_VOLTAGE, index, values[lane]});
       }
     }
   }
 
   const Tables& tables_;
-  const EvaluationOrder& order_;
   const EquationLanes& equations_;
   std::vector<Excess>& found_;
+  // A vector store may alias anything, so pointers that stayed in the tables would be loaded again after each.
+  const EvaluationOrder::Seated* equation_order_;
+  const int* neighbour_starts_;
+  const int* neighbours_;
+  const Tables::Equation* base_equations_;
+  const Complex* mutuals_;
   const Patch* patch_;
   const float* steps_;
   float* sides_;

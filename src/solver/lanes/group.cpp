@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <ranges>
 #include <utility>
 
 #include "solver/lanes/border.hpp"
@@ -43,9 +44,12 @@ class Group {
       choose_step(std::exchange(sides, {}));
       take_out_units(area_, cases_, equations_);
       found_.clear();
-      const PerLane<double> inside =
+      const Residuals inside =
           kernels_.evaluate(tables_, moving_, from_base && iteration_ == 0, *voltages_, equations_, linear_, found_);
-      kernels_.forward(tables_, linear_);
+      forward_is_due_ = is_settled(inside);
+      if (!forward_is_due_) {
+        kernels_.forward(tables_, linear_);
+      }
       judge(inside, border_.balance());
     }
     conclude();
@@ -77,13 +81,23 @@ class Group {
     return {};
   }
 
-  void judge(const PerLane<double>& inside, const PerLane<double>& at_border) {
+  /// Whether the interior is in balance, and so closely that it takes no forward solve to see that its residuals would
+  /// hardly move a tie flow. An area with no tie needs that solve for its slack.
+  [[nodiscard]] bool is_settled(const Residuals& inside) const {
+    return !area_.live_ties.empty() && std::ranges::all_of(std::views::iota(0, count()), [&](int lane) {
+      return moving_[lane] == 0 ||
+             (inside.largest[lane] < interior_tolerance_pu && inside.sum[lane] * area_.largest_gain < tie_tolerance_pu);
+    });
+  }
+
+  void judge(const Residuals& inside, const PerLane<double>& at_border) {
     for (int lane = 0; lane < count(); ++lane) {
       if (moving_[lane] == 0) {
         continue;
       }
       LaneCase& each = *cases_[lane];
-      const double residual = std::max({inside[lane], at_border[lane], each.correction.worst_error(*voltages_, lane)});
+      const double residual =
+          std::max({double{inside.largest[lane]}, at_border[lane], each.correction.worst_error(*voltages_, lane)});
       if (residual < best_[lane]) {
         best_[lane] = residual;
         best_at_[lane] = iteration_;
@@ -100,6 +114,9 @@ class Group {
   }
 
   void choose_step(std::span<const Side> sides) {
+    if (forward_is_due_) {
+      kernels_.forward(tables_, linear_);
+    }
     model_.add_step(sides, linear_);
     if (is_owner()) {
       border_.follow_kink();
@@ -168,6 +185,7 @@ class Group {
   PerLane<float> moving_{};  ///< 1 or 0.
   PerLane<double> best_{};
   PerLane<int> best_at_{};
+  bool forward_is_due_ = false;
   int iteration_ = 0;
 };
 

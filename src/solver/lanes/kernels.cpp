@@ -106,6 +106,7 @@ struct Loops {
             place,
             pending_flows,
             Solves<Width>::forward,
+            Solves<Width>::largest_gain,
             Solves<Width>::spread,
             Solves<Width>::backward,
             predict,

@@ -101,20 +101,28 @@ struct Excess {
   double squared = 0;
 };
 
+/// The sizes of each lane's residuals and broken bounds. They are not finite if any is not.
+struct Residuals {
+  PerLane<float> largest;
+  PerLane<float> sum;
+};
+
 struct Kernels {
   /// Moves the voltages by `steps`, in the lanes where `moving` is 1, and from their base values if `from_base`.
   /// Evaluates the true equations there, and leaves the next step's sides in `halfway`.
   ///
-  /// Gives each lane's worst residual or broken bound, which is not finite if any is not. Lists in `found` every flow
+  /// Lists in `found` every flow
   /// and voltage that is past its threshold, even on a line that the lane has opened.
-  PerLane<double> (*evaluate)(const Tables&, const PerLane<float>& moving, bool from_base, Voltages&, EquationLanes&,
-                              LinearLanes&, std::vector<Excess>& found);
+  Residuals (*evaluate)(const Tables&, const PerLane<float>& moving, bool from_base, Voltages&, EquationLanes&,
+                        LinearLanes&, std::vector<Excess>& found);
   /// Puts the X-nodes of `ties` and the slack at their base values plus `boundary`, which has a row for each.
   void (*place)(const Tables&, std::span<const int> ties, const double* boundary, EquationLanes&);
   /// The largest side at an X-node.
   PerLane<double> (*pending_flows)(const Tables&, const LinearLanes&);
   /// Solves forward, in `halfway`.
   void (*forward)(const Tables&, LinearLanes&);
+  /// The most that the forward solve makes of a unit residual at any bus, in the side of any X-node.
+  float (*largest_gain)(const Tables&);
   /// Adds the forward solve of `sides` to `halfway`. It visits only their ancestors.
   void (*spread)(const Tables&, std::span<const Side> sides, LinearLanes&);
   /// Solves backward for the `steps` from `first` up to `end`, given those of their ancestors.

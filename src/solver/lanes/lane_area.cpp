@@ -20,6 +20,7 @@ LaneArea::LaneArea(const Schedule& schedule, std::shared_ptr<const BaseSolution>
       tables(schedule, *base),
       live_ties(solver::live_ties(base->network)),
       prediction(base->part, base->kink.flows, base->state.slack),
+      largest_gain(kernels_for(most_lanes).largest_gain(tables)),
       held(tables, live_ties, nullptr, ends_of(half_ties_of(base->network))) {
   for (const int tie : live_ties) {
     const Line& line = base->network.lines[base->network.branch_count + tie];

@@ -125,10 +125,9 @@ int LinearModel::place_of(int position) const {
 }
 
 Side LinearModel::side_of(Row row, int lane, float units) const {
-  const int plant = tables_.plant_at[raw(row) / 2];
-  const bool holds = raw(row) % 2 == 1 && plant >= 0 && tables_.regulators[plant].mode == Mode::holding;
-  return {raw(row) / 2, raw(row) % 2, lane,
-          holds ? static_cast<float>(units / tables_.regulators[plant].stiffness) : units};
+  const int position = raw(row) / 2;
+  const int part = raw(row) % 2;
+  return {position, part, lane, part == 0 ? units : units * tables_.q_side_of_unit(position)};
 }
 
 }  // namespace tieline::solver

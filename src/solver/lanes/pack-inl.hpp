@@ -97,7 +97,8 @@ struct Twin {
   Half y;
 
   HWY_INLINE static Twin load(const Value* rows, std::ptrdiff_t row) {
-    return {Half::load(rows + row * 2 * Width), Half::load(rows + row * 2 * Width + Width)};
+    const Value* first = rows + row * 2 * Width;
+    return {Half::load(first), Half::load(first + Width)};
   }
 
   HWY_INLINE static void prefetch(const Value* rows, std::ptrdiff_t row) {
@@ -109,8 +110,9 @@ struct Twin {
   }
 
   HWY_INLINE void store(Value* rows, std::ptrdiff_t row) const {
-    x.store(rows + row * 2 * Width);
-    y.store(rows + row * 2 * Width + Width);
+    Value* first = rows + row * 2 * Width;
+    x.store(first);
+    y.store(first + Width);
   }
 
   HWY_INLINE Twin operator+(const Twin& other) const { return {x + other.x, y + other.y}; }

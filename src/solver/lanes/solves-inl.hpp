@@ -25,7 +25,6 @@ class Solves {
   static void forward(const Tables& tables, LinearLanes& linear) {
     const Solves solves(tables);
     float* sides = linear.halfway.data();
-    linear.halfway.clear_from(tables.bus_count);
     for (int bus = 0, end = tables.bus_count; bus < end; ++bus) {
       if (solves.is_twin_[bus] != 0) {
         solves.eliminate_twins(bus++, sides);
@@ -33,6 +32,29 @@ class Solves {
         solves.eliminate(bus, sides).store(sides, bus);
       }
     }
+  }
+
+  // The forward solve's transpose, for one X-node's equation in each lane.
+  static float largest_gain(const Tables& tables) {
+    LaneArray<float, 2> gains(tables.node_count, Width);
+    Single largest = Single::all(0);
+    for (int first = 0; first < 2 * tables.tie_count(); first += Width) {
+      gains.clear_from(tables.bus_count);
+      for (int row = first; row < std::min(first + Width, 2 * tables.tie_count()); ++row) {
+        gains(tables.bus_count + row / 2, row % 2, row - first) = 1;
+      }
+      for (int bus = tables.bus_count - 1; bus >= 0; --bus) {
+        Step sum{Single::all(0), Single::all(0)};
+        for (int index = tables.solves.above.starts[bus]; index < tables.solves.above.starts[bus + 1]; ++index) {
+          sum =
+              less(sum, transposed(tables.lowers[index]), Step::load(gains.data(), tables.solves.above.entries[index]));
+        }
+        const Step gain = times(transposed(tables.inverse_pivots[bus]), sum);
+        gain.store(gains.data(), bus);
+        largest = largest.max(gain.x.abs()).max(gain.y.abs() * tables.q_side_of_unit(bus));
+      }
+    }
+    return std::ranges::max(lanes_of(largest));
   }
 
   static void spread(const Tables& tables, std::span<const Side> sides, LinearLanes& linear) {
@@ -89,6 +111,10 @@ class Solves {
         by_slack_(tables.by_slack.data()),
         uppers_(tables.uppers.data()),
         lowers_(tables.lowers.data()) {}
+
+  static Tables::SingleBlock transposed(const Tables::SingleBlock& block) {
+    return {block.p_by_angle, block.q_by_angle, block.p_by_magnitude, block.q_by_magnitude};
+  }
 
   HWY_INLINE static Step times(const Tables::SingleBlock& block, const Step& step) {
     return {step.x * block.p_by_angle + step.y * block.p_by_magnitude,

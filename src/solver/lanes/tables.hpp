@@ -79,6 +79,12 @@ struct Tables {
 
   [[nodiscard]] int tie_count() const { return node_count - bus_count; }
   [[nodiscard]] Terminal terminal(Node node) const { return {voltages[solves.position_of[node]], base.state.vm[node]}; }
+  /// The side of a node's second equation for one pu of residual. Where a bus holds its voltage, that is in its input.
+  [[nodiscard]] float q_side_of_unit(int position) const {
+    const int plant = plant_at[position];
+    return plant >= 0 && regulators[plant].mode == Mode::holding ? static_cast<float>(1 / regulators[plant].stiffness)
+                                                                 : 1;
+  }
   [[nodiscard]] LoadedLine loaded_line(int index) const;
 
   const BaseSolution& base;
