@@ -144,7 +144,9 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     for (const auto& attempt : attempts_) {
       cases.push_back(&attempt->own);
       attempt->own.surroundings_side.resize(own_rows.size());
-      attempt->own.boundary.resize(own_rows.size());
+      if (attempt->own.last_group == nullptr) {
+        attempt->own.return_to_base();
+      }
       attempt->boundary.resize(rows_ + 1);
     }
     const auto copy_out = [](double entry, double& value) { value = entry; };

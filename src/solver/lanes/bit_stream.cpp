@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <tuple>
 #include <utility>
 
 namespace tieline::solver {
@@ -47,6 +48,22 @@ inline std::uint64_t peek(std::string_view bytes, std::size_t position) {
     }
   }
   return bits >> (position % 8);
+}
+
+std::uint64_t take(std::string_view bytes, std::size_t& position, int count) {
+  return low_bits(peek(bytes, std::exchange(position, position + count)), count);
+}
+
+/// Any code, and the position after it.
+std::pair<std::uint64_t, std::size_t> long_code_at(std::string_view bytes, std::size_t position, int order) {
+  int zeros = 0;
+  while (zeros < 63 && take(bytes, position, 1) == 0) {
+    ++zeros;
+  }
+  const int width = std::min(order + zeros, 63);
+  const std::uint64_t low = take(bytes, position, width / 2);
+  const std::uint64_t high = take(bytes, position, width - width / 2);
+  return {low | high << (width / 2) | std::uint64_t{1} << width, position};
 }
 
 }  // namespace
@@ -102,19 +119,7 @@ std::string BitWriter::finish() const {
 }
 
 std::uint64_t BitReader::get(int count) {
-  const std::uint64_t bits = low_bits(peek(bytes_, position_), count);
-  position_ += count;
-  return bits;
-}
-
-std::uint64_t BitReader::get_long_code(int order) {
-  int zeros = 0;
-  while (zeros < 63 && get(1) == 0) {
-    ++zeros;
-  }
-  const int width = std::min(order + zeros, 63);
-  const std::uint64_t low = get(width / 2);
-  return low | get(width - width / 2) << (width / 2) | std::uint64_t{1} << width;
+  return take(bytes_, position_, count);
 }
 
 void BitReader::get_run(std::span<std::int64_t> values) {
@@ -123,22 +128,30 @@ void BitReader::get_run(std::span<std::int64_t> values) {
     std::ranges::fill(values, 0);
     return;
   }
+  // Each code's place waits for the last one's length, so one load serves two codes.
   std::size_t position = position_;
-  for (std::int64_t& value : values) {
-    const std::uint64_t bits = peek(bytes_, position);
+  std::uint64_t bits = 0;
+  int left = 0;
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    if (index % 2 == 0) {
+      bits = peek(bytes_, position);
+      left = sure_bits;
+    }
     const int zeros = std::countr_zero(bits | std::uint64_t{1} << sure_bits);
     const int width = order + zeros;
+    const int length = zeros + 1 + width;
     std::uint64_t code = 0;
-    if (zeros + 1 + width <= sure_bits) [[likely]] {
+    if (length <= left) [[likely]] {
       code = low_bits(bits >> (zeros + 1), width) | std::uint64_t{1} << width;
-      position += zeros + 1 + width;
+      bits >>= length;
+      left -= length;
+      position += length;
     } else {
-      position_ = position;
-      code = get_long_code(order);
-      position = position_;
+      std::tie(code, position) = long_code_at(bytes_, position, order);
+      left = 0;
     }
     code -= std::uint64_t{1} << order;
-    value = static_cast<std::int64_t>(code >> 1) ^ -static_cast<std::int64_t>(code & 1);
+    values[index] = static_cast<std::int64_t>(code >> 1) ^ -static_cast<std::int64_t>(code & 1);
   }
   position_ = position;
 }

@@ -38,8 +38,6 @@ class BitReader {
   [[nodiscard]] bool at_end() const { return (position_ + 7) / 8 == bytes_.size(); }
 
  private:
-  std::uint64_t get_long_code(int order);
-
   std::string_view bytes_;
   std::size_t position_ = 0;
 };

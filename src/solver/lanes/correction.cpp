@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 namespace tieline::solver {
 namespace {
@@ -128,13 +127,14 @@ void Correction::begin(const Voltages& state, const LinearLanes& linear, int lan
   start_ = linear.outputs_of(lane);
   for (Cut& cut : cuts_) {
     const int near = raw(cut.row) / 2;
-    cut.start = std::exchange(cut.base_flow, 0) + cut.by_step[0] * linear.steps(near, 0, lane) +
+    cut.start = (from_base_ ? cut.base_flow : 0) + cut.by_step[0] * linear.steps(near, 0, lane) +
                 cut.by_step[1] * linear.steps(near, 1, lane) + cut.by_step[2] * linear.steps(cut.far, 0, lane) +
                 cut.by_step[3] * linear.steps(cut.far, 1, lane);
   }
   for (Switch& change : switches_) {
     change.input = state.regulators(change.plant, 0, lane);
   }
+  from_base_ = false;
   rounds_ = 0;
 }
 

@@ -50,6 +50,8 @@ class Correction {
   void alter(int plant, const Plant& rest);
   /// Leaves a dark regulator out of everything.
   void ignore(int plant);
+  /// The next step starts from the base solution.
+  void return_to_base() { from_base_ = true; }
 
   [[nodiscard]] bool empty() const { return cuts_.empty() && switches_.empty(); }
   [[nodiscard]] const std::vector<Switch>& switches() const { return switches_; }
@@ -103,6 +105,7 @@ class Correction {
   std::vector<const float*> responses_;  ///< Of the cuts, then the switches, as are the `weights_`.
   std::vector<float> weights_;
   const float* start_ = nullptr;  ///< The outputs after d0.
+  bool from_base_ = true;
   int rounds_ = 0;
 };
 

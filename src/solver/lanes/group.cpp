@@ -16,6 +16,12 @@ constexpr int most_iterations = 40;
 /// A case has failed when its residual has not fallen for this many iterations.
 constexpr int patience = 6;
 
+/// An owner's voltages are most of a batch's memory, and most outages of a long list hardly reach the other areas.
+bool may_need_another_exchange(const LaneCase* each) {
+  constexpr double slight_pu = 0.1;
+  return std::ranges::any_of(each->flow_changes_pu, [](double change) { return std::abs(change) > slight_pu; });
+}
+
 class Group {
  public:
   Group(const LaneArea& area, const LinearModel& model, const VoltageGrid& grid, std::span<LaneCase* const> cases)
@@ -146,6 +152,7 @@ class Group {
   /// A lane that has stopped keeps its voltages, so the last evaluation holds for all.
   void conclude() {
     border_.conclude();
+    const bool worth_keeping = is_owner() && std::ranges::any_of(cases_, may_need_another_exchange);
     for (int lane = 0; lane < count(); ++lane) {
       LaneCase& each = *cases_[lane];
       each.violations.clear();
@@ -159,7 +166,7 @@ class Group {
         const Complex voltage(voltages_->buses(bus, 0, lane), voltages_->buses(bus, 1, lane));
         each.reference_turn_rad = border_.turn_rad(lane) + std::arg(voltage / tables_.arrivals[bus].voltage);
       }
-      each.last_group = is_owner() ? voltages_ : nullptr;
+      each.last_group = worth_keeping ? voltages_ : nullptr;
       each.last_lane = lane;
     }
     for (const Excess& excess : found_) {
@@ -193,10 +200,15 @@ class Group {
 
 void solve_in_lanes(const LaneArea& area, const LinearModel& model, const VoltageGrid& grid,
                     std::span<LaneCase* const> cases) {
-  while (!cases.empty()) {
-    const std::size_t count = std::min<std::size_t>(cases.size(), most_lanes);
-    Group(area, model, grid, cases.last(count)).solve();
-    cases = cases.first(cases.size() - count);
+  std::vector<LaneCase*> sorted(cases.begin(), cases.end());
+  const std::span<LaneCase*> fresh =
+      std::ranges::stable_partition(sorted, [](const LaneCase* each) { return each->last_group != nullptr; });
+  for (std::span<LaneCase*> rest : {fresh, std::span(sorted).first(sorted.size() - fresh.size())}) {
+    while (!rest.empty()) {
+      const std::size_t count = std::min<std::size_t>(rest.size(), most_lanes);
+      Group(area, model, grid, rest.last(count)).solve();
+      rest = rest.first(rest.size() - count);
+    }
   }
 }
 

@@ -70,6 +70,12 @@ LaneCase::LaneCase(const LaneArea& area, const LinearModel& model, OutageKey out
   alter_plants(area, *this);
 }
 
+void LaneCase::return_to_base() {
+  correction.return_to_base();
+  std::ranges::fill(flow_changes_pu, 0);
+  boundary.assign(flow_changes_pu.size() + 1, 0);
+}
+
 void LaneCase::note(const LaneArea& area, const Excess& excess) {
   const BaseSolution& base = *area.base;
   const bool is_flow = excess.kind == center::VIOLATION_KIND_FLOW;

@@ -25,6 +25,8 @@ struct LaneCase {
 
   [[nodiscard]] bool is_dark(int position) const { return !dark.empty() && std::ranges::binary_search(dark, position); }
 
+  /// For an owner that has not kept where its last solve ended.
+  void return_to_base();
   /// Lists a violation, unless it is on a dark bus or a lost line. A voltage that has moved too far fails the case.
   void note(const LaneArea& area, const Excess& excess);
   /// Adds the private side of a solved case to `detail`, given its packed boundary.
@@ -36,11 +38,11 @@ struct LaneCase {
   std::vector<int> dark;       ///< Positions, in order.
   Correction correction;
 
-  /// Given to a held area. An owner starts it at zero, and finds it.
+  /// Given to a held area. An owner finds it.
   std::vector<double> boundary;
   /// For an owner: its flows' change plus the surroundings' J times the boundary must equal this.
   std::vector<double> surroundings_side;
-  /// For an owner: the group, and the lane in it, where its last solve ended.
+  /// For an owner: the group, and the lane in it, where its last solve ended, if that was worth keeping.
   std::shared_ptr<const Voltages> last_group;
   int last_lane = 0;
   int iterations = 0;  ///< Of its longest solve.

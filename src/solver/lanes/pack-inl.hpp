@@ -34,6 +34,8 @@ class Pack {
   static constexpr int count = Width / lanes;
 
  public:
+  static constexpr bool is_one_vector = count == 1;
+
   HWY_INLINE static Pack all(Value value) { TIELINE_PACK_OF(hn::Set(Tag{}, value)); }
 
   HWY_INLINE static Pack load(const Value* from) { TIELINE_PACK_OF(hn::LoadU(Tag{}, from + i * lanes)); }

@@ -149,23 +149,26 @@ class Solves {
     }
   }
 
-  /// A row of the backward solve on its way. Two sums halve the wait for each term.
+  /// A row of the backward solve on its way. Two sums halve the wait for each term, where there are registers for them.
   struct Row {
-    Step by_angles;
-    Step by_magnitudes;
+    Step sum;
+    Step other_sum;
 
     HWY_INLINE void take(const Tables::SingleBlock& block, const Step& known) {
-      by_angles = {by_angles.x - known.x * block.p_by_angle, by_angles.y - known.x * block.q_by_angle};
-      by_magnitudes = {by_magnitudes.x + known.y * block.p_by_magnitude,
-                       by_magnitudes.y + known.y * block.q_by_magnitude};
+      if constexpr (Single::is_one_vector) {
+        sum = {sum.x - known.x * block.p_by_angle, sum.y - known.x * block.q_by_angle};
+        other_sum = {other_sum.x - known.y * block.p_by_magnitude, other_sum.y - known.y * block.q_by_magnitude};
+      } else {
+        sum = less(sum, block, known);
+      }
     }
 
-    [[nodiscard]] HWY_INLINE Step step() const { return by_angles - by_magnitudes; }
+    [[nodiscard]] HWY_INLINE Step step() const { return Single::is_one_vector ? sum + other_sum : sum; }
   };
 
   HWY_INLINE Row start_row(int bus, const float* halfway, const Step& slack) const {
-    return {Step::load(halfway, bus),
-            bus >= trunk_start_ ? times(by_slack_[bus], slack) : Step{Single::all(0), Single::all(0)}};
+    const Step own = Step::load(halfway, bus);
+    return {bus >= trunk_start_ ? less(own, by_slack_[bus], slack) : own, {Single::all(0), Single::all(0)}};
   }
 
   /// The nearest ancestor was stored last, so it is read last.
