@@ -42,18 +42,21 @@ INSTANTIATE_TEST_SUITE_P(TangledLimits, RareNetwork,
                                            33150, 35388));
 INSTANTIATE_TEST_SUITE_P(LowRootInTheLanes, RareNetwork, ::testing::Values(2966));
 INSTANTIATE_TEST_SUITE_P(WeakNetwork, RareNetwork,
-                         ::testing::Values(2074, 3972, 5336, 9434, 11720, 24792, 32358, 35370));
-INSTANTIATE_TEST_SUITE_P(Resonance, RareNetwork, ::testing::Values(1200, 2848, 8906, 8980, 11344));
+                         ::testing::Values(2074, 3972, 5336, 9434, 11720, 24792, 28645, 32358, 35370));
+INSTANTIATE_TEST_SUITE_P(Resonance, RareNetwork,
+                         ::testing::Values(1200, 2848, 8906, 8980, 11344, 23118, 191228, 204804));
 INSTANTIATE_TEST_SUITE_P(TwinRootAtTheSameXNodes, RareNetwork, ::testing::Values(17446, 23846));
 INSTANTIATE_TEST_SUITE_P(HeadroomOnlyTheOtherWay, RareNetwork, ::testing::Values(2782, 17134, 19871));
-INSTANTIATE_TEST_SUITE_P(FalseNose, RareNetwork, ::testing::Values(33581, 34867, 42282, 43021, 48335, 52004, 59117));
+INSTANTIATE_TEST_SUITE_P(FalseNose, RareNetwork,
+                         ::testing::Values(33581, 34867, 42282, 43021, 48335, 52004, 59117, 156584, 195215));
 INSTANTIATE_TEST_SUITE_P(LongWayAmongLimits, RareNetwork,
-                         ::testing::Values(20360, 27268, 35185, 48615, 52721, 56884, 66958, 71094, 82374, 91694));
+                         ::testing::Values(20360, 27268, 35185, 48615, 52721, 56884, 66958, 71094, 82374, 91694,
+                                           234038));
 INSTANTIATE_TEST_SUITE_P(WorstBreachInAnotherArea, RareNetwork, ::testing::Values(62235, 109853));
 INSTANTIATE_TEST_SUITE_P(NewtonWandersFirst, RareNetwork,
                          ::testing::Values(6177, 16390, 44652, 46671, 53946, 107630, 109887));
 INSTANTIATE_TEST_SUITE_P(LimitsCoupledAcrossABorder, RareNetwork,
-                         ::testing::Values(1423, 8956, 17561, 34624, 57280, 71200));
+                         ::testing::Values(1423, 8956, 17561, 34624, 57280, 71200, 122062, 124367));
 INSTANTIATE_TEST_SUITE_P(KinkInTheSlack, RareNetwork, ::testing::Values(376, 1781, 12461));
 INSTANTIATE_TEST_SUITE_P(LoopOfStiffTies, RareNetwork, ::testing::Values(25591, 75549, 114469));
 INSTANTIATE_TEST_SUITE_P(TwoLegalStatesAtNormalVoltages, RareNetwork, ::testing::Values(36870, 50055, 56240, 62694));

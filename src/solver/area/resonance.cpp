@@ -7,6 +7,7 @@ namespace {
 
 /// No voltage of a network of inductances moves much further than the X-nodes do.
 constexpr double resonant_gain = 2;
+constexpr int most_boost = 256;
 
 /// The residuals that move the weighted flows most. The Jacobian is nearly symmetric, so they are like the interior's
 /// response to the same pattern of X-node voltages.
@@ -35,16 +36,26 @@ double unfold(const Interior& interior, std::vector<Pair>& side, const std::vect
 }  // namespace
 
 void follow_resonance(Interior& interior, const std::vector<Pair>& weights, double change_pu) {
-  std::vector<Pair> step = resonant_residuals(interior, weights);
+  const std::vector<Pair> pattern = resonant_residuals(interior, weights);
   double gain = 0;
-  for (const Pair& response : step) {
+  for (const Pair& response : pattern) {
     gain = std::max({gain, std::abs(response.p), std::abs(response.q)});
   }
-  if (gain > resonant_gain) {
-    const double slope = unfold(interior, step, weights);
-    interior.take(step, std::clamp(change_pu / slope, -interior_tolerance_pu / gain, interior_tolerance_pu / gain));
-    interior.evaluate();
+  if (gain <= resonant_gain) {
+    return;
   }
+  // If the largest residual alone cannot do it, ever more of the others go to the bound as well.
+  std::vector<Pair> step(pattern.size());
+  double length = 0;
+  for (int boost = 1; boost <= most_boost && (boost == 1 || std::abs(length) > 1); boost *= 4) {
+    const auto bounded = [&](double value) {
+      return interior_tolerance_pu * std::clamp(boost * value / gain, -1.0, 1.0);
+    };
+    std::ranges::transform(pattern, step.begin(), [&](Pair each) { return Pair{bounded(each.p), bounded(each.q)}; });
+    length = change_pu / unfold(interior, step, weights);
+  }
+  interior.take(step, std::clamp(length, -1.0, 1.0));
+  interior.evaluate();
 }
 
 bool cross_resonance(Interior& interior, const std::vector<Pair>& weights, double change_pu) {

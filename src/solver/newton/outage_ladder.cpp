@@ -16,6 +16,8 @@ using Question = peer::NewtonQuestion;
 
 constexpr double tolerance_pu = tie_tolerance_pu / 10;
 constexpr Goal exact{.tolerance_pu = tolerance_pu, .patience = 2, .repeats = 2};
+/// Near a nose a small mismatch stands for a large error of voltage.
+constexpr Goal fine{.tolerance_pu = tolerance_pu / 10, .patience = 2, .repeats = 2};
 constexpr Goal rough{.patience = 1, .repeats = 1};
 constexpr Goal stage{.patience = 0, .repeats = 1};
 constexpr Rise rises{.first = 0.5, .least = 1.0 / 64, .least_share = 0.2, .has_failed = true};
@@ -28,11 +30,11 @@ constexpr int quick_exchanges = 60;
 constexpr int descent_exchanges = 150;
 constexpr int exploring_exchanges = 250;
 constexpr Walk::Budget confirming_budget{.exchanges = 40, .moves = 100};
-/// A rung may make this many moves beyond its exchanges, if the owner makes them alone.
-constexpr int free_moves = 50;
 
 /// Past a nose Newton's method flails, and where its steps happen to take the X-nodes says little.
 constexpr double trust_radius_past_nose = 0.1;
+/// Limits that go round in a circle can hang on a small switch across the border.
+constexpr double trust_radius_of_circle = 0.015;
 constexpr double same_height_pu = 0.01;
 constexpr double same_solution_pu = 0.005;
 
@@ -98,7 +100,7 @@ class OutageLadder {
  private:
   Task<bool> solve_each_area() {
     walk_.position() = quiet_.base();
-    const bool held = co_await walk_.hold({.ramp = 1, .solve_interior = true});
+    const bool held = co_await walk_.hold({.ramp = 1});
     if (!held) {
       co_return false;
     }
@@ -128,10 +130,8 @@ class OutageLadder {
     }
     const Position& top = top_.emplace(walk_.position());
     came_close_ = top.ramp >= close_ramp;
-    if (has_given_way(top) && walk_.has_budget()) {
-      shows_nose_ = true;
-      quiet_.set_trust_radius(trust_radius_past_nose);
-    }
+    shows_nose_ = has_given_way(top) && walk_.has_budget();
+    quiet_.set_trust_radius(shows_nose_ ? trust_radius_past_nose : QuietAreas::usual_trust_radius);
     if (solved || !came_close_ || !top.frozen || !quiet_.are_trusted()) {
       co_return solved;
     }
@@ -181,9 +181,12 @@ class OutageLadder {
   /// cannot show that, however little their X-nodes move.
   Task<bool> doubt_equivalents(const LimitSearch& search) {
     const Position* furthest = search.dead_end() != nullptr || !top_ ? search.dead_end() : &*top_;
+    if (search.has_circled()) {
+      quiet_.set_trust_radius(trust_radius_of_circle);
+    }
     if (!shows_nose_) {
       quiet_.suspect_all();
-    } else if (furthest != nullptr && furthest->frozen) {
+    } else if (quiet_.are_trusted() && furthest != nullptr && furthest->frozen) {
       walk_.set_budget(confirming_budget);
       co_await quiet_.examine(*furthest);
     }
@@ -192,7 +195,7 @@ class OutageLadder {
 
   /// Takes what a rung finds to a solution of the true network. True if that needs no second opinion.
   Task<bool> attempt(Task<bool> rung, int exchanges, double strain = std::numeric_limits<double>::infinity()) {
-    walk_.set_budget({std::min(exchanges, most_exchanges - walk_.exchanges()), exchanges + free_moves, strain});
+    walk_.set_budget({std::min(exchanges, most_exchanges - walk_.exchanges()), 3 * exchanges, strain});
     bool solved = co_await rung;
     const Position& position = walk_.position();
     if (!solved || std::ranges::any_of(offered_, [&](const Position& each) { return is_same(each, position); })) {
@@ -202,7 +205,7 @@ class OutageLadder {
       offered_.push_back(position);
     }
     walk_.set_budget(confirming_budget);
-    solved = co_await quiet_.confirm(exact);
+    solved = co_await quiet_.confirm(position.verdict.doubtful ? fine : exact);
     if (solved && (!best_ || is_better(position, *best_))) {
       best_ = position;
     }

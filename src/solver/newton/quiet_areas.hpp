@@ -12,6 +12,8 @@ namespace tieline::solver {
 
 class QuietAreas {
  public:
+  static constexpr double usual_trust_radius = 0.03;
+
   /// `base` is the base solution, with the quiet parties' answers there.
   QuietAreas(Walk& walk, const Position& base) : walk_(walk), base_(base), latest_(base) {}
 
@@ -41,7 +43,7 @@ class QuietAreas {
   Walk& walk_;
   Position base_;
   Position latest_;  ///< Where the quiet parties last answered.
-  double trust_radius_ = 0.03;
+  double trust_radius_ = usual_trust_radius;
   std::set<int> suspects_;
   bool has_woken_ = false;
 };

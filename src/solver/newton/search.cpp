@@ -91,7 +91,7 @@ Task<bool> LimitSearch::descend_from(const Fork& fork, int failures) {
       last = walk_.verdict().mode_labels;
       may_have_missed_ = may_have_missed_ || (share < 1 && switchers.size() > 1);
       if (!tried_.insert(last).second) {
-        may_have_missed_ = may_have_missed_ || known_[last] != nullptr;
+        has_circled_ = has_circled_ || known_[last] != nullptr;
         continue;
       }
       const Fork* next = co_await solve(effort_, true);
@@ -120,8 +120,14 @@ Task<bool> LimitSearch::explore() {
     const Stride way = fork->ways[fork->tried++];
     const bool natural = fork->natural && way.resort != Move::OTHER_LIMIT;
     const bool held = co_await leave(*fork, way);
-    if (!held || known_.contains(walk_.verdict().mode_labels) || !walk_.verdict().holds_voltage) {
+    if (!held || !walk_.verdict().holds_voltage) {
       continue;
+    }
+    if (const auto known = known_.find(walk_.verdict().mode_labels); known != known_.end()) {
+      if (!natural || known->second == nullptr || known->second->natural) {
+        continue;
+      }
+      known_.erase(known);
     }
     const Fork* next = co_await solve(Effort::frugal, natural);
     if (next != nullptr && walk_.verdict().switchers.empty()) {

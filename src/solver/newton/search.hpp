@@ -35,8 +35,10 @@ class LimitSearch {
 
   /// Where a descent first got stuck, if any solved the equations at all.
   [[nodiscard]] const Position* dead_end() const { return dead_end_ != nullptr ? &dead_end_->position : nullptr; }
+  /// Some descent came back to a solution that it had left.
+  [[nodiscard]] bool has_circled() const { return has_circled_; }
   /// Some descent went round in a circle, held no voltage, or had to guess.
-  [[nodiscard]] bool may_have_missed() const { return may_have_missed_; }
+  [[nodiscard]] bool may_have_missed() const { return has_circled_ || may_have_missed_; }
 
  private:
   /// A solution of the equations, which may break the limit rules.
@@ -61,6 +63,7 @@ class LimitSearch {
   std::map<ModeLabels, Fork*> known_;  ///< Null where Newton's method failed.
   std::set<ModeLabels> tried_;         ///< In the present descent.
   const Fork* dead_end_ = nullptr;
+  bool has_circled_ = false;
   bool may_have_missed_ = false;
 };
 
