@@ -1,4 +1,4 @@
-# What a new operator met
+# Following the operator's guide
 
 The commands, the package and the console had tests, but nobody had used them as a utility would: installed as a service,
 over HTTPS, with every outage studied. This is what that turned up, and which way each fault was mended.
