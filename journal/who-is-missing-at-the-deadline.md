@@ -47,3 +47,9 @@ Asking that a center be unreachable for a while before it is named would have hi
 a short deadline. So the lag went instead: a replica that becomes ready tells everyone, and whoever holds it silent
 probes it. Scripted at 14 moments before the deadline, five named the wrong center before, and none after. My first
 greeting was itself a probe. At a common start its replies said "still starting", and healthy replicas began as silent.
+
+## A stranded replica's confession
+
+A center's own admission counted however few of its replicas testified. The history checker cut one replica off from its
+siblings, and that one happened to hold the inquiry. It heard every other center, and of its own only itself, with no
+submission, so it named its own sound center. An admission now takes testimonies from a majority of the center.

@@ -14,8 +14,9 @@ bool from_quorum(const Testimonies& testimonies, const Membership& membership);
 
 /// The missing centers and the reason, `unreachable` or `late`.
 ///
-/// A center is missing if most of the other centers that bear witness say so, or if it admits to having no submission
-/// or no working storage. So the view of one center that was cut off or paused blames nobody.
+/// A center is missing if most of the other centers that bear witness say so, or if a majority of its own replicas
+/// testify and admit to having no submission or no working storage. So the view of one center that was cut off or
+/// paused blames nobody.
 peer::Incomplete blame(const Testimonies& testimonies, const Membership& membership);
 
 }  // namespace tieline::round

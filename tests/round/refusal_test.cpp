@@ -4,6 +4,7 @@
 
 #include "round/blame.hpp"
 #include "round/phases.hpp"
+#include "round/pin.hpp"
 
 namespace tieline::round::testing {
 namespace {
@@ -76,6 +77,25 @@ TEST_P(AbsentCenter, LeftWithAMinority) {
     (federation.machine({absent, 2}).*action)();
   };
   refuse_then_recover([&] { both(&Machine::crash); }, [&] { both(&Machine::start); });
+}
+
+TEST(Refusal, ReplicaCutOffFromItsSiblingsDoesNotSpeakForItsCenter) {
+  Federation federation(1, {});
+  for (int snapshot = 1; snapshot <= 9; ++snapshot) {
+    const ReplicaId inquirer = rendezvous_order(SnapshotId(snapshot), federation.membership()).front();
+    const CenterId silent{raw(inquirer.center) % 3 + 1};
+    std::vector<ReplicaId> siblings = federation.membership().replicas_of(inquirer.center);
+    std::erase(siblings, inquirer);
+    federation.world().partition(std::span(&inquirer, 1), siblings);
+    for (const Center& center : federation.membership().centers) {
+      if (center.id != silent) {
+        federation.submit(snapshot, center.id);
+      }
+    }
+    expect_refusal(federation, snapshot, peer::REASON_LATE, {raw(silent)});
+    federation.world().heal();
+    federation.world().run_for(5s);
+  }
 }
 
 // It has a healthy majority at every moment, though not the same one.
