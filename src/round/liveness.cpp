@@ -174,7 +174,16 @@ bool Liveness::starting(ReplicaId replica) {
   return true;
 }
 
-void Liveness::started(ReplicaId replica) {
+void Liveness::announce_change() {
+  peer::RoundMessage message;
+  message.mutable_probe_reply()->set_changed(true);
+  message.mutable_probe_reply()->set_stranded(stranded_);
+  post_.send(context_.membership.replicas(), std::move(message));
+}
+
+// Bad news is believed. Good news counts only once a probe has shown that both directions work.
+void Liveness::changed(ReplicaId replica, bool stranded) {
+  peers_.at(replica).stranded |= stranded;
   if (peers_.at(replica).silent) {
     probe(replica, {});
   }
@@ -245,8 +254,10 @@ Instant Liveness::replied(ReplicaId replica, const peer::Probe& reply) {
   heard(replica);
   peers_.at(replica).stranded = reply.stranded();
   for (const std::uint32_t center : reply.centers()) {
-    if (const auto found = lost_.find(CenterId{center}); found != lost_.end()) {
-      found->second.vouched = true;
+    if (const auto found = lost_.find(CenterId{center});
+        found != lost_.end() && !std::exchange(found->second.vouched, true)) {
+      take_stock();
+      announce_change();
     }
   }
   // Counting from the probe's departure, the word only ever ages as it is passed on.

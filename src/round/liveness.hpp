@@ -64,8 +64,9 @@ class Liveness {
   void reported_silent(ReplicaId replica);
   /// It says itself that it takes no part yet. False if that is no news.
   bool starting(ReplicaId replica);
-  /// It says that it now takes part. Until a probe has shown that, its center may be wrongly taken for missing.
-  void started(ReplicaId replica);
+  /// Tells everyone of a change that others would otherwise learn of only at their next probe.
+  void announce_change();
+  void changed(ReplicaId replica, bool stranded);
   /// For a sibling that has lost that center: whether it has just been heard here. Probes it for the next time.
   bool vouch_for(const Center& center);
   /// Gives the time at which the probe was sent.

@@ -49,9 +49,7 @@ class ReplicaRounds final : public Rounds {
 
   void start() override {
     started_ = true;
-    peer::RoundMessage greeting;
-    greeting.mutable_probe_reply()->set_started(true);
-    site_.post.send(site_.membership.replicas(), std::move(greeting));
+    site_.liveness.announce_change();
     site_.started_at = site_.runtime.now();
     if (const auto latest = site_.ledger.latest_published()) {
       latest_published_ = *subject(latest->record);
@@ -77,8 +75,8 @@ class ReplicaRounds final : public Rounds {
       if (site_.liveness.starting(from)) {
         review();
       }
-    } else if (message.probe_reply().started()) {
-      site_.liveness.started(from);
+    } else if (message.probe_reply().changed()) {
+      site_.liveness.changed(from, message.probe_reply().stranded());
     } else if (message.has_probe_reply()) {
       site_.calls.probe_replied(from, message.probe_reply());
     } else if (message.has_request()) {
