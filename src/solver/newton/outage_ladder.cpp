@@ -125,7 +125,7 @@ class OutageLadder {
       co_return false;
     }
     solved = co_await climb(walk_, stage, rises);
-    if (!solved && !has_given_way(walk_.position())) {
+    if (!solved && !has_given_way(walk_.position())) {  // The rises may have been too coarse to show the nose.
       solved = co_await climb(walk_, stage, {rises.least_share * (1 - walk_.position().ramp) / 2, rises.least});
     }
     const Position& top = top_.emplace(walk_.position());
@@ -135,6 +135,7 @@ class OutageLadder {
     if (solved || !came_close_ || !top.frozen || !quiet_.are_trusted()) {
       co_return solved;
     }
+    // So near the end, the true network may have a solution that the base case's equivalents lack.
     solved = co_await quiet_.examine(top);
     if (solved) {
       solved = co_await solve_in_lockstep(walk_, rough);
@@ -195,6 +196,7 @@ class OutageLadder {
 
   /// Takes what a rung finds to a solution of the true network. True if that needs no second opinion.
   Task<bool> attempt(Task<bool> rung, int exchanges, double strain = std::numeric_limits<double>::infinity()) {
+    // Moves that the owner makes alone are cheaper, and it may make more.
     walk_.set_budget({std::min(exchanges, most_exchanges - walk_.exchanges()), 3 * exchanges, strain});
     bool solved = co_await rung;
     const Position& position = walk_.position();

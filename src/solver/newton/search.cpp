@@ -53,8 +53,8 @@ Task<LimitSearch::Fork*> LimitSearch::solve(Effort effort, bool natural) {
   const auto [entry, is_new] = known_.try_emplace(walk_.verdict().mode_labels);
   may_have_missed_ = may_have_missed_ || !walk_.verdict().holds_voltage;
   if (is_new || effort == Effort::lavish) {
-    const bool solved =
-        co_await converge(walk_, tolerance_pu_, effort == Effort::lavish ? lavish_patience : frugal_patience);
+    const int patience = effort == Effort::lavish ? lavish_patience : frugal_patience;
+    const bool solved = co_await converge(walk_, tolerance_pu_, patience);
     entry->second =
         solved ? &forks_.emplace_back(Fork{walk_.position(), natural, ways_from(walk_.verdict())}) : nullptr;
   }
@@ -76,6 +76,7 @@ Task<bool> LimitSearch::descend_from(const Fork& fork, int failures) {
     walk_.position() = fork.position;
     co_return true;
   }
+  // The worst breaches may be spread over the areas, or all in one of them.
   std::vector<std::optional<int>> choices{std::nullopt};
   if (switchers.size() > 1) {
     choices.insert(choices.end(), switchers.begin(), switchers.end());
@@ -100,7 +101,7 @@ Task<bool> LimitSearch::descend_from(const Fork& fork, int failures) {
         continue;
       }
       const bool solved = co_await descend_from(*next, failed);
-      if (solved || share == 1) {
+      if (solved || share == 1) {  // Switching all is no guess, so it is not taken back.
         co_return solved;
       }
       break;
