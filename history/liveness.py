@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from statistics import median_high
 
-from history.evidence import grouped, shows_published
+from history.evidence import SOLUTION_READS, grouped, shows_published
 from history.faults import DECISION_S
 from history.record import Call, Fault, Record, Violation
 
@@ -117,10 +117,13 @@ def _check_absence(record: Record, snapshot: int, life: Life) -> Iterator[Violat
 
 
 def check_readable(record: Record) -> Iterator[Violation]:
-    """A replica with a majority of its center gives `latest` and what it has shown, whatever happens elsewhere."""
+    """A replica with a majority of its center gives `latest` and what it has served, whatever happens elsewhere.
+
+    One that has only told of a solution may still lack it, and a replica that lags may answer 503.
+    """
     shown: dict[tuple[str, int], float] = {}
     for call in record.calls:
-        if shows_published(call):
+        if shows_published(call) and call.what in SOLUTION_READS:
             shown.setdefault((call.node, call.snapshot), call.end_s)
         if call.status == 503 and call.what in ("latest", "solution"):
             is_due = call.what == "latest" or shown.get((call.node, call.snapshot), call.end_s) < call.start_s

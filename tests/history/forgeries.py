@@ -354,8 +354,9 @@ def withholds_latest_while_its_center_is_cut_off(record):
     record.strike(call, struck=[call.node], may_miss=[call.center], still_serving=[call.center])
 
 
-def withholds_a_solution_that_it_has_shown(record):
-    record.last("solution", snapshot=record.published[-1]).status = 503
+def withholds_a_solution_that_it_has_served(record):
+    call = record.last("solution")
+    record.calls.append(replace(call, status=503, start_s=call.end_s + 1, end_s=call.end_s + 2))
 
 
 def disputes_a_sound_tie(record):
@@ -425,7 +426,7 @@ FORGERIES = {
         withholds_latest,
         withholds_latest_while_a_sibling_is_down,
         withholds_latest_while_its_center_is_cut_off,
-        withholds_a_solution_that_it_has_shown,
+        withholds_a_solution_that_it_has_served,
     ],
     "own area only": [publishes_an_outages_name, two_centers_give_each_others_area],
     "members only": [a_former_member_reads_on, an_impostor_gets_in],
