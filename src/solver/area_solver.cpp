@@ -189,7 +189,7 @@ ModelSolver::ModelSolver(CenterId center, grid::Model model, std::vector<OutageK
       keys_(std::move(keys)),
       physics_(physics),
       layout_(std::make_shared<const Layout>(model_.grid)),
-      schedule_(schedule_lanes(model_.grid, *layout_->pattern)),
+      schedule_(schedule_lanes(model_.grid, *layout_)),
       batches_(plan_batches(model_)),
       outage_memory_(model_.outages.size()) {
   check(keys_.size() == model_.outages.size(), "every outage has a key");

@@ -1,5 +1,6 @@
 #include "solver/lanes/boundary_code.hpp"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -56,6 +57,17 @@ TEST(VoltageGrid, TheRoundedVoltageIsTheQuestion) {
       EXPECT_LT(std::abs(rounded[row] - exact[row]) * admittances_pu[row / 2], fine[row / 2] ? 1e-6 : 1.51e-5);
     }
   }
+}
+
+// Packed boundaries are stored. Each angle counts from the one before it, on a finer grid or a coarser one.
+TEST(VoltageGrid, KeepsItsBytes) {
+  const VoltageGrid grid(std::string{20, 24, 21, 46, 20});
+  const std::vector<double> boundary{-0x3p-20, 0x1p-20, -0x34p-24, 0, 0x7p-21, -0x1p-10,
+                                     0x3p-21,  0x1p-46, 0.5,       0, 0.25};
+  const std::string bytes = grid.pack(boundary);
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(std::vector<unsigned char>(bytes.begin(), bytes.end()), "")),
+            "0000803ecb023c400e0000f87f000000f21fc05001e0015400");
+  EXPECT_EQ(grid.unpack(bytes), boundary);
 }
 
 TEST(Flows, AreRoundedByHalfAQuantumAtMost) {

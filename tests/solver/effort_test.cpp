@@ -29,6 +29,24 @@ TEST(Effort, OrdinarySnapshotsTakeAFewExchangesAndStayInTheLanes) {
   }
 }
 
+// In one snapshot the slack is just above zero, in the next just below, where half the units join in.
+TEST(Effort, UnitsAtTheirLimitCostAGeneratorOutageFewExchanges) {
+  synth::Study study = synth::make_study(small_study());
+  for (std::size_t unit = 0; unit < study.grid.generators.size(); unit += 2) {
+    study.grid.generators[unit].pmax_mw = study.grid.generators[unit].pg_mw;
+  }
+  std::erase_if(study.outages, [](const grid::Outage& outage) { return outage.generators.empty(); });
+  const Federation federation(study.grid, study.outages, {.physics = {.q_limits = false}});
+  const auto bus = std::ranges::max_element(study.grid.buses, {}, &grid::Bus::pd_mw);
+  const auto with_more_load = [&](double mw) {
+    return grid::Snapshot{{{grid::Field::bus_pd, static_cast<int>(bus - study.grid.buses.begin()), bus->pd_mw + mw}}};
+  };
+  ASSERT_EQ(federation.solve(with_more_load(1))->base().refusal(), peer::REASON_NONE);
+  const auto warm = federation.solve(with_more_load(-1));
+  EXPECT_THAT(warm->hard_outages, ::testing::IsEmpty());
+  EXPECT_LE(warm->batches.exchanges, 10) << "two for each area; with one slope it takes 16";
+}
+
 TEST(Effort, AnOutagePastCollapseIsMostlyJudgedByItsOwner) {
   synth::Options options = small_study();
   options.collapse_share = 0.1;

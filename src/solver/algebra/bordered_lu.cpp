@@ -14,17 +14,6 @@ namespace {
 
 using Lists = std::vector<std::vector<int>>;
 
-Lists neighbours_of(int node_count, std::span<const std::pair<Node, Node>> edges) {
-  Lists neighbours(node_count);
-  for (const auto& [from, to] : edges) {
-    if (from != to) {
-      neighbours[from].push_back(to);
-      neighbours[to].push_back(from);
-    }
-  }
-  return neighbours;
-}
-
 /// Minimum degree over the interior, counting the fill that each pivot would cause toward the border.
 std::vector<Node> pivot_order(const Lists& neighbours, int interior_count) {
   const int count = static_cast<int>(neighbours.size());
@@ -123,6 +112,17 @@ Block inverse_of(Block a) {
 }
 
 }  // namespace
+
+Lists neighbours_of(int node_count, std::span<const std::pair<Node, Node>> edges) {
+  Lists neighbours(node_count);
+  for (const auto& [from, to] : edges) {
+    if (from != to) {
+      neighbours[from].push_back(to);
+      neighbours[to].push_back(from);
+    }
+  }
+  return neighbours;
+}
 
 Pattern::Pattern(int node_count, int interior_count, std::span<const std::pair<Node, Node>> edges)
     : interior_count_(interior_count) {

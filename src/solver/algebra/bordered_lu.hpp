@@ -36,6 +36,9 @@ struct Block {
   double q_by_magnitude = 0;
 };
 
+/// By node, once for each edge.
+std::vector<std::vector<Node>> neighbours_of(int node_count, std::span<const std::pair<Node, Node>> edges);
+
 /// Where the blocks of a matrix and its factors stand. Rows and columns are in pivot order; the border keeps its own.
 class Pattern {
  public:

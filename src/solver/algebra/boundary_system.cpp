@@ -11,14 +11,6 @@
 namespace tieline::solver {
 namespace {
 
-std::vector<int> rows_of(std::span<const int> x_nodes) {
-  std::vector<int> rows;
-  for (const int x_node : x_nodes) {
-    rows.insert(rows.end(), {2 * x_node, 2 * x_node + 1});
-  }
-  return rows;
-}
-
 /// Adds those blocks of `part` whose X-nodes have a place among `rows` and `columns`, which hold -1 for the others.
 /// A matrix with an odd number of columns takes the slack's as well.
 void add_part(const BoundaryPart& part, std::span<const int> rows, std::span<const int> columns, Matrix& to) {
@@ -83,6 +75,14 @@ int first_x_node(std::span<const BoundaryPart* const> parts) {
 }
 
 }  // namespace
+
+std::vector<int> rows_of(std::span<const int> x_nodes) {
+  std::vector<int> rows;
+  for (const int x_node : x_nodes) {
+    rows.insert(rows.end(), {2 * x_node, 2 * x_node + 1});
+  }
+  return rows;
+}
 
 Reduction::Reduction(std::span<const BoundaryPart* const> parts, int x_count, std::vector<int> kept) {
   // An X-node is eliminated once one front has all its holders. A kept one has a holder that never comes.

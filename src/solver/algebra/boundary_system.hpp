@@ -15,6 +15,8 @@
 
 namespace tieline::solver {
 
+std::vector<int> rows_of(std::span<const int> x_nodes);
+
 /// One area's J, or that of several together.
 struct BoundaryPart {
   std::vector<int> x_nodes;

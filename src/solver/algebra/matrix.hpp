@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstddef>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -57,18 +58,20 @@ inline void scatter(const Matrix& from, std::span<const int> rows, Matrix& to) {
   }
 }
 
-/// Calls `visit(entry, value)` for each entry of `matrix` and its like in the vector `column(c)`. It goes a cache line
-/// of columns at a time, since one column by itself would miss the cache in every row.
-template <typename Entry, typename Column, typename Visit>
-void zip_columns(View<Entry> matrix, Column column, Visit visit) {
+/// Calls `visit(entry, value)` for each entry of `matrix` and its like in a vector: for column c, that which `member`
+/// gives of `items[c]`. It goes a cache line of columns at a time, since one by itself would miss in every row.
+template <typename Entry, typename Items, typename Member, typename Visit>
+void zip_columns(View<Entry> matrix, Items&& items, Member member, Visit visit) {
   constexpr int together = 8;
-  for (int first = 0; first < matrix.columns; first += together) {
-    const int count = std::min(together, matrix.columns - first);
-    std::array<decltype(column(0).data()), together> values{};
+  const int columns = static_cast<int>(items.size());
+  for (int first = 0; first < columns; first += together) {
+    const int count = std::min(together, columns - first);
+    std::array<decltype(std::invoke(member, items[0]).data()), together> values{};
     for (int index = 0; index < count; ++index) {
-      values[index] = column(first + index).data();
+      values[index] = std::invoke(member, items[first + index]).data();
     }
-    for (int row = 0; row < matrix.rows; ++row) {
+    const int rows = static_cast<int>(std::invoke(member, items[first]).size());
+    for (int row = 0; row < rows; ++row) {
       for (int index = 0; index < count; ++index) {
         visit(matrix[row][first + index], values[index][row]);
       }
@@ -76,12 +79,21 @@ void zip_columns(View<Entry> matrix, Column column, Visit visit) {
   }
 }
 
-/// The matrix whose columns are the vectors `column(c)`.
-template <typename Column>
-Matrix from_columns(int rows, int columns, Column column) {
+/// Those vectors as the tops of the columns of a matrix, which may be wider.
+template <typename Items, typename Member>
+Matrix from_columns(int rows, int columns, Items&& items, Member member) {
   Matrix matrix(rows, columns);
-  zip_columns(matrix.view(), column, [](double& entry, double value) { entry = value; });
+  zip_columns(matrix.view(), items, member, [](double& entry, double value) { entry = value; });
   return matrix;
+}
+
+/// The other way.
+template <typename Items, typename Member>
+void to_columns(const Matrix& matrix, Items&& items, Member member) {
+  for (auto& item : items) {
+    std::invoke(member, item).resize(matrix.rows());
+  }
+  zip_columns(matrix.view(), items, member, [](double entry, double& value) { value = entry; });
 }
 
 }  // namespace tieline::solver

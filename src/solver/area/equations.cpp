@@ -22,7 +22,6 @@ void add_by_magnitude(Block& block, Complex power) {
 
 Layout::Layout(const grid::Grid& grid) {
   const int bus_count = static_cast<int>(grid.buses.size());
-  std::vector<std::pair<Node, Node>> edges;
   edges.reserve(grid.branches.size() + grid.ties.size());
   for (const grid::Branch& branch : grid.branches) {
     edges.emplace_back(branch.from, branch.to);

@@ -23,6 +23,7 @@ namespace tieline::solver {
 struct Layout {
   explicit Layout(const grid::Grid& grid);
 
+  std::vector<std::pair<Node, Node>> edges;  ///< By line.
   std::shared_ptr<const Pattern> pattern;
   std::vector<std::pair<int, int>> slots;  ///< By line: of (from, to) and of (to, from).
 };

@@ -39,8 +39,8 @@ std::vector<LaneCase> cases_of(const LaneArea& area, const VoltageGrid& grid, co
 /// The flow changes that the equivalent predicts, a column for each case.
 Matrix predictions_for(const LaneArea& area, std::span<const LaneCase> cases) {
   const Matrix& jacobian = area.base->part.jacobian;
-  const Matrix boundaries = from_columns(jacobian.columns(), static_cast<int>(cases.size()),
-                                         [&](int index) { return std::span(cases[index].boundary); });
+  const Matrix boundaries =
+      from_columns(jacobian.columns(), static_cast<int>(cases.size()), cases, &LaneCase::boundary);
   Matrix flows(jacobian.rows(), boundaries.columns());
   area.prediction.add_to(flows, boundaries);
   return flows;
@@ -76,9 +76,8 @@ Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, An
   peer::BatchAnswer& answer = *reply.answer.mutable_batch();
   answer.set_without_prediction(question.equivalent() != area.prediction.fingerprint());
   if (!answer.without_prediction()) {
-    zip_columns(
-        predictions.view(), [&](int index) { return std::span(cases[index].flow_changes_pu); },
-        [](double predicted, double& flow) { flow -= predicted; });
+    zip_columns(predictions.view(), cases, &LaneCase::flow_changes_pu,
+                [](double predicted, double& flow) { flow -= predicted; });
   }
   BitWriter corrections;
   for (int index = 0; index < std::ssize(cases); ++index) {

@@ -14,12 +14,13 @@ namespace tieline::solver {
 
 class LaneArea;
 class OutageMemory;
+struct Layout;
 struct Schedule;
 
 /// Each batch's positions in the outage list.
 std::vector<std::vector<int>> plan_batches(const grid::Model& model);
 
-std::shared_ptr<const Schedule> schedule_lanes(const grid::Grid& grid, const Pattern& pattern);
+std::shared_ptr<const Schedule> schedule_lanes(const grid::Grid& grid, const Layout& layout);
 /// `schedule` lives as long as the area's solver.
 std::shared_ptr<const LaneArea> prepare_lanes(const Schedule& schedule, std::shared_ptr<const BaseSolution> base);
 Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, AnswerId id);

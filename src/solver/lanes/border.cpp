@@ -14,48 +14,52 @@ Border::Border(const LaneArea& area, const LinearModel& model, std::span<LaneCas
       cases_(cases),
       equations_(equations),
       linear_(linear),
-      rows_(static_cast<int>(area.base_flows_pu.size())),
-      boundary_(rows_ + 1, linear.width) {
-  const Tables& tables = area.tables;
+      rows_(static_cast<int>(area.base_flows_pu.size())) {
+  find_dead_rows();
+  equations.seats.clear(0, area.tables.tie_count());
+  linear.halfway.clear_from(0);
+  linear.steps.clear_from(area.tables.bus_count);
+  if (surroundings_ == nullptr) {
+    start_held();
+  } else {
+    start_joined();
+  }
+}
+
+void Border::find_dead_rows() {
+  const std::vector<int>& ties = area_.live_ties;
   for (int lane = 0; lane < count(); ++lane) {
-    const std::vector<int>& dark = cases[lane]->dark;
-    for (auto node = std::ranges::lower_bound(dark, tables.bus_count); node != dark.end(); ++node) {
-      const auto tie = std::ranges::find(area.live_ties, *node - tables.bus_count);
-      for (int part = 0; part < 2 && tie != area.live_ties.end(); ++part) {
-        dead_.emplace_back(2 * (tie - area.live_ties.begin()) + part, lane);
+    for (int index = 0; !cases_[lane]->dark.empty() && index < std::ssize(ties); ++index) {
+      if (cases_[lane]->is_dark(area_.tables.bus_count + ties[index])) {
+        dead_.insert(dead_.end(), {{2 * index, lane}, {2 * index + 1, lane}});
       }
     }
-    // A common turn of a held area's X-nodes changes no flow. Leaving it out keeps the single-precision step small.
+  }
+}
+
+void Border::start_held() {
+  // A common turn of the X-nodes changes no flow. Leaving it out keeps the single-precision step small.
+  for (int lane = 0; lane < count(); ++lane) {
     double sum = 0;
-    for (int row = 0; surroundings_ == nullptr && row < rows_; row += 2) {
-      sum += cases[lane]->boundary[row];
+    for (int row = 0; row < rows_; row += 2) {
+      sum += cases_[lane]->boundary[row];
     }
     turns_[lane] = sum * 2 / std::max(rows_, 1);
   }
-  equations.seats.clear(0, tables.tie_count());
-  linear.halfway.clear_from(0);
-  linear.steps.clear_from(tables.bus_count);
   place();
-
-  if (surroundings_ == nullptr) {
-    for (int row = 0; row <= rows_; ++row) {
-      std::copy_n(boundary_[row], linear.width, &linear.steps(position_of(row), row % 2, 0));
-    }
-    for (int lane = 0; lane < count(); ++lane) {
-      linear.steps(tables.node_count, 1, lane) = static_cast<float>(past_zero_of(equations.slacks[lane]));
-    }
-    return;
+  for (int row = 0; row <= rows_; ++row) {
+    std::copy_n(boundary_[row], linear_.width, &linear_.steps(position_of(row), row % 2, 0));
   }
-  wanted_ = Matrix(rows_, linear.width);
-  Matrix flows(rows_, linear.width);
   for (int lane = 0; lane < count(); ++lane) {
-    for (int row = 0; row < rows_; ++row) {
-      wanted_[row][lane] = cases[lane]->surroundings_side[row];
-      flows[row][lane] = cases[lane]->flow_changes_pu[row];
-    }
+    linear_.steps(position_of(rows_), 1, lane) = static_cast<float>(past_zero_of(equations_.slacks[lane]));
   }
+}
+
+void Border::start_joined() {
+  place();
+  wanted_ = from_columns(rows_, linear_.width, cases_, &LaneCase::surroundings_side);
   PerLane<double> ignored{};
-  add_sides(flows, ignored);
+  add_sides(from_columns(rows_, linear_.width, cases_, &LaneCase::flow_changes_pu), ignored);
 }
 
 int Border::position_of(int row) const {
@@ -63,9 +67,7 @@ int Border::position_of(int row) const {
 }
 
 void Border::place() {
-  zip_columns(
-      boundary_.view().part(0, 0, rows_ + 1, count()), [&](int lane) { return std::span(cases_[lane]->boundary); },
-      [](double& entry, double value) { entry = value; });
+  boundary_ = from_columns(rows_ + 1, linear_.width, cases_, &LaneCase::boundary);
   for (int row = 0; row < rows_; row += 2) {
     std::transform(boundary_[row], boundary_[row] + count(), turns_.begin(), boundary_[row], std::minus{});
   }
@@ -164,10 +166,7 @@ void Border::move(const VoltageGrid& grid, PerLane<float>& moving) {
 }
 
 void Border::conclude() const {
-  zip_columns(
-      flow_changes().view().part(0, 0, rows_, count()),
-      [&](int lane) { return std::span(cases_[lane]->flow_changes_pu); },
-      [](double change, double& value) { value = change; });
+  to_columns(flow_changes(), cases_, &LaneCase::flow_changes_pu);
 }
 
 }  // namespace tieline::solver

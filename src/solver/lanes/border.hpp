@@ -32,6 +32,9 @@ class Border {
   [[nodiscard]] int position_of(int row) const;
   [[nodiscard]] Matrix flow_changes() const;
   [[nodiscard]] double past_zero_of(double slack) const { return past_zero(slack, area_.base->state.slack); }
+  void find_dead_rows();
+  void start_held();
+  void start_joined();
   void add_slack_error(PerLane<double>& worst);
   void place();
   void add_sides(const Matrix& flows, PerLane<double>& worst);

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
-#include <ranges>
 #include <utility>
 
 #include "solver/lanes/border.hpp"
@@ -90,10 +89,12 @@ class Group {
   /// Whether the interior is in balance, and so closely that it takes no forward solve to see that its residuals would
   /// hardly move a tie flow. An area with no tie needs that solve for its slack.
   [[nodiscard]] bool is_settled(const Residuals& inside) const {
-    return !area_.live_ties.empty() && std::ranges::all_of(std::views::iota(0, count()), [&](int lane) {
-      return moving_[lane] == 0 ||
-             (inside.largest[lane] < interior_tolerance_pu && inside.sum[lane] * area_.largest_gain < tie_tolerance_pu);
-    });
+    bool settled = !area_.live_ties.empty();
+    for (int lane = 0; lane < count(); ++lane) {
+      settled &= moving_[lane] == 0 || (inside.largest[lane] < interior_tolerance_pu &&
+                                        inside.sum[lane] * area_.largest_gain < tie_tolerance_pu);
+    }
+    return settled;
   }
 
   void judge(const Residuals& inside, const PerLane<double>& at_border) {

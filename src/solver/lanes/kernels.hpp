@@ -110,9 +110,7 @@ struct Residuals {
 struct Kernels {
   /// Moves the voltages by `steps`, in the lanes where `moving` is 1, and from their base values if `from_base`.
   /// Evaluates the true equations there, and leaves the next step's sides in `halfway`.
-  ///
-  /// Lists in `found` every flow
-  /// and voltage that is past its threshold, even on a line that the lane has opened.
+  /// Lists in `found` every flow and voltage that is past its threshold, even on a line that the lane has opened.
   Residuals (*evaluate)(const Tables&, const PerLane<float>& moving, bool from_base, Voltages&, EquationLanes&,
                         LinearLanes&, std::vector<Excess>& found);
   /// Puts the X-nodes of `ties` and the slack at their base values plus `boundary`, which has a row for each.

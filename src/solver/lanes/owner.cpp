@@ -20,11 +20,8 @@ VoltageGrid grid_of(const Interconnection& whole, const BoundaryPart& own) {
 }
 
 /// Where a part's boundary stands among the interconnection's rows.
-std::vector<int> rows_of(const BoundaryPart& part, int x_count) {
-  std::vector<int> rows;
-  for (const int x_node : part.x_nodes) {
-    rows.insert(rows.end(), {2 * x_node, 2 * x_node + 1});
-  }
+std::vector<int> rows_with_slack(const BoundaryPart& part, int x_count) {
+  std::vector<int> rows = rows_of(part.x_nodes);
   rows.push_back(2 * x_count);
   return rows;
 }
@@ -66,6 +63,7 @@ Surroundings empty_surroundings(const LaneArea& area) {
   LinearLanes linear(area.tables, fewest_lanes);
   linear.halfway.clear_from(0);
   linear.steps.clear_from(area.tables.bus_count);
+  // One lane has a unit of slack, and the next a unit of it past zero.
   linear.steps(area.tables.node_count, 0, 0) = 1;
   linear.steps(area.tables.node_count, 1, 1) = 1;
   const PerLane<double> turns = area.held.reference_turns(linear);
@@ -94,9 +92,9 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
   std::ranges::transform(interconnection->x_nodes, ids.begin(), &Interconnection::XNode::id);
   ties = std::make_shared<const std::vector<TieId>>(std::move(ids));
   const int x_count = static_cast<int>(halves.size());
-  own_rows = rows_of(own, x_count);
+  own_rows = rows_with_slack(own, x_count);
   own_grid = grid_of(own, grid);
-  reduced_kink = Matrix(2 * x_count + 1, 1);
+  reduced_kink = Matrix(row_count(), 1);
   std::vector<const BoundaryPart*> parts;
   for (const auto& [other, part] : interconnection->parts) {
     for (const int x_node : part.x_nodes) {
@@ -104,7 +102,8 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
     }
     if (other != center) {
       const std::vector<float>& kink = interconnection->kinks.at(other);
-      others.push_back({other, rows_of(part, x_count), grid_of(part, grid), {part, kink, area->base->state.slack}});
+      others.push_back(
+          {other, rows_with_slack(part, x_count), grid_of(part, grid), {part, kink, area->base->state.slack}});
       parts.push_back(&part);
       for (std::size_t row = 0; row < kink.size(); ++row) {
         reduced_kink[others.back().rows[row]][0] -= kink[row];

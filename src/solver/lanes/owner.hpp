@@ -31,6 +31,8 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
         std::vector<std::vector<int>> batches, GeneralPath general_path, OutageMemory& outage_memory);
 
   [[nodiscard]] std::shared_ptr<Conductor> conduct(std::size_t batch) const override;
+  /// Of the interconnection: two for each X-node, and the slack's.
+  [[nodiscard]] int row_count() const { return 2 * static_cast<int>(halves.size()) + 1; }
   /// As BoundaryLu::solve.
   void solve_boundary(Matrix& sides) const;
 

@@ -1,12 +1,13 @@
 // How an owner's outages are divided into batches.
 //
 // A group of lanes runs until its slowest outage ends, and a batch asks every area until its slowest outage ends. So
-// outages of like size go together, and the largest, which take longest, go first.
+// outages of like reach go together, and the furthest, which take longest, go first.
 
 #include <algorithm>
 #include <limits>
 #include <numbers>
 #include <numeric>
+#include <queue>
 #include <utility>
 
 #include "solver/lanes/batches.hpp"
@@ -64,19 +65,19 @@ class Reach {
   /// The flow of a lost branch finds other ways. The further it is from a tie, the fewer of them leave the area.
   void fade_from_ties(const Rows<End>& by_bus) {
     constexpr double fading = 0.6;
-    std::vector<int> queue;
+    std::queue<int> queue;
     const auto reach = [&](int bus, double share) {
       if (shares_[bus] == 0) {
         shares_[bus] = std::max(share, std::numeric_limits<double>::min());
-        queue.push_back(bus);
+        queue.push(bus);
       }
     };
     for (const grid::HalfTie& tie : grid_.ties) {
       reach(tie.bus, 1);
     }
-    for (std::size_t next = 0; next < queue.size(); ++next) {
-      for (const End& end : by_bus[queue[next]]) {
-        reach(end.far, fading * shares_[queue[next]]);
+    for (; !queue.empty(); queue.pop()) {
+      for (const End& end : by_bus[queue.front()]) {
+        reach(end.far, fading * shares_[queue.front()]);
       }
     }
   }

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "solver/lanes/batches.hpp"
+#include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -12,19 +13,6 @@ namespace {
 // The pattern's pivots are in postorder, so a run of them is a neighbourhood.
 constexpr int pivots_in_a_run = 256;
 constexpr int pivots_in_a_stage = 64;
-
-std::vector<std::pair<Node, Node>> ends_of_lines(const grid::Grid& grid) {
-  std::vector<std::pair<Node, Node>> ends;
-  ends.reserve(grid.branches.size() + grid.ties.size());
-  for (const grid::Branch& branch : grid.branches) {
-    ends.emplace_back(branch.from, branch.to);
-  }
-  Node x_node = static_cast<Node>(grid.buses.size());
-  for (const grid::HalfTie& tie : grid.ties) {
-    ends.emplace_back(tie.bus, x_node++);
-  }
-  return ends;
-}
 
 /// By node.
 std::vector<bool> find_stations(const grid::Grid& grid) {
@@ -46,13 +34,14 @@ int parent_of(const Pattern& pattern, int pivot) {
 }
 
 /// By pivot: the stations, their neighbours, and the ancestors of both.
-std::vector<bool> find_trunk(const grid::Grid& grid, const Pattern& pattern) {
+std::vector<bool> find_trunk(const grid::Grid& grid, const Layout& layout) {
+  const Pattern& pattern = *layout.pattern;
   const std::vector<bool> is_station = find_stations(grid);
   std::vector<bool> in_trunk(pattern.node_count());
   for (const grid::Generator& generator : grid.generators) {
     in_trunk[pattern.position_of(generator.bus)] = true;
   }
-  for (const auto& [from, to] : ends_of_lines(grid)) {
+  for (const auto& [from, to] : layout.edges) {
     if (is_station[from] || is_station[to]) {
       in_trunk[pattern.position_of(from)] = in_trunk[pattern.position_of(to)] = true;
     }
@@ -138,25 +127,12 @@ class Seating {
   int count_;
 };
 
-/// By node, in order.
-std::vector<std::vector<Node>> find_neighbours(std::span<const std::pair<Node, Node>> ends, int node_count) {
-  std::vector<std::vector<Node>> neighbours(node_count);
-  for (const auto& [from, to] : ends) {
-    neighbours[from].push_back(to);
-    neighbours[to].push_back(from);
-  }
-  for (std::vector<Node>& list : neighbours) {
-    std::ranges::sort(list);
-    list.erase(std::unique(list.begin(), list.end()), list.end());
-  }
-  return neighbours;
-}
-
 }  // namespace
 
-SolveOrder::SolveOrder(const grid::Grid& grid, const Pattern& pattern)
-    : bus_count(pattern.interior_count()), node_count(pattern.node_count()), position_of(node_count) {
-  const std::vector<bool> in_trunk = find_trunk(grid, pattern);
+SolveOrder::SolveOrder(const grid::Grid& grid, const Layout& layout)
+    : bus_count(layout.pattern->interior_count()), node_count(layout.pattern->node_count()), position_of(node_count) {
+  const Pattern& pattern = *layout.pattern;
+  const std::vector<bool> in_trunk = find_trunk(grid, layout);
   trunk_start = static_cast<int>(std::ranges::count(in_trunk, false));
   const std::vector<int> twins = find_twins(pattern, in_trunk);
   const std::vector<int> pivots = sorted_pivots(pattern, in_trunk, twins);
@@ -177,10 +153,13 @@ SolveOrder::SolveOrder(const grid::Grid& grid, const Pattern& pattern)
   }
 }
 
-EvaluationOrder::EvaluationOrder(const grid::Grid& grid, const Pattern& pattern, const SolveOrder& solves)
+EvaluationOrder::EvaluationOrder(const grid::Grid& grid, const Layout& layout, const SolveOrder& solves)
     : arrival_of(solves.bus_count), equation_of(solves.node_count) {
-  const std::vector<std::pair<Node, Node>> ends = ends_of_lines(grid);
-  const std::vector<std::vector<Node>> adjacent = find_neighbours(ends, solves.node_count);
+  const Pattern& pattern = *layout.pattern;
+  std::vector<std::vector<Node>> adjacent = neighbours_of(solves.node_count, layout.edges);
+  for (std::vector<Node>& list : adjacent) {
+    sort_unique(list);
+  }
   const std::vector<bool> is_station = find_stations(grid);
   Seating seating(adjacent, solves.bus_count);
   const auto seat = [&](Node node) {
@@ -221,14 +200,14 @@ EvaluationOrder::EvaluationOrder(const grid::Grid& grid, const Pattern& pattern,
     return neighbours.starts[equation_of[near]] +
            static_cast<int>(std::ranges::lower_bound(adjacent[near], far) - adjacent[near].begin());
   };
-  for (const auto& [from, to] : ends) {
+  for (const auto& [from, to] : layout.edges) {
     places.push_back(
         {entry_of(from, to), entry_of(to, from), std::min(equation_of[from], equation_of[to]) / pivots_in_a_stage});
   }
 }
 
-std::shared_ptr<const Schedule> schedule_lanes(const grid::Grid& grid, const Pattern& pattern) {
-  return std::make_shared<const Schedule>(grid, pattern);
+std::shared_ptr<const Schedule> schedule_lanes(const grid::Grid& grid, const Layout& layout) {
+  return std::make_shared<const Schedule>(grid, layout);
 }
 
 }  // namespace tieline::solver

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "grid/model.hpp"
-#include "solver/algebra/bordered_lu.hpp"
+#include "solver/area/equations.hpp"
 #include "solver/lanes/rows.hpp"
 
 namespace tieline::solver {
@@ -24,7 +24,7 @@ struct SolveOrder {
     int lower = 0;
   };
 
-  SolveOrder(const grid::Grid& grid, const Pattern& pattern);
+  SolveOrder(const grid::Grid& grid, const Layout& layout);
 
   int bus_count = 0;
   int node_count = 0;
@@ -61,7 +61,7 @@ struct EvaluationOrder {
     int equations = 0;
   };
 
-  EvaluationOrder(const grid::Grid& grid, const Pattern& pattern, const SolveOrder& solves);
+  EvaluationOrder(const grid::Grid& grid, const Layout& layout, const SolveOrder& solves);
 
   [[nodiscard]] int seat_of(Node node) const { return equations[equation_of[node]].seat; }
 
@@ -77,7 +77,7 @@ struct EvaluationOrder {
 };
 
 struct Schedule {
-  Schedule(const grid::Grid& grid, const Pattern& pattern) : solves(grid, pattern), evaluation(grid, pattern, solves) {}
+  Schedule(const grid::Grid& grid, const Layout& layout) : solves(grid, layout), evaluation(grid, layout, solves) {}
 
   SolveOrder solves;
   EvaluationOrder evaluation;

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "solver/lanes/anderson.hpp"
+#include "solver/lanes/lane_case.hpp"
+
+namespace tieline::solver {
+
+/// One outage on its way, at its owner. For z and the c_a, see batch_conductor.hpp.
+struct Attempt {
+  int outage = 0;
+  LaneCase own;
+  std::pair<int, double> effort;    ///< What is expected, so that like outages share a group: iterations, then size.
+  std::vector<double> corrections;  ///< The sum of the c_a, by row of the interconnection, as are the next two.
+  std::vector<double> boundary;     ///< z, rounded.
+  std::vector<double> answered;     ///< The sum of the c_a at z.
+  Anderson mixer;
+  bool failed = false;
+  std::optional<double> closed_within_pu;  ///< The worst mismatch, once the outage is solved.
+  peer::OutageResult result;
+};
+
+using Attempts = std::span<const std::unique_ptr<Attempt>>;
+
+}  // namespace tieline::solver

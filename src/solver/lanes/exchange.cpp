@@ -1,0 +1,168 @@
+#include "solver/lanes/exchange.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+#include "base/check.hpp"
+
+namespace tieline::solver {
+namespace {
+
+/// In a weak network a mismatch within the tolerance can still stand for a larger error of voltage.
+constexpr double voltage_tolerance_pu = 5e-5;
+/// That error is estimated from the base equivalents. An outage that takes this many exchanges has shown that they are
+/// far from true, and the estimate can then be thirty times too small.
+constexpr int slow_exchanges = 4;
+constexpr double slow_voltage_tolerance_pu = 2e-6;
+
+void add_opened_ties(const grid::Model& model, int outage, int index, CenterId center, peer::BatchQuestion& question) {
+  for (const int tie : model.outages[outage].ties) {
+    if (model.grid.ties[tie].peer == center) {
+      peer::TieInOutage& opened = *question.add_opened();
+      opened.set_outage(index);
+      opened.set_tie(raw(model.grid.ties[tie].id));
+    }
+  }
+}
+
+/// Adds J_a z to the party's rows of `flows`.
+void add_prediction(const Owner::Party& party, const Matrix& boundaries, Matrix& flows) {
+  Matrix own = gather(flows, flow_rows(party.rows));
+  party.prediction.add_to(own, gather(boundaries, party.rows));
+  scatter(own, flow_rows(party.rows), flows);
+}
+
+void read_flows(const Owner& owner, const Owner::Party& party, const peer::BatchAnswer& answer, Attempts attempts) {
+  BitReader reader(answer.corrections());
+  std::vector<double> flows(party.rows.size() - 1);
+  for (const auto& attempt : attempts) {
+    get_flows(reader, flows);
+    for (std::size_t row = 0; row < flows.size(); ++row) {
+      attempt->answered[party.rows[row]] += flows[row];
+    }
+  }
+  check(reader.at_end(), "an answer covers its question");
+  if (answer.without_prediction()) {
+    Matrix predicted(owner.row_count(), static_cast<int>(attempts.size()));
+    add_prediction(party, from_columns(predicted.rows(), predicted.columns(), attempts, &Attempt::boundary), predicted);
+    zip_columns(predicted.view(), attempts, &Attempt::answered,
+                [](double flow, double& answered) { answered -= flow; });
+  }
+}
+
+void read_findings(const peer::BatchAnswer& answer, Attempts attempts) {
+  const auto at = [attempts](std::size_t index) -> Attempt& {
+    check(index < attempts.size(), "an answer keeps to its question");
+    return *attempts[index];
+  };
+  for (const std::uint32_t index : answer.failed()) {
+    at(index).failed = true;
+  }
+  for (const peer::TieInOutage& overloaded : answer.overloaded()) {
+    at(overloaded.outage()).result.add_overloaded_ties(overloaded.tie());
+  }
+  for (int index = 0; index < answer.reference_turns_rad_size(); ++index) {
+    at(index).own.reference_turn_rad = answer.reference_turns_rad(index);
+  }
+}
+
+/// But for rounding, the mismatches are what the corrections were out by. Far out, they need not be computed.
+bool may_have_closed(const Attempt& attempt) {
+  const auto is_near = [](double one, double other) { return std::abs(one - other) < 3 * tie_tolerance_pu; };
+  return !attempt.failed && std::ranges::equal(attempt.corrections, attempt.answered, is_near);
+}
+
+/// The flows that fail to cancel at each X-node, a column for each attempt.
+Matrix mismatches_of(const Owner& owner, std::span<Attempt* const> attempts, const Matrix& boundaries) {
+  const auto own_rows = flow_rows(owner.own_rows);
+  const auto own_flows = [](const Attempt* attempt) { return std::span(attempt->own.flow_changes_pu); };
+  Matrix mismatches(boundaries.rows(), boundaries.columns());
+  scatter(from_columns(static_cast<int>(own_rows.size()), boundaries.columns(), attempts, own_flows), own_rows,
+          mismatches);
+  zip_columns(mismatches.view(), attempts, &Attempt::answered, [](double& sum, double answered) { sum += answered; });
+  for (const Owner::Party& party : owner.others) {
+    add_prediction(party, boundaries, mismatches);
+  }
+  return mismatches;
+}
+
+/// For each column, the most by which power or current may fail to cancel at any X-node, allowing for rounding.
+std::vector<double> worst_of(const Interconnection& whole, const Matrix& mismatches, const Matrix& boundaries) {
+  const double unseen = std::numbers::sqrt2 * flow_quantum_pu + whole.base_mismatch_pu;
+  std::vector<double> worst(mismatches.columns());
+  for (int row = 0; row + 1 < mismatches.rows(); row += 2) {
+    for (int index = 0; index < mismatches.columns(); ++index) {
+      const double power = std::sqrt(std::norm(Complex(mismatches[row][index], mismatches[row + 1][index])));
+      const double vm = whole.x_nodes[row / 2].vm + boundaries[row + 1][index];
+      const double mismatch = (power + unseen) / std::max(0.0, std::min(vm, 1.0));
+      worst[index] = std::isnan(mismatch) ? mismatch : std::max(worst[index], mismatch);
+    }
+  }
+  return worst;
+}
+
+/// For each column, the most that closing its mismatches would move an X-node's angle or magnitude.
+std::vector<double> voltage_errors(const Owner& owner, Matrix mismatches) {
+  owner.solve_boundary(mismatches);
+  std::vector<double> errors(mismatches.columns());
+  for (int row = 0; row + 1 < mismatches.rows(); ++row) {
+    std::transform(errors.begin(), errors.end(), mismatches[row], errors.begin(),
+                   [](double error, double step) { return std::max(error, std::abs(step)); });
+  }
+  return errors;
+}
+
+void mark_closed(const Owner& owner, double tolerance_pu, std::span<Attempt* const> attempts) {
+  const Matrix boundaries =
+      from_columns(owner.row_count(), static_cast<int>(attempts.size()), attempts, &Attempt::boundary);
+  Matrix mismatches = mismatches_of(owner, attempts, boundaries);
+  const std::vector<double> worst = worst_of(*owner.interconnection, mismatches, boundaries);
+  const std::vector<double> errors = voltage_errors(owner, std::move(mismatches));
+  for (std::size_t index = 0; index < attempts.size(); ++index) {
+    if (worst[index] < tie_tolerance_pu && errors[index] < tolerance_pu) {
+      attempts[index]->closed_within_pu = worst[index];
+    }
+  }
+}
+
+}  // namespace
+
+PerCenter<peer::Question> questions_for(const Owner& owner, Attempts attempts) {
+  PerCenter<peer::Question> questions;
+  for (const Owner::Party& party : owner.others) {
+    peer::BatchQuestion& question = *questions[party.center].mutable_batch();
+    question.set_exponents(party.grid.exponents());
+    question.set_equivalent(party.prediction.fingerprint());
+    std::vector<double> boundary(party.rows.size());
+    for (const auto& attempt : attempts) {
+      std::ranges::transform(party.rows, boundary.begin(), [&](int row) { return attempt->boundary[row]; });
+      add_opened_ties(owner.area->base->solver->model(), attempt->outage, question.keys_size(), party.center, question);
+      question.add_keys(raw(attempt->own.key));
+      question.add_boundaries(party.grid.pack(boundary));
+    }
+  }
+  return questions;
+}
+
+void judge_answers(const Owner& owner, const PerCenter<peer::Answer>& answers, int exchanges, Attempts attempts) {
+  for (const auto& attempt : attempts) {
+    attempt->result.Clear();
+    attempt->answered.assign(attempt->corrections.size(), 0);
+  }
+  for (const Owner::Party& party : owner.others) {
+    read_flows(owner, party, answers.at(party.center).batch(), attempts);
+    read_findings(answers.at(party.center).batch(), attempts);
+  }
+  std::vector<Attempt*> hopeful;
+  for (const auto& attempt : attempts) {
+    if (may_have_closed(*attempt)) {
+      hopeful.push_back(attempt.get());
+    }
+  }
+  if (!hopeful.empty()) {
+    mark_closed(owner, exchanges < slow_exchanges ? voltage_tolerance_pu : slow_voltage_tolerance_pu, hopeful);
+  }
+}
+
+}  // namespace tieline::solver

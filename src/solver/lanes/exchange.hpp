@@ -1,0 +1,16 @@
+#pragma once
+
+// The owner's side of one exchange for a batch.
+
+#include "solver/lanes/attempt.hpp"
+#include "solver/lanes/owner.hpp"
+
+namespace tieline::solver {
+
+/// Asks every other area for its flows at each attempt's boundary.
+PerCenter<peer::Question> questions_for(const Owner& owner, Attempts attempts);
+
+/// Sets what was `answered`, and marks the attempts that have failed or closed. `exchanges` includes this one.
+void judge_answers(const Owner& owner, const PerCenter<peer::Answer>& answers, int exchanges, Attempts attempts);
+
+}  // namespace tieline::solver
