@@ -207,8 +207,8 @@ void solve_in_lanes(const LaneArea& area, const LinearModel& model, const Voltag
   for (std::span<LaneCase*> rest : {fresh, std::span(sorted).first(sorted.size() - fresh.size())}) {
     while (!rest.empty()) {
       const std::size_t count = std::min<std::size_t>(rest.size(), most_lanes);
-      Group(area, model, grid, rest.last(count)).solve();
-      rest = rest.first(rest.size() - count);
+      Group(area, model, grid, rest.first(count)).solve();
+      rest = rest.subspan(count);
     }
   }
 }
