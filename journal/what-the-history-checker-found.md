@@ -1,7 +1,7 @@
 # What the history checker found
 
-The checker was written from the promises and the docs, without reading the implementation. All runs
-here were on 6 cores of a 32-core machine that other work kept at a load of 45 to 75.
+The checker was written from the promises and the docs, without reading the implementation. The first runs were on 6
+cores of a 32-core machine that other work kept at a load of 45 to 75, and those of the second reading at 30 to 45.
 
 ## Design
 
@@ -53,12 +53,58 @@ offline check of 20 minutes' record took 28 s. Two things in their tables looked
 With `--outside-faults any` refusals are not judged, so I read the three by hand. One named the center that was cut off
 for 40 s. The other two were `late`, and named exactly the center whose submission was withheld or tied.
 
+## A second reading of the promises
+
+The promises were listed afresh from the brief, the interface and the docs, before the checker's code was opened, and
+then compared with it. Its 17 rules and 21 faults became 22 and 31.
+
+| Gap | What was done |
+|---|---|
+| Faults were meant to strike mid-solve, but the small study solves in 10 ms, and a snapshot came every 200 to 400 ms | Two faults wait for a submission, and strike at eight moments spread over the last latency. Of 56 such strikes in four runs, 44 fell before the publication. The report prints that count, and CI fails on none. |
+| The outage that was tested against the equations was always one of the first 29 of the list: at full size, always area-1's | Any outage, and half the time an islanding or overloading one. Its public entry is tested too. |
+| All centers sent the same `measured_at`, so an age from the newest would have passed | Each has its own. |
+| No bad input, no snapshot that must be refused for its content, no mistyped or belated ID, no new outage list, no rivals at all centers | A step of the load for each |
+| `stays readable` excused a whole center when one of its replicas was struck, and so every center under every minority fault | It excuses only the struck replica, and not even that while a center is cut off whole. |
+| 507 was accepted from any disk, and 410 for any outage's detail | Only from a full disk, and never |
+| Nothing said that a replica on its own must refuse | `needs a majority` |
+| No impostor, lost packets, restored backup, orderly restart, killed majority, or cut between just two centers | A fault for each. An impostor with a true certificate, tried once as a control, became healthy and was reported. |
+
+Delay on the links was left out: the kernel here has no `netem`.
+
+### Following a change of members
+
+Each model and submission names a *layout*: the members and the whole network that their files were cut from. The
+check takes one study for each. The alternative was to work out from the clock which charter a snapshot fell under. That
+cannot be done from outside for a snapshot that is in flight at the last approval, and it would have had to accept either
+answer. With layouts, such a snapshot is published for exactly the network that its clients meant, or refused.
+
+The first run spent 40 of its 73 s on the clients of the center that had left, which waited for outcomes. They now stop.
+
+### What it found
+
+| Finding | How it showed | Outcome |
+|---|---|---|
+| A newcomer said `published` of the snapshots from before it joined, and then answered 404 for their solutions and for `latest`. The interface forbids that. | `never forgotten` and `latest rises`, over 200 times in the first run through the operator's guide. The test without load asserted the 404. | It answers 410, since 702d0c4. |
+| A refusal named a center that had submitted, and had a healthy majority at every moment | `names the absent`, once, with five replicas. Two of them were healthy again 0.3 s before the deadline, and two others were killed 0.2 s before it. | Fixed in 2b37831. `swap_minorities_at_a_deadline` now aims at that moment. With five replicas it gave 11 violations in 38 strikes before the fix, and none in 40 after. |
+| A replica that was cut off from its siblings, but not from the other centers, got its own center named as missing, although that had submitted | `names the absent`, once with `--seed 11`; three times in eight cuts once 30% of steps withheld a submission. The lone replica's own `pending` listed its center. | Fixed in 293e5d2. The same search then found none in 16 cuts. |
+
+Two violations were the rules' own fault. A replica that had heard of a solution while cut off from its siblings
+answered 503 for it up to 11 s after the cut, and 200 when asked again. The API lets a replica that lags do so, and
+`stays readable` now covers only solutions that it has served. It looked as if the read had joined a fetch from the time
+of the cut, which was bound to fail.
+
+At full size an ID that only one center had submitted was refused 35.4 s later, against a limit of 34 s. Meanwhile 37 of
+the 42 replicas had been restarted, a third at a time, and a restart begins a replica's deadline anew, as documented.
+The limit now runs from when a quorum knew of the snapshot. While the replicas that kept running are a quorum it is as
+before, and a doctored record shows that.
+
 ## Bugs in the checker
 
 | Bug | How it showed |
 |---|---|
 | Reads with equal bodies were merged before they were sorted by outage. A replica that gave the base case for an outage would have passed. | That doctored record was accepted. |
 | Faults struck on a timer. While one snapshot waited out its deadline, up to three in a row met no solve, among them a kill of everything. | The table of snapshots per fault had empty rows. A fault now waits for a publication. |
+| When a minority could send but not hear, the fault listed the senders, its sound siblings, as struck. Once `stays readable` excused only struck replicas, it blamed the deaf ones for a 503 that `needs a majority` demands, and still excused the others. | Seed 11. The fault now lists the minority. |
 | The first process of a PID namespace ignores SIGTERM, so a run could not be stopped. | It outlived its time limit. |
 
 ## Second reading of four scripted races
