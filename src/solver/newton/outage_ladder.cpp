@@ -53,11 +53,13 @@ double height_of(const Position& position) {
   return sum;
 }
 
-/// A doubtful solution is no proof of a shortfall. It also loses if the owner sees no difference in height, as when the
-/// main island lies inside another area.
+/// Any solution beats a shortfall, and otherwise the higher wins. A doubtful one also loses if the owner sees no
+/// difference in height, as when the main island lies inside another area.
 bool is_better(const Position& solution, const Position& best) {
-  const bool trusted = !solution.verdict.doubtful;
-  return (trusted && best.verdict.overdrawn) || height_of(solution) + (trusted ? same_height_pu : 0) > height_of(best);
+  if (solution.verdict.overdrawn != best.verdict.overdrawn) {
+    return best.verdict.overdrawn;
+  }
+  return height_of(solution) + (solution.verdict.doubtful ? 0 : same_height_pu) > height_of(best);
 }
 
 bool is_same(const Position& one, const Position& other) {

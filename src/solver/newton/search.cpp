@@ -101,8 +101,16 @@ Task<bool> LimitSearch::descend_from(const Fork& fork, int failures) {
         continue;
       }
       const bool solved = co_await descend_from(*next, failed);
-      if (solved || share == 1) {  // Switching all is no guess, so it is not taken back.
-        co_return solved;
+      if (solved) {
+        co_return true;
+      }
+      // Whether Newton's method solves modes that hold no voltage is a matter of luck, so both outcomes are followed.
+      if (!next->position.verdict.holds_voltage) {
+        ++failed;
+        continue;
+      }
+      if (share == 1) {  // Switching all is no guess, so it is not taken back.
+        co_return false;
       }
       break;
     }
