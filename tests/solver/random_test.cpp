@@ -59,6 +59,7 @@ INSTANTIATE_TEST_SUITE_P(LimitsCoupledAcrossABorder, RareNetwork,
                          ::testing::Values(1423, 8956, 17561, 34624, 57280, 71200, 122062, 124367));
 INSTANTIATE_TEST_SUITE_P(DetourWithNoVoltageHeld, RareNetwork, ::testing::Values(145873, 317654, 317946, 390721));
 INSTANTIATE_TEST_SUITE_P(ShortfallOnlyAtAnotherRoot, RareNetwork, ::testing::Values(311718, 381434));
+INSTANTIATE_TEST_SUITE_P(ReadOfAnAreaAlone, RareNetwork, ::testing::Values(247100, 280952, 296920, 364140));
 INSTANTIATE_TEST_SUITE_P(KinkInTheSlack, RareNetwork, ::testing::Values(376, 1781, 12461));
 INSTANTIATE_TEST_SUITE_P(LoopOfStiffTies, RareNetwork, ::testing::Values(25591, 75549, 114469));
 INSTANTIATE_TEST_SUITE_P(TwoLegalStatesAtNormalVoltages, RareNetwork, ::testing::Values(36870, 50055, 56240, 62694));

@@ -49,8 +49,8 @@ struct Interconnection {
     double admittance_pu = 0;  ///< The largest |y_tt| of its halves.
   };
 
-  std::vector<XNode> x_nodes;     ///< The live ones, in order of ID.
-  PerCenter<BoundaryPart> parts;  ///< Of every area, the owner's too. An area with no live half has an empty one.
+  std::vector<XNode> x_nodes;           ///< The live ones, in order of ID.
+  PerCenter<BoundaryPart> parts;        ///< Of every area, the owner's too. An area with no live half has an empty one.
   PerCenter<std::vector<float>> kinks;  ///< Each area's Kink::flows.
   double base_mismatch_pu = 0;
 };

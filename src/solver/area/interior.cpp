@@ -153,8 +153,9 @@ void Interior::find_residuals() {
       residual.q = state_.modes[bus] == Mode::holding ? state_.vm[bus] - plant.set_point
                                                       : needed.imag() - given_reactive(plant, state_.modes[bus]);
       // A voltage off its setpoint counts as the flow that it could drive.
-      raise(residual_pu_,
-            std::abs(residual.p) + std::abs(residual.q) * (state_.modes[bus] == Mode::holding ? stiffness_pu_ : 1));
+      const double allowance = bus == problem_->anchor ? problem_->anchor_allowance_pu : 0;
+      raise(residual_pu_, std::max(std::abs(residual.p) - allowance, 0.0) +
+                              std::abs(residual.q) * (state_.modes[bus] == Mode::holding ? stiffness_pu_ : 1));
     }
   }
   for (Node node = network.bus_count(); node < network.node_count(); ++node) {

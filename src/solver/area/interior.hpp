@@ -21,6 +21,7 @@ struct Problem {
   peer::Scope scope;
   std::optional<Node> anchor;  ///< Set when the area is the whole island and has no live half.
   double tolerance_pu = 0;
+  double anchor_allowance_pu = 0;  ///< Active power that may be missing at the anchor, beyond the tolerance.
   /// By bus, or empty. These injections make `start` a solution, and the ramp takes them away.
   std::vector<Complex> relief;
   /// If set, the ramp goes through these networks instead.

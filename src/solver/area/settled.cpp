@@ -312,8 +312,9 @@ std::optional<Interior> Settled::recover(const center::OutageState& saved, int s
   if (stages > 1) {
     problem->relief = relief_for(network, problem->start);
   }
-  // With the slack given, an anchor is left with the sum of the residuals that the solve allowed.
-  problem->tolerance_pu = problem->anchor ? interior_tolerance_pu : 1e-8;
+  problem->tolerance_pu = 1e-8;
+  // With the slack given, an anchor is left with the sum of the residuals that the solve allowed, as an X-node is.
+  problem->anchor_allowance_pu = tie_tolerance_pu;
 
   const bool keeps_factors = purpose_ == Purpose::solving && change.lines.empty() && change.dark.empty() &&
                              (saved.has_batch() || leaves_alone(problem->scope, equivalent_)) &&
