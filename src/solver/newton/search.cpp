@@ -77,46 +77,43 @@ Task<bool> LimitSearch::descend_from(const Fork& fork, int failures) {
     co_return true;
   }
   // The worst breaches may be spread over the areas, or all in one of them.
-  std::vector<std::optional<int>> choices{std::nullopt};
-  if (switchers.size() > 1) {
-    choices.insert(choices.end(), switchers.begin(), switchers.end());
+  Turn turn = co_await switch_ever_fewer(fork, std::nullopt, failures);
+  for (std::size_t place = 0; turn == Turn::exhausted && switchers.size() > 1 && place < switchers.size(); ++place) {
+    turn = co_await switch_ever_fewer(fork, switchers[place], failures);
   }
-  for (const std::optional<int> party : choices) {
-    ModeLabels last;
-    int failed = failures;
-    for (double share = party ? 0.25 : 1; failed < most_failures; share /= 4) {
-      const bool held = co_await leave(fork, {.switching_share = share, .only_switcher = party});
-      if (!held || walk_.verdict().mode_labels == last) {
-        break;
-      }
-      last = walk_.verdict().mode_labels;
-      may_have_missed_ = may_have_missed_ || (share < 1 && switchers.size() > 1);
-      if (!tried_.insert(last).second) {
-        has_circled_ = has_circled_ || known_[last] != nullptr;
-        continue;
-      }
-      const Fork* next = co_await solve(effort_, true);
-      if (next == nullptr) {
-        ++failed;
-        continue;
-      }
-      const bool solved = co_await descend_from(*next, failed);
-      if (solved) {
-        co_return true;
-      }
-      // Whether Newton's method solves modes that hold no voltage is a matter of luck, so both outcomes are followed.
-      if (!next->position.verdict.holds_voltage) {
-        ++failed;
-        continue;
-      }
-      if (share == 1) {  // Switching all is no guess, so it is not taken back.
-        co_return false;
-      }
+  if (turn == Turn::exhausted && dead_end_ == nullptr) {
+    dead_end_ = &fork;
+  }
+  co_return turn == Turn::solved;
+}
+
+Task<LimitSearch::Turn> LimitSearch::switch_ever_fewer(const Fork& fork, std::optional<int> party, int failures) {
+  ModeLabels last;
+  for (double share = party ? 0.25 : 1; failures < most_failures; share /= 4) {
+    const bool held = co_await leave(fork, {.switching_share = share, .only_switcher = party});
+    if (!held || walk_.verdict().mode_labels == last) {
       break;
     }
+    last = walk_.verdict().mode_labels;
+    may_have_missed_ = may_have_missed_ || (share < 1 && fork.position.verdict.switchers.size() > 1);
+    if (!tried_.insert(last).second) {
+      has_circled_ = has_circled_ || known_[last] != nullptr;
+      continue;
+    }
+    const Fork* next = co_await solve(effort_, true);
+    if (next != nullptr) {
+      const bool solved = co_await descend_from(*next, failures);
+      if (solved) {
+        co_return Turn::solved;
+      }
+      // Whether Newton's method solves modes that hold no voltage is a matter of luck, so both outcomes are followed.
+      if (next->position.verdict.holds_voltage) {
+        co_return share == 1 ? Turn::failed : Turn::exhausted;
+      }
+    }
+    ++failures;
   }
-  dead_end_ = dead_end_ != nullptr ? dead_end_ : &fork;
-  co_return false;
+  co_return Turn::exhausted;
 }
 
 Task<bool> LimitSearch::explore() {

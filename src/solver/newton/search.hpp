@@ -51,7 +51,12 @@ class LimitSearch {
     [[nodiscard]] std::size_t remoteness() const;
   };
 
+  /// After `exhausted` another guess is worth trying. `failed` came of switching all, which is no guess.
+  enum class Turn : std::uint8_t { solved, failed, exhausted };
+
   Task<bool> descend_from(const Fork& fork, int failures);
+  /// The worst breaches of one party, or of each.
+  Task<Turn> switch_ever_fewer(const Fork& fork, std::optional<int> party, int failures);
   Task<bool> leave(const Fork& fork, Stride way);
   /// The solution with the walk's present modes, if there is one.
   Task<Fork*> solve(Effort effort, bool natural);
