@@ -101,6 +101,16 @@ TEST(LaneReads, APlantBehindAStiffLinkIsHeldAsFirmlyAsTheTie) {
               ::testing::IsEmpty());
 }
 
+// The first takes seven exchanges and the second twenty iterations. Stopped at the tolerance, they fail the audit.
+TEST(LaneReads, AnOutageThatConvergesSlowlyIsTakenFurther) {
+  for (const int seed : {138258, 146546}) {
+    const auto [grid, outages, conditions] = random_study(seed);
+    EXPECT_THAT(audit(*Federation(grid, outages, conditions).solve(), grid, outages, conditions).faults,
+                ::testing::IsEmpty())
+        << seed;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Lanes, ::testing::Range(0, 6));
 
 }  // namespace

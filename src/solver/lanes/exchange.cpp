@@ -147,6 +147,7 @@ PerCenter<peer::Question> questions_for(const Owner& owner, Attempts attempts) {
 
 void judge_answers(const Owner& owner, const PerCenter<peer::Answer>& answers, int exchanges, Attempts attempts) {
   for (const auto& attempt : attempts) {
+    attempt->own.is_slow |= exchanges >= slow_exchanges;
     attempt->result.Clear();
     attempt->answered.assign(attempt->corrections.size(), 0);
   }

@@ -14,8 +14,12 @@ namespace {
 constexpr int most_iterations = 40;
 /// A case has failed when its residual has not fallen for this many iterations.
 constexpr int patience = 6;
+constexpr int slow_iterations = 14;
+/// A slow case goes on toward this. Rounding may keep it away, so a few passes within the tolerance will do as well.
+constexpr double slow_aim_pu = interior_tolerance_pu / 4;
+constexpr int most_passes = 3;
 
-/// An owner's voltages are most of a batch's memory, and most outages of a long list hardly reach the other areas.
+/// An owner's voltages are large, and most outages of a long list hardly reach the other areas.
 bool may_need_another_exchange(const LaneCase* each) {
   constexpr double slight_pu = 0.1;
   return std::ranges::any_of(each->flow_changes_pu, [](double change) { return std::abs(change) > slight_pu; });
@@ -109,7 +113,9 @@ class Group {
         best_[lane] = residual;
         best_at_[lane] = iteration_;
       }
-      if (residual < interior_tolerance_pu) {
+      each.is_slow |= iteration_ + 1 >= slow_iterations;
+      if (residual < interior_tolerance_pu &&
+          (!each.is_slow || residual < slow_aim_pu || ++passes_[lane] == most_passes)) {
         each.residual_pu = residual;
       }
       if (each.residual_pu || !std::isfinite(residual) || iteration_ == most_iterations ||
@@ -193,6 +199,7 @@ class Group {
   PerLane<float> moving_{};  ///< 1 or 0.
   PerLane<double> best_{};
   PerLane<int> best_at_{};
+  PerLane<int> passes_{};
   bool forward_is_due_ = false;
   int iteration_ = 0;
 };

@@ -45,6 +45,8 @@ struct LaneCase {
   /// For an owner: the group, and the lane in it, where its last solve ended, if that was worth keeping.
   std::shared_ptr<const Voltages> last_group;
   int last_lane = 0;
+  /// It has converged slowly, so it is near collapse, where a small residual stands for a large error.
+  bool is_slow = false;
   int iterations = 0;  ///< Of its longest solve.
 
   /// The worst residual at the end, unless the solve failed. The fields below go with it.
