@@ -14,6 +14,8 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Cycles of reactive limits](cycles-of-reactive-limits.md) | How is a cycle seen and left when no one sees all plants? |
 | [Outages as corrections](outages-as-corrections.md) | How do 3,000 outages share one factorisation? |
 | [The lane kernel](the-lane-kernel.md) | Why one walk of the elimination tree, and not five loops? |
+| [Long loops for the lanes](long-loops-for-the-lanes.md) | Why did a schedule of long loops then beat that walk? |
+| [Owner first, or lockstep](owner-first-or-lockstep.md) | Why does the owner solve its area before anyone is asked? |
 | [Fewer exchanges per outage](fewer-exchanges-per-outage.md) | What spares the other areas their sweeps? |
 | [Outages with no solution](outages-with-no-solution.md) | How is `no_solution` shown cheaply, and not falsely? |
 | [Reading an outage back](reading-an-outage-back.md) | How does a read find the very state that was checked? |

@@ -46,6 +46,8 @@ lane, so limits are the usual case and not the exception.
 - **A lost tie needs no change to the boundary system.** Its X-node stays, as the end of the neighbour's dangling half.
   What that gets wrong, the half's charging, is part of the correction that the neighbour sends anyway.
 - **The first step needs no sweep.** At the base solution the only residual is the lost power, which is known.
+- **An area with no tie needs no boundary system.** Its factors have a spring at the reference bus, and the slack takes
+  the step that leaves that bus still. The 5,092 outages of case2869pegase as one area fell from 12.7 CPU-seconds to 0.6.
 
 ## What I got wrong
 

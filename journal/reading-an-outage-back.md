@@ -16,6 +16,32 @@ I took it for rounding. Printing the size showed otherwise.
 | Correct by the least change of X-node voltages | Not built: it would put the whole correction into the stiffest tie. The least change of residuals stays within what was checked. |
 | General path: rounded voltages as hints, when far from the base | The first design. It guessed which states could be found again. Now the short form is tried when it is saved, and the whole state is kept if it does not come back. |
 
+## Against storing every voltage
+
+`experiments/lanes/stored_states.cpp` stores each bus's voltage as a difference from the base case, in the code that
+X-nodes use, and compresses it. The figures are for one outage in all 14 areas, the mean of 100, on one core of a Zen 5.
+
+    ninja -C build stored_states && build/bin/stored_states STUDY
+
+| `stitched-62k`; `synth:uneven` | kB | To write, ms | To read, ms |
+|---|---|---|---|
+| **Solved again**, from the X-nodes | under 4 | nothing more | 61; 35 |
+| Stored finely enough to give flows | 83; 127 | 0.8; 0.9 | 15; 16 |
+| Stored to 1e-6 pu, which gives no flow through a short line | 61; 78 | 0.6; 0.7 | 15; 15 |
+
+A stored read is its decoding plus the 14 ms that a report of any known state takes. It would be up to four times as
+fast, and would need none of the care above. But 3,000 outages would take 250 to 380 MB in each of three replicas, against
+a limit of 100 MB for all, and writing them would double the lanes' CPU time. The average area is read in 4 ms as it is.
+
+## Two faults that a longer search found
+
+- **A stiff path to a tie.** A read puts a plant exactly at its setpoint. The lanes held a plant as firmly as its own tie,
+  but seed 6620 has a link of 1e-7 pu between the plant and such a tie, and its read was 1.3e-3 pu out. A plant is now
+  held as firmly as the weakest line on its stiffest path to an X-node.
+- **A runaway island.** In seed 1822 an island drifted to 1e19 pu while the slack searched for headroom that was not
+  there. Its lost line's current is added and taken out again, which rounded the live end's residual to nothing, and a
+  shortfall passed as solved. A lane now fails if a dark bus passes 10 pu.
+
 ## Weak networks in the lanes
 
 A tie mismatch of 1e-4 pu was up to 2.3e-4 pu of voltage. Estimating the error from the base equivalents cured one seed
@@ -26,3 +52,12 @@ to 584 in the lanes, and from 69 to 122 outages on the general path.
 
 A tighter residual for lanes that took ten iterations cured nothing, and sent more of `stitched-62k` down the general
 path. It was removed.
+
+A later search of 80,000 networks found two outages that it does cure: seed 138258, which was 2.3e-4 pu out after seven
+exchanges, and seed 146546, after twenty iterations. As a tolerance it again sent up to 13 more outages of `stitched-62k`
+down the general path, because the rounding of the X-nodes is of the same size. It is now an aim: from the fourteenth
+iteration, or after the fourth exchange, an owner goes on to a quarter of the tolerance, or until it has passed three times.
+That costs no outage its lane.
+
+The same search left one read that fails, seed 143484: an area finds a state whose flows are 0.05 pu from those that were
+checked, and cannot cross to the right one. It reports an error, and shows no wrong state.

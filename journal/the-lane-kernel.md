@@ -1,5 +1,8 @@
 # The lane kernel: one walk of the elimination tree
 
+The walk has since been replaced by [long loops](long-loops-for-the-lanes.md), which also showed that the conclusion below,
+about memory traffic, was wrong.
+
 ## The problem
 
 The first working version spent 63% of its time in five loops over each area: forward solve, backward solve, voltage
