@@ -50,6 +50,8 @@ class Link {
   virtual void send(std::span<const ReplicaId> to, Message message) = 0;
   /// A hint: false for a replica that is known to be down. A paused replica still looks connected.
   [[nodiscard]] virtual bool connected(ReplicaId replica) const = 0;
+  /// A hint: some replica is so far away that one hop less is worth many messages more.
+  [[nodiscard]] virtual bool reaches_far() const = 0;
 
   void send(ReplicaId to, Message message) { send(std::span(&to, 1), std::move(message)); }
 };

@@ -26,7 +26,7 @@ bool declines(Context& context, ReplicaId proposer, const peer::Ballot& ballot) 
   return false;
 }
 
-void send_once_synced(Context& context, ReplicaId to, peer::LedgerMessage reply) {
+void send_once_synced(Context& context, const std::vector<ReplicaId>& to, peer::LedgerMessage reply) {
   context.log.sync([&context, to, reply = std::move(reply)] { context.send(to, reply); });
 }
 
@@ -44,7 +44,7 @@ void answer_prepare(Context& context, ReplicaId proposer, const peer::Ballot& ba
   }
   vote.set_empty_disk(!context.log.has_served());
   if (ballot.cold()) {
-    send_once_synced(context, proposer, std::move(reply));
+    send_once_synced(context, {proposer}, std::move(reply));
   } else {
     // This promise need not outlive the boot: the next boot answers no ordinary ballot in this slot.
     context.send(proposer, std::move(reply));
@@ -58,7 +58,9 @@ void answer_accept(Context& context, ReplicaId proposer, const peer::Proposal& p
   context.log.accept(proposal);
   peer::LedgerMessage reply;
   *reply.mutable_accepted() = vote_on(context, proposal.ballot());
-  send_once_synced(context, proposer, std::move(reply));
+  // Across a wide area all count the votes, and learn the decision a hop before the proposer could tell them.
+  const bool to_all = context.link.reaches_far() && !proposal.ballot().cold();
+  send_once_synced(context, to_all ? context.everyone : std::vector{proposer}, std::move(reply));
 }
 
 }  // namespace tieline::ledger

@@ -11,6 +11,7 @@
 #include "ledger/follower.hpp"
 #include "ledger/proposer.hpp"
 #include "ledger/survey.hpp"
+#include "ledger/tally.hpp"
 
 namespace tieline::ledger {
 namespace {
@@ -58,6 +59,9 @@ class Replica final : public Ledger {
         break;
       default:
         proposer_.receive_vote(from, message);
+        if (message.has_accepted() && tally_.count(from, message.accepted()) && context_.log.has_room()) {
+          learn_from_votes();
+        }
     }
     follower_.hear(from, message.position());
   }
@@ -144,6 +148,15 @@ class Replica final : public Ledger {
     learned();
   }
 
+  void learn_from_votes() {
+    context_.count("ledger_learnt_from_votes");
+    if (accepted_at_) {
+      context_.observe_round_trip(2 * (context_.runtime.now() - *std::exchange(accepted_at_, std::nullopt)));
+    }
+    report(context_.log.append(context_.log.votes().accepted().record()));
+    learned();
+  }
+
   void learn_batch(ReplicaId from, const peer::LedgerMessage::Entries& batch) {
     const Slot open = context_.log.open_slot();
     if (batch.first_slot() > open || open - batch.first_slot() >= batch.records_size() || !context_.log.has_room()) {
@@ -217,6 +230,7 @@ class Replica final : public Ledger {
   Survey survey_;
   Follower follower_;
   Proposer proposer_;
+  Tally tally_{context_};
   bool enrolled_ = false;
   std::optional<Request> early_request_;  ///< For a slot that is not open here yet.
   std::optional<Instant> accepted_at_;

@@ -85,6 +85,7 @@ class Replica {
       carrier_.send(to, std::move(envelope));
     }
     [[nodiscard]] bool connected(ReplicaId replica) const override { return carrier_.connected(replica); }
+    [[nodiscard]] bool reaches_far() const override { return carrier_.reaches_far(); }
 
    private:
     Link<Envelope>& carrier_;

@@ -9,6 +9,7 @@ namespace tieline::round {
 namespace {
 
 constexpr auto pause_per_generation = std::chrono::milliseconds(50);
+constexpr auto pause_while_stranded = std::chrono::milliseconds(100);
 
 bool measured_apart(const Announcements& announcements, Duration cycle) {
   const auto [oldest, newest] = std::ranges::minmax(announcements | std::views::values |
@@ -119,7 +120,9 @@ void Combiner::follow(const peer::Base& base) {
   for (const Center& center : site_.membership.centers) {
     request_seal(center.id, base.leads().at(raw(center.id)), {});
   }
-  site_.ledger.prepare();
+  if (!site_.liveness.stranded()) {
+    site_.ledger.prepare();
+  }
 }
 
 void Combiner::request_seal(CenterId center, std::uint32_t replica, const peer::WantSeal& wanted) {
@@ -185,14 +188,23 @@ void Combiner::publish() {
     area.set_measured_at_us(announcement.measured_at_us());
     area.set_partial(announcement.partial());
   }
-  site_.ledger.propose(std::move(record));
+  propose(record);
+}
+
+// A ballot that reaches no quorum still outranks those of a combiner that could finish.
+void Combiner::propose(const peer::Record& record) {
+  if (site_.liveness.stranded()) {
+    scope_->after(pause_while_stranded, [this, record] { propose(record); });
+  } else {
+    site_.ledger.propose(record);
+  }
 }
 
 void Combiner::refuse(peer::Incomplete incomplete) {
   peer::Record record;
   incomplete.set_snapshot(roll_.pin()->snapshot());
   *record.mutable_incomplete() = std::move(incomplete);
-  site_.ledger.propose(std::move(record));
+  propose(record);
 }
 
 // Nothing ever stands in for an answer that is gone: the snapshot is solved again, until its deadline.

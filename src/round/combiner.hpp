@@ -36,6 +36,7 @@ class Combiner {
   void request_seal(CenterId center, std::uint32_t replica, const peer::WantSeal& wanted);
   void compare_seals();
   void publish();
+  void propose(const peer::Record& record);
   void refuse(peer::Incomplete incomplete);
   void start_over();
 

@@ -128,7 +128,10 @@ void Details::gather(const Scope& scope, const peer::Stamp& pin, std::vector<sol
     return;
   }
   gatherings_.push_back(gathering);
-  scope.after(site_.liveness.patience(site_.self.center), [this, gathering] { drain(gathering); });
+  const bool all_well =
+      std::ranges::all_of(site_.post.siblings(), [this](ReplicaId each) { return site_.liveness.trusted(each); });
+  scope.after(all_well ? site_.liveness.patience(site_.self.center) : Duration(),
+              [this, gathering] { drain(gathering); });
 }
 
 // They may wait in a long queue, which a second copy would only lengthen. An empty response comes behind them.

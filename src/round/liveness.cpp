@@ -177,7 +177,7 @@ bool Liveness::starting(ReplicaId replica) {
 void Liveness::announce_change() {
   peer::RoundMessage message;
   message.mutable_probe_reply()->set_changed(true);
-  message.mutable_probe_reply()->set_stranded(stranded_);
+  message.mutable_probe_reply()->set_stranded(steps_aside());
   post_.send(context_.membership.replicas(), std::move(message));
 }
 
@@ -269,7 +269,22 @@ void Liveness::mark_lagging(ReplicaId replica) {
   peers_.at(replica).lagging_until = context_.runtime.now() + lagging_for;
 }
 
+// A replica that runs in fits answers every probe in time, but keeps a wide-area link idle in between. On one machine
+// the likelier cause is a load that its siblings share.
+void Liveness::note_stall(bool stalled) {
+  constexpr int sluggish_from = 5;
+  stall_score_ = std::clamp(stall_score_ + (stalled ? 2 : -1), 0, 2 * sluggish_from);
+  const bool far = std::ranges::any_of(round_trips_ | std::views::values,
+                                       [](const Usual& each) { return each.least >= wide_area_round_trip; });
+  const bool was = std::exchange(sluggish_, far && stall_score_ >= (sluggish_ ? 1 : sluggish_from));
+  if (sluggish_ && !was) {
+    post_.count("sluggish");
+    announce_change();
+  }
+}
+
 void Liveness::tick(Duration stalled) {
+  note_stall(stalled > Duration::zero());
   if (stalled > long_pause) {
     woke_at_ = context_.runtime.now();
   }

@@ -38,6 +38,8 @@ class Liveness {
   /// This replica reaches no majority of its own center or of the centers, or none of a center that a sibling reaches.
   /// It answers probes, but cannot finish work.
   [[nodiscard]] bool stranded() const { return stranded_; }
+  /// What it tells others: it is stranded, or it is held up so often that its siblings do its work sooner.
+  [[nodiscard]] bool steps_aside() const { return stranded_ || sluggish_; }
   /// Down, or silent for much longer than a busy machine explains.
   [[nodiscard]] bool gone(ReplicaId replica) const;
   /// It lately lost a race with a sibling, or declined work.
@@ -98,6 +100,7 @@ class Liveness {
   [[nodiscard]] bool measures_the_link(ReplicaId replica, Instant sent_at) const;
   [[nodiscard]] bool lost(const Center& center) const;
   void take_stock();
+  void note_stall(bool stalled);
   void look_for_loss(CenterId center, Duration waited);
   void review(ReplicaId replica, Peer& peer);
 
@@ -110,6 +113,8 @@ class Liveness {
   std::optional<Instant> woke_at_;
   std::map<CenterId, Loss> lost_;
   bool stranded_ = false;
+  int stall_score_ = 0;
+  bool sluggish_ = false;
 };
 
 }  // namespace tieline::round

@@ -262,7 +262,7 @@ class ReplicaRounds final : public Rounds {
     message.mutable_probe_reply()->set_sent_us(probe.sent_us());
     const Duration stalled = site_.post.stalled_since(site_.runtime.now() - site_.settings.deadline);
     message.mutable_probe_reply()->set_stalled_us(std::chrono::ceil<std::chrono::microseconds>(stalled).count());
-    message.mutable_probe_reply()->set_stranded(site_.liveness.stranded());
+    message.mutable_probe_reply()->set_stranded(site_.liveness.steps_aside());
     for (const std::uint32_t id : probe.centers()) {
       if (const Center* center = site_.membership.find(CenterId{id}); center && site_.liveness.vouch_for(*center)) {
         message.mutable_probe_reply()->add_centers(id);

@@ -48,7 +48,9 @@ void Work::prepare() {
     peer::RoundMessage message = about(context_.snapshot);
     message.mutable_opened()->set_submission(context_.roll.announcements().at(site_.self.center).submission());
     *message.mutable_opened()->mutable_outline() = open->area_case->outline();
-    site_.post.send(first_fit(), std::move(message));
+    if (!site_.liveness.steps_aside()) {
+      site_.post.send(first_fit(), std::move(message));
+    }
   });
 }
 

@@ -40,14 +40,14 @@ std::vector<Blob> blobs_of(const Bundle& bundle) {
   return blobs;
 }
 
-void Majority::write_content(const std::string& name, Blob content, Vault::Done done) {
+void Majority::write_content(const std::string& name, Blob content, Vault::Done done, bool repeat) {
   Record news;
   news.set_name(name);
   news.set_content_bytes(content.content->size());
   Record proposal = news;
   proposal.mutable_content()->add_seen(content.digest.bytes());
   news.mutable_content()->set_confirmed(content.digest.bytes());
-  write(std::move(proposal), {.blobs = {std::move(content)}},
+  write(std::move(proposal), {.blobs = {std::move(content)}, .blobs_only_if_asked = repeat},
         [this, news, done = std::move(done)](Saved saved, const Replies& replies) mutable {
           if (saved != Saved::yes) {
             done(saved);

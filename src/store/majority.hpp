@@ -21,7 +21,8 @@ class Majority {
 
   /// Writes a model or a submission. Every replica is told as soon as it is confirmed. The answer also waits until a
   /// majority has synced that news, so that no restart can leave a saved submission in doubt.
-  void write_content(const std::string& name, Blob content, Vault::Done done);
+  /// If the write is a `repeat`, only those that lack the content are sent it.
+  void write_content(const std::string& name, Blob content, Vault::Done done, bool repeat = false);
   /// Writes `sealed` with a bundle, and `refused` without.
   void write_mark(SnapshotId snapshot, const std::optional<Bundle>& bundle, Vault::Done done);
   void list_models(std::function<void(std::optional<std::vector<Digest>>)> done);

@@ -34,7 +34,7 @@ void Takeover::submit_after(SnapshotId snapshot, Duration delay) {
     finder_.find(to_digest(*vote), [this, snapshot, again](const Finder::Found& found) {
       if (found.blob) {
         context_.count("submission_taken_over");
-        majority_.write_content(name_of(snapshot), *found.blob, again);
+        majority_.write_content(name_of(snapshot), *found.blob, again, true);
       } else {
         again(Saved::unavailable);
       }

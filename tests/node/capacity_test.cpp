@@ -26,12 +26,16 @@ class CapacityTest : public ::testing::Test {
 };
 
 TEST_F(CapacityTest, RisesToWhatIsDeliveredAndOutlastsAQuietSpell) {
-  EXPECT_NEAR(deliver(4e6, 0, 100ms), 4e6, 1e3);
-  EXPECT_NEAR(deliver(1e3, 0, 30s), 4e6, 1e3);
+  EXPECT_NEAR(deliver(40e6, 0, 100ms), 40e6, 1e3);
+  EXPECT_NEAR(deliver(1e3, 0, 30s), 40e6, 1e3);
 }
 
 TEST_F(CapacityTest, IsNotLoweredByRandomLoss) {
-  EXPECT_NEAR(deliver(12e6, 0.01, 10s), 12e6, 1e3);
+  EXPECT_NEAR(deliver(20e6, 0.01, 10s), 20e6, 1e3);
+}
+
+TEST_F(CapacityTest, FallsAtOnceToWhatAnOverflowingLinkDelivers) {
+  EXPECT_NEAR(deliver(4e5, 0.5, 80ms), 4e5, 1e3);
 }
 
 TEST_F(CapacityTest, FallsWhenTheLinkOverflowsAndRecoversAfterwards) {

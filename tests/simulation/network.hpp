@@ -48,6 +48,9 @@ class Network {
       }
     }
     [[nodiscard]] bool connected(ReplicaId replica) const override { return network.world_.machine(replica).up(); }
+    [[nodiscard]] bool reaches_far() const override {
+      return network.world_.conditions().between_centers.most >= std::chrono::milliseconds(10);
+    }
 
     Network& network;
     ReplicaId self;

@@ -24,12 +24,14 @@ void Capacity::note(Reading reading, Duration span) {
   }
   const auto delivered = static_cast<double>(reading.delivered_bytes - earlier.delivered_bytes);
   const std::int64_t resent = reading.resent_bytes - earlier.resent_bytes;
+  delivered_per_s_ =
+      std::max(delivered_per_s_, delivered / std::chrono::duration<double>(reading.at - earlier.at).count());
   if (resent > overflow_bytes && static_cast<double>(resent) > overflow_share * delivered) {
-    bytes_per_s_ = std::max(least_bytes_per_s, kept_after_overflow * bytes_per_s_);
+    bytes_per_s_ = std::max(least_bytes_per_s, std::min(kept_after_overflow * bytes_per_s_, delivered_per_s_));
+    delivered_per_s_ = 0;
     readings_ = {reading};
-  } else {
-    bytes_per_s_ = std::max(bytes_per_s_, delivered / std::chrono::duration<double>(reading.at - earlier.at).count());
   }
+  bytes_per_s_ = std::max(bytes_per_s_, delivered_per_s_);
 }
 
 }  // namespace tieline::node

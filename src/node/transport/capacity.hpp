@@ -7,8 +7,8 @@
 
 namespace tieline::node {
 
-/// An estimate of how fast a replica's link to the wide area is: the most that it has delivered in a short span, since
-/// it last overflowed. No I/O.
+/// An estimate of how fast a replica's link to the wide area is. It falls only when the link overflows, since a burst
+/// that is over within a round trip says little about the speed. No I/O.
 class Capacity {
  public:
   /// Totals over all connections.
@@ -24,7 +24,8 @@ class Capacity {
 
  private:
   std::deque<Reading> readings_;
-  double bytes_per_s_ = 1e6;
+  double bytes_per_s_ = 3e6;
+  double delivered_per_s_ = 0;  ///< The most since the last overflow.
 };
 
 }  // namespace tieline::node

@@ -34,6 +34,7 @@ class Conduit {
   /// Replaces any earlier connection. `ended` is called once this one has ended.
   void open(std::shared_ptr<Connection> connection, Task ended);
   [[nodiscard]] bool connected() const { return connected_; }
+  [[nodiscard]] bool far() const { return session_ && session_->far; }
 
   /// Envelopes that come before `flush`, or while a frame is being written, share the next one.
   void queue(Outbox::Envelope envelope, Haste haste);

@@ -8,6 +8,7 @@
 #include <boost/asio/write.hpp>
 #include <boost/endian/buffers.hpp>
 #include <cstring>
+#include <string_view>
 
 #include "node/certificates.hpp"
 #include "node/transport/framing.hpp"
@@ -66,6 +67,9 @@ void Connection::set_pace(double bytes_per_s) {
 void Connection::handshake(asio::ssl::stream_base::handshake_type side, Done done) {
   close_on_exec(socket().native_handle());
   set_tcp_option(TCP_NODELAY, 1);
+  // The uplink sets the pace. Reno gets least in its way, and is the one algorithm that Linux lets every user choose.
+  constexpr std::string_view reno = "reno";
+  setsockopt(socket().native_handle(), IPPROTO_TCP, TCP_CONGESTION, reno.data(), reno.size());
   // On a slow link, what waits stays in the outbox, where short envelopes can still pass it.
   set_tcp_option(TCP_NOTSENT_LOWAT, 2 * piece_bytes);
   stream_.async_handshake(side, [self = shared_from_this(), done = std::move(done)](error_code failed) {

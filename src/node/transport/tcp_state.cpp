@@ -21,6 +21,7 @@ TcpState TcpState::of(int socket) {
   return {.least_round_trip = std::chrono::microseconds(info.tcpi_min_rtt),
           .unsent_bytes = info.tcpi_notsent_bytes,
           .flying_bytes = std::max<std::int64_t>(0, outstanding - segment * (info.tcpi_sacked + info.tcpi_lost + 1)),
+          .lost_bytes = segment * info.tcpi_lost,
           .delivered_bytes = acknowledged + segment * info.tcpi_sacked,
           .resent_bytes = resent};
 }

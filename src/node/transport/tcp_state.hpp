@@ -12,6 +12,7 @@ struct TcpState {
   std::int64_t unsent_bytes = 0;
   /// Without the last segment, whose acknowledgement the receiver may delay.
   std::int64_t flying_bytes = 0;
+  std::int64_t lost_bytes = 0;       ///< Not yet delivered, and taken for lost.
   std::int64_t delivered_bytes = 0;  ///< Since the connection began, like the next.
   std::int64_t resent_bytes = 0;
 

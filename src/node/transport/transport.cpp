@@ -70,6 +70,10 @@ class ServiceLink final : public Link<Envelope> {
     return found == conduits_.end() ? replica == self_ : found->second.connected();
   }
 
+  [[nodiscard]] bool reaches_far() const override {
+    return std::ranges::any_of(conduits_, [](const auto& each) { return each.second.far(); });
+  }
+
   [[nodiscard]] std::map<ReplicaId, Conduit>& conduits() { return conduits_; }
 
  private:

@@ -95,7 +95,7 @@ void Uplink::serve() {
                std::chrono::round<Duration>(Seconds(static_cast<double>(bytes + packet_overhead_bytes) / pace));
   }
   std::erase_if(busy_, [](const auto& each) {
-    return !each.first->can_send() && each.second.flying_bytes + each.second.unsent_bytes == 0;
+    return !each.first->can_send() && each.second.flying_bytes + each.second.unsent_bytes + each.second.lost_bytes == 0;
   });
   if (!busy_.empty()) {
     wake_at(now + slice);
