@@ -18,6 +18,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Owner first, or lockstep](owner-first-or-lockstep.md) | Why does the owner solve its area before anyone is asked? |
 | [Fewer exchanges per outage](fewer-exchanges-per-outage.md) | What spares the other areas their sweeps? |
 | [Outages with no solution](outages-with-no-solution.md) | How is `no_solution` shown cheaply, and not falsely? |
+| [Before giving up](before-giving-up.md) | What must be tried before `no_solution`, and which areas need take part? |
 | [Reading an outage back](reading-an-outage-back.md) | How does a read find the very state that was checked? |
 
 ## A snapshot's protocol

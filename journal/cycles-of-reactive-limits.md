@@ -61,3 +61,5 @@ with at most 100 X-nodes, and that outage takes 76.
 
 **Fresh seeds still fail.** Seeds 36,000 to 47,999 gave 5 faults, of which one was cured: the owner could not see which
 of two roots was higher, since the island lay inside another area. Seeds 48,000 to 59,999 then gave 8.
+
+The rules for when the dear rungs run were later replaced: see [what must be tried](before-giving-up.md).

@@ -36,3 +36,5 @@ units and dark buses alike.
 A ramp is not proof of the high root. On case300, one unit's outage reached a legal state 0.066 pu below the central
 solver's, both directly and by ramp, because plants switched against the frozen equivalent. A doubtful result is now
 also solved in lockstep from the base, and the higher is kept.
+
+The rules for when the dear rungs run were later replaced: see [what must be tried](before-giving-up.md).
