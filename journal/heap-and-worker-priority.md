@@ -83,3 +83,18 @@ under Linux 6.18, three alternating runs of about 410 reads each:
 
 I had expected a factor of three. It was kept, and extended to the disk's threads, since a replica's first read of a
 solution goes through them.
+
+## jemalloc again
+
+With the lanes faster, malloc and free were a tenth of all CPU time. And a worker that loses its core while it holds the
+one arena's lock stops the protocol thread, which jemalloc's larger thread caches should make rare.
+`experiments/transport/jemalloc.patch` on cd97c69, on the same EPYC, three alternating runs of 20 snapshots:
+
+| | Median latency, s | CPU-s | `latest`, p90, ms | p99, ms | GB |
+|---|---|---|---|---|---|
+| **glibc** | 1.00, 0.92, 0.93 | 23.2, 21.2, 21.7 | 15.7, 14.3, 15.0 | 29, 27, 26 | 2.82 |
+| jemalloc, 1 arena, huge pages | 0.95, 0.89, 0.93 | 22.6, 20.9, 21.9 | 11.3, 10.5, 13.7 | 19, 24, 34 | 3.03 |
+
+It helps reads a little, and would spare the node its restart. But it hangs at start under libfaketime, with which the
+history checker sets wrong clocks, and keeping monotonic clocks away from that library did not cure it. That check is
+worth more than 3%.

@@ -20,13 +20,21 @@ using Stage = SnapshotState::Stage;
 
 constexpr std::size_t recent_outcomes = 20;
 constexpr std::size_t entries_per_read = 256;
+constexpr Duration follower_remembered = std::chrono::minutes(1);
 
 class ReplicaDesk final : public Desk {
  public:
   explicit ReplicaDesk(Context context)
       : context_(std::move(context)), intake_(context_), archive_(context_), horizon_(context_) {}
 
-  void decided(const ledger::Entry& /*entry*/) override { horizon_.wake(); }
+  void decided(const ledger::Entry& entry) override {
+    horizon_.wake();
+    // A client that follows `latest` may next ask in the middle of a solve, when every wait for a thread is long.
+    if (entry.record.has_published() && context_.runtime.now() < followed_until_) {
+      archive_.solution(entry, [](const auto& /*loaded*/) {});
+    }
+  }
+
   void refused(SnapshotId /*snapshot*/) override { horizon_.wake(); }
 
   void finished(const round::Timeline& timeline) override {
@@ -121,6 +129,7 @@ class ReplicaDesk final : public Desk {
     if (!serving(done)) {
       return;
     }
+    followed_until_ = context_.runtime.now() + follower_remembered;
     horizon_.reach([this, allow_stale, done = std::move(done)](const Answer<ledger::Slot>& reached) {
       if (const auto* refusal = std::get_if<Refusal>(&reached)) {
         const std::optional<ledger::Entry> newest = context_.ledger.latest_published();
@@ -290,6 +299,7 @@ class ReplicaDesk final : public Desk {
   Intake intake_;
   Archive archive_;
   Horizon horizon_;
+  Instant followed_until_ = Instant::min();
   std::deque<round::Timeline> timelines_;  ///< Newest first.
 };
 
