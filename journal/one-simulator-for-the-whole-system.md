@@ -24,6 +24,19 @@ confirmed submission somewhere. Clients that go on trying are told `unavailable`
 
 The rarest paths were an abridged question (460 times) and a second seal for a rival manifest (34,528).
 
+### Two twists
+
+Amendments had been simulated one layer at a time, and siblings were always near, so no storm took the path on which each
+builds the seal. Both are now twists of the same storm. I expected growth in mid-solve to find something, since a pin, a
+vault's majority and the ledger's seats all change at once. 20,000 seeds of it found nothing, nor did 10,000 among far
+siblings.
+
+### Under the sanitizers
+
+The address and undefined-behaviour sanitizers reported nothing in the unit and cluster tests. The thread sanitizer gave
+one report, in the cluster tests: two workers that decode models at once both use a local static of libprotobuf, whose
+guard it cannot see. That one is suppressed by name.
+
 ## What it catches
 
 Six bugs of `tests/planted`, each against 500 seeds:

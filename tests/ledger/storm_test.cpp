@@ -43,6 +43,7 @@ TEST(Storm, KeepsEveryPromise) {
                            "ledger_vote_from_new_boot",
                            "ledger_record_recovered",
                            "ledger_record_recovered_cold",
+                           "ledger_learnt_from_votes",
                            "ledger_request_overtook_entry",
                            "ledger_request_repeated",
                            "ledger_slot_stalled",
