@@ -10,11 +10,11 @@ store::Bundle bundle_of(CenterId center, std::string_view center_key, Physics ph
                         const peer::BaseResult& base, std::span<const peer::Manifest> manifests,
                         const Details::Held& details) {
   const SnapshotId snapshot{stamp.snapshot()};
-  const solver::AreaRecord record = solver::collect(
-      center, base, manifests, [&](solver::AnswerId answer) { return Details::unpack(details, answer); });
+  solver::AreaRecord record = solver::collect(
+      center, base, manifests, [&](solver::AnswerId answer) -> std::string_view { return *details.at(answer); });
   const Blob assessment = Blob::of(solver::assess(snapshot, base, manifests).SerializeAsString());
   const Blob results = Blob::of(record.results.SerializeAsString());
-  const Blob states = Blob::of(record.states.SerializeAsString());
+  const Blob states = Blob::of(std::move(record.states));
   center::Seal seal;
   seal.set_pin(stamp.pin());
   seal.set_assessment(assessment.digest.bytes());

@@ -4,6 +4,8 @@
 
 #include <functional>
 #include <span>
+#include <string>
+#include <string_view>
 
 #include "solver/solver.hpp"
 
@@ -20,12 +22,12 @@ peer::Assessment assess(SnapshotId snapshot, const peer::BaseResult& base, std::
 
 struct AreaRecord {
   center::AreaResults results;
-  center::OutageStates states;
+  std::string states;  ///< A serialised OutageStates.
 };
 
-/// One center's private part: exactly the answers that `base` and `manifests` name for it. `find` is called once
-/// for each of them, and must have it.
+/// One center's private part: exactly the answers that `base` and `manifests` name for it. `find` gives the
+/// serialised Detail of each, which must last until this returns.
 AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<const peer::Manifest> manifests,
-                   const std::function<center::Detail(AnswerId)>& find);
+                   const std::function<std::string_view(AnswerId)>& find);
 
 }  // namespace tieline::solver

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <deque>
 
 #include "base/check.hpp"
 #include "grid/split.hpp"
@@ -216,7 +217,11 @@ void Solve::solve_outages() {
 
 void Solve::seal() {
   for (auto& [id, center] : centers_) {
-    center.record = collect(id, base_, {&manifest_, 1}, [this](AnswerId answer) { return details_.at(answer); });
+    std::deque<std::string> details;
+    center.record = collect(id, base_, {&manifest_, 1}, [&](AnswerId answer) -> std::string_view {
+      return details.emplace_back(details_.at(answer).SerializeAsString());
+    });
+    check(center.states.ParseFromString(std::exchange(center.record.states, {})), "the states can be read");
   }
 }
 
@@ -232,7 +237,7 @@ AreaReport Solve::report(const std::string& outage_id) const {
   const peer::OutageResult& result = outage(outage_id);
   AreaReport whole;
   for (const auto& [id, center] : centers_) {
-    const auto& states = center.record.states.states();
+    const auto& states = center.states.states();
     const auto state = std::ranges::find(states, result.key(), &center::OutageState::key);
     check(state != states.end(), "the outage was solved");
     append(whole, report_outage(*center.solver, center.snapshot, center.record.results, result, *state));

@@ -62,6 +62,7 @@ class Solve {
     std::vector<std::shared_ptr<const AreaCase>> cases;
     std::vector<std::shared_ptr<const AreaBase>> bases;
     AreaRecord record;
+    center::OutageStates states;
   };
 
   PerCenter<peer::Answer> ask(const PerCenter<peer::Question>& questions, Cost& cost);
