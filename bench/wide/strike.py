@@ -8,6 +8,7 @@ import os
 import random
 import signal
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from bench.wide.remote import RemoteFederation
@@ -61,11 +62,23 @@ def strike_when_combining(victim: Victim, options: argparse.Namespace, stop_at: 
             before = victim.replica.metrics()[COMBINED]
 
 
-def strike_in_turns(victim: Victim, options: argparse.Namespace, stop_at: float) -> None:
-    """Siblings agree by the clock on whose turn it is, so a center has one fault at a time."""
+def turns(options: argparse.Namespace, stop_at: float) -> Iterator[int]:
+    """Each begins at the same moment on every machine."""
     turn_s = options.within + options.lasting + TIME_TO_REJOIN_S
     while (turn := int(time.time() / turn_s) + 1) * turn_s < stop_at:
-        time.sleep(max(0, turn * turn_s - time.time()) + random.uniform(0, options.within))
+        time.sleep(max(0, turn * turn_s - time.time()))
+        yield turn
+
+
+def strike_with_siblings(victim: Victim, options: argparse.Namespace, stop_at: float) -> None:
+    for _ in turns(options, stop_at):
+        victim.strike(options.faults, options.lasting)
+
+
+def strike_in_turns(victim: Victim, options: argparse.Namespace, stop_at: float) -> None:
+    """Siblings agree on whose turn it is, so a center has one fault at a time."""
+    for turn in turns(options, stop_at):
+        time.sleep(random.uniform(0, options.within))
         if random.Random(f"{victim.replica.center} {turn}").randrange(victim.siblings) == victim.replica.replica:
             victim.strike(options.faults, options.lasting)
 
@@ -77,11 +90,18 @@ def slow_tenfold(victim: Victim, _: argparse.Namespace, stop_at: float) -> None:
 
 
 def main() -> None:
-    plans = {"combiner": strike_when_combining, "turns": strike_in_turns, "slow": slow_tenfold}
+    plans = {
+        "combiner": strike_when_combining,
+        "turns": strike_in_turns,
+        "center": strike_with_siblings,
+        "slow": slow_tenfold,
+    }
     parser = argparse.ArgumentParser("python3 -m bench.wide.strike", description=__doc__)
     parser.add_argument("federation", type=Path, help="the folder in which `tieline up` started one replica")
     parser.add_argument(
-        "plan", choices=plans, help="whenever it combines; in turn with its siblings; or ten times slower"
+        "plan",
+        choices=plans,
+        help="whenever it combines; in turn with its siblings; along with them; or ten times slower",
     )
     parser.add_argument("--seconds", type=float, required=True, help="for how long")
     parser.add_argument("--faults", nargs="+", choices=["kill", "pause"], default=["kill", "pause"])
