@@ -104,7 +104,7 @@ bool Liveness::quorum_reachable() const {
 }
 
 bool Liveness::siblings_far() const {
-  return round_trips_.at(context_.self.center).least >= wide_area_round_trip;
+  return context_.crew.reaches_far() && round_trips_.at(context_.self.center).least >= wide_area_round_trip;
 }
 
 void Liveness::probe(ReplicaId replica, std::span<const std::uint64_t> nonces) {
@@ -274,9 +274,8 @@ void Liveness::mark_lagging(ReplicaId replica) {
 void Liveness::note_stall(bool stalled) {
   constexpr int sluggish_from = 5;
   stall_score_ = std::clamp(stall_score_ + (stalled ? 2 : -1), 0, 2 * sluggish_from);
-  const bool far = std::ranges::any_of(round_trips_ | std::views::values,
-                                       [](const Usual& each) { return each.least >= wide_area_round_trip; });
-  const bool was = std::exchange(sluggish_, far && stall_score_ >= (sluggish_ ? 1 : sluggish_from));
+  const bool was =
+      std::exchange(sluggish_, context_.peers.reaches_far() && stall_score_ >= (sluggish_ ? 1 : sluggish_from));
   if (sluggish_ && !was) {
     post_.count("sluggish");
     announce_change();

@@ -270,8 +270,9 @@ void Work::tick() {
   review_held();
   watch_combiner();
   if (begun_at_) {
-    // Siblings watch each other more closely than others do, since what they find spares all others the wait.
-    site_.liveness.watch_siblings(site_.liveness.probe_period((site_.runtime.now() - *begun_at_) / 4));
+    // Across a wide area siblings watch each other more closely, since what they find spares all others the wait.
+    const Duration age = site_.runtime.now() - *begun_at_;
+    site_.liveness.watch_siblings(site_.liveness.probe_period(site_.peers.reaches_far() ? age / 4 : age));
   }
 }
 
