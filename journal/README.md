@@ -26,6 +26,8 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | Entry | Question |
 |---|---|
 | [One kind of call](one-kind-of-call-for-a-snapshot.md) | How does everything that must arrive survive a failed replica? |
+| [Keeping bulk off the critical path](keeping-bulk-off-the-critical-path.md) | Which bytes and hops need nobody wait for? |
+| [What a failed replica cost](what-a-failed-replica-cost.md) | Why did one pause cost seconds on real machines, and not in the simulator? |
 | [Who is missing at the deadline](who-is-missing-at-the-deadline.md) | How does a refusal name exactly the centers at fault? |
 
 ## Agreement and storage
@@ -44,6 +46,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 |---|---|
 | [The transport](transport-between-replicas.md) | What carries the messages, and at what cost? |
 | [Bytes and queues on a wide-area link](bytes-and-queues-on-a-wide-area-link.md) | Where does the time go when links are slow? |
+| [One pace for all connections](one-pace-for-all-connections.md) | Why did 189 kB take 363 ms on an idle link? |
 | [The heap and the workers' priority](heap-and-worker-priority.md) | Which allocator, and who yields to whom? |
 | [Rendering large answers](rendering-large-answers.md) | How are megabytes of JSON served in milliseconds? |
 

@@ -56,7 +56,10 @@ cause. Counting bytes by kind of message showed otherwise:
 - **Blaming the test network.** The first runs used packets of 60 kB, and I took the false alarms for an effect of that.
   With 1,500 bytes they became ten times more frequent. The published figures use 1,500.
 
-## Not tried
+## Not tried that day
+
+These were built later: see [one pace for all connections](one-pace-for-all-connections.md) and
+[keeping bulk off the critical path](keeping-bulk-off-the-critical-path.md).
 
 With siblings behind the wide-area cap, 2.8 s go to: the base case and spreading its 44 kB result, 0.8; equivalents, 0.3;
 outages, 0.6; manifests, 0.4; the seal, 0.45; the ledger, 0.25. The next steps would be to send ties' flows with the
