@@ -91,5 +91,6 @@ now kept only for groups in which some tie flow has changed by 0.1 pu. Any other
 again from the base solution. On every twelfth outage of that list the voltages kept fell from 3.8 million buses to 1.6,
 for 3% more evaluations at the owners.
 
-The 42 processes, on five cores, fell only from 10.4 GB to 9.9, with larger batches than before. I have not measured
-where the rest is.
+The 42 processes, on five cores, fell only from 10.4 GB to 9.9, with larger batches than before. Followed through a first
+snapshot, they start at 1.3 GB, reach 6.4 GB during the outages, with six batches under way at each replica, and 9.2 GB
+while 14 of them seal. The heap is never trimmed, and the sealing replicas change.

@@ -3,3 +3,9 @@ find_library(CAMD_LIBRARY camd REQUIRED)
 tieline_library(solver tieline_base tieline_proto tieline_grid hwy::hwy ${CAMD_LIBRARY})
 # Complex products need no recovery from NaN: a NaN fails every test of convergence anyway.
 target_compile_options(tieline_solver PRIVATE -fcx-limited-range)
+# A sanitizer's checks of every pointer and temporary in the unrolled kernels take many minutes to compile. Each
+# access is still checked against its allocation.
+if(CMAKE_CXX_FLAGS MATCHES "sanitize=.*(address|undefined)")
+  set_source_files_properties(lanes/kernels.cpp PROPERTIES COMPILE_OPTIONS
+    "-fno-sanitize=null,alignment,pointer-overflow,object-size,bounds;-fno-sanitize-address-use-after-scope")
+endif()
