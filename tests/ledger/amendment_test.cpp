@@ -79,6 +79,30 @@ TEST_F(Amendment, AReplicaUnderACharterThatIsNotYetAdoptedProposesNothingAndDela
   cluster.network().tap({});
 }
 
+// Its own center is a quorum under that charter, and none under the slot's.
+TEST_F(Amendment, AReplicaUnderACharterThatIsNotYetAdoptedLearnsNothingFromVotes) {
+  const ReplicaId early = replica(1, 2);
+  cluster.world().run_for(100ms);
+  std::map<ReplicaId, peer::LedgerMessage> votes;
+  cluster.network().drop_if([&](ReplicaId from, ReplicaId to, const peer::LedgerMessage& message) {
+    if (message.has_accepted()) {
+      votes[from] = message;
+    }
+    return message.has_accept() && to.center != early.center;
+  });
+  ASSERT_FALSE(cluster.publish(replica(1, 0), 2, 500ms));
+  ASSERT_EQ(votes.size(), 3);
+  cluster.network().drop_if({});
+  cluster.crash_all();
+  cluster.charter_file(early).centers.resize(1);
+  cluster.charter_file(early).revision = 1;
+  cluster.machine(early).start();
+  for (const auto& [from, vote] : votes) {
+    cluster.ledger(early).receive(from, vote);
+  }
+  EXPECT_FALSE(cluster.ledger(early).outcome(SnapshotId{2}));
+}
+
 TEST_F(Amendment, AReplicaThatMissedItCatchesUpFromItsOldCharter) {
   cluster.machine(replica(3, 2)).crash();
   centers[2].replicas = 5;

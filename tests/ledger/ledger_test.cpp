@@ -79,18 +79,27 @@ TEST(Quorum, OfTwoCentersIsBoth) {
   EXPECT_TRUE(cluster.publish(replica(1, 0), 1));
 }
 
-TEST(Cost, APreparedProposalTakesOneRoundTripOneSyncAndOneBroadcast) {
+/// When the proposer knows the decision, and when all do. A sync takes 3 ms.
+std::pair<Duration, Duration> times_of_a_prepared_proposal(Duration hop) {
   Running cluster(std::vector<std::uint32_t>(14, 3));
   simulation::Conditions& conditions = cluster.world().conditions();
-  conditions.within_center = conditions.between_centers = {10ms, 10ms};
+  conditions.within_center = conditions.between_centers = {hop, hop};
   conditions.sync = {3ms, 3ms};
   cluster.ledger(replica(4, 1)).prepare();
   cluster.world().run_for(20s);
   const Duration began = cluster.world().elapsed();
-  ASSERT_TRUE(cluster.publish(replica(4, 1), 1));
-  EXPECT_EQ(cluster.world().elapsed() - began, 23ms);
-  ASSERT_TRUE(cluster.settle(1s));
-  EXPECT_EQ(cluster.world().elapsed() - began, 33ms);
+  EXPECT_TRUE(cluster.publish(replica(4, 1), 1));
+  const Duration at_proposer = cluster.world().elapsed() - began;
+  EXPECT_TRUE(cluster.settle(1s));
+  return {at_proposer, cluster.world().elapsed() - began};
+}
+
+TEST(Cost, APreparedProposalTakesOneRoundTripOneSyncAndOneBroadcast) {
+  EXPECT_EQ(times_of_a_prepared_proposal(4ms), (std::pair<Duration, Duration>(11ms, 15ms)));
+}
+
+TEST(Cost, AcrossAWideAreaAllKnowTheDecisionAsSoonAsItsProposer) {
+  EXPECT_EQ(times_of_a_prepared_proposal(10ms), (std::pair<Duration, Duration>(23ms, 23ms)));
 }
 
 TEST(Cost, AnIdleReplicaSendsOneSmallMessageASecond) {
