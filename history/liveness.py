@@ -87,17 +87,24 @@ def _check_refusal(record: Record, life: Life, outcome: Call, overtaken: bool) -
         yield Violation("names the absent", outcome.end_s, f"{outcome} may name only {sorted(may_miss)}")
 
 
-def _known_to_a_quorum_s(record: Record, life: Life) -> float:
-    """A restart begins a replica's deadline anew. That may delay a refusal only if no quorum is left without one."""
-    known_s = dict.fromkeys(record.ending.nodes, life.start_s)
-    decided_s = life.outcome.end_s if life.outcome else life.start_s
-    for node, healthy_s in (restart for fault in record.faults for restart in fault.restarts):
-        if healthy_s < decided_s:
-            known_s[node] = max(known_s[node], healthy_s)
+def _known_to_a_quorum_s(known_s: dict[str, float]) -> float:
     by_center = defaultdict(list)
     for node, since_s in known_s.items():
         by_center[node.split("/")[0]].append(since_s)
     return median_high(map(median_high, by_center.values()))
+
+
+def _refusal_due_s(record: Record, life: Life) -> float:
+    """A restart begins a replica's deadline anew. That may delay a refusal only if no quorum is left without one."""
+    allowed_s = record.run.deadline_s + DECISION_S
+    known_s = dict.fromkeys(record.ending.nodes, life.start_s)
+    decided_s = life.outcome.end_s if life.outcome else life.start_s
+    for fault in record.faults_during(life.start_s, decided_s):
+        if fault.start_s < _known_to_a_quorum_s(known_s) + allowed_s:
+            for node, healthy_s in fault.restarts:
+                if healthy_s < decided_s:
+                    known_s[node] = max(known_s[node], healthy_s)
+    return _known_to_a_quorum_s(known_s) + allowed_s
 
 
 def _check_absence(record: Record, snapshot: int, life: Life) -> Iterator[Violation]:
@@ -111,25 +118,33 @@ def _check_absence(record: Record, snapshot: int, life: Life) -> Iterator[Violat
         elif fault.may_miss:
             return
     outcome = life.outcome
-    due_s += _known_to_a_quorum_s(record, life) - life.start_s if absent else 0
+    due_s = _refusal_due_s(record, life) if absent else due_s
     if absent and not (outcome and outcome.end_s < due_s and absent <= set(outcome.answer["missing_areas"])):
         yield Violation("names the absent", due_s, f"snapshot {snapshot} lacked {sorted(absent)}, but got {outcome}")
 
 
 def check_readable(record: Record) -> Iterator[Violation]:
-    """A replica with a majority of its center gives `latest` and what it has served, whatever happens elsewhere.
+    """A replica with a majority of its center gives `latest` and what it has shown, whatever happens elsewhere.
 
-    One that has only told of a solution may still lack it, and a replica that lags may answer 503.
+    If it has only told of a solution, a fault since the submission may have left it without, and then 503 is allowed.
     """
-    shown: dict[tuple[str, int], float] = {}
+    every = lives(record)
+    told: dict[tuple[str, int], float] = {}
+    served: dict[tuple[str, int], float] = {}
     for call in record.calls:
-        if shows_published(call) and call.what in SOLUTION_READS:
-            shown.setdefault((call.node, call.snapshot), call.end_s)
-        if call.status == 503 and call.what in ("latest", "solution"):
-            is_due = call.what == "latest" or shown.get((call.node, call.snapshot), call.end_s) < call.start_s
-            faults = record.faults_during(call.start_s, call.end_s)
-            if is_due and not any(_may_silence(fault, call) for fault in faults):
-                yield Violation("stays readable", call.end_s, str(call))
+        key = call.node, call.snapshot
+        if shows_published(call):
+            (served if call.what in SOLUTION_READS else told).setdefault(key, call.end_s)
+        if call.status != 503 or call.what not in ("latest", "solution"):
+            continue
+        if call.what == "latest" or served.get(key, call.end_s) < call.start_s:
+            since_s = call.start_s
+        elif told.get(key, call.end_s) < call.start_s and call.snapshot in every:
+            since_s = every[call.snapshot].start_s
+        else:
+            continue
+        if not any(_may_silence(fault, call) for fault in record.faults_during(since_s, call.end_s)):
+            yield Violation("stays readable", call.end_s, str(call))
 
 
 def _may_silence(fault: Fault, call: Call) -> bool:

@@ -181,6 +181,13 @@ def refuses_late_after_a_minority_restarted(record):
     record.faults[0].restarts += [(node, restarted_s) for node in record.ending.nodes if node.endswith("/0")]
 
 
+def refuses_only_after_a_later_power_cut(record):
+    refused_s = min(event.end_s for event in record.refusals_during_the_absence()) + record.run.deadline_s
+    refuses_long_after_the_deadline(record)
+    restarts = [(node, refused_s - 0.1) for node in record.ending.nodes]
+    record.faults.append(Fault("forged", refused_s - 0.2, refused_s, restarts=restarts))
+
+
 def names_nobody(record):
     for event in record.refusals_during_the_absence():
         event.answer |= {"reason": "late", "missing_areas": []}
@@ -359,6 +366,14 @@ def withholds_a_solution_that_it_has_served(record):
     record.calls.append(replace(call, status=503, start_s=call.end_s + 1, end_s=call.end_s + 2))
 
 
+def withholds_a_solution_that_it_has_told_of_with_no_fault(record):
+    event = record.last("event", snapshot=record.published[-1])
+    record.calls = [
+        c for c in record.calls if (c.node, c.snapshot) != (event.node, event.snapshot) or c.what == "submit"
+    ]
+    record.calls += [event, replace(event, what="solution", status=503, start_s=event.end_s + 1, end_s=event.end_s + 2)]
+
+
 def disputes_a_sound_tie(record):
     record.refuse(record.published[-2], "tie_disagreement", [])
 
@@ -418,6 +433,7 @@ FORGERIES = {
         blames_a_healthy_center,
         refuses_long_after_the_deadline,
         refuses_late_after_a_minority_restarted,
+        refuses_only_after_a_later_power_cut,
         names_nobody,
     ],
     "publishes": [refuses_under_a_minority_fault, disputes_a_sound_tie, is_overtaken_by_a_mistyped_id],
@@ -427,6 +443,7 @@ FORGERIES = {
         withholds_latest_while_a_sibling_is_down,
         withholds_latest_while_its_center_is_cut_off,
         withholds_a_solution_that_it_has_served,
+        withholds_a_solution_that_it_has_told_of_with_no_fault,
     ],
     "own area only": [publishes_an_outages_name, two_centers_give_each_others_area],
     "members only": [a_former_member_reads_on, an_impostor_gets_in],
