@@ -42,7 +42,8 @@ def benchmark(arguments: argparse.Namespace, scratch: Path) -> Figures:
         figures |= run.time_snapshots(arguments.snapshots)
         every_outage = "--contingencies=all" in arguments.split
         figures |= run.check_answers(rules, every_outage, arguments.checks, arguments.sample)
-        return figures | (run.time_reads(arguments.read_snapshots) if arguments.read_snapshots > 0 else {})
+        figures |= run.time_reads(arguments.read_snapshots) if arguments.read_snapshots > 0 else {}
+        return figures | run.time_new_models() | run.time_idling()
 
 
 if __name__ == "__main__":

@@ -21,7 +21,7 @@ from harness.case import read_case, read_outages, single_outages
 from harness.checker import Assessment, check_assessment
 from harness.federation import Federation, Publication
 from harness.physics import Rules, expect
-from harness.replica import Replica
+from harness.replica import Replica, at_once
 
 Figures = dict[str, Any]
 
@@ -103,6 +103,21 @@ class Run:
             "stored_mb_per_snapshot": stored / 1e6,
             "memory_mb": memory_mb,
         }
+
+    def time_new_models(self) -> Figures:
+        """Every center loads a new model, and submits a snapshot for it at once."""
+        old = {area["model_version"] for area in self.publications[self.published()[-1]].solution["areas"]}
+        new = set(at_once(list(self.federation.centers), self.federation.load_another_model))
+        publication = self.publish_next()
+        named = {area["model_version"] for area in (publication.solution or {"areas": []})["areas"]}
+        expect(named == new != old, "the solution does not name the new models")
+        return {"after_new_models_s": publication.latency_s}
+
+    def time_idling(self, seconds: float = 3) -> Figures:
+        time.sleep(1)  # For the last snapshot's work in the background.
+        before = sum(map(Replica.cpu_s, self.federation.replicas))
+        time.sleep(seconds)
+        return {"idle_cores": (sum(map(Replica.cpu_s, self.federation.replicas)) - before) / seconds}
 
     def readers(self, snapshot: int) -> list[Replica]:
         """Other replicas than those that took the submissions."""

@@ -9,7 +9,7 @@ import subprocess
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, fields, replace
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
@@ -51,6 +51,7 @@ class Federation:
         self.program = program
         self.folder = folder
         self.replicas: list[Replica] = []
+        self._model_queries: dict[str, str] = {}
         self._children: list[subprocess.Popen[bytes]] = []
 
     @property
@@ -98,8 +99,19 @@ class Federation:
             name: (self.folder / "centers" / name / f"snapshots/{number}.csv").read_bytes() for name in self.centers
         }
 
+    def load_another_model(self, center: str) -> str:
+        """The same network with its outages in reverse, which is a new version. Later submissions name it."""
+        folder = self.folder / "centers" / center
+        header, *rows = (folder / "contingencies.csv").read_text().splitlines()
+        files = {"case": (folder / "model.m").read_text(), "contingencies": "\n".join([header, *rows[::-1], ""])}
+        admin = replace(self.centers[center][0], token=(folder / "keys/admin.token").read_text().strip())
+        version: str = admin.succeed("POST", "/v1/models", json.dumps(files).encode()).json()["model_version"]
+        admin.hang_up()
+        self._model_queries[center] = f"&model_version={version}"
+        return version
+
     def submit_and_read(self, replica: Replica, snapshot: int, measured_at: str, body: bytes) -> tuple[Any, bytes]:
-        replica.submit(snapshot, measured_at, body)
+        replica.submit(snapshot, measured_at, body, self._model_queries.get(replica.center, ""))
         outcome = replica.outcome(snapshot)
         return outcome, replica.solution(snapshot, outcome)
 
