@@ -71,4 +71,5 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [An ID that nobody confirms](an-id-that-nobody-confirms.md) | How does a tie of rival submissions end? |
 | [The history checker](what-the-history-checker-found.md) | What did faults on real processes find? |
 | [Planted bugs](planted-bugs.md) | Do the checks notice a bug? |
+| [Tests that were changed](tests-that-were-changed.md) | Was the old test wrong, and is the new one as strict? |
 | [Checking and copying stored data](checking-and-copying-stored-data.md) | What can `verify` catch, and is a live backup safe? |
