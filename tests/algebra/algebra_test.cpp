@@ -47,7 +47,7 @@ TEST(DenseLu, SolvesAtEverySizeOnEveryInstructionSet) {
   hwy::SetSupportedTargetsForTest(0);
 }
 
-TEST(BorderedLu, SolvesTheWholeSystemThroughItsSchurComplement) {
+TEST(BorderedLu, SolvesTheWholeSystemThroughItsSchurComplementAndGivesSensitivities) {
   std::mt19937 random(2);
   constexpr int interior = 60;
   constexpr int border = 7;
@@ -87,6 +87,18 @@ TEST(BorderedLu, SolvesTheWholeSystemThroughItsSchurComplement) {
   DenseLu(schur).solve(solution.view().part(2 * interior, 0, 2 * border, 1));
   factors.backward(pairs);
   expect_product(dense, solution, side);
+
+  // Residuals A x must be given the weights that sum x and C x.
+  const Matrix weights = random_matrix(2 * count, 1, random);
+  Matrix slopes = weights;
+  factors.sensitivities({reinterpret_cast<Pair*>(slopes[0]), count});
+  for (int column = 0; column < 2 * interior; ++column) {
+    double sum = 0;
+    for (int row = 0; row < 2 * count; ++row) {
+      sum += dense[row][column] * (row < 2 * interior ? slopes[row][0] : -weights[row][0]);
+    }
+    EXPECT_NEAR(sum, weights[column][0], 1e-8) << column;
+  }
 }
 
 TEST(BoundaryLu, MatchesTheAssembledSystem) {

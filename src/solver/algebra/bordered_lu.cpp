@@ -95,6 +95,10 @@ Pair operator*(const Block& a, const Pair& x) {
   return {a.p_by_angle * x.p + a.p_by_magnitude * x.q, a.q_by_angle * x.p + a.q_by_magnitude * x.q};
 }
 
+Block transposed(const Block& a) {
+  return {a.p_by_angle, a.q_by_angle, a.p_by_magnitude, a.q_by_magnitude};
+}
+
 void operator-=(Pair& a, const Pair& b) {
   a.p -= b.p;
   a.q -= b.q;
@@ -221,6 +225,24 @@ void BorderedLu::backward(std::span<Pair> side) const {
       rest -= blocks_[slot] * side[pattern.node_at(pattern.columns()[slot])];
     }
     side[pattern.node_at(row)] = rest;
+  }
+}
+
+// The steps of `backward` and `forward`, transposed and in reverse.
+void BorderedLu::sensitivities(std::span<Pair> side) const {
+  const Pattern& pattern = *pattern_;
+  const auto spread = [&](int row, int first_slot, int end_slot) {
+    for (int slot = first_slot; slot < end_slot && pattern.columns()[slot] < pattern.interior_count(); ++slot) {
+      side[pattern.node_at(pattern.columns()[slot])] -= transposed(blocks_[slot]) * side[pattern.node_at(row)];
+    }
+  };
+  for (int row = 0; row < pattern.interior_count(); ++row) {
+    spread(row, pattern.lower_ends()[row] + 1, pattern.row_starts()[row + 1]);
+  }
+  for (int row = pattern.node_count() - 1; row >= 0; --row) {
+    Pair& own = side[pattern.node_at(row)];
+    own = row < pattern.interior_count() ? transposed(blocks_[pattern.lower_ends()[row]]) * own : Pair{-own.p, -own.q};
+    spread(row, pattern.row_starts()[row], pattern.lower_ends()[row]);
   }
 }
 

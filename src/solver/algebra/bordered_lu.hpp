@@ -95,6 +95,8 @@ class BorderedLu {
   void forward(std::span<Pair> side) const;
   /// Turns (that intermediate, x_b) into (A^-1 (r_i - B x_b), x_b). It is linear in both, like `forward`.
   void backward(std::span<Pair> side) const;
+  /// Turns the weights (w_i, w_b) of a sum w_i x_i + w_b C x_i, where x_i = A^-1 r_i, into its derivatives by r_i.
+  void sensitivities(std::span<Pair> side) const;
 
  private:
   std::shared_ptr<const Pattern> pattern_;

@@ -5,12 +5,13 @@
 #include <cstdint>
 
 #include "base/check.hpp"
-#include "solver/area/resonance.hpp"
+#include "solver/area/nudge.hpp"
 
 namespace tieline::solver {
 namespace {
 
 constexpr double negligible_gap_pu = 1e-5;
+constexpr double negligible_turn_rad = 5e-7;
 constexpr int most_crossings = 4;
 
 /// Scattered between -1 and 1. They are part of the stored format.
@@ -20,13 +21,8 @@ double weight_of(std::size_t sum, std::size_t row) {
   return static_cast<std::int32_t>(place * place * multipliers[sum]) * 0x1p-31;
 }
 
-/// Of the sum in which a state is furthest from a sketch.
-struct Gap {
-  double size_pu = 0;
-  std::vector<Pair> weights;  ///< By node.
-};
-
-Gap widest_gap(const Interior& interior, std::span<const float> sketch, const BaseSolution& base) {
+/// One for each sum.
+std::vector<Gap> gaps_from(const Interior& interior, std::span<const float> sketch, const BaseSolution& base) {
   const std::vector<int> ties = live_ties(base.network);
   const std::vector<Complex> base_voltages = phasors(base.state);
   const Network& network = *interior.problem().network;
@@ -37,16 +33,29 @@ Gap widest_gap(const Interior& interior, std::span<const float> sketch, const Ba
                            line_flows(base.network.lines[line], base_voltages).second;
     changes.insert(changes.end(), {change.real(), change.imag()});
   }
-  FlowSketch gaps = sketch_of(changes);
-  check(sketch.size() == gaps.size(), "a batch's state has a sketch");
-  std::ranges::transform(sketch, gaps, gaps.begin(), std::minus{});
-  const std::size_t sum = std::ranges::max_element(gaps, {}, [](float gap) { return std::abs(gap); }) - gaps.begin();
-  Gap gap{gaps[sum], std::vector<Pair>(network.node_count())};
-  for (std::size_t place = 0; place < ties.size(); ++place) {
-    if (network.lines[network.branch_count + ties[place]].live) {
-      gap.weights[network.bus_count() + ties[place]] = {weight_of(sum, 2 * place), weight_of(sum, 2 * place + 1)};
+  const FlowSketch present = sketch_of(changes);
+  check(sketch.size() == present.size(), "a batch's state has a sketch");
+  std::vector<Gap> gaps;
+  for (std::size_t sum = 0; sum < present.size(); ++sum) {
+    Gap& gap =
+        gaps.emplace_back(std::vector<Pair>(network.node_count()), sketch[sum] - present[sum], negligible_gap_pu);
+    for (std::size_t place = 0; place < ties.size(); ++place) {
+      if (network.lines[network.branch_count + ties[place]].live) {
+        gap.weights[network.bus_count() + ties[place]] = {weight_of(sum, 2 * place), weight_of(sum, 2 * place + 1)};
+      }
     }
   }
+  return gaps;
+}
+
+Gap widest(std::span<const Gap> gaps) {
+  return std::ranges::max(gaps, {}, [](const Gap& gap) { return std::abs(gap.size); });
+}
+
+Gap gap_of_angle(const Interior& interior, Node bus, double angle_rad) {
+  Gap gap{std::vector<Pair>(interior.network().node_count()), angle_rad - interior.state().va[bus],
+          negligible_turn_rad};
+  gap.weights[bus].p = 1;
   return gap;
 }
 
@@ -63,22 +72,27 @@ FlowSketch sketch_of(std::span<const double> flow_changes_pu) {
   return {static_cast<float>(totals[0]), static_cast<float>(totals[1]), static_cast<float>(totals[2])};
 }
 
-bool match_sketch(Interior& interior, const center::BatchState& saved, const BaseSolution& base) {
+bool match_sketch(Interior& interior, const center::BatchState& saved, const BaseSolution& base,
+                  std::optional<double> reference_angle_rad) {
   const std::span<const float> sketch(saved.flow_sketch().data(), saved.flow_sketch_size());
   // As much as if every tie flow were out by the whole tolerance, and all the same way.
   const double allowed_pu = tie_tolerance_pu * (10 + 2 * base.network.tie_count());
   for (int crossings = 0; crossings <= most_crossings; ++crossings) {
-    const Gap gap = widest_gap(interior, sketch, base);
-    if (std::abs(gap.size_pu) < negligible_gap_pu) {
+    std::vector<Gap> gaps = gaps_from(interior, sketch, base);
+    const Gap of_flows = widest(gaps);
+    if (reference_angle_rad) {
+      gaps.push_back(gap_of_angle(interior, base.reference.value(), *reference_angle_rad));
+    }
+    if (std::ranges::all_of(gaps, [](const Gap& gap) { return std::abs(gap.size) < gap.negligible; })) {
       return true;
     }
     Interior nudged = interior;
-    follow_resonance(nudged, gap.weights, gap.size_pu);
-    if (std::abs(widest_gap(nudged, sketch, base).size_pu) < allowed_pu) {
+    nudge(nudged, gaps);
+    if (std::abs(widest(gaps_from(nudged, sketch, base)).size) < allowed_pu) {
       interior = std::move(nudged);
       return true;
     }
-    if (!cross_resonance(interior, gap.weights, gap.size_pu)) {
+    if (!cross_resonance(interior, of_flows)) {
       return false;
     }
   }

@@ -4,6 +4,7 @@
 // voltages and residuals within the tolerance differ widely in their flows, and a saved sketch says which was checked.
 
 #include <array>
+#include <optional>
 #include <span>
 
 #include "solver/area/base_solution.hpp"
@@ -16,7 +17,9 @@ using FlowSketch = std::array<float, 3>;
 /// `flow_changes_pu` has P and Q for each half tie that is live in the base case.
 FlowSketch sketch_of(std::span<const double> flow_changes_pu);
 
-/// Brings a rebuilt state's tie flows back to those that were checked. False if it is another state, and stays so.
-bool match_sketch(Interior& interior, const center::BatchState& saved, const BaseSolution& base);
+/// Brings a rebuilt state's tie flows, and the reference bus's angle if that is given, back to those that were checked.
+/// False if it is another state, and stays so.
+bool match_sketch(Interior& interior, const center::BatchState& saved, const BaseSolution& base,
+                  std::optional<double> reference_angle_rad);
 
 }  // namespace tieline::solver

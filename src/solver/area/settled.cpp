@@ -140,12 +140,14 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
   const peer::Scope& scope = saved.scope();
   confine(network, scope, grid, solver->physics());
   State state = load_base(saved, network);
+  const std::optional<Node> reference = scope.gives_reference() ? reference_bus(network) : std::nullopt;
   if (purpose == Purpose::reading) {
     std::vector<int> x_nodes = number_x_nodes(grid, network, result);
     base_ = std::make_shared<BaseSolution>(BaseSolution{.solver = std::move(solver),
                                                         .network = std::move(network),
                                                         .state = std::move(state),
                                                         .factors = BorderedLu(layout_->pattern),
+                                                        .reference = reference,
                                                         .x_node_of_tie = std::move(x_nodes)});
     return;
   }
@@ -155,7 +157,7 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
       BaseSolution{std::move(solver), std::move(network), std::move(state), std::move(factors)});
   base->p_by_slack = slack_slopes(base->network, base->state.slack, false);
   base->thresholds = outage_thresholds(grid, line_limits(grid, result), base->network, base->state, voltages);
-  base->reference = scope.gives_reference() ? reference_bus(base->network) : std::nullopt;
+  base->reference = reference;
   base->rotation_rad = result.rotation_rad();
   base->x_node_of_tie = number_x_nodes(grid, base->network, result);
   const std::vector<int> ties = live_ties(base->network);
@@ -328,10 +330,15 @@ std::optional<Interior> Settled::recover(const center::OutageState& saved, int s
   return interior;
 }
 
-Interior Settled::rebuild(const center::OutageState& saved) const {
+Interior Settled::rebuild(const center::OutageState& saved, double rotation_rad) const {
+  // An area with no tie is turned afterwards, as a whole.
+  std::optional<double> reference_angle_rad;
+  if (base_->reference && !live_ties(base_->network).empty()) {
+    reference_angle_rad = model_grid().buses[*base_->reference].va_deg * std::numbers::pi / 180 - rotation_rad;
+  }
   for (const int stages : {1, rebuilding_stages}) {
     std::optional<Interior> interior = recover(saved, stages);
-    if (interior && (!saved.has_batch() || match_sketch(*interior, saved.batch(), *base_))) {
+    if (interior && (!saved.has_batch() || match_sketch(*interior, saved.batch(), *base_, reference_angle_rad))) {
       return std::move(*interior);
     }
   }

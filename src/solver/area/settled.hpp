@@ -47,8 +47,8 @@ class Settled {
   center::Detail conclude(const Interior& interior, const Change& change, OutageKey key,
                           peer::NewtonAnswer& answer) const;
 
-  /// The area after an outage, from either kind of saved state.
-  [[nodiscard]] Interior rebuild(const center::OutageState& saved) const;
+  /// The area after an outage, from either kind of saved state. `rotation_rad` is that of its result.
+  [[nodiscard]] Interior rebuild(const center::OutageState& saved, double rotation_rad) const;
 
  private:
   [[nodiscard]] std::optional<Interior> recover(const center::OutageState& saved, int stages) const;
