@@ -60,6 +60,11 @@ INSTANTIATE_TEST_SUITE_P(LimitsCoupledAcrossABorder, RareNetwork,
 INSTANTIATE_TEST_SUITE_P(DetourWithNoVoltageHeld, RareNetwork, ::testing::Values(145873, 317654, 317946, 390721));
 INSTANTIATE_TEST_SUITE_P(ShortfallOnlyAtAnotherRoot, RareNetwork, ::testing::Values(311718, 381434));
 INSTANTIATE_TEST_SUITE_P(ReadOfAnAreaAlone, RareNetwork, ::testing::Values(247100, 280952, 296920, 364140));
+INSTANTIATE_TEST_SUITE_P(ReadOfWhatWasChecked, RareNetwork,
+                         ::testing::Values(50170, 143484, 531640, 543726, 550852, 582998, 747382, 747426));
+INSTANTIATE_TEST_SUITE_P(NoseOfFailedEquivalents, RareNetwork, ::testing::Values(545292, 545548));
+INSTANTIATE_TEST_SUITE_P(OnlyTheSearchFindsIt, RareNetwork, ::testing::Values(500336, 512803, 753499));
+INSTANTIATE_TEST_SUITE_P(InteriorMovesMoreThanTheXNodes, RareNetwork, ::testing::Values(705692, 754498));
 INSTANTIATE_TEST_SUITE_P(KinkInTheSlack, RareNetwork, ::testing::Values(376, 1781, 12461));
 INSTANTIATE_TEST_SUITE_P(LoopOfStiffTies, RareNetwork, ::testing::Values(25591, 75549, 114469));
 INSTANTIATE_TEST_SUITE_P(TwoLegalStatesAtNormalVoltages, RareNetwork, ::testing::Values(36870, 50055, 56240, 62694));

@@ -10,7 +10,7 @@ namespace tieline::solver {
 namespace {
 
 /// In a weak network a mismatch within the tolerance can still stand for a larger error of voltage.
-constexpr double voltage_tolerance_pu = 5e-5;
+constexpr double voltage_tolerance_pu = 1.5e-5;
 /// That error is estimated from the base equivalents. An outage that takes this many exchanges has shown that they are
 /// far from true, and the estimate can then be thirty times too small.
 constexpr int slow_exchanges = 4;

@@ -27,8 +27,11 @@ constexpr double close_ramp = 0.85;
 /// Of all rungs together. Confirming what they find comes on top.
 constexpr int most_exchanges = 500;
 constexpr int quick_exchanges = 60;
-constexpr int descent_exchanges = 150;
+/// A central solver goes through up to 60 limit states, and each takes about five.
+constexpr int descent_exchanges = 300;
 constexpr int exploring_exchanges = 250;
+/// More for the search, and for all rungs together, where only the limits are tangled: a legal state is then likely.
+constexpr int tangled_exchanges = 500;
 constexpr Walk::Budget confirming_budget{.exchanges = 40, .moves = 100};
 
 /// Past a nose Newton's method flails, and where its steps happen to take the X-nodes says little.
@@ -119,6 +122,7 @@ class OutageLadder {
 
   /// Takes the outage's relief away in steps.
   Task<bool> solve_by_ramp() {
+    shows_nose_ = false;  // An earlier ramp's was seen through equivalents that have failed since.
     bool solved = co_await quiet_.start_over(Question::SEEDED, 0);
     if (solved) {
       solved = co_await solve_in_lockstep(walk_, rough);
@@ -161,7 +165,7 @@ class OutageLadder {
   Task<bool> solve_thoroughly(bool has_woken) {
     bool done = false;
     const auto goes_on = [&] { return !done && quiet_.are_trusted(); };
-    if (has_woken && came_close_ && !best_) {
+    if (has_woken && came_close_ && !has_held_solution()) {
       done = co_await attempt(solve_by_ramp(), quick_exchanges, quiet_.trust_radius());
     }
     LimitSearch search(walk_, tolerance_pu, shows_nose_ ? LimitSearch::Effort::frugal : LimitSearch::Effort::lavish);
@@ -169,13 +173,14 @@ class OutageLadder {
       if (goes_on()) {
         const int exchanges = shows_nose_ ? quick_exchanges : descent_exchanges;
         done = co_await attempt(descend(search, start), exchanges, quiet_.trust_radius());
+        bonus_exchanges_ = search.is_tangled() ? tangled_exchanges : 0;
       }
     }
     if (goes_on() && !best_) {
       co_await doubt_equivalents(search);
     }
-    if (goes_on() && !shows_nose_ && search.may_have_missed() && !(best_ && best_->verdict.holds_voltage)) {
-      done = co_await attempt(search.explore(), exploring_exchanges, quiet_.trust_radius());
+    if (goes_on() && !shows_nose_ && !has_held_solution()) {
+      done = co_await attempt(search.explore(), exploring_exchanges + bonus_exchanges_, quiet_.trust_radius());
     }
     co_return done;
   }
@@ -199,7 +204,8 @@ class OutageLadder {
   /// Takes what a rung finds to a solution of the true network. True if that needs no second opinion.
   Task<bool> attempt(Task<bool> rung, int exchanges, double strain = std::numeric_limits<double>::infinity()) {
     // Moves that the owner makes alone are cheaper, and it may make more.
-    walk_.set_budget({std::min(exchanges, most_exchanges - walk_.exchanges()), 3 * exchanges, strain});
+    walk_.set_budget(
+        {std::min(exchanges, most_exchanges + bonus_exchanges_ - walk_.exchanges()), 3 * exchanges, strain});
     bool solved = co_await rung;
     const Position& position = walk_.position();
     if (!solved || std::ranges::any_of(offered_, [&](const Position& each) { return is_same(each, position); })) {
@@ -216,6 +222,8 @@ class OutageLadder {
     co_return solved && !position.verdict.doubtful;
   }
 
+  [[nodiscard]] bool has_held_solution() const { return best_ && best_->verdict.holds_voltage; }
+
   bool wake_suspects() {
     const bool woke = quiet_.wake_suspects();
     if (woke) {
@@ -230,6 +238,7 @@ class OutageLadder {
   std::vector<Position> offered_;  ///< Frozen solutions that the true network has been asked about.
   std::optional<Position> best_;
   std::optional<Position> top_;  ///< The ramp's last solution, until the equivalents have been examined there.
+  int bonus_exchanges_ = 0;
   bool came_close_ = false;
   /// The ramp rose, and some voltage gave way as it did. Any other failure is more likely the method's own.
   bool shows_nose_ = false;

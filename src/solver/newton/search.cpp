@@ -55,6 +55,7 @@ Task<LimitSearch::Fork*> LimitSearch::solve(Effort effort, bool natural) {
   if (is_new || effort == Effort::lavish) {
     const int patience = effort == Effort::lavish ? lavish_patience : frugal_patience;
     const bool solved = co_await converge(walk_, tolerance_pu_, patience);
+    failures_ += solved ? 0 : 1;
     entry->second =
         solved ? &forks_.emplace_back(Fork{walk_.position(), natural, ways_from(walk_.verdict())}) : nullptr;
   }

@@ -39,6 +39,8 @@ class LimitSearch {
   [[nodiscard]] bool has_circled() const { return has_circled_; }
   /// Some descent went round in a circle, held no voltage, or had to guess.
   [[nodiscard]] bool may_have_missed() const { return has_circled_ || may_have_missed_; }
+  /// Newton's method solved most of the limit states that were tried. Near a collapse it fails on about half.
+  [[nodiscard]] bool is_tangled() const { return forks_.size() > 3 * failures_; }
 
  private:
   /// A solution of the equations, which may break the limit rules.
@@ -68,6 +70,7 @@ class LimitSearch {
   std::map<ModeLabels, Fork*> known_;  ///< Null where Newton's method failed.
   std::set<ModeLabels> tried_;         ///< In the present descent.
   const Fork* dead_end_ = nullptr;
+  std::size_t failures_ = 0;
   bool has_circled_ = false;
   bool may_have_missed_ = false;
 };
