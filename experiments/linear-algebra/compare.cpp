@@ -16,7 +16,7 @@
 #include "grid/split.hpp"
 #include "grid/study.hpp"
 #include "solver/algebra/boundary_system.hpp"
-#include "solver/lanes/tables.hpp"
+#include "solver/area/equations.hpp"
 
 extern "C" void dgetrf_(int*, int*, double*, int*, int*, int*);  // NOLINT(readability-identifier-naming)
 
@@ -46,7 +46,7 @@ std::vector<Entry> jacobian_of(const grid::Grid& area) {
   const auto add = [&](Node from, Node to, const grid::Circuit& circuit) {
     const Complex y = 1.0 / Complex(circuit.r_pu, circuit.x_pu);
     for (const auto& [near, far] : {std::pair(from, to), std::pair(to, from)}) {
-      const EndFlow flow = end_flow(y, -y, 1, 1);
+      const EndFlow flow = end_flow(y, -y, {.voltage = 1}, {.voltage = 1});
       entries.insert(entries.end(), {{near, near, flow.by_near}, {near, far, flow.by_far}});
     }
   };

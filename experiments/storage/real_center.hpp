@@ -91,6 +91,7 @@ class RealCenter {
       }
     }
     [[nodiscard]] bool connected(ReplicaId) const override { return true; }
+    [[nodiscard]] bool reaches_far() const override { return false; }
 
     RealCenter& center;
     ReplicaId self;
