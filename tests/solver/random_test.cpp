@@ -62,9 +62,11 @@ INSTANTIATE_TEST_SUITE_P(ShortfallOnlyAtAnotherRoot, RareNetwork, ::testing::Val
 INSTANTIATE_TEST_SUITE_P(ReadOfAnAreaAlone, RareNetwork, ::testing::Values(247100, 280952, 296920, 364140));
 INSTANTIATE_TEST_SUITE_P(ReadOfWhatWasChecked, RareNetwork,
                          ::testing::Values(50170, 143484, 531640, 543726, 550852, 582998, 747382, 747426));
-INSTANTIATE_TEST_SUITE_P(NoseOfFailedEquivalents, RareNetwork, ::testing::Values(545292, 545548));
+INSTANTIATE_TEST_SUITE_P(NoseOfFailedEquivalents, RareNetwork, ::testing::Values(545292, 545548, 582945, 895879));
 INSTANTIATE_TEST_SUITE_P(OnlyTheSearchFindsIt, RareNetwork, ::testing::Values(500336, 512803, 753499));
 INSTANTIATE_TEST_SUITE_P(InteriorMovesMoreThanTheXNodes, RareNetwork, ::testing::Values(705692, 754498));
+INSTANTIATE_TEST_SUITE_P(ReadJustPastAFold, RareNetwork, ::testing::Values(839596));
+INSTANTIATE_TEST_SUITE_P(RootAtAShortCircuit, RareNetwork, ::testing::Values(895644, 902290));
 INSTANTIATE_TEST_SUITE_P(KinkInTheSlack, RareNetwork, ::testing::Values(376, 1781, 12461));
 INSTANTIATE_TEST_SUITE_P(LoopOfStiffTies, RareNetwork, ::testing::Values(25591, 75549, 114469));
 INSTANTIATE_TEST_SUITE_P(TwoLegalStatesAtNormalVoltages, RareNetwork, ::testing::Values(36870, 50055, 56240, 62694));

@@ -1,5 +1,6 @@
 #include "solver/area/point.hpp"
 
+#include <algorithm>
 #include <cmath>
 #include <numeric>
 
@@ -18,6 +19,8 @@ constexpr double renewed_tangent_distance = 3e-3;
 constexpr double lazy_tangent_distance = 0.02;
 /// A bus that has moved this far, to an unusual voltage, may have gone to another root.
 constexpr double doubtful_change_pu = 0.08;
+/// The equations also have roots at which a bus is all but short-circuited. No network runs there.
+constexpr double collapsed_vm_pu = 0.25;
 
 double total(std::span<const double> values) {
   return std::accumulate(values.begin(), values.end(), 0.0);
@@ -52,6 +55,11 @@ Point Point::after(const peer::Move& move) const {
   const bool near = there.residual_pu() < (converges ? near_residual_pu : small_residual_pu);
   next.balance_ = there.is_balanced() ? Answer::EXACT : (near ? Answer::NEAR : Answer::FAR);
   next.wants_switching_ = !there.breaches().empty();
+  // A limit that switches may yet lead away from such a root.
+  if (near && !next.wants_switching_ && std::ranges::min(there.state().vm) < collapsed_vm_pu) {
+    next.balance_ = Answer::FAILED;
+    return next;
+  }
   next.update_jacobian(move, *this);
   return next;
 }

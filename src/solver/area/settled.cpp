@@ -21,6 +21,7 @@ constexpr double outage_tolerance_pu = interior_tolerance_pu / 10;
 constexpr double far_distance = 0.1;
 constexpr double same_state_distance = 1e-5;
 constexpr double same_flow_pu = 1e-5;
+constexpr double exact_pu = 1e-8;
 constexpr int rebuilding_stages = 16;
 
 /// Numbers the live X-nodes as the whole interconnection does.
@@ -285,7 +286,7 @@ center::Detail Settled::conclude(const Interior& interior, const Change& change,
   // Held at its X-nodes, an area may have other roots, or be near resonance. So the short form is tried out first.
   *state.mutable_saved() = save_outage(interior, change, base_->state, false);
   const std::optional<Interior> again =
-      interior.distance_from(base_->state) < far_distance ? recover(state, 1) : std::nullopt;
+      interior.distance_from(base_->state) < far_distance ? recover(state, 1, exact_pu) : std::nullopt;
   if (!again || !is_same(interior, *again)) {
     *state.mutable_saved() = save_outage(interior, change, base_->state, true);
   }
@@ -295,7 +296,7 @@ center::Detail Settled::conclude(const Interior& interior, const Change& change,
   return detail;
 }
 
-std::optional<Interior> Settled::recover(const center::OutageState& saved, int stages) const {
+std::optional<Interior> Settled::recover(const center::OutageState& saved, int stages, double tolerance_pu) const {
   const auto [change, target] =
       saved.has_batch() ? unpack(saved.batch(), *base_) : load_outage(saved.saved(), base_->state);
   const std::shared_ptr<Problem> problem = pose(change, saved.has_batch() ? nullptr : &saved.saved().scope());
@@ -314,7 +315,7 @@ std::optional<Interior> Settled::recover(const center::OutageState& saved, int s
   if (stages > 1) {
     problem->relief = relief_for(network, problem->start);
   }
-  problem->tolerance_pu = 1e-8;
+  problem->tolerance_pu = tolerance_pu;
   // With the slack given, an anchor is left with the sum of the residuals that the solve allowed, as an X-node is.
   problem->anchor_allowance_pu = tie_tolerance_pu;
 
@@ -336,10 +337,13 @@ Interior Settled::rebuild(const center::OutageState& saved, double rotation_rad)
   if (base_->reference && !live_ties(base_->network).empty()) {
     reference_angle_rad = model_grid().buses[*base_->reference].va_deg * std::numbers::pi / 180 - rotation_rad;
   }
-  for (const int stages : {1, rebuilding_stages}) {
-    std::optional<Interior> interior = recover(saved, stages);
-    if (interior && (!saved.has_batch() || match_sketch(*interior, saved.batch(), *base_, reference_angle_rad))) {
-      return std::move(*interior);
+  // Just past the fold of a resonance there is no exact root, but there are states within the tolerance.
+  for (const double tolerance_pu : {exact_pu, interior_tolerance_pu}) {
+    for (const int stages : {1, rebuilding_stages}) {
+      std::optional<Interior> interior = recover(saved, stages, tolerance_pu);
+      if (interior && (!saved.has_batch() || match_sketch(*interior, saved.batch(), *base_, reference_angle_rad))) {
+        return std::move(*interior);
+      }
     }
   }
   throw std::runtime_error("the state after this outage could not be rebuilt from what was saved");

@@ -51,7 +51,8 @@ class Settled {
   [[nodiscard]] Interior rebuild(const center::OutageState& saved, double rotation_rad) const;
 
  private:
-  [[nodiscard]] std::optional<Interior> recover(const center::OutageState& saved, int stages) const;
+  [[nodiscard]] std::optional<Interior> recover(const center::OutageState& saved, int stages,
+                                                double tolerance_pu) const;
   void describe(std::span<const Complex> voltages);
   [[nodiscard]] Tangent base_tangent() const { return {{base_, &base_->factors}, {base_, &base_->state}}; }
   [[nodiscard]] std::shared_ptr<Problem> pose(const Change& change, const peer::Scope* scope) const;

@@ -165,7 +165,7 @@ class OutageLadder {
   Task<bool> solve_thoroughly(bool has_woken) {
     bool done = false;
     const auto goes_on = [&] { return !done && quiet_.are_trusted(); };
-    if (has_woken && came_close_ && !has_held_solution()) {
+    if (has_woken && (came_close_ || shows_nose_) && !has_held_solution()) {
       done = co_await attempt(solve_by_ramp(), quick_exchanges, quiet_.trust_radius());
     }
     LimitSearch search(walk_, tolerance_pu, shows_nose_ ? LimitSearch::Effort::frugal : LimitSearch::Effort::lavish);
