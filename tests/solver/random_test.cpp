@@ -45,7 +45,7 @@ INSTANTIATE_TEST_SUITE_P(WeakNetwork, RareNetwork,
                          ::testing::Values(2074, 3972, 5336, 9434, 11720, 24792, 28645, 32358, 35370));
 INSTANTIATE_TEST_SUITE_P(Resonance, RareNetwork,
                          ::testing::Values(1200, 2848, 8906, 8980, 11344, 23118, 191228, 204804));
-INSTANTIATE_TEST_SUITE_P(TwinRootAtTheSameXNodes, RareNetwork, ::testing::Values(17446, 23846));
+INSTANTIATE_TEST_SUITE_P(TwinRootAtTheSameXNodes, RareNetwork, ::testing::Values(17446, 23846, 1107062));
 INSTANTIATE_TEST_SUITE_P(HeadroomOnlyTheOtherWay, RareNetwork, ::testing::Values(2782, 17134, 19871));
 INSTANTIATE_TEST_SUITE_P(FalseNose, RareNetwork,
                          ::testing::Values(33581, 34867, 42282, 43021, 48335, 52004, 59117, 156584, 195215));

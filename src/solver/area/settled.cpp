@@ -319,8 +319,10 @@ std::optional<Interior> Settled::recover(const center::OutageState& saved, int s
   // With the slack given, an anchor is left with the sum of the residuals that the solve allowed, as an X-node is.
   problem->anchor_allowance_pu = tie_tolerance_pu;
 
-  const bool keeps_factors = purpose_ == Purpose::solving && change.lines.empty() && change.dark.empty() &&
-                             (saved.has_batch() || leaves_alone(problem->scope, equivalent_)) &&
+  // A trial must take the steps that a read will take, or it may end at another root. A read factors afresh, which
+  // gives the base factors only if the base solution still holds: the residuals are part of the Jacobian.
+  const bool keeps_factors = purpose_ == Purpose::solving && change.lines.empty() && change.units.empty() &&
+                             change.dark.empty() && (saved.has_batch() || leaves_alone(problem->scope, equivalent_)) &&
                              problem->start.modes == base_->state.modes;
   Interior interior(problem, keeps_factors ? base_tangent() : Tangent{});
   for (int stage = 1; stage <= stages; ++stage) {
