@@ -103,3 +103,43 @@ which it is lower is at 0.95 pu or above. Those are counted apart, and the table
 **case300's branch-403 from a flat start was the tool's fault.** That outage darkens the reference bus. The bus that
 replaces it is reported at its angle in the case, which `--flat` had set to zero, while the audit expected the stored
 12 degrees.
+
+## A second pass over the misses
+
+Of the 17 seeds that were on record, 16 still failed at 4b5fd61. Eleven of those are cured. New ranges then showed more
+causes, and the worst of them was the rarest.
+
+| Kind | Cause | Cure |
+|---|---|---|
+| A read was 0.13 pu out at a bus, silently (1107062) | The short form is tried when it is saved. After the loss of a unit that trial used the base factors and the read fresh ones, and they reached different roots | The trial takes the read's steps |
+| A read failed, had a wrong tie flow, or had the reference turned | It matched one sum along a pattern guessed from symmetry, and sometimes widened the gap tenfold | Transposed factors give true slopes; bounded least squares matches three sums and the reference angle. On 143484 a gap of 5e-2 pu closes to 8e-6, not 3e-2 |
+| A read failed (839596) | Its exact solve did not converge, I take it just past a fold | It may stop at the result's tolerance |
+| A base case had a bus near 0.1 pu (895644, 902290) | Newton's method converged where the oracle's fails, and the descent followed it | A root below 0.25 pu is no solution |
+| False `no_solution` past a nose | The nose was seen through equivalents that then failed | The ramp runs again after a waking |
+| False `no_solution` with no nose | The search was skipped on a guess, or a descent was cut off at 150 exchanges | It always runs; a descent has 300 |
+| 1.1e-4 to 1.4e-4 pu out on the fast path | Buses moved three times as far as the X-nodes that are bounded | The bound is 1.5e-5, not 5e-5. No large study took an exchange more |
+
+What I tried and dropped:
+
+| Idea | Why not |
+|---|---|
+| 1,000 exchanges for every outage | case300 cut 14 ways went from 7,427 to 11,031 for its 57 collapses. In those Newton's method fails on half the limit states, and in a tangle on a tenth at most, so only a tangle gets the extra 500 |
+| Leave the fast path at a sag of 20%, not 30% | It cures 214636, but sends about 8 more outages of each `synth:heavy` snapshot down the general path, for 1.4 s of CPU |
+| Count a lane as slow from its eighth iteration | 214636 is still 1.5e-4 pu out |
+| Keep half the budget for the second descent | It did not cure 910229, the one seed that it was for |
+
+The hard outages of `stitched-62k` and `synth:heavy` take the same exchanges as before. The collapses of case300 cut 14
+ways take 8,397, which is 13% more.
+
+Seeds 800,000 to 919,999 were run before and after the first half of this work, and had not been looked at:
+
+| Code | False `no_solution` | Lower | Inexact or bad reads | Solved by neither |
+|---|---|---|---|---|
+| 4b5fd61 | 6 | 4 | 7 | 155,215 |
+| 89b7136 | 7 | 4 | 3 | 155,078 |
+
+So the reads gained, and **the rate of false `no_solution` did not fall**, although the seeds that I traced were cured.
+One seed, 910229, is a new miss: without its stale nose the descents are lavish, and spend the budget. In the others that
+I read, the oracle often fails on a limit state that we solve, or takes a worst quarter that spans areas, and from there
+the two walks have nothing in common. The later cures were followed by only 3 million fresh cases, with two false
+verdicts, which is too few to show a change.
