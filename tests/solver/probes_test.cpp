@@ -50,6 +50,17 @@ TEST_P(Probe, AnOutageJustShortOfCollapseLandsOnTheHighRoot) {
   EXPECT_NEAR(bus_of(solve(grid, {branch_outage(1)}, shared_slack)->report("branch-1"), 2).vm_pu, high_root_pu, 1e-4);
 }
 
+TEST_P(Probe, ADarkBusWithALowStoredVoltageIsNoCollapse) {
+  SmallGrid grid = one_line(100, 3);
+  grid.line(1, 2);
+  grid.bus(3).vm_pu = 0.2;
+  grid.set_areas({1, 2, 2});
+  const auto run = solve(grid, {branch_outage(2)}, shared_slack);
+  ASSERT_EQ(run->base().refusal(), peer::REASON_NONE);
+  EXPECT_LT(run->base_case.exchanges, 8);
+  expect_one_line_result(run->report("branch-2"));
+}
+
 TEST_P(Probe, OpeningAShifterMatchesARebuild) {
   SmallGrid grid = one_line();
   grid.line(1, 2).shift_deg = 10;

@@ -22,6 +22,16 @@ constexpr double doubtful_change_pu = 0.08;
 /// The equations also have roots at which a bus is all but short-circuited. No network runs there.
 constexpr double collapsed_vm_pu = 0.25;
 
+bool has_collapsed(const Interior& interior) {
+  const Network& network = interior.network();
+  for (Node node = 0; node < network.node_count(); ++node) {
+    if (network.energised[node] != 0 && interior.state().vm[node] < collapsed_vm_pu) {
+      return true;
+    }
+  }
+  return false;
+}
+
 double total(std::span<const double> values) {
   return std::accumulate(values.begin(), values.end(), 0.0);
 }
@@ -56,7 +66,7 @@ Point Point::after(const peer::Move& move) const {
   next.balance_ = there.is_balanced() ? Answer::EXACT : (near ? Answer::NEAR : Answer::FAR);
   next.wants_switching_ = !there.breaches().empty();
   // A limit that switches may yet lead away from such a root.
-  if (near && !next.wants_switching_ && std::ranges::min(there.state().vm) < collapsed_vm_pu) {
+  if (near && !next.wants_switching_ && has_collapsed(there)) {
     next.balance_ = Answer::FAILED;
     return next;
   }
