@@ -1,4 +1,4 @@
-"""Fails this machine's replica again and again, while `bench.wide` runs elsewhere. Start it on every machine."""
+"""Fails a replica of this machine again and again, while `bench.wide` runs elsewhere. Start it once for each."""
 
 from __future__ import annotations
 
@@ -19,19 +19,18 @@ TIME_TO_REJOIN_S = 3
 
 
 class Victim:
-    """The one replica that `tieline up` started in a federation's folder. Signals go to that process alone."""
+    """A replica that `tieline up` started in a federation's folder. Signals go to that process alone."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, place: int) -> None:
         self.federation = RemoteFederation(folder)
-        (entry,) = json.loads((folder / "nodes.json").read_text())
-        self.siblings = len(self.federation.centers[entry["center"]])
-        self.replica = next(
-            each
-            for each in self.federation.remotes
-            if (each.center, each.replica) == (entry["center"], entry["replica"])
-        )
+        entry = json.loads((folder / "nodes.json").read_text())[place]
+        self.siblings = self.federation.centers[entry["center"]]
+        name = (entry["center"], entry["replica"])
+        self.replica = next(each for each in self.federation.remotes if (each.center, each.replica) == name)
         self.replica.pid, self.replica.command = entry["pid"], entry["command"]
-        self._entry, self._nodes_file = entry, folder / "nodes.json"
+        self._restarted = folder / f"restarted-{place}.pid"
+        if not self.replica.is_running():
+            self.replica.pid = int(self._restarted.read_text())
 
     def pause(self, lasting_s: float) -> None:
         os.kill(self.replica.pid, signal.SIGSTOP)
@@ -44,7 +43,7 @@ class Victim:
         self.federation.kill(self.replica)
         time.sleep(lasting_s)
         self.federation.restart([self.replica])
-        self._nodes_file.write_text(json.dumps([self._entry | {"pid": self.replica.pid}]))
+        self._restarted.write_text(str(self.replica.pid))
 
     def strike(self, faults: list[str], lasting_s: float) -> None:
         fault = random.choice(faults)
@@ -79,7 +78,7 @@ def strike_in_turns(victim: Victim, options: argparse.Namespace, stop_at: float)
     """Siblings agree on whose turn it is, so a center has one fault at a time."""
     for turn in turns(options, stop_at):
         time.sleep(random.uniform(0, options.within))
-        if random.Random(f"{victim.replica.center} {turn}").randrange(victim.siblings) == victim.replica.replica:
+        if random.Random(f"{victim.replica.center} {turn}").randrange(len(victim.siblings)) == victim.replica.replica:
             victim.strike(options.faults, options.lasting)
 
 
@@ -97,7 +96,8 @@ def main() -> None:
         "slow": slow_tenfold,
     }
     parser = argparse.ArgumentParser("python3 -m bench.wide.strike", description=__doc__)
-    parser.add_argument("federation", type=Path, help="the folder in which `tieline up` started one replica")
+    parser.add_argument("federation", type=Path, help="the folder in which `tieline up` started replicas")
+    parser.add_argument("--place", type=int, default=0, help="which of them, in the order of nodes.json (%(default)s)")
     parser.add_argument(
         "plan",
         choices=plans,
@@ -110,7 +110,7 @@ def main() -> None:
     )
     parser.add_argument("--lasting", type=float, default=2.5, help="seconds of each fault (%(default)s)")
     options = parser.parse_args()
-    plans[options.plan](Victim(options.federation), options, time.time() + options.seconds)
+    plans[options.plan](Victim(options.federation, options.place), options, time.time() + options.seconds)
 
 
 if __name__ == "__main__":
