@@ -12,7 +12,9 @@
 
 namespace tieline::solver {
 
-/// Starts when it is awaited, and resumes its caller when it returns.
+/// Starts when it is awaited, and its caller goes on when it returns. Neither resumes the other: each names the one
+/// that is next and returns to the loop in `ScriptedConductor`. Symmetric transfer would need tail calls, which
+/// sanitizers and unoptimised builds do not make, and then the stack grows with every call.
 template <typename Value>
 class [[nodiscard]] Task {
  public:
@@ -21,12 +23,13 @@ class [[nodiscard]] Task {
   using Handle = std::coroutine_handle<Promise>;
 
   struct ResumeCaller : std::suspend_always {
-    std::coroutine_handle<> await_suspend(Handle done) noexcept { return done.promise().caller; }
+    void await_suspend(Handle done) noexcept { *done.promise().next = done.promise().caller; }
   };
 
   struct Promise {
     std::optional<Value> value;
-    std::coroutine_handle<> caller = std::noop_coroutine();
+    std::coroutine_handle<> caller;
+    std::coroutine_handle<>* next = nullptr;
 
     Task get_return_object() { return Task(Handle::from_promise(*this)); }
     std::suspend_always initial_suspend() { return {}; }
@@ -43,12 +46,18 @@ class [[nodiscard]] Task {
     }
   }
 
-  [[nodiscard]] Handle handle() const { return handle_; }
+  [[nodiscard]] bool is_done() const { return handle_.done(); }
+  /// Makes it the `next` to run.
+  void start(std::coroutine_handle<>& next) {
+    next = handle_;
+    handle_.promise().next = &next;
+  }
 
   bool await_ready() { return false; }
-  Handle await_suspend(std::coroutine_handle<> caller) {
+  template <typename CallersPromise>
+  void await_suspend(std::coroutine_handle<CallersPromise> caller) {
     handle_.promise().caller = caller;
-    return handle_;
+    start(*caller.promise().next);
   }
   Value await_resume() { return std::move(*handle_.promise().value); }
 
@@ -80,20 +89,25 @@ struct Channel {
 class ScriptedConductor : public Conductor {
  public:
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) final {
-    if (!script_) {
-      channel_.waiting = script_.emplace(script(channel_)).handle();
+    if (script_) {
+      check(!script_->is_done(), "a finished conductor is left alone");
+      next_ = channel_.waiting;
+    } else {
+      script_.emplace(script(channel_)).start(next_);
     }
-    check(!script_->handle().done(), "a finished conductor is left alone");
     channel_.answers = &answers;
     channel_.own_id = own_id;
-    channel_.waiting.resume();
-    return script_->handle().done() ? script_->await_resume() : Step{std::exchange(channel_.questions, {})};
+    while (next_) {
+      std::exchange(next_, {}).resume();
+    }
+    return script_->is_done() ? script_->await_resume() : Step{std::exchange(channel_.questions, {})};
   }
 
  private:
   virtual Task<Step> script(Channel& channel) = 0;
 
   Channel channel_;
+  std::coroutine_handle<> next_;
   std::optional<Task<Step>> script_;
 };
 
