@@ -9,11 +9,12 @@ from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from history import contents, liveness, safety
+from history import answers, contents, liveness, safety
 from history.equations import Equations
 from history.evidence import shows_published
 from history.record import Record, Violation, clock
 
+CHECKS = (*safety.CHECKS, *contents.CHECKS, *answers.CHECKS, *liveness.CHECKS)
 SHOWN_PER_RULE = 6
 _equations: Equations
 """Forked workers inherit it."""
@@ -26,7 +27,7 @@ def _check_equations(snapshot: int) -> list[Violation]:
 def violations(record: Record, equations: Equations) -> list[Violation]:
     global _equations
     _equations = equations
-    found = [violation for check in (*safety.CHECKS, *contents.CHECKS, *liveness.CHECKS) for violation in check(record)]
+    found = [violation for check in CHECKS for violation in check(record)]
     for layout in set(range(len(record.layouts))) - set(map(equations.layout, equations.snapshots)):
         complaint = f"no solution of layout {layout} was read at every center"
         found.append(Violation("equations", record.calls[-1].end_s, complaint))

@@ -25,6 +25,8 @@ PATHS = {
     "contingencies": ("GET", "/v1/solutions/{}/contingencies"),
     "page": ("GET", "/v1/solutions/{}/contingencies"),
     "area": ("GET", "/v1/solutions/{}/area"),
+    "trespass": ("GET", "/v1/solutions/{}/area"),
+    "status": ("GET", "/v1/status"),
 }
 LONG_ANSWERS = ("latest", "solution", "contingencies", "area")
 EVENT_SILENCE_S = 15

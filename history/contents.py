@@ -20,11 +20,14 @@ PAGE_FILTERS: dict[str, Callable[[Any], object]] = {
 
 def check_solutions(record: Record) -> Iterator[Violation]:
     submitted, members = submissions(record), named_members(record)
+    digests: dict[str, int] = {}
     for snapshot, reads in grouped(distinct(record.answered("latest", "solution")), lambda call: call.snapshot).items():
         read, solution = reads[0], record.body(reads[0].body)["solution"]
         for other in reads[1:]:
             if record.body(other.body)["solution"] != solution:
                 yield Violation("identical", other.end_s, f"{read} and {other}")
+        if digests.setdefault(solution["digest"], snapshot) != snapshot:
+            yield Violation("named inputs", read.end_s, f"{read} has the digest of {digests[solution['digest']]}")
         centers = sorted(area["center"] for area in solution["areas"])
         if solution["snapshot"] != snapshot or centers != members.get(snapshot):
             yield Violation("named inputs", read.end_s, f"{read} names snapshot {solution['snapshot']} of {centers}")
@@ -107,6 +110,9 @@ def check_members(record: Record) -> Iterator[Violation]:
     for call in record.answered(*SOLUTION_READS):
         if call.center not in members.get(call.snapshot, [call.center]):
             yield Violation("members only", call.end_s, f"{call} is of {members[call.snapshot]}")
+    for call in record.calls:
+        if call.what == "trespass" and call.status not in (0, 401):
+            yield Violation("members only", call.end_s, f"{call} had a neighbour's token")
 
 
 CHECKS = (check_solutions, check_contingencies, check_members)

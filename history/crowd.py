@@ -30,6 +30,9 @@ class Crowd:
     def replicas(self, *centers: str) -> list[Node]:
         return [node for node in self.nodes.values() if node.center in centers]
 
+    def neighbours_token(self, center: str) -> str:
+        return next(node for node in self.nodes.values() if node.center != center).saved_token("admin")
+
     def in_turn(self, center: str, first: int, patience_s: float) -> Iterator[Node]:
         """The center's replicas, round and round, for a caller that stops at its first success."""
         give_up_s = now_s() + patience_s

@@ -21,6 +21,7 @@ from harness.violations import check_violations
 from history.evidence import distinct, grouped, models, named_drafts, named_members, submissions
 from history.inputs import Inputs, fingerprint
 from history.record import Call, Record, Violation
+from history.summaries import list_faults, loss_faults, sum_faults
 
 States = dict[str | None, list[list[Call]]]
 """By outage key, each center's distinct answers."""
@@ -76,8 +77,8 @@ class Equations:
         complaint = "it names inputs that were not submitted"
         for named in itertools.product(*drafts):
             try:
-                self._check_states(network, named, solution, self._states[snapshot])
-                return found
+                hidden = list(self._check_states(network, named, solution, self._states[snapshot]))
+                return found + [Violation("nothing hidden", read.end_s, f"snapshot {snapshot}: {h}") for h in hidden]
             except WrongAnswer as wrong:
                 complaint = str(wrong)
         return [*found, Violation("equations", read.end_s, f"snapshot {snapshot}: {complaint}")]
@@ -108,12 +109,14 @@ class Equations:
         branch = case.branch | {column: case.branch[column] * scale for column in "rx"}
         return replace(case, branch=branch).with_snapshot(b"".join(files).decode())
 
-    def _check_states(self, network: Network, named: tuple[Call, ...], solution: Any, states: States) -> None:
+    def _check_states(self, network: Network, named: tuple[Call, ...], solution: Any, states: States) -> Iterator[str]:
+        """Raises if a state is wrong, and gives what is wrong with the lists and sums beside it."""
         case = self._named_case(network, named)
         for areas in self._tellings(states[None]):
             base = _checked(case, areas, network.rules)
             check_flows(base, solution["ties"], "id", base.is_tie)
             check_violations(base, None, _violations(areas, None))
+            yield from sum_faults(base, areas)
         names = {key: name for (_, name), key in _keys(areas).items()}
         listed = network.outages.keys() - {self._recipe(call)["left_out"] for call in named}
         expect(sorted(names.values()) == sorted(listed), "the outages are not those of the named models")
@@ -121,6 +124,8 @@ class Equations:
         if read := self._lists.get(solution["snapshot"]):
             public = {entry["key"]: entry for entry in self._record.body(read.body)["contingencies"]}
             expect(public.keys() == names.keys(), "the public outages are not the centers' own")
+            for areas in self._tellings(states[None]):
+                yield from list_faults(areas, public)
         for key in filter(None, states):
             for after in self._tellings(states[key]):
                 try:
@@ -131,6 +136,8 @@ class Equations:
                         check_violations(state, base, _violations(areas, key))
                 except WrongAnswer as wrong:
                     raise WrongAnswer(f"after outage {names[key]}: {wrong}") from None
+                yield from sum_faults(state, after)
+                yield from loss_faults(key, state, base, areas)
 
     def _tellings(self, by_center: list[list[Call]]) -> Iterator[list[Any]]:
         """Siblings may differ in the last digits, so each distinct answer is tested in the company of the others."""
@@ -141,6 +148,10 @@ class Equations:
 def _checked(case: Case, areas: list[Any], rules: Rules) -> State:
     state = lawful_state(case, areas, rules)
     check_tie_ends(state, areas)
+    start, _ = branch_ends(case)
+    for holder, area in enumerate(areas):
+        if "branches" in area:
+            check_flows(state, area["branches"], "element", (state.holder[start] == holder) & ~state.is_tie)
     return state
 
 

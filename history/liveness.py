@@ -13,6 +13,8 @@ from history.record import Call, Fault, Record, Violation
 
 DOOMS = {"measured apart": ("measurements_apart",), "overloaded": ("shortfall", "diverged")}
 """Steps of the workload that must be refused, with the reasons that fit."""
+ALONE_ANSWER_S = 3
+"""The promised 2 s, and one for a busy client."""
 
 
 @dataclass
@@ -68,6 +70,7 @@ def check_outcomes(record: Record) -> Iterator[Violation]:
         elif life.doom:
             yield Violation("bad input", life.outcome.end_s, f"{life.outcome} should be {life.doom}")
         yield from _check_absence(record, snapshot, life)
+        yield from _check_deadline(record, life)
 
 
 def _check_refusal(record: Record, life: Life, outcome: Call, overtaken: bool) -> Iterator[Violation]:
@@ -85,6 +88,8 @@ def _check_refusal(record: Record, life: Life, outcome: Call, overtaken: bool) -
         yield Violation("publishes", outcome.end_s, f"{outcome} after {took_s:.1f} s")
     elif not missing <= may_miss or (reason == "unreachable" and not missing):
         yield Violation("names the absent", outcome.end_s, f"{outcome} may name only {sorted(may_miss)}")
+    elif reason == "unreachable" and not any(fault.may_miss for fault in faults):
+        yield Violation("true reason", outcome.end_s, f"{outcome}, though every center was up")
 
 
 def _known_to_a_quorum_s(known_s: dict[str, float]) -> float:
@@ -94,10 +99,10 @@ def _known_to_a_quorum_s(known_s: dict[str, float]) -> float:
     return median_high(map(median_high, by_center.values()))
 
 
-def _refusal_due_s(record: Record, life: Life) -> float:
+def _outcome_due_s(record: Record, life: Life, start_s: float) -> float:
     """A restart begins a replica's deadline anew. That may delay a refusal only if no quorum is left without one."""
     allowed_s = record.run.deadline_s + DECISION_S
-    known_s = dict.fromkeys(record.ending.nodes, life.start_s)
+    known_s = dict.fromkeys(record.ending.nodes, start_s)
     decided_s = life.outcome.end_s if life.outcome else life.start_s
     for fault in record.faults_during(life.start_s, decided_s):
         if fault.start_s < _known_to_a_quorum_s(known_s) + allowed_s:
@@ -118,9 +123,29 @@ def _check_absence(record: Record, snapshot: int, life: Life) -> Iterator[Violat
         elif fault.may_miss:
             return
     outcome = life.outcome
-    due_s = _refusal_due_s(record, life) if absent else due_s
+    due_s = _outcome_due_s(record, life, life.start_s) if absent else due_s
     if absent and not (outcome and outcome.end_s < due_s and absent <= set(outcome.answer["missing_areas"])):
         yield Violation("names the absent", due_s, f"snapshot {snapshot} lacked {sorted(absent)}, but got {outcome}")
+    elif outcome and absent - life.withheld(record) and outcome.answer["reason"] != "unreachable":
+        yield Violation("true reason", outcome.end_s, f"{outcome}, though {sorted(absent)} could not answer")
+
+
+def _check_deadline(record: Record, life: Life) -> Iterator[Violation]:
+    """While every center is there, no outcome comes long after the deadline, and so no solution does."""
+    if life.outcome and (confirmed_s := [call.end_s for call in life.submits if call.ok]):
+        due_s = _outcome_due_s(record, life, min(confirmed_s))
+        if due_s < life.outcome.end_s and not any(each.may_miss for each in record.faults_during(life.start_s, due_s)):
+            yield Violation("in time", due_s, f"{life.outcome} is {life.outcome.end_s - due_s:.1f} s too late")
+
+
+def check_lone_answers(record: Record) -> Iterator[Violation]:
+    """A replica on its own soon says so, and its client can turn to a sibling."""
+    reads = grouped((call for call in record.calls if call.what == "latest"), lambda call: call.node)
+    for fault in record.faults:
+        start_s, end_s = fault.alone_s or (0, 0)
+        for call in (call for node in fault.alone for call in reads.get(node, [])):
+            if start_s < call.start_s and call.start_s + ALONE_ANSWER_S < min(call.end_s, end_s):
+                yield Violation("in time", call.end_s, str(call))
 
 
 def check_readable(record: Record) -> Iterator[Violation]:
@@ -160,7 +185,7 @@ def check_recovery(record: Record) -> Iterator[Violation]:
 def check_read_back(record: Record) -> Iterator[Violation]:
     """In the end every replica tells of the last snapshot as published, and serves whatever it is asked for."""
     end_s, last = record.calls[-1].end_s, record.ending.snapshot
-    final = [call for call in record.calls if call.final]
+    final = [call for call in record.calls if call.final and call.what != "trespass"]
     for calls in grouped(final, lambda call: (call.node, call.what, call.snapshot, str(call.sent))).values():
         call = calls[-1]
         retried = call.what == "latest" and any(
@@ -174,4 +199,4 @@ def check_read_back(record: Record) -> Iterator[Violation]:
             yield Violation("reads back", end_s, f"{node} did not tell of the last snapshot, {last}, as published")
 
 
-CHECKS = (check_outcomes, check_readable, check_recovery, check_read_back)
+CHECKS = (check_outcomes, check_lone_answers, check_readable, check_recovery, check_read_back)

@@ -11,7 +11,8 @@ from history.client import Node
 from history.crowd import PATIENCE_S, RETRY_S, Crowd, Tasks
 from history.record import Call, Ending, now_s
 
-AREA_LISTS = {"lists": "buses,generators,ties,contingencies,violations"}
+AREA_LISTS = {"lists": "buses,generators,ties,contingencies,violations,losses,no_solution"}
+"""All but the branches, which would treble the record."""
 FINAL_READS = 100
 FINAL_AREA_READS = 8
 SOLVED = {"status": "solved"}
@@ -127,3 +128,8 @@ class Readers:
             insist("area", snapshot, **AREA_LISTS)
             if key := self._inspected[snapshot]:
                 insist("area", snapshot, contingency=key, **AREA_LISTS)
+        for snapshot in sample([max(self._inspected)] if self._inspected else [], 1):
+            insist("area", snapshot)
+        insist("status", 0)
+        token = self._crowd.neighbours_token(node.center)
+        node.call(self._crowd.recorder, "trespass", self.last_id, self._crowd.deadline_s, {}, token=token)

@@ -21,6 +21,7 @@ from history.record import Call, Record, Violation
 CLOCK_TOLERANCE_S = 0.5
 REFUSAL_OF_FLAW = {"read token": 403, "a neighbour's token": 401}
 """Any other gets 400."""
+MEANT_TO_FAIL = ("flawed submit", "trespass")
 
 
 def check_submissions(record: Record) -> Iterator[Violation]:
@@ -178,7 +179,7 @@ def check_errors(record: Record) -> Iterator[Violation]:
             else:
                 is_fair = call.center not in members.get(call.snapshot, [call.center])
         else:
-            is_fair = call.ok or call.what == "flawed submit" or call.status in (0, 503) or _is_fair(record, call)
+            is_fair = call.ok or call.what in MEANT_TO_FAIL or call.status in (0, 503) or _is_fair(record, call)
         if not is_fair:
             yield Violation("no false error", call.end_s, str(call))
 

@@ -221,7 +221,7 @@ class Workload:
         elif flaw == "read token":
             token = replicas[0].saved_token("read")
         elif flaw == "a neighbour's token":
-            token = next(n for n in self._crowd.nodes.values() if n.center != member.center).saved_token("admin")
+            token = self._crowd.neighbours_token(member.center)
         else:
             flaw, query["model_version"] = "unknown model", "0" * 16
         call = ("flawed submit", submission.snapshot, self.deadline_s / 6, query, content, {"flaw": flaw}, token)

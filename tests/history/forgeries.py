@@ -394,6 +394,145 @@ def refuses_its_own_token(record):
     record.last("area").status = 401
 
 
+def gives_a_wrong_branch_flow(record):
+    whole = [call for call in record.answered("area") if not call.sent]
+    record.forge(whole[-1:], lambda body: body["branches"][0].update(p_to_mw=body["branches"][0]["p_to_mw"] + 1))
+
+
+def hides_an_outage_without_a_solution(record):
+    """The public list has one, which no center's own answer tells of."""
+
+    def leave_unsolved(body):
+        harmless = next(
+            each
+            for each in body["contingencies"]
+            if not (each["islanding"] or each["overloaded_ties"] or each["key"] in named)
+        )
+        harmless.update(status="no_solution", reason="diverged", max_tie_mismatch_pu=None)
+
+    areas = [record.body(call.body) for call in record.reads(record.published[-1], "area")]
+    named = {each["contingency"] for area in areas for each in [area, *area["violations"]]}
+    record.forge(record.reads(record.published[-1], "contingencies"), leave_unsolved)
+
+
+def hides_the_losses(record):
+    record.forge(record.reads(record.published[-1], "area"), lambda body: body["losses"].clear())
+
+
+def hides_an_overloaded_tie(record):
+    """Of an outage whose state nobody asked for."""
+
+    def overload(body):
+        next(each for each in body["contingencies"] if each["key"] not in asked)["overloaded_ties"].append(0)
+
+    asked = {call.sent.get("contingency") for call in record.reads(record.published[-1], "area")}
+    record.forge(record.reads(record.published[-1], "contingencies"), overload)
+
+
+def blames_another_center_for_a_loss(record):
+    def blame(body):
+        for loss in body["losses"]:
+            loss["center"] = "area-9"
+
+    record.forge(record.reads(record.published[-1], "area"), blame)
+
+
+def lists_a_loss_that_the_state_lacks(record):
+    def add(body):
+        body["losses"].append({"contingency": key, "center": owner, "lost_load_mw": 5, "dark_buses": 1})
+
+    after = max((call for call in record.answered("area") if "contingency" in call.sent), key=lambda c: c.snapshot)
+    key = after.sent["contingency"]
+    outages = record.body(record.reads(after.snapshot, "contingencies")[0].body)["contingencies"]
+    owner = next(each["center"] for each in outages if each["key"] == key)
+    record.forge(record.reads(after.snapshot, "area"), add)
+    record.calls = [call for call in record.calls if (call.what, call.snapshot) != ("contingencies", after.snapshot)]
+
+
+def misstates_the_lost_load(record):
+    record.forge(record.reads(record.published[-1], "area"), lambda body: body.update(lost_load_mw=1e4))
+
+
+def misstates_the_slack(record):
+    record.forge(record.reads(record.published[-1], "area"), lambda body: body.update(slack_mw=body["slack_mw"] + 1))
+
+
+def gives_two_solutions_one_digest(record):
+    reads = [call for snapshot in record.published[-2:] for call in record.reads(snapshot, "solution", "latest")]
+    record.forge(reads, lambda body: body["solution"].update(digest="0" * 64))
+
+
+def publishes_long_after_the_deadline(record):
+    for event in record.reads(record.published[-1], "event"):
+        event.end_s += 2 * record.run.deadline_s
+
+
+def keeps_a_client_waiting_while_alone(record):
+    call = record.last("latest")
+    record.calls.append(slow := replace(call, status=503, start_s=call.end_s + 1, end_s=call.end_s + 5))
+    record.strike(slow, struck=[call.node], alone=[call.node], alone_s=(slow.start_s - 0.001, slow.end_s))
+
+
+def calls_a_dead_center_late(record):
+    for event in record.refusals_during_the_absence():
+        event.answer["reason"] = "late"
+
+
+def calls_a_late_center_unreachable(record):
+    fills_in_for_a_silent_center(record)
+    record.refuse(record.published[-1], "unreachable", ["area-3"])
+
+
+def gives_an_unknown_reason(record):
+    record.last("state", snapshot=record.published[-1]).answer["reason"] = "tired"
+
+
+def names_other_centers_than_the_event(record):
+    event = record.refusals_during_the_absence()[-1]
+    answer = event.answer | {"missing_areas": []}
+    record.calls.append(replace(event, what="state", answer=answer, start_s=event.end_s + 1, end_s=event.end_s + 2))
+
+
+def has_another_outcome_in_its_status(record):
+    record.last("status").answer["recent"][1].update(state="incomplete", reason="diverged", missing_areas=["area-9"])
+
+
+def has_an_old_latest_in_its_status(record):
+    record.last("status").answer["latest"]["snapshot"] -= 1
+
+
+def _pending(record, sent, **members):
+    """An answer just after the first center has begun to submit the last snapshot."""
+    first = min(record.reads(record.published[-1], "submit"), key=lambda call: call.start_s)
+    answer = {"state": "pending", "reason": None, "missing_areas": record.layouts[0].centers, "overdue": False}
+    record.calls.append(replace(first, what="state", sent=sent, end_s=first.start_s + 1e-6, answer=answer | members))
+    return record.calls[-1]
+
+
+def does_not_wait(record):
+    _pending(record, {"wait": 1})
+
+
+def waits_for_nobody(record):
+    _pending(record, {}, missing_areas=[])
+
+
+def is_overdue_at_once(record):
+    _pending(record, {}, overdue=True)
+
+
+def has_heard_of_what_nobody_submitted(record):
+    _pending(record, {}).snapshot += 1
+
+
+def gives_an_error_without_its_cause(record):
+    del next(call for call in record.calls if call.status == 409).answer["message"]
+
+
+def serves_a_neighbour(record):
+    next(call for call in record.calls if call.what == "trespass").status = 200
+
+
 FORGERIES = {
     "equations": [
         one_area_from_the_snapshot_before,
@@ -403,6 +542,16 @@ FORGERIES = {
         base_case_given_for_an_outage,
         gives_a_wrong_tie_flow_in_an_area,
         misreports_islanding,
+        gives_a_wrong_branch_flow,
+    ],
+    "nothing hidden": [
+        hides_an_outage_without_a_solution,
+        hides_the_losses,
+        hides_an_overloaded_tie,
+        blames_another_center_for_a_loss,
+        lists_a_loss_that_the_state_lacks,
+        misstates_the_lost_load,
+        misstates_the_slack,
     ],
     "named inputs": [
         names_another_model,
@@ -410,6 +559,7 @@ FORGERIES = {
         fills_in_for_a_silent_center,
         decides_what_nobody_submitted,
         gives_two_models_one_version,
+        gives_two_solutions_one_digest,
     ],
     "mismatch": [tie_mismatch_too_large, outage_mismatch_too_large],
     "every outage": [drops_an_outage, miscounts_the_outages, gives_numbers_without_a_solution],
@@ -428,7 +578,15 @@ FORGERIES = {
     "latest rises": [stale_latest_at_a_sibling],
     "events": [skips_an_event, publishes_out_of_order],
     "age": [gives_no_age, gives_a_young_age, counts_the_age_from_a_later_center],
-    "one outcome": [publishes_what_was_refused],
+    "one outcome": [
+        publishes_what_was_refused,
+        names_other_centers_than_the_event,
+        has_another_outcome_in_its_status,
+        has_an_old_latest_in_its_status,
+    ],
+    "in time": [publishes_long_after_the_deadline, keeps_a_client_waiting_while_alone],
+    "true reason": [calls_a_dead_center_late, calls_a_late_center_unreachable, gives_an_unknown_reason],
+    "pending": [does_not_wait, waits_for_nobody, is_overdue_at_once, has_heard_of_what_nobody_submitted],
     "names the absent": [
         blames_a_healthy_center,
         refuses_long_after_the_deadline,
@@ -446,7 +604,12 @@ FORGERIES = {
         withholds_a_solution_that_it_has_told_of_with_no_fault,
     ],
     "own area only": [publishes_an_outages_name, two_centers_give_each_others_area],
-    "members only": [a_former_member_reads_on, an_impostor_gets_in],
-    "no false error": [reports_broken_data, says_that_a_roomy_disk_is_full, refuses_its_own_token],
+    "members only": [a_former_member_reads_on, an_impostor_gets_in, serves_a_neighbour],
+    "no false error": [
+        reports_broken_data,
+        says_that_a_roomy_disk_is_full,
+        refuses_its_own_token,
+        gives_an_error_without_its_cause,
+    ],
     "recovers": [a_replica_stays_down],
 }
