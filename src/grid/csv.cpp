@@ -4,8 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
-#include <cmath>
 
 #include "base/check.hpp"
 #include "grid/text.hpp"
@@ -19,10 +17,6 @@ constexpr std::size_t most_columns = 16384;
 /// Any other column, such as a unit or a quality flag, could change what the row means.
 constexpr std::array<std::string_view, 8> remark_columns = {"comment", "comments", "description", "name",
                                                             "note",    "notes",    "remark",      "remarks"};
-
-constexpr bool is_digit(char letter) {
-  return letter >= '0' && letter <= '9';
-}
 
 std::string_view trimmed(std::string_view cell) {
   constexpr std::string_view no_break_space = "\xC2\xA0";
@@ -41,30 +35,6 @@ constexpr bool is_bare(std::string_view cell) {
   return cell.empty() || (is_plain(cell.front()) && is_plain(cell.back()));
 }
 
-/// Whether the mark at `place` could group thousands, as in 1,234 or -12.500.
-bool could_group_thousands(std::string_view number, std::size_t place) {
-  const std::size_t first = is_digit(number.front()) ? 0 : 1;
-  return place > first && place - first <= 3 && number[first] != '0' && number.size() - place == 4 &&
-         std::all_of(number.begin() + place + 1, number.end(), is_digit);
-}
-
-/// Spreadsheets and numerical libraries write 12 as 12.00 or 1.2E+01. But 1.000 could be a thousand, and 1.23E+05 has
-/// lost digits.
-std::optional<std::int64_t> whole_number_with_decimals(std::string text) {
-  constexpr double largest_exact = 1e15;
-  std::ranges::replace(text, ',', '.');
-  const std::size_t mark = text.find('.');
-  const auto value = parse_number(text);
-  if (!value || mark == std::string::npos || could_group_thousands(text, mark) || *value != std::floor(*value) ||
-      std::abs(*value) > largest_exact) {
-    return std::nullopt;
-  }
-  const auto whole = static_cast<std::int64_t>(*value);
-  const auto digits_written = std::ranges::count_if(text.substr(0, text.find_first_of("eE")), is_digit);
-  const auto digits_needed = std::ssize(std::to_string(std::abs(whole)));
-  return text.front() != '0' && digits_written >= digits_needed ? std::optional(whole) : std::nullopt;
-}
-
 }  // namespace
 
 CsvReader::CsvReader(std::string_view text, std::string_view file_name, std::initializer_list<std::string_view> columns)
@@ -76,6 +46,7 @@ CsvReader::CsvReader(std::string_view text, std::string_view file_name, std::ini
                          : fmt::format("{}: the header row lacks the column '{}'; it should be '{}'", file_name,
                                        missing.front(), fmt::join(columns_, ",")));
   }
+  numbers_ = DecimalReader(file_name, separator_);
   check_other_columns();
   check_title_rows();
 }
@@ -220,7 +191,7 @@ bool CsvReader::next() {
       return true;
     }
   }
-  check_decimal_marks();
+  numbers_.require_certain();
   return false;
 }
 
@@ -229,72 +200,19 @@ bool CsvReader::at_last_row() const {
 }
 
 std::int64_t CsvReader::integer(std::size_t column) const {
-  const std::string_view cell = text(column);
-  std::int64_t value = 0;
-  const auto [end, error] = std::from_chars(cell.data(), cell.data() + cell.size(), value);
-  if (error == std::errc() && end == cell.data() + cell.size()) {
-    return value;
-  }
-  const auto whole = whole_number_with_decimals(std::string(cell));
+  const auto whole = parse_whole_number(text(column));
   if (!whole) {
-    fail(fmt::format("{} is {}, which is not a plain whole number", columns_[column], excerpt(cell)));
+    fail(fmt::format("{} is {}, which is not a plain whole number", columns_[column], excerpt(text(column))));
   }
   return *whole;
 }
 
-void CsvReader::note_decimal_mark(std::string_view number, std::size_t place) {
-  if (mark_.symbol == 0) {
-    // Spreadsheets pair decimal commas with semicolons, and decimal points with the other separators.
-    const bool usual = (number[place] == ',') == (separator_ == ';');
-    mark_ = {.symbol = number[place], .certain = usual, .first = {row_line_, std::string(number)}};
-  }
-  if (number[place] != mark_.symbol) {
-    fail(fmt::format("{} and {} on line {} use different decimal marks; use one, and no thousands separators",
-                     excerpt(number), excerpt(mark_.first.number), mark_.first.line));
-  }
-  mark_.certain = mark_.certain || !could_group_thousands(number, place);
-}
-
-void CsvReader::note_if_split(std::size_t column) {
-  const std::size_t after = places_[column] + 1;
-  if (!split_ && after < cells_.size() && !cells_[after].empty() && std::ranges::count(places_, after) == 0 &&
-      std::ranges::all_of(cells_[after], is_digit)) {
-    split_ = {row_line_, fmt::format("{},{}", text(column), cells_[after])};
-  }
-}
-
-void CsvReader::check_decimal_marks() const {
-  if (mark_.symbol != 0 && !mark_.certain) {
-    reject(file_name_, mark_.first.line,
-           fmt::format("the '{}' in {} could mark decimals or thousands; write numbers without thousands separators, "
-                       "and one of them with other than three decimals",
-                       mark_.symbol, excerpt(mark_.first.number)));
-  }
-  if (split_ && mark_.symbol != '.') {
-    reject(file_name_, split_->line,
-           fmt::format("{} could be one number, or a number and a remark; write numbers with decimal points",
-                       excerpt(split_->number)));
-  }
-}
-
 double CsvReader::number(std::size_t column) {
-  constexpr std::string_view minus_sign = "\xE2\x88\x92";  // As Nordic spreadsheets write it.
-  std::string_view cell = text(column);
-  std::string respelled;
-  if (cell.starts_with(minus_sign)) {
-    cell = respelled.append("-").append(cell.substr(minus_sign.size()));
-  }
-  const std::size_t place =
-      std::ranges::find_if(cell, [](char letter) { return letter == '.' || letter == ','; }) - cell.begin();
-  const bool comma = place < cell.size() && cell[place] == ',';
-  const auto value = comma ? parse_number(std::string(cell).replace(place, 1, ".")) : parse_number(cell);
+  const std::size_t after = places_[column] + 1;
+  const bool remark_follows = after < cells_.size() && std::ranges::count(places_, after) == 0;
+  const auto value = numbers_.read(text(column), remark_follows ? cells_[after] : "", row_line_);
   if (!value) {
-    fail(fmt::format("{} is {}, which is not a plain number", columns_[column], excerpt(cell)));
-  }
-  if (place < cell.size()) {
-    note_decimal_mark(cell, place);
-  } else if (separator_ == ',') {
-    note_if_split(column);
+    fail(fmt::format("{} is {}, which is not a plain number", columns_[column], excerpt(text(column))));
   }
   return *value;
 }

@@ -4,10 +4,11 @@
 #include <cstdint>
 #include <deque>
 #include <initializer_list>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "grid/csv_numbers.hpp"
 
 namespace tieline::grid {
 
@@ -35,18 +36,6 @@ class CsvReader {
   [[noreturn]] void fail(std::string_view cause) const;
 
  private:
-  struct Sighting {
-    std::size_t line = 0;
-    std::string number;
-  };
-
-  /// What the file's numbers have shown about their decimal mark.
-  struct DecimalMark {
-    char symbol = 0;
-    bool certain = false;  ///< It cannot be a thousands separator.
-    Sighting first;
-  };
-
   void rewind();
   void read_row();
   std::string_view read_plain_cell();
@@ -56,10 +45,6 @@ class CsvReader {
   bool find_header(std::vector<std::string_view>& closest_missing);
   void check_title_rows();
   void check_other_columns();
-  /// An unquoted decimal comma pushes the decimals into the next column, which may be one for remarks.
-  void note_if_split(std::size_t column);
-  void note_decimal_mark(std::string_view number, std::size_t place);
-  void check_decimal_marks() const;
 
   std::string_view text_;
   std::string_view file_name_;
@@ -75,8 +60,7 @@ class CsvReader {
   bool open_quote_ = false;
   std::vector<std::string_view> cells_;
   std::deque<std::string> unescaped_;  ///< Backs the cells that held doubled quotes.
-  DecimalMark mark_;
-  std::optional<Sighting> split_;
+  DecimalReader numbers_;
 };
 
 /// `text` as one cell, which CsvReader reads back unchanged.

@@ -70,6 +70,7 @@ TEST(Snapshot, FilesAsPeopleSaveThemReadAlike) {
            "\"table\",\"element\",\"field\",\"value\"\n\"bus\",\"2\",\"pd\",\"1,5\"\ngen,1,pg,0\nend,,,\n",
            ",table,element,field,value,comment,\n0,bus,2,pd,1.5,\"a, \"\"b\"\"\nc\",\n1,gen,1,pg,0,,\n2,end,,,,\n",
            "table,element,field,value,name\ngen,1,pg,0,17\nbus,2,pd,1.5,18\nend,,,,\n",
+           "table,element,field,value\nbus,2E+00,pd,1.5E+00\ngen,1E+00,pg,0E+00\nend,,,\n",
            "table,element,field,value\nbus,2.000000,pd,1.500000\ngen,1.00e+00,pg,0.00e+00\nend,,,\n",
            "table,element,field,value\nbus,2,pd,1.5\ntable,element,field,value\ngen,1,pg,0\nbus,2,pd,1.50\nend,,,\n",
        }) {
