@@ -122,7 +122,7 @@ void Calls::submit(Request& request, const Respond& respond) {
   const SnapshotId snapshot = parse_snapshot_id(request.id);
   const std::optional<WallTime> measured_at = request.query.time("measured_at");
   if (!measured_at) {
-    throw InputError("measured_at is required: when the readings were taken, such as 2030-01-31T12:00:00Z");
+    throw InputError("measured_at is required: when the readings were taken, such as 2026-01-31T12:00:00Z");
   }
   desk_.submit({.snapshot = snapshot,
                 .measured_at = *measured_at,

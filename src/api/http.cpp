@@ -122,8 +122,10 @@ std::optional<WallTime> Query::time(const std::string& name) const {
     return std::nullopt;
   }
   absl::Time time;
-  if (!absl::ParseTime(absl::RFC3339_full, *value, &time, nullptr)) {
-    reject(name, *value, "an RFC 3339 time with its zone, such as 2030-01-31T12:00:00Z");
+  // RFC 3339 allows a space for the T, and `date --rfc-3339` and Python's str() write one.
+  if (!absl::ParseTime(absl::RFC3339_full, *value, &time, nullptr) &&
+      !absl::ParseTime("%Y-%m-%d %H:%M:%E*S%Ez", *value, &time, nullptr)) {
+    reject(name, *value, "an RFC 3339 time with its zone, such as 2026-01-31T12:00:00Z");
   }
   if (time < absl::UnixEpoch()) {
     reject(name, *value, "in 1970 or later");

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include <boost/asio/steady_timer.hpp>
+#include <stdexcept>
 #include <thread>
 
 #include "api/connection.hpp"
 #include "api/router.hpp"
-#include "base/check.hpp"
 
 namespace tieline::api {
 namespace {
@@ -27,16 +27,22 @@ asio::ssl::context tls_context(const node::NodeConfig& config) {
   return tls;
 }
 
+tcp::endpoint where_to_listen(asio::io_context& loop, const node::NodeConfig& config) {
+  const node::Address& http = config.http;
+  const tcp::endpoint found = *tcp::resolver(loop).resolve(http.host, std::to_string(http.port)).begin();
+  // Debian maps a machine's own name to 127.0.1.1, where no other machine could reach it by that name.
+  const bool is_own_name = config.address && config.address->host == http.host && !http.is_loopback();
+  return is_own_name && found.address().is_loopback() ? tcp::endpoint(found.protocol(), http.port) : found;
+}
+
 class BeastServer final : public Server {
  public:
   explicit BeastServer(const Context& context) {
-    const node::Address& address = context.config.http;
-    const tcp::endpoint endpoint = *tcp::resolver(*loop_).resolve(address.host, std::to_string(address.port)).begin();
-    acceptor_ = tcp::acceptor(*loop_, endpoint);
+    acceptor_ = tcp::acceptor(*loop_, where_to_listen(*loop_, context.config));
     port_ = acceptor_.local_endpoint().port();
     hub_->loop = loop_;
     hub_->service = make_router(context);
-    if (!address.is_loopback()) {
+    if (!context.config.http.is_loopback()) {
       hub_->tls = tls_context(context.config);
     }
     accept();
@@ -83,8 +89,8 @@ std::unique_ptr<Server> Server::start(const Context& context) {
   try {
     return std::make_unique<BeastServer>(context);
   } catch (const boost::system::system_error& error) {
-    throw InputError(fmt::format("cannot serve HTTP on {}:{}: {}", context.config.http.host, context.config.http.port,
-                                 error.what()));
+    // Not an InputError: a name that does not resolve yet, or a busy port, passes, so a service manager should retry.
+    throw std::runtime_error(fmt::format("cannot serve HTTP on {}: {}", context.config.http.text(), error.what()));
   }
 }
 

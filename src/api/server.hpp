@@ -24,7 +24,7 @@ class Server {
     std::function<std::string()> metrics;
   };
 
-  /// Listens before it returns. Throws InputError if the address cannot be used.
+  /// Listens before it returns. Throws std::runtime_error if the address cannot be used.
   static std::unique_ptr<Server> start(const Context& context);
 
   /// Closes every connection. Tasks that were already posted may still run afterwards, or be dropped.

@@ -139,9 +139,10 @@ TEST_F(ServerTest, AnUnhealthyReplicaAnswers503) {
 
 TEST_F(ServerTest, EverySpellingOfOneTimeIsTheSameSubmission) {
   const WallTime expected(1577836800s + 250ms);
-  EXPECT_CALL(desk, submit(testing::Field(&node::SnapshotFile::measured_at, expected), _)).Times(4);
-  for (const char* time : {"2020-01-01T00:00:00.25Z", "2020-01-01T01:00:00.250+01:00",
-                           "2020-01-01T01%3A00%3A00.25%2B01%3A00", "2019-12-31t19:00:00.2500001-05:00"}) {
+  EXPECT_CALL(desk, submit(testing::Field(&node::SnapshotFile::measured_at, expected), _)).Times(5);
+  for (const char* time :
+       {"2020-01-01T00:00:00.25Z", "2020-01-01%2000:00:00.250000+00:00", "2020-01-01T01:00:00.250+01:00",
+        "2020-01-01T01%3A00%3A00.25%2B01%3A00", "2019-12-31t19:00:00.2500001-05:00"}) {
     EXPECT_EQ(put("submitter", fmt::format("/v1/snapshots/7?measured_at={}", time)).status, 200) << time;
   }
 }
@@ -337,6 +338,22 @@ TEST_F(ServerTest, OffLoopbackItSpeaksOnlyHttps) {
     ASSERT_EQ(response.status, 200) << response.body;
     EXPECT_EQ(Json::parse(response.body)["solution"]["ties"].size(), ties);
   }
+}
+
+TEST_F(ServerTest, AMachinesOwnNameIsServedBeyondTheLoopbackThatItResolvesTo) {
+  const node::Credential replica = node::issue_certificate(node::make_authority(CenterId{1}), config.self, "127.0.0.1");
+  config.http.host = "127.1";
+  config.certificate_pem = replica.certificate_pem;
+  config.private_key_pem = replica.private_key_pem;
+  const auto listens_elsewhere = [&] {
+    start();
+    return boost::asio::ip::tcp::iostream("127.0.0.2", std::to_string(server->port())).good();
+  };
+  EXPECT_FALSE(listens_elsewhere());
+  config.address = {config.http.host, 7400};
+  EXPECT_TRUE(listens_elsewhere());
+  config.address->host = config.http.host = "127.0.0.1";
+  EXPECT_FALSE(listens_elsewhere());
 }
 
 TEST(OpenApiTest, NamesExactlyTheRoutesAndTheirParameters) {
