@@ -21,13 +21,18 @@ SNAPSHOT_COLUMNS = ["table", "element", "field", "value"]
 MODEL_SILENCE_S = 60
 
 
+def _says_nothing(column: str, readings: pd.DataFrame) -> bool:
+    """Whether pandas made the column from row numbers, or from a separator at the end of each line."""
+    return column in ("index", "unnamed: 0") or (column.startswith("unnamed: ") and bool(readings[column].isna().all()))
+
+
 def _snapshot_text(readings: pd.DataFrame) -> bytes:
     named = readings.rename(columns=lambda column: str(column).strip().lower())
     if missing := [column for column in SNAPSHOT_COLUMNS if column not in named]:
         raise ValueError(f"the DataFrame lacks the columns {', '.join(missing)}")
     # Other columns go along, so that the center refuses one that could change the meaning, such as a unit.
-    others = [column for column in named if column not in SNAPSHOT_COLUMNS]
-    rows = named.loc[named["table"].astype(str).str.lower() != "end", SNAPSHOT_COLUMNS + others]
+    others = [column for column in named if column not in SNAPSHOT_COLUMNS and not _says_nothing(column, named)]
+    rows = named.loc[named["table"].astype(str).str.strip().str.lower() != "end", SNAPSHOT_COLUMNS + others]
     # The end marker's empty cell makes pandas read a file's elements as floats. A fraction is refused here.
     rows = rows.assign(element=pd.to_numeric(rows["element"]).astype("Int64"))
     return f"{rows.to_csv(index=False)}end,,,\n".encode()
@@ -78,7 +83,11 @@ class Client:
         body = {"case": Path(case).read_text("utf-8", "replace"), "case_name": Path(case).name}
         if contingencies is not None:
             listed = Path(contingencies)
-            body |= {"contingencies": listed.read_text("utf-8"), "contingencies_name": listed.name}
+            try:
+                body |= {"contingencies": listed.read_text("utf-8"), "contingencies_name": listed.name}
+            except UnicodeDecodeError as error:
+                error.add_note(f"Save {listed} as UTF-8.")
+                raise
         answer = self._replicas.open("POST", "/v1/models", body=json.dumps(body).encode(), silence_s=MODEL_SILENCE_S)
         return str(answer.json()["model_version"])
 

@@ -1,5 +1,6 @@
 """The Python client against real replicas, and as pip installs it."""
 
+import io
 import os
 import shutil
 import signal
@@ -71,6 +72,10 @@ def test_a_dataframe_is_the_same_submission_as_its_file(clients):
     measured_at = publish(clients, snapshot)
     readings = pd.read_csv(folder / "snapshots/1.csv", float_precision="round_trip")
     client.submit(snapshot, readings.rename(columns=str.upper).iloc[::-1, ::-1], measured_at=measured_at)
+    saved = io.StringIO(readings.to_csv(lineterminator=",\n"))
+    client.submit(snapshot, pd.read_csv(saved, float_precision="round_trip").reset_index(), measured_at=measured_at)
+    with pytest.raises(tieline.Refused, match="the column 'unnamed: 4'"):
+        client.submit(snapshot, readings.assign(**{"Unnamed: 4": 25}), measured_at=measured_at)
     readings.loc[0, "value"] += 1
     with pytest.raises(tieline.Refused) as refusal:
         client.submit(snapshot, readings, measured_at=measured_at)
