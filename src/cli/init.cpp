@@ -12,6 +12,7 @@
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
 #include "cli/ownership.hpp"
+#include "cli/whereabouts.hpp"
 #include "grid/outages.hpp"
 #include "grid/study.hpp"
 #include "node/certificates.hpp"
@@ -97,11 +98,8 @@ PublicCard own_card(const fs::path& folder) {
   }
   const node::TomlTable settings = node::TomlTable::read(node::replica_file(folder, 0));
   const node::FederationConfig federation = node::read_federation(settings.path("federation"));
-  const auto center = std::ranges::find(federation.membership.centers, settings.text("center"), &Center::name);
-  if (center == federation.membership.centers.end()) {
-    settings.refuse("center", "names no member of the federation");
-  }
-  return {.center = *center, .card = federation.cards.at(center->id)};
+  const Center& center = center_named_in(settings, federation);
+  return {.center = center, .card = federation.cards.at(center.id)};
 }
 
 PublicCard fresh_card(const fs::path& folder) {

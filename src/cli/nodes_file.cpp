@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/check.hpp"
@@ -9,7 +10,8 @@
 
 namespace tieline::cli {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeEntry, center, replica, pid, url, token, data_dir, command, authority, log)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeEntry, center, replica, pid, url, token, data_dir, command,
+                                                authority, log, model_version, replaced_models)
 
 std::filesystem::path nodes_file(const std::filesystem::path& federation) {
   return federation / "nodes.json";
@@ -18,7 +20,7 @@ std::filesystem::path nodes_file(const std::filesystem::path& federation) {
 std::vector<NodeEntry> read_nodes(const std::filesystem::path& federation) {
   const std::filesystem::path file = nodes_file(federation);
   if (!std::filesystem::exists(file)) {
-    throw InputError(fmt::format("{} does not exist; run: tieline up {}", file.string(), federation.string()));
+    return {};
   }
   try {
     return nlohmann::json::parse(read_file(file)).get<std::vector<NodeEntry>>();
@@ -29,6 +31,11 @@ std::vector<NodeEntry> read_nodes(const std::filesystem::path& federation) {
 
 void write_nodes(const std::filesystem::path& federation, const std::vector<NodeEntry>& nodes) {
   node::replace_file(nodes_file(federation), nlohmann::json(nodes).dump(2) + "\n", FileMode::owner_only);
+}
+
+const NodeEntry* last_started(const std::vector<NodeEntry>& nodes, const std::string& center) {
+  const auto last = std::ranges::find(nodes.rbegin(), nodes.rend(), center, &NodeEntry::center);
+  return last == nodes.rend() || last->model_version.empty() ? nullptr : &*last;
 }
 
 }  // namespace tieline::cli

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,12 +21,17 @@ struct NodeEntry {
   std::vector<std::string> command;  ///< Starts the replica again, in the foreground.
   std::string authority;             ///< The certificate file to trust when the URL is HTTPS.
   std::string log;
+  std::string model_version;              ///< Of the files that `up` loaded from the center's folder.
+  std::set<std::string> replaced_models;  ///< The other versions that it has loaded from there before.
 };
 
 std::filesystem::path nodes_file(const std::filesystem::path& federation);
 
-/// Throws InputError if `up` has not run in this folder, or the file is damaged.
+/// Empty if `up` has not run in this folder. Throws InputError if the file is damaged.
 std::vector<NodeEntry> read_nodes(const std::filesystem::path& federation);
 void write_nodes(const std::filesystem::path& federation, const std::vector<NodeEntry>& nodes);
+
+/// The entry of `center` that was written last, if it names a model.
+const NodeEntry* last_started(const std::vector<NodeEntry>& nodes, const std::string& center);
 
 }  // namespace tieline::cli

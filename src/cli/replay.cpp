@@ -11,6 +11,7 @@
 #include "base/check.hpp"
 #include "base/files.hpp"
 #include "cli/commands.hpp"
+#include "cli/nodes_file.hpp"
 #include "cli/options.hpp"
 #include "cli/submission.hpp"
 #include "cli/whereabouts.hpp"
@@ -39,6 +40,7 @@ struct Member {
   std::string name;
   std::map<SnapshotId, fs::path> snapshots;
   Contact contact;
+  const NodeEntry* started = nullptr;
   std::optional<std::string> model_version;
 };
 
@@ -78,6 +80,20 @@ std::uint64_t next_id(Contact& anyone, std::uint64_t last) {
   throw std::runtime_error(fmt::format("the {} IDs from {} on are all taken", most_skipped_ids, first));
 }
 
+/// The newest. But files that were edited and then put back load as their old version, which is not the newest.
+std::optional<std::string> choose_model(const Member& member, const Json& versions) {
+  if (versions.empty()) {
+    return std::nullopt;
+  }
+  std::string newest = text_of(versions.back());
+  if (member.started == nullptr || !member.started->replaced_models.contains(newest)) {
+    return newest;
+  }
+  fmt::print(stderr, "{} uses model {}, which `up` has loaded in place of {}\n", member.name,
+             member.started->model_version, newest);
+  return member.started->model_version;
+}
+
 Witness take_part(Member& member, Submission submission, const std::function<bool()>& keep_trying) {
   Witness witness{.began = Clock::now()};
   const auto get = [&](const std::string& path) {
@@ -86,8 +102,7 @@ Witness take_part(Member& member, Submission submission, const std::function<boo
   };
   try {
     if (!member.model_version) {
-      const Json versions = expect(get("/v1/status")).at("model_versions");
-      member.model_version = versions.empty() ? std::nullopt : std::optional(text_of(versions.back()));
+      member.model_version = choose_model(member, expect(get("/v1/status")).at("model_versions"));
     }
     submission.model_version = member.model_version;
     expect(submit(member.contact, submission, keep_trying));
@@ -190,12 +205,13 @@ void print_summary(const Json& summary) {
 /// True if all were published, and read alike at every center.
 bool replay(const ReplayOptions& options) {
   const node::FederationConfig federation = node::read_federation(node::federation_file(options.federation));
+  const std::vector<NodeEntry> nodes = read_nodes(options.federation);
   std::vector<Member> members;
   std::vector<Endpoint> everyone;
   for (const Center& center : federation.membership.centers) {
     const fs::path folder = node::center_folder(options.federation, center.name);
     const std::vector<Endpoint> replicas = center_endpoints(folder, node::Role::submit, federation);
-    members.push_back({center.name, grid::snapshot_files(folder), Contact(replicas)});
+    members.push_back({center.name, grid::snapshot_files(folder), Contact(replicas), last_started(nodes, center.name)});
     everyone.insert(everyone.end(), replicas.begin(), replicas.end());
   }
   const std::set<SnapshotId> numbers = file_numbers(members);

@@ -66,7 +66,7 @@ void add_submit(CLI::App& app) {
   CLI::Option* file = command.add_option("file", options->file, "The snapshot's CSV file");
   // No default: the clock would pass old readings off as fresh, and make a second try another submission.
   CLI::Option* measured = command.add_option("--measured-at", submission.measured_at,
-                                             "When the readings were taken, such as 2030-01-31T12:00:00Z");
+                                             "When the readings were taken, such as 2026-01-31T12:00:00Z");
   id->needs(file, measured);
   command.add_option("--model-version", submission.model_version, "Needed once the center has two models")->needs(id);
   command.add_flag("--partial", submission.partial, "Take loads and outputs that the file lacks from the model")

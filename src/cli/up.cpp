@@ -16,6 +16,7 @@
 #include "cli/options.hpp"
 #include "cli/ownership.hpp"
 #include "cli/submission.hpp"
+#include "grid/study.hpp"
 #include "node/config.hpp"
 #include "node/files.hpp"
 
@@ -34,6 +35,7 @@ struct Local {
   node::NodeConfig config;
   Process process;
   std::uintmax_t log_start = 0;  ///< Where this run's lines begin.
+  std::string model_version;
 
   [[nodiscard]] std::string name() const { return config.federation.name_of(config.self); }
   [[nodiscard]] fs::path folder() const { return config_file.parent_path(); }
@@ -94,14 +96,20 @@ void start(Local& local, Lifetime lifetime) {
   local.process = spawn(local.command(), lifetime, local.log());
 }
 
-/// Keeps the entries of replicas that an earlier `up --only` started.
-void list_nodes(const fs::path& federation, const std::vector<Local>& locals, bool keep_others) {
-  std::vector<NodeEntry> nodes = keep_others ? read_nodes(federation) : std::vector<NodeEntry>();
+/// `earlier` is what the last `up` listed. With --only, the entries of the other replicas stay.
+void list_nodes(const UpOptions& options, const std::vector<Local>& locals, const std::vector<NodeEntry>& earlier) {
+  std::vector<NodeEntry> nodes = options.only.empty() ? std::vector<NodeEntry>() : earlier;
   for (const Local& local : locals) {
-    std::erase_if(nodes, [&](const NodeEntry& old) {
-      return old.center == local.config.center().name && old.replica == local.config.self.index;
-    });
-    nodes.push_back({.center = local.config.center().name,
+    const std::string& center = local.config.center().name;
+    std::erase_if(nodes,
+                  [&](const NodeEntry& old) { return old.center == center && old.replica == local.config.self.index; });
+    std::set<std::string> replaced;
+    if (const NodeEntry* last = last_started(earlier, center)) {
+      replaced = last->replaced_models;
+      replaced.insert(last->model_version);
+    }
+    replaced.erase(local.model_version);
+    nodes.push_back({.center = center,
                      .replica = local.config.self.index,
                      .pid = local.process.pid,
                      .url = local.config.url(),
@@ -109,9 +117,11 @@ void list_nodes(const fs::path& federation, const std::vector<Local>& locals, bo
                      .data_dir = local.config.data_dir,
                      .command = local.command(),
                      .authority = node::authority_file(local.folder()),
-                     .log = local.log()});
+                     .log = local.log(),
+                     .model_version = local.model_version,
+                     .replaced_models = std::move(replaced)});
   }
-  write_nodes(federation, nodes);
+  write_nodes(options.federation, nodes);
 }
 
 void require_running(const Local& local) {
@@ -149,28 +159,29 @@ void await_health(const std::vector<Local>& locals, const std::function<bool()>&
 }
 
 /// Through any of one center's replicas.
-void load_model(std::span<const Local> replicas, const std::function<bool()>& keep_trying) {
+void load_model(std::span<Local> replicas, const std::function<bool()>& keep_trying) {
   const Local& local = replicas.front();
-  const fs::path outages = local.folder() / "contingencies.csv";
   const fs::path model = local.folder() / "model.m";
   std::vector<Endpoint> endpoints;
   std::ranges::transform(replicas, std::back_inserter(endpoints),
                          [](const Local& each) { return each.endpoint(node::Role::admin); });
   Contact contact(endpoints);
-  const Response response =
-      register_model(contact, model, fs::exists(outages) ? std::optional(outages) : std::nullopt, keep_trying);
+  const Response response = register_model(contact, model, grid::outages_file(local.folder()), keep_trying);
   if (response.status == 400) {
     throw InputError(fmt::format("{}: {}", local.folder().string(), response.message()));
   }
   if (!response.ok()) {
     throw std::runtime_error(fmt::format("{} did not take {}: {}", local.name(), model.string(), response.message()));
   }
+  for (Local& each : replicas) {
+    each.model_version = expect(response).at("model_version");
+  }
 }
 
-void load_models(const std::vector<Local>& locals, const std::function<bool()>& keep_trying) {
+void load_models(std::vector<Local>& locals, const std::function<bool()>& keep_trying) {
   std::vector<std::future<void>> loads;
   for (auto next = locals.begin(); next != locals.end();) {
-    const std::span<const Local> replicas = std::ranges::equal_range(
+    const std::span<Local> replicas = std::ranges::equal_range(
         locals, next->config.self.center, {}, [](const Local& local) { return local.config.self.center; });
     loads.push_back(std::async(std::launch::async, load_model, replicas, keep_trying));
     next += std::ssize(replicas);
@@ -184,6 +195,7 @@ void up(const UpOptions& options) {
   const Clock::time_point began = Clock::now();
   const std::function<bool()> keep_trying = for_seconds(options.timeout_s);
   std::vector<Local> locals = read_locals(options);
+  const std::vector<NodeEntry> earlier = read_nodes(options.federation);
   const auto running = running_replicas(options.federation);
   std::vector<Process> started;
   try {
@@ -198,7 +210,7 @@ void up(const UpOptions& options) {
     fmt::print("Replicas started: {}. Already running: {}.\n", started.size(), locals.size() - started.size());
     await_health(locals, keep_trying);
     load_models(locals, keep_trying);
-    list_nodes(options.federation, locals, !options.only.empty() && fs::exists(nodes_file(options.federation)));
+    list_nodes(options, locals, earlier);
   } catch (...) {
     stop(started);
     throw;

@@ -18,13 +18,20 @@ Grid read_case_file(const fs::path& file) {
   return read_matpower(read_file(file), file.string());
 }
 
-std::vector<Outage> read_folder_outages(const fs::path& folder, const Grid& grid) {
+std::optional<fs::path> outages_file(const fs::path& folder) {
+  std::optional<fs::path> found;
   for (const fs::path& file : fs::directory_iterator(folder)) {
-    if (is_word(file.filename().string(), "contingencies.csv")) {
-      return read_outages(read_file(file), file.string(), grid);
+    // The exact name wins over another spelling beside it.
+    if (is_word(file.filename().string(), "contingencies.csv") && (!found || file.filename() == "contingencies.csv")) {
+      found = file;
     }
   }
-  return all_single_outages(grid);
+  return found;
+}
+
+std::vector<Outage> read_folder_outages(const fs::path& folder, const Grid& grid) {
+  const std::optional<fs::path> file = outages_file(folder);
+  return file ? read_outages(read_file(*file), file->string(), grid) : all_single_outages(grid);
 }
 
 std::map<SnapshotId, fs::path> snapshot_files(const fs::path& folder) {

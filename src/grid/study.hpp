@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -14,7 +15,10 @@ namespace tieline::grid {
 
 Grid read_case_file(const std::filesystem::path& file);
 
-/// The outages in a folder's contingencies.csv or, without that file, all single outages.
+/// A folder's contingencies.csv, in any letter case.
+std::optional<std::filesystem::path> outages_file(const std::filesystem::path& folder);
+
+/// The outages in that file or, without it, all single outages.
 std::vector<Outage> read_folder_outages(const std::filesystem::path& folder, const Grid& grid);
 
 /// The files in a study's or a center's snapshots/, by number. The folder may be absent.

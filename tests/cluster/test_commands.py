@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import tomllib
 from contextlib import suppress
@@ -117,6 +118,43 @@ def test_up_on_a_running_federation_starts_nothing_twice(program, federation):
     before = [replica.pid for replica in federation.replicas]
     federation.up()
     assert [replica.pid for replica in federation.replicas] == before
+
+
+def test_replay_follows_an_outage_list_that_is_changed_and_put_back(program, study, tmp_path):
+    def outages_replayed():
+        return json.loads(program.succeed("replay", tmp_path, "--count", 1, "--json"))["contingencies"]["total"]
+
+    with split(program, study, tmp_path, "--replicas", 1).running() as federation:
+        center = tmp_path / "centers/area-1"
+        header, *rows = (center / "contingencies.csv").read_text().splitlines(keepends=True)
+        (center / "contingencies.csv").unlink()
+        (center / "Contingencies.CSV").write_text(header)
+        federation.up()
+        elsewhere = 60 - len({row.split(",")[0] for row in rows})
+        assert outages_replayed() == elsewhere
+        (center / "Contingencies.CSV").write_text("".join([header, *rows]))
+        for _ in range(2):
+            federation.up()
+            assert outages_replayed() == 60
+        (tmp_path / "one.csv").write_text(header + rows[0])
+        program.succeed("submit", center, "--model", center / "model.m", "--contingencies", tmp_path / "one.csv")
+        federation.up()
+        assert outages_replayed() == elsewhere + 1
+
+
+def test_a_command_needs_no_replicas_key_and_no_higher_token(program, federation, replayed, tmp_path):
+    secrets = shutil.ignore_patterns("*.key", "replica-*.pem", "admin.token", "submit.token", "data")
+    shutil.copytree(federation.folder, tmp_path / "copy", ignore=secrets)
+    assert "Solution 1," in program.succeed("show", tmp_path / "copy/centers/area-1", 1)
+
+
+def test_a_busy_port_is_a_failure_that_a_service_manager_retries(program, study, tmp_path):
+    program.succeed("split", study, tmp_path)
+    settings = tmp_path / "centers/area-1/replica-0.toml"
+    host, port = tomllib.loads(settings.read_text())["http"].split(":")
+    with socket.create_server((host, int(port))):
+        result = program.run("node", "--config", settings)
+    assert (result.returncode, "cannot serve HTTP" in result.stderr) == (1, True)
 
 
 def test_place_moves_a_replica_and_keeps_its_other_settings(program, study, tmp_path):
