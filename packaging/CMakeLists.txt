@@ -4,7 +4,7 @@ install(FILES tieline@.service DESTINATION lib/systemd/system)
 install(FILES alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/tieline)
 install(DIRECTORY ../python DESTINATION ${CMAKE_INSTALL_DATADIR}/tieline
         REGEX "/(__pycache__|build|.*\\.egg-info)$" EXCLUDE)
-install(FILES ../README.md TYPE DOC)
+install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
 install(FILES ../LICENSE TYPE DOC RENAME copyright)
 install(DIRECTORY ../docs TYPE DOC)
 
