@@ -9,7 +9,8 @@ find_package(spdlog REQUIRED)
 
 add_executable(fuzz parsers.cpp ../src/base/check.cpp ../src/base/federation.cpp ../src/api/http.cpp
                ../src/api/json_writer.cpp ../src/api/names.cpp)
-foreach(name csv fields islands matlab matpower_reader matpower_writer numbering outages review snapshot text)
+foreach(name csv csv_numbers fields islands matlab matpower_reader matpower_writer numbering outages review snapshot
+             text)
   target_sources(fuzz PRIVATE ../src/grid/${name}.cpp)
 endforeach()
 target_include_directories(fuzz PRIVATE ../src ../build)

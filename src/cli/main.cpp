@@ -5,6 +5,7 @@
 
 #include "base/check.hpp"
 #include "cli/commands.hpp"
+#include "cli/options.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -50,6 +51,7 @@ ExitCode run(int count, char** arguments) {
   app.footer("Exit codes: 0 success, 1 failure, 2 bad input, 3 a snapshot was not published.");
   app.require_subcommand(0, 1);
   add_commands(app);
+  read_whole_numbers_as_decimal(app);
   try {
     app.parse(count, arguments);
   } catch (const CLI::ParseError& error) {

@@ -1,27 +1,40 @@
 #include "cli/options.hpp"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <chrono>
 
 namespace tieline::cli {
 
+void read_whole_numbers_as_decimal(CLI::App& app) {
+  const auto without_leading_zeros = [](const std::string& text) {
+    std::uint64_t number = 0;
+    return absl::SimpleAtoi(text, &number) ? std::to_string(number) : text;
+  };
+  for (CLI::Option* option : app.get_options()) {
+    if (const std::string type = option->get_type_name(); type.starts_with("INT") || type.starts_with("UINT")) {
+      option->transform(without_leading_zeros);
+    }
+  }
+  for (CLI::App* command : app.get_subcommands({})) {
+    read_whole_numbers_as_decimal(*command);
+  }
+}
+
 CLI::Validator positive_id() {
   const auto complaint = [](const std::string& text) {
-    // CLI11 would read 010 as octal.
-    const bool plain = !text.empty() && text.front() != '0' && std::ranges::all_of(text, absl::ascii_isdigit);
-    return plain ? "" : fmt::format("\"{}\" is not a positive whole number without leading zeros", text);
+    std::uint64_t number = 0;
+    const bool fits = absl::SimpleAtoi(text, &number) && number > 0;
+    return fits ? "" : fmt::format("\"{}\" is not a positive whole number below 2^64", text);
   };
   return {complaint, "ID"};
 }
 
 void add_solution_id(CLI::App& command, std::uint64_t& snapshot) {
   const auto take = [&snapshot](const std::string& text) {
-    if (text != "latest" && !absl::SimpleAtoi(text, &snapshot)) {
-      throw CLI::ValidationError("id", text + " is too large");
+    if (!absl::SimpleAtoi(text, &snapshot)) {
+      snapshot = 0;
     }
   };
   command.add_option_function<std::string>("id", take, "The solution's ID. Default: latest")

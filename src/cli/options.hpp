@@ -11,7 +11,10 @@
 
 namespace tieline::cli {
 
-/// Accepts a positive number in plain decimal digits.
+/// In every command under `app`. CLI11 would read 010 as octal.
+void read_whole_numbers_as_decimal(CLI::App& app);
+
+/// Accepts a positive whole number.
 CLI::Validator positive_id();
 
 /// The positional ID of a solution. `snapshot` stays 0 for the latest.

@@ -184,6 +184,12 @@ def test_a_time_must_be_a_number(program, words):
     assert "is not a number of seconds" in result.stderr
 
 
+def test_a_leading_zero_does_not_make_a_number_octal(program, federation, replayed, tmp_path):
+    assert "Drawing 100 buses" in program.succeed("synth", tmp_path, "--areas", "01", "--buses", "0100")
+    assert "snapshot 8" in program.run("status", federation.folder, "008").stderr
+    assert "Solution 2," in program.succeed("show", federation.folder, "002")
+
+
 def test_node_names_a_missing_settings_file(program, tmp_path):
     result = program.run("node", "--config", tmp_path / "absent.toml")
     assert result.returncode == BAD_INPUT
