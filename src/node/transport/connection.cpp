@@ -21,6 +21,8 @@ using boost::system::error_code;
 using Length = boost::endian::little_uint32_buf_t;
 
 constexpr std::size_t longest_frame_bytes = 4 * piece_bytes;
+/// TCP doubles its pauses while a cut lasts, and would stay silent long after it has healed. Dialling again is sooner.
+constexpr int unacknowledged_limit_ms = 5000;
 
 }  // namespace
 
@@ -72,6 +74,14 @@ void Connection::handshake(asio::ssl::stream_base::handshake_type side, Done don
   setsockopt(socket().native_handle(), IPPROTO_TCP, TCP_CONGESTION, reno.data(), reno.size());
   // On a slow link, what waits stays in the outbox, where short envelopes can still pass it.
   set_tcp_option(TCP_NOTSENT_LOWAT, 2 * piece_bytes);
+  set_tcp_option(TCP_USER_TIMEOUT, unacknowledged_limit_ms);
+  if (side == asio::ssl::stream_base::client) {
+    // The end that dials must notice too, even if it has nothing to say.
+    error_code closed;
+    std::ignore = socket().set_option(asio::socket_base::keep_alive(true), closed);
+    set_tcp_option(TCP_KEEPIDLE, 1);
+    set_tcp_option(TCP_KEEPINTVL, 1);
+  }
   stream_.async_handshake(side, [self = shared_from_this(), done = std::move(done)](error_code failed) {
     if (failed) {
       self->close();
