@@ -1,9 +1,12 @@
 // storage_cost latency FOLDER SEAL_KB SNAPSHOTS   14 centers submit and seal at once, on each layout in turn
 // storage_cost empty FOLDER SEAL_KB SNAPSHOTS     a replica returns with an empty disk
 // storage_cost growth FOLDER SEAL_KB SNAPSHOTS    time and memory as snapshots pile up
+// storage_cost open FOLDER RECORD_KB SNAPSHOTS    opening a long history, from the page cache and from the disk
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <latch>
@@ -160,12 +163,52 @@ void measure_growth(const Job& job) {
   measure_restart(centers.front(), true);
 }
 
+/// Rows of the sizes and in the order that the ledger and the vault leave.
+void write_history(const Job& job) {
+  const auto disk = open_disk(job.folder, [](const Task& task) { task(); });
+  std::vector<Disk::Write> writes;
+  for (std::uint64_t snapshot = 1; snapshot <= job.snapshots; ++snapshot) {
+    const auto add = [&](const std::string& key, std::size_t bytes) {
+      writes.push_back({key, fresh_blob(bytes).content->substr(0, bytes)});
+    };
+    add(fmt::format("ledger/entry/{:016x}", snapshot), job.seal_bytes);
+    add(fmt::format("ledger/outcome/{:016x}", snapshot), 12);
+    add(fmt::format("vault/r/{:08x}", ~snapshot), 270);
+    add(fmt::format("vault/l/{:08x}", snapshot), 9);
+    add(fmt::format("vault/s/{:08x}", snapshot), 0);
+    for (int blob = 0; blob < 5; ++blob) {
+      add("vault/o/" + fresh_blob(8).digest.bytes(), 4);
+    }
+    if (snapshot % 10'000 == 0 || snapshot == job.snapshots) {
+      std::latch synced(1);
+      disk->commit(std::exchange(writes, {}), [&](bool) { synced.count_down(); });
+      synced.wait();
+    }
+  }
+}
+
+void measure_opening(const Job& job) {
+  write_history(job);
+  const fs::path rows = job.folder / "rows.db";
+  fmt::print("database {} MB\n", fs::file_size(rows) / 1'000'000);
+  for (const bool cached : {true, false, true, false, true, false}) {
+    if (!cached) {
+      const int descriptor = open(rows.c_str(), O_RDONLY);
+      posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+      close(descriptor);
+    }
+    const Instant start = Clock::now();
+    const auto disk = open_disk(job.folder, [](const Task& task) { task(); });
+    fmt::print("open after {:.0f} ms, {}\n", ms_since(start), cached ? "cached" : "not cached");
+  }
+}
+
 }  // namespace
 }  // namespace tieline::store
 
 int main(int count, char** arguments) {
   using namespace tieline::store;
-  tieline::check(count == 5, "usage: storage_cost latency|empty|growth FOLDER SEAL_KB SNAPSHOTS");
+  tieline::check(count == 5, "usage: storage_cost latency|empty|growth|open FOLDER KB SNAPSHOTS");
   const std::string_view mode = arguments[1];
   const Job job{fs::path(arguments[2]) / "storage-cost", std::stoul(arguments[3]) * 1000, std::stoul(arguments[4])};
   tieline::check(!fs::exists(job.folder), "the folder holds no earlier run");
@@ -175,6 +218,8 @@ int main(int count, char** arguments) {
     measure_latency<BlobsAsRows>(job, "blobs-as-rows");
   } else if (mode == "empty") {
     measure_empty(job);
+  } else if (mode == "open") {
+    measure_opening(job);
   } else {
     measure_growth(job);
   }

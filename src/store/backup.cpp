@@ -42,7 +42,7 @@ Copied copy_data(const fs::path& from, const fs::path& to) {
   const std::unique_ptr<Database> rows = read_rows(from);
   rows->copy_to(to / "rows.db");
   fs::permissions(to / "rows.db", fs::perms::owner_read | fs::perms::owner_write);
-  Database(to / "rows.db", Database::Access::read).verify_content();
+  Database(to / "rows.db", Database::Access::read).verify();
   fs::copy_file(from / "format", to / "format");
   return copy_blobs(from / "blobs", to / "blobs");
 }

@@ -14,6 +14,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view format_version = "1";
+/// Present from a check of the whole database until there is cause for doubt.
+constexpr std::string_view sound_mark = "rows.sound";
+/// About a second's reading from a cold disk, and four days of snapshots.
+constexpr std::uintmax_t most_verified_bytes = 64 << 20;
 
 /// False for a file that names no version, being new or damaged. The rows and blobs have checks of their own.
 bool has_format(const fs::path& path) {
@@ -34,14 +38,23 @@ void settle_format(const fs::path& path) {
   }
 }
 
-std::unique_ptr<Database> open_checked(const fs::path& file) {
+OpenRows open_checked(const fs::path& folder) {
+  const fs::path file = folder / "rows.db";
+  const fs::path log = folder / "rows.db-wal";
   // SQLite gives its other files the permissions of this one.
   require(File(file, O_RDWR | O_CREAT).is_open(), file);
-  auto database = std::make_unique<Database>(file);
-  database->verify();
   // A killed process may have left a commit in the log unsynced, and it reads like any other.
+  require(!fs::exists(log) || sync_path(log), log);
+  auto database = std::make_unique<Database>(file);
+  const bool verifying = fs::file_size(file) <= most_verified_bytes || !fs::exists(folder / sound_mark);
+  if (verifying) {
+    database->verify();
+    const File mark(folder / sound_mark, O_WRONLY | O_CREAT);
+  }
+  // After a sync that failed, Linux takes the log's pages for written. This writes them anew, unless a backup is
+  // reading.
   database->checkpoint();
-  return database;
+  return {std::move(database), verifying};
 }
 
 }  // namespace
@@ -59,9 +72,9 @@ std::unique_ptr<File> claim_folder(const fs::path& folder) {
   return lock;
 }
 
-std::unique_ptr<Database> open_rows(const fs::path& folder) {
+OpenRows open_rows(const fs::path& folder) {
   try {
-    return open_checked(folder / "rows.db");
+    return open_checked(folder);
   } catch (const Damaged& damage) {
     spdlog::error("{} is damaged ({}), and is set aside in {}; this replica starts empty and copies from its siblings",
                   (folder / "rows.db").string(), damage.what(), (folder / "damaged").string());
@@ -72,7 +85,12 @@ std::unique_ptr<Database> open_rows(const fs::path& folder) {
       fs::rename(folder / name, folder / "damaged" / name);
     }
   }
-  return open_checked(folder / "rows.db");
+  return open_checked(folder);
+}
+
+void suspect_rows(const fs::path& folder) {
+  std::error_code ignored;
+  fs::remove(folder / sound_mark, ignored);
 }
 
 std::unique_ptr<Database> read_rows(const fs::path& folder) {

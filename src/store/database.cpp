@@ -65,17 +65,17 @@ Database::Database(const std::filesystem::path& file, Access access) {
                          "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
                          "CREATE TABLE IF NOT EXISTS rows (key BLOB PRIMARY KEY, value BLOB, checksum) WITHOUT ROWID",
                          nullptr, nullptr, nullptr));
+    if (sqlite3_db_readonly(opened, "main") != 0) {
+      throw Damaged("its header forbids writing");
+    }
   }
   put_ = prepare("REPLACE INTO rows (key, value, checksum) VALUES (?, ?, ?)");
   erase_ = prepare("DELETE FROM rows WHERE key = ?");
   scan_ = prepare("SELECT key, value, checksum FROM rows WHERE key >= ? AND key < ? ORDER BY key");
 }
 
-void Database::verify() {
-  if (sqlite3_db_readonly(connection_.get(), "main") != 0) {
-    throw Damaged("its header forbids writing");
-  }
-  verify_content();
+void Database::interrupt() {
+  sqlite3_interrupt(connection_.get());
 }
 
 void Database::copy_to(const std::filesystem::path& file) {
@@ -84,7 +84,7 @@ void Database::copy_to(const std::filesystem::path& file) {
   require(sqlite3_step(copy.get()));
 }
 
-void Database::verify_content() {
+void Database::verify() {
   const Statement structure = prepare("PRAGMA quick_check(1)");
   require(sqlite3_step(structure.get()));
   if (const auto verdict = column(structure.get(), 0); verdict != "ok") {

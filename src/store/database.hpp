@@ -28,9 +28,10 @@ class Database {
 
   explicit Database(const std::filesystem::path& file, Access access = Access::write);
 
-  /// Reads every page and every row. The first also requires that the file can be written.
+  /// Reads every page and every row.
   void verify();
-  void verify_content();
+  /// Makes a call that is under way on another thread fail.
+  void interrupt();
   /// Writes a new file with the rows as of one moment, whatever other connections write meanwhile.
   void copy_to(const std::filesystem::path& file);
   /// False if the disk refused. Nothing has changed then.

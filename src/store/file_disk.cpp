@@ -12,6 +12,7 @@
 #include "base/check.hpp"
 #include "store/blob_files.hpp"
 #include "store/data_folder.hpp"
+#include "store/patrol.hpp"
 
 namespace tieline::store {
 namespace {
@@ -22,25 +23,17 @@ namespace fs = std::filesystem;
 /// They mostly wait for the disk. There are enough for all blobs of a seal to share one journal commit.
 constexpr std::size_t blob_threads = 8;
 
-/// A replica cannot go on without rows that it has promised to keep. Its next start sets a damaged database aside.
-template <typename Work>
-auto or_stop(const Work& work) {
-  try {
-    return work();
-  } catch (const std::runtime_error& error) {
-    broken_invariant(fmt::format("the database can be read ({}); start this replica again", error.what()),
-                     std::source_location::current());
-  }
-}
-
 class FileDisk final : public Disk {
  public:
   FileDisk(const fs::path& folder, std::function<void(Task)> post)
-      : post_(std::move(post)),
+      : folder_(folder),
+        post_(std::move(post)),
         lock_(claim_folder(folder)),
         writer_(open_rows(folder)),
         reader_(folder / "rows.db", Database::Access::read),
-        files_(folder / "blobs", folder / "damaged") {
+        files_(folder / "blobs", folder / "damaged"),
+        patrol_(folder / "rows.db", writer_.verified ? Patrol::interval : Duration(),
+                [this](const Damaged& damage) { stop(damage); }) {
     require(sync_path(folder), folder);
     for (int first_byte = 0; first_byte < 256; ++first_byte) {
       strands_.emplace_back(blob_pool_.get_executor());
@@ -97,6 +90,22 @@ class FileDisk final : public Disk {
     std::vector<Synced> waiting;
   };
 
+  /// A replica cannot go on without rows that it has promised to keep. Its next start sets a damaged database aside.
+  [[noreturn]] void stop(const std::runtime_error& error) const {
+    suspect_rows(folder_);
+    broken_invariant(fmt::format("the database can be read ({}); start this replica again", error.what()),
+                     std::source_location::current());
+  }
+
+  template <typename Work>
+  std::invoke_result_t<Work> or_stop(const Work& work) const {
+    try {
+      return work();
+    } catch (const std::runtime_error& error) {
+      stop(error);
+    }
+  }
+
   /// Keeps the calls for one digest in order.
   const Strand& strand_of(const Digest& digest) const { return strands_[digest.value.front()]; }
 
@@ -107,23 +116,25 @@ class FileDisk final : public Disk {
 
   void commit_group() {
     Group group = take_group();
-    const bool synced = or_stop([&] { return writer_->commit(group.writes); });
+    const bool synced = or_stop([&] { return writer_.database->commit(group.writes); });
     post_([waiting = std::move(group.waiting), synced] {
       for (const Synced& done : waiting) {
         done(synced);
       }
     });
-    if (writer_->checkpoint_due()) {
-      or_stop([&] { writer_->checkpoint(); });
+    if (writer_.database->checkpoint_due()) {
+      or_stop([&] { writer_.database->checkpoint(); });
     }
   }
 
+  fs::path folder_;
   std::function<void(Task)> post_;
   std::unique_ptr<File> lock_;
-  std::unique_ptr<Database> writer_;
+  OpenRows writer_;
   mutable std::mutex reader_mutex_;
   mutable Database reader_;
   BlobFiles files_;
+  Patrol patrol_;
   std::mutex group_mutex_;
   Group group_;
   asio::thread_pool row_pool_{1};

@@ -9,7 +9,8 @@
 namespace tieline::store {
 
 /// Opens one replica's data folder, and creates it if need be. A damaged database is set aside, and the disk then has
-/// no rows. Throws InputError if the folder is in use, cannot be written, or has an unknown format.
+/// no rows. Damage that is found later, as in a large database, stops the process. Throws InputError if the folder is
+/// in use, cannot be written, or has an unknown format.
 ///
 /// The disk has threads of its own. They call `post` to run each `done` on the protocol thread, until the disk's
 /// destructor, which finishes the writes in hand, has returned.

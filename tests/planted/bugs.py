@@ -131,6 +131,13 @@ BUGS = (
         (gtest("real disk", "store", "Real*"),),
     ),
     Bug(
+        "skipped-fsync-at-start-beside-a-reader",
+        "src/store/data_folder.cpp",
+        "require(!fs::exists(log) || sync_path(log), log);",
+        "",
+        (gtest("real disk", "store", "Real*"),),
+    ),
+    Bug(
         "no-deadline-for-a-tie",
         "src/store/takeover.cpp",
         "unconfirmed_(snapshot);",

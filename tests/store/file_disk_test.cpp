@@ -8,6 +8,7 @@
 #include <fstream>
 #include <future>
 #include <random>
+#include <thread>
 #include <tuple>
 
 #include "base/check.hpp"
@@ -207,6 +208,43 @@ TEST_F(RealDisk, DamageWhileRunningStopsTheProcess) {
   flip_bit(folder / "rows.db", content_of(folder / "rows.db").find("a promise"));
   // The dying process runs no TearDown.
   EXPECT_DEATH((fs::remove_all(root), std::ignore = disk->get("key")), "");
+}
+
+class RealLargeDisk : public RealDisk {
+ protected:
+  void SetUp() override {
+    RealDisk::SetUp();
+    for (int row = 0; row < 7; ++row) {
+      ASSERT_TRUE(commit({{std::to_string(row), std::string(std::size_t{10} << 20, 'x')}}));
+    }
+    ASSERT_TRUE(commit({{"key", "a promise"}, {"other", "row"}}));
+    disk.reset();
+  }
+  void damage() const { flip_bit(folder / "rows.db", content_of(folder / "rows.db").find("a promise")); }
+};
+
+TEST_F(RealLargeDisk, ACheckThatIsCutShortFindsNoDamage) {
+  for (int milliseconds = 0; milliseconds < 40; milliseconds += 2) {
+    reopen();
+    std::this_thread::sleep_for(std::chrono::milliseconds(milliseconds));
+  }
+  EXPECT_EQ(disk->get("key"), "a promise");
+}
+
+TEST_F(RealLargeDisk, DamageThatNobodyReadsStopsTheProcessAndTheNextStartSetsItAside) {
+  GTEST_FLAG_SET(death_test_style, "fast");  // The dying process must use this folder, and no thread runs yet.
+  damage();
+  EXPECT_DEATH((reopen(), std::this_thread::sleep_for(std::chrono::minutes(1))), "does not match its checksum");
+  reopen();
+  EXPECT_EQ(disk->get("other"), std::nullopt);
+  EXPECT_TRUE(fs::exists(folder / "damaged" / "rows.db"));
+}
+
+TEST_F(RealLargeDisk, OneThatWasNeverCheckedIsCheckedBeforeItOpens) {
+  damage();
+  fs::remove(folder / "rows.sound");
+  reopen();
+  EXPECT_EQ(disk->get("other"), std::nullopt);
 }
 
 TEST_F(RealDisk, AFullDiskRefusesWholeWritesUntilThereIsRoom) {

@@ -2,6 +2,7 @@
 // too.
 
 #include <gmock/gmock.h>
+#include <sqlite3.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -106,6 +107,17 @@ TEST_F(RealSync, TheLogOfAKilledProcessIsSyncedBeforeItIsRead) {
   const Syncs syncs = syncs_of_opening(root / "killed");
   EXPECT_EQ(disk->get("key"), "value");
   EXPECT_THAT(syncs, Contains(Key(root / "killed/rows.db-wal")));
+  EXPECT_THAT(syncs, Contains(Key(root / "killed/rows.db")));
+}
+
+TEST_F(RealSync, TheLogIsSyncedAtAStartThoughABackupIsReading) {
+  sqlite3* backup = nullptr;
+  ASSERT_EQ(sqlite3_open_v2((root / "data/rows.db").c_str(), &backup, SQLITE_OPEN_READONLY, nullptr), SQLITE_OK);
+  ASSERT_EQ(sqlite3_exec(backup, "BEGIN; SELECT * FROM rows", nullptr, nullptr, nullptr), SQLITE_OK);
+  syncs_of([&](const auto& done) { disk->commit({{"key", "value"}}, done); });
+  disk.reset();
+  EXPECT_THAT(syncs_of_opening(root / "data"), Contains(Key(root / "data/rows.db-wal")));
+  sqlite3_close(backup);
 }
 
 TEST_F(RealSync, EveryNewFolderIsSyncedIntoTheOneAbove) {

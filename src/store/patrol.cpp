@@ -1,0 +1,52 @@
+#include "store/patrol.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <future>
+#include <mutex>
+
+namespace tieline::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// False if it was stopped.
+bool rest(const std::stop_token& stop, Duration duration) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, duration, [] { return false; });
+  return !stop.stop_requested();
+}
+
+void pass(const std::stop_token& stop, const std::filesystem::path& file) {
+  Database rows(file, Database::Access::read);
+  std::future<void> verdict = std::async(std::launch::async, [&] { rows.verify(); });
+  // SQLite forgets an interruption that comes between two statements, so it is repeated.
+  while (verdict.wait_for(10ms) == std::future_status::timeout) {
+    if (stop.stop_requested()) {
+      rows.interrupt();
+    }
+  }
+  // An interrupted check may take the pages that it has not reached for damage.
+  if (!stop.stop_requested()) {
+    verdict.get();
+  }
+}
+
+}  // namespace
+
+Patrol::Patrol(std::filesystem::path file, Duration delay, Alarm alarm)
+    : thread_([file = std::move(file), delay, alarm = std::move(alarm)](const std::stop_token& stop) {
+        for (Duration pause = delay; rest(stop, pause); pause = interval) {
+          try {
+            pass(stop, file);
+          } catch (const Damaged& damage) {
+            alarm(damage);
+          } catch (const std::runtime_error& error) {
+            spdlog::warn("cannot check {}: {}", file.string(), error.what());
+          }
+        }
+      }) {}
+
+}  // namespace tieline::store
