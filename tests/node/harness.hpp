@@ -1,6 +1,7 @@
 #pragma once
 
 #include <google/protobuf/unknown_field_set.h>
+#include <spdlog/spdlog.h>
 
 #include <cstdlib>
 #include <filesystem>
@@ -23,6 +24,7 @@ inline constexpr ReplicaId b1{CenterId{2}, 1};
 class Scratch {
  public:
   explicit Scratch(const Placement& placement = {}, const Settings& settings = {}) {
+    spdlog::default_logger();  // Made before any thread starts, as in a node: the sanitizer cannot see the library's lock.
     std::string name = std::filesystem::temp_directory_path() / "tieline-test-XXXXXX";
     folder_ = std::filesystem::canonical(mkdtemp(name.data()));
     provision_federation(folder_, {{{a0.center, "a", 2}, {b0.center, "b", 2}}}, settings, placement);
