@@ -13,7 +13,7 @@ namespace tieline::node {
 /// A replica on real threads, sockets and files. It works while `runtime().run()` does.
 class Node {
  public:
-  /// Throws InputError if the data folder or the peer port cannot be used.
+  /// Throws if the data folder or the peer port cannot be used.
   explicit Node(NodeConfig config);
 
   [[nodiscard]] const NodeConfig& config() const { return config_; }

@@ -10,6 +10,22 @@
 #include "node/files.hpp"
 
 namespace tieline::node {
+namespace {
+
+/// toml++ bounds the nesting of values but not of dotted keys, which it walks by recursion.
+void limit_dots(std::string_view text, const std::filesystem::path& file) {
+  constexpr std::size_t most_dots = 10'000;
+  std::size_t line = 1;
+  std::size_t dots = 0;
+  for (const char letter : text) {
+    line += letter == '\n' ? 1 : 0;
+    if (letter == '.' && ++dots > most_dots) {
+      throw InputError(fmt::format("{}:{}: the file has more than {} dots", file.string(), line, most_dots));
+    }
+  }
+}
+
+}  // namespace
 
 std::string in_quotes(const std::string& text) {
   std::ostringstream out;
@@ -22,6 +38,7 @@ TomlTable TomlTable::read(const std::filesystem::path& file) {
 }
 
 TomlTable TomlTable::parse(std::string_view text, const std::filesystem::path& file) {
+  limit_dots(text, file);
   try {
     return {file, std::make_shared<const toml::table>(toml::parse(text))};
   } catch (const toml::parse_error& error) {

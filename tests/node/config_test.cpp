@@ -62,6 +62,20 @@ TEST(Config, AWindowsEditorChangesNothing) {
   EXPECT_EQ(scratch.config(a0).self, a0);
 }
 
+TEST(Config, AKeyOfAnyDepthIsRefusedWithItsLine) {
+  for (const auto& [depth, cause] : {std::pair(9'900, "is not a setting"), std::pair(100'000, "dots")}) {
+    const Scratch scratch;
+    const fs::path file = replica_file(scratch.center(a0.center), 0);
+    std::string key = "a";
+    for (int level = 0; level < depth; ++level) {
+      key += ".a";
+    }
+    write_file(file, "\n" + key + " = 1\n" + read_file(file));
+    EXPECT_THAT([&] { return scratch.config(a0); },
+                ThrowsMessage<InputError>(AllOf(HasSubstr("replica-0.toml:2: "), HasSubstr(cause))));
+  }
+}
+
 TEST(Config, OptionalSettingsAreRead) {
   const Scratch scratch;
   edit(replica_file(scratch.center(a0.center), 0), "[tokens]",

@@ -24,7 +24,8 @@ inline constexpr ReplicaId b1{CenterId{2}, 1};
 class Scratch {
  public:
   explicit Scratch(const Placement& placement = {}, const Settings& settings = {}) {
-    spdlog::default_logger();  // Made before any thread starts, as in a node: the sanitizer cannot see the library's lock.
+    spdlog::default_logger();  // Made before any thread starts, as in a node: the sanitizer cannot see the library's
+                               // lock.
     std::string name = std::filesystem::temp_directory_path() / "tieline-test-XXXXXX";
     folder_ = std::filesystem::canonical(mkdtemp(name.data()));
     provision_federation(folder_, {{{a0.center, "a", 2}, {b0.center, "b", 2}}}, settings, placement);

@@ -171,7 +171,10 @@ TEST_F(TransportTest, EitherEndMayStopAndReturn) {
 
 TEST_F(TransportTest, APortInUseIsRefused) {
   start(a0);
-  EXPECT_THAT([&] { Station(scratch.config(a0), {}); }, testing::ThrowsMessage<InputError>(HasSubstr("port in use")));
+  const auto start_again = [&] { Station(scratch.config(a0), {}); };
+  EXPECT_THAT(start_again, testing::ThrowsMessage<std::runtime_error>(HasSubstr("port in use")));
+  // A service manager does not start a replica again after bad input.
+  EXPECT_THAT(start_again, testing::Not(testing::Throws<InputError>()));
 }
 
 TEST_F(TransportTest, ACallerWithoutACertificateIsRefused) {

@@ -4,8 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/ip/v6_only.hpp>
-
-#include "base/check.hpp"
+#include <stdexcept>
 
 namespace tieline::node {
 namespace {
@@ -42,7 +41,7 @@ Listener::Listener(asio::io_context& loop, asio::ssl::context& tls, const NodeCo
   try {
     acceptor_ = listen(loop, address);
   } catch (const boost::system::system_error& error) {
-    throw InputError(
+    throw std::runtime_error(
         fmt::format("cannot listen for peers on {} ({}); is the port in use?", address.text(), error.code().message()));
   }
   close_on_exec(acceptor_.native_handle());

@@ -20,7 +20,7 @@ class Listener {
     Task refused;
   };
 
-  /// Listens before it returns. Throws InputError if the address cannot be used.
+  /// Listens before it returns. Throws if the address cannot be used, which may pass.
   Listener(boost::asio::io_context& loop, boost::asio::ssl::context& tls, const NodeConfig& config, Events events);
 
   /// Hangs up on callers that have not said who they are for several ticks.

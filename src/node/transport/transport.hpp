@@ -25,7 +25,7 @@ class Transport {
     std::function<void(ReplicaId from, wire::CenterEnvelope)> from_sibling;
   };
 
-  /// Listens before it returns, and throws InputError if it cannot. `config` and `metrics` must outlive it.
+  /// Listens before it returns, and throws if it cannot. `config` and `metrics` must outlive it.
   static std::unique_ptr<Transport> start(const NodeConfig& config, Metrics& metrics, Delivery delivery);
 
   /// The loop must have stopped for good.
