@@ -63,6 +63,11 @@ class Disk {
     std::string key;
     std::optional<std::string> value;  ///< Empty to erase the row.
   };
+  /// A change to the value of one row, for a disk that no replica runs on.
+  struct Edit {
+    std::string key;
+    std::function<std::string(const std::string&)> change;
+  };
   using Row = std::pair<std::string, std::string>;
   /// True once synced. False if the disk refused, as when it is full; the write may be tried again.
   using Synced = std::function<void(bool)>;

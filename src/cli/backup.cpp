@@ -1,10 +1,9 @@
-#include "store/backup.hpp"
+#include "node/backup.hpp"
 
 #include <fmt/format.h>
 
 #include "cli/commands.hpp"
 #include "cli/ownership.hpp"
-#include "node/config.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -13,12 +12,6 @@ struct BackupOptions {
   std::string config;
   std::string folder;
 };
-
-/// The center's key tells apart federations whose centers have the same names.
-std::string owner_of(const node::NodeConfig& config) {
-  return fmt::format("{} (center key {:.8})", config.federation.name_of(config.self),
-                     Digest::keyed(config.center_key, "backup").hex());
-}
 
 void report(const store::Copied& copied, const std::filesystem::path& to) {
   for (const std::filesystem::path& file : copied.left_out) {
@@ -40,14 +33,14 @@ void add_backup(CLI::App& app) {
   declare(*app.add_subcommand("backup", "Copy a replica's data, also while it runs"), *options, "A new folder")
       .callback([options] {
         const node::NodeConfig config = node::read_node_config(options->config);
-        report(store::back_up(config.data_dir, options->folder, owner_of(config)), options->folder);
+        report(node::back_up(config, options->folder), options->folder);
       });
   declare(*app.add_subcommand("restore", "Fill a replica's empty data folder from its backup"), *options,
           "A folder that backup made")
       .callback([options] {
         const node::NodeConfig config = node::read_node_config(options->config);
         require_owner(std::filesystem::absolute(options->config).parent_path());
-        report(store::restore(options->folder, config.data_dir, owner_of(config)), config.data_dir);
+        report(node::restore(config, options->folder), config.data_dir);
       });
 }
 

@@ -71,4 +71,7 @@ class Ledger {
   [[nodiscard]] virtual std::vector<CenterId> awaited(const peer::Amendment& amendment) const = 0;
 };
 
+/// For a disk that is known to be old. Until its replica has joined, a cold start counts it as an empty one.
+Disk::Edit mark_as_old();
+
 }  // namespace tieline::ledger

@@ -1,11 +1,18 @@
 #include "ledger/rows.hpp"
 
-#include "base/keys.hpp"
+#include <fmt/core.h>
+
+#include "proto/ledger_rows.pb.h"
 
 namespace tieline::ledger {
 namespace {
 
 constexpr std::size_t checksum_bytes = 8;
+
+/// Their byte order is the order of the numbers in them.
+std::string ordered_key(std::string_view prefix, std::uint64_t number) {
+  return fmt::format("{}{:016x}", prefix, number);
+}
 
 std::string checksum(std::string_view content) {
   return Digest::of(content).bytes().substr(0, checksum_bytes);
@@ -52,6 +59,17 @@ bool decode_row(std::string_view row, google::protobuf::MessageLite& message) {
   }
   const std::string_view content = row.substr(checksum_bytes);
   return row.starts_with(checksum(content)) && message.ParseFromArray(content.data(), static_cast<int>(content.size()));
+}
+
+Disk::Edit mark_as_old() {
+  return {std::string(head_key), [](const std::string& row) {
+            rows::Head head;
+            if (!decode_row(row, head)) {
+              return row;
+            }
+            head.set_has_served(false);
+            return encode_row(head);
+          }};
 }
 
 }  // namespace tieline::ledger

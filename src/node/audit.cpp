@@ -64,8 +64,7 @@ class Audit {
   void follow_chain() {
     const std::unique_ptr<store::Database> rows = store::read_rows(config_.data_dir);
     const auto read = [&](std::string_view key, google::protobuf::MessageLite& message) {
-      const std::vector<Disk::Row> found = rows->scan(key, std::string(key) + '\0', 1);
-      return !found.empty() && ledger::decode_row(found.front().second, message);
+      return ledger::decode_row(rows->get(key).value_or(""), message);
     };
     ledger::rows::Head head;
     require(read(ledger::head_key, head), "the ledger's head is missing or damaged");

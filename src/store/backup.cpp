@@ -47,12 +47,24 @@ Copied copy_data(const fs::path& from, const fs::path& to) {
   return copy_blobs(from / "blobs", to / "blobs");
 }
 
-Copied copy_whole(const fs::path& from, const fs::path& destination, std::string_view owner) {
-  const fs::path to = (fs::absolute(destination) / "").lexically_normal().parent_path();
+void edit_rows(const fs::path& file, std::span<const Disk::Edit> edits) {
+  Database rows(file);
+  for (const auto& [key, change] : edits) {
+    if (const auto value = rows.get(key); value && !rows.commit({{{key, change(*value)}}})) {
+      throw std::runtime_error(fmt::format("cannot write {}", file.string()));
+    }
+  }
+}
+
+/// `finish` is given the copy, before that has its name.
+Copied copy_whole(const fs::path& from, const fs::path& destination,
+                  const std::function<void(const fs::path&)>& finish) {
+  // A link to a folder on another disk must be followed, not replaced.
+  const fs::path to = (fs::weakly_canonical(fs::absolute(destination)) / "").parent_path();
   if (fs::exists(to) && !(fs::is_directory(to) && fs::is_empty(to))) {
     throw InputError(fmt::format("{} is not empty, and nothing is ever overwritten: move it aside", to.string()));
   }
-  if (!fs::weakly_canonical(to).lexically_relative(fs::weakly_canonical(from)).string().starts_with("..")) {
+  if (*to.lexically_relative(fs::weakly_canonical(fs::absolute(from))).begin() != "..") {
     throw InputError(fmt::format("{} lies inside {}", to.string(), from.string()));
   }
   create_synced_folders(to.parent_path());
@@ -60,9 +72,7 @@ Copied copy_whole(const fs::path& from, const fs::path& destination, std::string
   require(mkdtemp(draft.data()) != nullptr, draft);
   try {
     Copied copied = copy_data(from, draft);
-    if (!owner.empty()) {
-      write_file(fs::path(draft) / owner_file, owner, FileMode::owner_only);
-    }
+    finish(draft);
     // A sync for each of many small blobs would take minutes.
     require(File(draft, O_RDONLY).sync_everything(), draft);
     fs::rename(draft, to);
@@ -77,17 +87,19 @@ Copied copy_whole(const fs::path& from, const fs::path& destination, std::string
 }  // namespace
 
 Copied back_up(const fs::path& data, const fs::path& backup, std::string_view owner) {
-  return copy_whole(data, backup, owner);
+  return copy_whole(data, backup,
+                    [&](const fs::path& copy) { write_file(copy / owner_file, owner, FileMode::owner_only); });
 }
 
-Copied restore(const fs::path& backup, const fs::path& data, std::string_view owner) {
+Copied restore(const fs::path& backup, const fs::path& data, std::string_view owner,
+               std::span<const Disk::Edit> edits) {
   if (!fs::exists(backup / owner_file)) {
     throw InputError(fmt::format("{} is not a folder that `tieline backup` made", backup.string()));
   }
   if (const std::string stated = read_file(backup / owner_file); stated != owner) {
     throw InputError(fmt::format("{} is a backup of {}, and this is {}", backup.string(), stated, owner));
   }
-  return copy_whole(backup, data, "");
+  return copy_whole(backup, data, [&](const fs::path& copy) { edit_rows(copy / "rows.db", edits); });
 }
 
 }  // namespace tieline::store

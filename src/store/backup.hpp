@@ -2,9 +2,12 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "base/ports.hpp"
 
 namespace tieline::store {
 
@@ -18,6 +21,8 @@ struct Copied {
 
 /// Copies a data folder, also while its replica runs.
 Copied back_up(const std::filesystem::path& data, const std::filesystem::path& backup, std::string_view owner);
-Copied restore(const std::filesystem::path& backup, const std::filesystem::path& data, std::string_view owner);
+/// Makes the edits in the copy, before it appears.
+Copied restore(const std::filesystem::path& backup, const std::filesystem::path& data, std::string_view owner,
+               std::span<const Disk::Edit> edits);
 
 }  // namespace tieline::store

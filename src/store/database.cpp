@@ -123,6 +123,11 @@ bool Database::checkpoint_due() const {
   return log_pages_ >= checkpoint_pages;
 }
 
+std::optional<std::string> Database::get(std::string_view key) {
+  auto rows = scan(key, std::string(key) + '\0', 1);
+  return rows.empty() ? std::nullopt : std::optional(std::move(rows.front().second));
+}
+
 std::vector<Disk::Row> Database::scan(std::string_view first, std::string_view end, std::size_t limit) {
   sqlite3_stmt* statement = scan_.get();
   bind_bytes(statement, 1, first);

@@ -40,6 +40,7 @@ class Database {
   void checkpoint();
   /// SQLite would see to this inside a commit that someone waits for.
   [[nodiscard]] bool checkpoint_due() const;
+  [[nodiscard]] std::optional<std::string> get(std::string_view key);
   [[nodiscard]] std::vector<Disk::Row> scan(std::string_view first, std::string_view end, std::size_t limit);
 
  private:

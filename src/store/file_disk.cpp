@@ -55,8 +55,8 @@ class FileDisk final : public Disk {
   }
 
   std::optional<std::string> get(std::string_view key) const override {
-    auto rows = scan(key, std::string(key) + '\0', 1);
-    return rows.empty() ? std::nullopt : std::optional(std::move(rows.front().second));
+    const std::lock_guard guard(reader_mutex_);
+    return or_stop([&] { return reader_.get(key); });
   }
 
   std::vector<Row> scan(std::string_view first, std::string_view end, std::size_t limit) const override {

@@ -13,11 +13,11 @@ using namespace std::chrono_literals;
 constexpr Duration flush_delay = 1s;
 constexpr std::size_t most_refused_rows = 10'000;
 
+}  // namespace
+
 std::string full_key(Table table, std::string_view key) {
   return (std::string("vault/") + static_cast<char>(table) + '/').append(key);
 }
-
-}  // namespace
 
 std::string sortable(std::uint64_t number) {
   std::string bytes(sizeof number, '\0');

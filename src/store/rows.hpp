@@ -87,4 +87,7 @@ class Rows {
 
 using Table = Rows::Table;
 
+/// A row's key on the disk.
+std::string full_key(Table table, std::string_view key);
+
 }  // namespace tieline::store

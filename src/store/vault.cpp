@@ -184,4 +184,12 @@ std::unique_ptr<Vault> Vault::create(ReplicaId self, Center center, Duration gra
   return std::make_unique<ReplicatedVault>(std::move(context), retention, disk, link, std::move(events));
 }
 
+Disk::Edit mark_as_old() {
+  return {full_key(Table::head, ""), [](const std::string& row) {
+            auto head = parse_row<center::VaultHead>(row);
+            head.set_founded(false);
+            return head.SerializeAsString();
+          }};
+}
+
 }  // namespace tieline::store

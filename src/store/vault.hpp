@@ -100,4 +100,7 @@ class Vault {
   virtual void read_position(std::uint64_t known, std::function<void(std::optional<std::uint64_t>)> done) = 0;
 };
 
+/// For a disk that is known to be old. Until it has caught up, it is no more of a witness than an empty one.
+Disk::Edit mark_as_old();
+
 }  // namespace tieline::store

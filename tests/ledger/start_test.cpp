@@ -90,14 +90,16 @@ TEST(Start, AColdStartWithAReplicaMissingWaitsOutTheGrace) {
   EXPECT_EQ(cluster.violation(), "");
 }
 
-TEST(Start, AnEmptyDiskIsNoWitnessAfterTheGrace) {
+/// Replicas 0 and 1 alone have a record. Then replica 1 gets another disk, and replica 0 stays away past the grace.
+void expect_no_witness(const std::function<simulation::SimulatedDisk::Image(simulation::SimulatedDisk::Image)>& swap) {
   Cluster cluster(1, {3});
   cluster.start_all();
   ASSERT_TRUE(cluster.settle(1s));
+  const auto earlier = cluster.machine(replica(1, 1)).disk().image();
   cluster.machine(replica(1, 2)).crash();
   ASSERT_TRUE(cluster.publish(replica(1, 0), 1));
   cluster.crash_all();
-  cluster.swap_disk(replica(1, 1));
+  cluster.swap_disk(replica(1, 1), swap(earlier));
   cluster.machine(replica(1, 1)).start();
   cluster.machine(replica(1, 2)).start();
   EXPECT_FALSE(cluster.settle(3 * Cluster::grace));
@@ -105,6 +107,17 @@ TEST(Start, AnEmptyDiskIsNoWitnessAfterTheGrace) {
   ASSERT_TRUE(cluster.settle(1s));
   cluster.audit(replica(1, 1));
   EXPECT_EQ(cluster.violation(), "");
+}
+
+TEST(Start, AnEmptyDiskIsNoWitnessAfterTheGrace) {
+  expect_no_witness([](const auto&) { return simulation::SimulatedDisk::Image(); });
+}
+
+TEST(Start, ADiskThatIsKnownToBeOldIsNoWitnessAfterTheGrace) {
+  expect_no_witness([](auto earlier) {
+    earlier.edit(mark_as_old());
+    return earlier;
+  });
 }
 
 TEST(Start, APauseDoesNotCountTowardTheGrace) {

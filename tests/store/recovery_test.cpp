@@ -102,6 +102,19 @@ TEST_F(Recovery, AnEmptyDiskWaitsPastTheGraceForTheOnlyOtherHolder) {
   EXPECT_TRUE(center.disk(0).holds(bundle_of(1).seal.digest));
 }
 
+TEST_F(Recovery, ADiskThatIsKnownToBeOldWaitsPastTheGraceForTheOnlyOtherHolder) {
+  auto old_disk = center.disk(0).image();
+  old_disk.edit(mark_as_old());
+  publish_on_bare_majority(1);
+  center.machine(1).pause();
+  center.world.heal();
+  center.restart_with(0, old_disk);
+  EXPECT_FALSE(center.await_healthy(0, 5min));
+  center.machine(1).resume();
+  ASSERT_TRUE(center.await_healthy(0));
+  EXPECT_TRUE(center.disk(0).holds(bundle_of(1).seal.digest));
+}
+
 TEST_F(Recovery, TheReadPositionSurvivesAnEmptyDisk) {
   center.isolate(2);
   ASSERT_THAT(center.read_position(0, 9), Optional(9));
