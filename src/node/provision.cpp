@@ -13,6 +13,7 @@
 #include "node/certificates.hpp"
 #include "node/charter.hpp"
 #include "node/toml_table.hpp"
+#include "store/file.hpp"
 
 namespace tieline::node {
 namespace {
@@ -136,7 +137,7 @@ Card provision_center(const fs::path& folder, const Center& center, std::span<co
   if (fs::exists(keys)) {
     throw InputError(fmt::format("{}: this center has keys already, and they are not replaced", keys.string()));
   }
-  fs::create_directories(keys);
+  store::create_synced_folders(keys);
   fs::permissions(folder, fs::perms::owner_all);
   replace_file(keys / "center.key", make_secret() + "\n", FileMode::owner_only);
   renew_tokens(folder);
