@@ -12,6 +12,11 @@ const Center* Membership::find(CenterId id) const {
   return found == centers.end() ? nullptr : &*found;
 }
 
+bool Membership::has(ReplicaId replica) const {
+  const Center* center = find(replica.center);
+  return center != nullptr && replica.index < center->replicas;
+}
+
 const Center& Membership::at(CenterId id) const {
   const Center* center = find(id);
   check(center != nullptr, "the center is a member");

@@ -43,6 +43,7 @@ struct Membership {
 
   /// Null for a stranger.
   [[nodiscard]] const Center* find(CenterId id) const;
+  [[nodiscard]] bool has(ReplicaId replica) const;
   [[nodiscard]] const Center& at(CenterId id) const;
   /// Of a present or a former member. A stranger gets one made of its ID.
   [[nodiscard]] std::string name_of(CenterId id) const;

@@ -93,8 +93,7 @@ class Replica final : public Ledger {
   };
 
   bool is_intelligible(ReplicaId from, const peer::LedgerMessage& message) {
-    const Center* center = context_.membership.find(from.center);
-    if (center == nullptr || from.index >= center->replicas) {
+    if (!context_.membership.has(from)) {
       context_.count("ledger_message_refused");
       return false;
     }

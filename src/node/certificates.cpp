@@ -136,20 +136,21 @@ Credential issue_certificate(const Credential& authority, ReplicaId replica, con
              {NID_subject_alt_name, fmt::format("DNS:{},{}:{}", name, not_numeric ? "DNS" : "IP", host)}});
 }
 
-std::optional<ReplicaId> identify(const FederationConfig& federation, std::string_view certificate_pem) {
-  const Certificate certificate = parse_certificate(certificate_pem);
-  if (!certificate) {
-    return std::nullopt;
-  }
-  const std::string name = common_name(*certificate);
+std::optional<ReplicaId> identify(const FederationConfig& federation, X509& certificate) {
+  const std::string name = common_name(certificate);
   for (const ReplicaId replica : federation.membership.replicas()) {
     if (name == certificate_name(replica)) {
       const Certificate authority = parse_certificate(federation.cards.at(replica.center).authority_pem);
-      const bool vouched = authority && quietly(X509_verify(certificate.get(), X509_get0_pubkey(authority.get()))) == 1;
+      const bool vouched = authority && quietly(X509_verify(&certificate, X509_get0_pubkey(authority.get()))) == 1;
       return vouched ? std::optional(replica) : std::nullopt;
     }
   }
   return std::nullopt;
+}
+
+std::optional<ReplicaId> identify(const FederationConfig& federation, std::string_view certificate_pem) {
+  const Certificate certificate = parse_certificate(certificate_pem);
+  return certificate ? identify(federation, *certificate) : std::nullopt;
 }
 
 std::optional<WallTime> expiry(std::string_view certificate_pem) {

@@ -2,6 +2,8 @@
 
 // Each center is its own certificate authority, and vouches only for its own replicas. All texts are PEM.
 
+#include <openssl/types.h>
+
 #include <optional>
 #include <string>
 #include <string_view>
@@ -26,6 +28,7 @@ Credential issue_certificate(const Credential& authority, ReplicaId replica, con
 
 /// The replica that a certificate names, provided that the authority of that replica's own center signed it.
 /// TLS alone accepts the signature of any member's authority.
+std::optional<ReplicaId> identify(const FederationConfig& federation, X509& certificate);
 std::optional<ReplicaId> identify(const FederationConfig& federation, std::string_view certificate_pem);
 
 /// Nothing if the text is not a certificate.

@@ -29,25 +29,16 @@ bool most_accuse(const Testimonies& testimonies, const Membership& membership, C
   return margin > 0;
 }
 
-bool from_majority(const Testimonies& testimonies, const Center& center) {
-  return std::ranges::distance(given_by(testimonies, center)) >= center.majority();
-}
-
 /// A replica that is cut off from its siblings has no submission and can store no seal, whatever its center has.
 bool admits(const Testimonies& testimonies, const Center& center) {
   const auto own = given_by(testimonies, center);
   const bool cannot_seal =
       std::ranges::any_of(own, &peer::Testimony::seal_failed) && std::ranges::none_of(own, &peer::Testimony::sealed);
-  return from_majority(testimonies, center) && (cannot_seal || std::ranges::none_of(own, &peer::Testimony::submitted));
+  return std::ranges::distance(own) >= center.majority() &&
+         (cannot_seal || std::ranges::none_of(own, &peer::Testimony::submitted));
 }
 
 }  // namespace
-
-bool from_quorum(const Testimonies& testimonies, const Membership& membership) {
-  const auto present = std::ranges::count_if(membership.centers,
-                                             [&](const Center& center) { return from_majority(testimonies, center); });
-  return 2 * present > std::ssize(membership.centers);
-}
 
 peer::Incomplete blame(const Testimonies& testimonies, const Membership& membership) {
   peer::Incomplete incomplete;

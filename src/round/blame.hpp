@@ -9,9 +9,6 @@ namespace tieline::round {
 
 using Testimonies = std::map<ReplicaId, peer::Testimony>;
 
-/// Whether they come from a majority of the replicas in each of a majority of the centers.
-bool from_quorum(const Testimonies& testimonies, const Membership& membership);
-
 /// The missing centers and the reason, `unreachable` or `late`.
 ///
 /// A center is missing if most of the other centers that bear witness say so, or if a majority of its own replicas

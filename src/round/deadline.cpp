@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ledger/quorum.hpp"
+
 namespace tieline::round {
 namespace {
 
@@ -140,7 +142,8 @@ void Deadline::inquire() {
 void Deadline::conclude() {
   const bool complete = std::ranges::all_of(
       order_, [this](ReplicaId replica) { return testimonies_.contains(replica) || !site_.liveness.trusted(replica); });
-  const bool enough = from_quorum(testimonies_, site_.membership);
+  const bool enough =
+      ledger::is_quorum(site_.membership, [this](ReplicaId replica) { return testimonies_.contains(replica); });
   if (!(complete && enough) && site_.runtime.now() - *inquired_at_ < inquiry_span) {
     return;
   }

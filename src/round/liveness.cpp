@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "ledger/quorum.hpp"
+
 namespace tieline::round {
 namespace {
 
@@ -98,9 +100,7 @@ bool Liveness::lost(const Center& center) const {
 }
 
 bool Liveness::quorum_reachable() const {
-  const auto& centers = context_.membership.centers;
-  return 2 * std::ranges::count_if(centers, [this](const Center& center) { return reachable(center); }) >
-         std::ssize(centers);
+  return ledger::is_quorum(context_.membership, [this](ReplicaId replica) { return trusted(replica); });
 }
 
 bool Liveness::siblings_far() const {

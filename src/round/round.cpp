@@ -60,11 +60,11 @@ class ReplicaRounds final : public Rounds {
   }
 
   void receive(ReplicaId from, peer::RoundMessage message) override {
-    if (!member(from) || !(message.has_probe_reply() ? started_ : takes_part(from))) {
+    if (!site_.membership.has(from) || !(message.has_probe_reply() ? started_ : takes_part(from))) {
       return;
     }
     for (const std::uint32_t index : message.silent_siblings()) {
-      if (member({from.center, index})) {
+      if (site_.membership.has({from.center, index})) {
         site_.liveness.reported_silent({from.center, index});
       }
     }
@@ -102,7 +102,7 @@ class ReplicaRounds final : public Rounds {
   void receive(ReplicaId from, center::CrewMessage message) override {
     if (message.has_common()) {
       receive(from, std::move(*message.mutable_common()));
-    } else if (!member(from) || !takes_part(from)) {
+    } else if (!site_.membership.has(from) || !takes_part(from)) {
       return;
     } else if (message.has_request()) {
       serve(from, std::move(*message.mutable_request()));
@@ -184,11 +184,6 @@ class ReplicaRounds final : public Rounds {
   }
 
  private:
-  [[nodiscard]] bool member(ReplicaId replica) const {
-    const Center* center = site_.membership.find(replica.center);
-    return center != nullptr && replica.index < center->replicas;
-  }
-
   /// A starting replica has its links up, so it must say that it takes no part, or others would wait for it.
   bool takes_part(ReplicaId asker) {
     if (!started_) {

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <netinet/tcp.h>
-#include <openssl/pem.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
@@ -43,6 +42,12 @@ std::string encode(const wire::Frame& frame) {
   std::string bytes(length.data(), length.data() + sizeof length);
   frame.AppendToString(&bytes);
   return bytes;
+}
+
+std::size_t wire_bytes(const wire::Frame& frame) {
+  constexpr std::size_t record_overhead = 22;
+  const std::size_t bytes = sizeof(Length) + frame.ByteSizeLong();
+  return bytes + (bytes + record_bytes - 1) / record_bytes * record_overhead;
 }
 
 wire::Frame greeting(wire::Service service, const std::string& refusal) {
@@ -91,14 +96,8 @@ void Connection::handshake(asio::ssl::stream_base::handshake_type side, Done don
 }
 
 std::optional<ReplicaId> Connection::peer(const FederationConfig& federation) {
-  const std::unique_ptr<BIO, int (*)(BIO*)> pem(BIO_new(BIO_s_mem()), BIO_free);
-  const X509* certificate = SSL_get0_peer_certificate(stream_.native_handle());
-  if (certificate == nullptr || PEM_write_bio_X509(pem.get(), certificate) != 1) {
-    return std::nullopt;
-  }
-  char* text = nullptr;
-  const auto size = static_cast<std::size_t>(BIO_get_mem_data(pem.get(), &text));
-  return identify(federation, {text, size});
+  X509* certificate = SSL_get0_peer_certificate(stream_.native_handle());
+  return certificate == nullptr ? std::nullopt : identify(federation, *certificate);
 }
 
 void Connection::close() {

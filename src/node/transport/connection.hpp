@@ -20,6 +20,8 @@ namespace tieline::node {
 
 /// Raise it with any change to the messages that an older replica would misread.
 inline constexpr std::uint32_t protocol_version = 2;
+/// The most that one TLS record holds.
+inline constexpr std::size_t record_bytes = 16384;
 
 using Tcp = boost::asio::ip::tcp;
 
@@ -28,6 +30,8 @@ boost::asio::ssl::context peer_tls(const NodeConfig& config);
 
 /// A frame as it goes into the TLS stream.
 std::string encode(const wire::Frame& frame);
+/// Its size in the TCP stream, with the overhead of TLS 1.3.
+std::size_t wire_bytes(const wire::Frame& frame);
 wire::Frame greeting(wire::Service service, const std::string& refusal = {});
 
 /// Frames over one TLS connection. It lives while an operation is under way, and after any failure it is closed and
@@ -58,8 +62,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   int tick() { return ++quiet_ticks_; }
 
  private:
-  static constexpr std::size_t record_bytes = 16384;
-
   void read_more(Read done);
   void set_tcp_option(int option, int value);
 

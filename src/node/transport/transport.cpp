@@ -17,14 +17,6 @@
 namespace tieline::node {
 namespace {
 
-/// A frame's size in its TCP stream: its length, and a TLS 1.3 record's overhead for each 16 kB.
-std::size_t wire_bytes(const wire::Frame& frame) {
-  constexpr std::size_t record_bytes = 16384;
-  constexpr std::size_t record_overhead = 22;
-  const std::size_t bytes = frame.ByteSizeLong() + sizeof(std::uint32_t);
-  return bytes + (bytes + record_bytes - 1) / record_bytes * record_overhead;
-}
-
 struct Wiring {
   const NodeConfig& config;
   Metrics& metrics;
