@@ -38,6 +38,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Changing the members](changing-the-members.md) | How does a running federation admit, lose or grow a center? |
 | [Catching up inside a center](catching-up-inside-a-center.md) | How does a replica return on an old, empty or damaged disk? |
 | [Syncing blobs and rows](syncing-blobs-and-rows.md) | Which layout on disk waits for the fewest syncs? |
+| [Starting after a year](starting-after-a-year.md) | Must a start read every row first? |
 | [Reads that never go backwards](reads-that-never-go-backwards.md) | How does `latest` rise, whichever replica is asked? |
 
 ## The node
@@ -47,6 +48,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [The transport](transport-between-replicas.md) | What carries the messages, and at what cost? |
 | [Bytes and queues on a wide-area link](bytes-and-queues-on-a-wide-area-link.md) | Where does the time go when links are slow? |
 | [One pace for all connections](one-pace-for-all-connections.md) | Why did 189 kB take 363 ms on an idle link? |
+| [After a cut](after-a-cut.md) | Why was a replica silent for seconds on a network that had healed? |
 | [The heap and the workers' priority](heap-and-worker-priority.md) | Which allocator, and who yields to whom? |
 | [Rendering large answers](rendering-large-answers.md) | How are megabytes of JSON served in milliseconds? |
 

@@ -37,6 +37,12 @@ Copying the folder of a running replica can tear the database. A backup takes th
 new recovery path was needed, since every start already treats its disk as possibly old. A sibling's backup is refused,
 because it would count that sibling's votes twice.
 
+That reasoning had a hole. A start treats its disk as old, but past the grace it lets a majority of disks that have served
+speak for a silent sibling. Take a write on replicas 0 and 1 alone, restore 0 and stop 1: after the grace, 0 and 2 served
+without it. The manual covered for this with "restore with the others running". No replica can notice a disk that went
+back, but `restore` knows, so it now clears the two flags that tell a used disk from an empty one. Both states already
+arose in the simulator, from a crash while catching up.
+
 ## Fuzzing
 
 libFuzzer with the address and undefined-behaviour sanitizers, and the rule that accepted input survives being written
