@@ -58,6 +58,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 |---|---|
 | [Reading files without guessing](reading-files-without-guessing.md) | Which spellings are accepted, and which are refused? |
 | [Following the operator's guide](following-the-operators-guide.md) | What broke under systemd, in a renewal, or at ten times the size? |
+| [Which model a replay uses](which-model-a-replay-uses.md) | What if a center's files are changed, and then put back? |
 | [Where to cut a network](where-to-cut-a-network.md) | Which branches make bad ties? |
 | [A synthetic operating point](synthetic-operating-point.md) | How does a drawn network get a solved state without a solver? |
 
