@@ -44,8 +44,9 @@ void write_file(const std::filesystem::path& path, std::string_view content, Fil
   const auto bits = static_cast<mode_t>(mode);
   const int descriptor = ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, bits);
   const File file(descriptor < 0 ? nullptr : ::fdopen(descriptor, "wb"));
-  // A file that was there already has kept its old mode.
-  if (!file || (mode == FileMode::owner_only && ::fchmod(descriptor, bits) != 0) ||
+  // A file that was there already has kept its old mode. That of a terminal or a pipe is not ours to change.
+  if (!file ||
+      (mode == FileMode::owner_only && std::filesystem::is_regular_file(path) && ::fchmod(descriptor, bits) != 0) ||
       std::fwrite(content.data(), 1, content.size(), file.get()) != content.size() || std::fflush(file.get()) != 0) {
     fail("write", path);
   }
