@@ -103,12 +103,12 @@ bool Deadline::my_turn() const {
   return site_.runtime.now() - queued_at_ >= ahead * turn_length;
 }
 
-void Deadline::tick(bool may_inquire) {
+void Deadline::tick(Outlook outlook) {
   const Instant now = site_.runtime.now();
   if (now >= at()) {
     end();
   }
-  const bool surveying = over() ? now - began_at_ > survey_period
+  const bool surveying = over() ? outlook.may_inquire && now - began_at_ > survey_period
                                 : at() - now < std::min<Duration>(survey_span, site_.settings.deadline / 2);
   if (surveying) {
     site_.liveness.watch_all(survey_period);
@@ -116,15 +116,14 @@ void Deadline::tick(bool may_inquire) {
   if (!over()) {
     return;
   }
-  const bool quorum = site_.liveness.quorum_reachable();
-  if (quorum) {
+  if (outlook.quorum_reachable) {
     quorum_seen_at_ = now;
   } else if (now - quorum_seen_at_ > alone_after && now >= at()) {
     refuse_alone();
   }
   if (inquired_at_) {
     conclude();
-  } else if (!quorum || !may_inquire) {
+  } else if (!outlook.quorum_reachable || !outlook.may_inquire) {
     queued_at_ = now;
   } else if (!proposed_ && my_turn()) {
     inquire();

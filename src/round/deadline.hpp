@@ -9,6 +9,13 @@
 
 namespace tieline::round {
 
+/// What a tick finds out once for all snapshots, of which a center that has long been cut off holds thousands.
+struct Outlook {
+  bool quorum_reachable = false;
+  /// False while too many lower snapshots are waiting for their refusal.
+  bool may_inquire = false;
+};
+
 /// Brings a snapshot that will not be published to its refusal: through the ledger, with the missing centers as a
 /// quorum saw them, or by this center alone while there is no quorum.
 class Deadline {
@@ -25,8 +32,7 @@ class Deadline {
   void supersede();
   void testify_to(ReplicaId inquirer);
   void receive(ReplicaId from, const peer::Testimony& testimony);
-  /// `may_inquire` is false while too many lower snapshots are waiting for their refusal.
-  void tick(bool may_inquire);
+  void tick(Outlook outlook);
 
  private:
   [[nodiscard]] peer::Testimony view() const;

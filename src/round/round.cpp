@@ -304,9 +304,10 @@ class ReplicaRounds final : public Rounds {
   }
 
   void review() {
+    const bool quorum_reachable = site_.liveness.quorum_reachable();
     int ended = 0;
     for (auto& [snapshot, round] : rounds_) {
-      round.tick(ended < most_inquiries);
+      round.tick({.quorum_reachable = quorum_reachable, .may_inquire = ended < most_inquiries});
       ended += round.over() ? 1 : 0;
     }
     if (ended > 0) {

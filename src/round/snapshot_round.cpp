@@ -102,8 +102,8 @@ void SnapshotRound::receive(center::CrewMessage message) {
   }
 }
 
-void SnapshotRound::tick(bool may_inquire) {
-  deadline_.tick(may_inquire);
+void SnapshotRound::tick(Outlook outlook) {
+  deadline_.tick(outlook);
   if (over()) {
     work_.reset();
     return;

@@ -32,7 +32,7 @@ class SnapshotRound {
   void receive(ReplicaId from, peer::RoundMessage message);
   void receive(center::CrewMessage message);
   void rebuild(store::Rebuilt done) { over() ? done(nullptr) : work_->rebuild(std::move(done)); }
-  void tick(bool may_inquire);
+  void tick(Outlook outlook);
 
  private:
   void announced();
