@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <boost/asio/connect.hpp>
 #include <boost/asio/post.hpp>
+#include <vector>
 
 namespace tieline::node {
 namespace {
@@ -57,12 +59,16 @@ void Dialer::dial() {
 void Dialer::connect() {
   const auto connection = std::make_shared<Connection>(loop_, tls_);
   timer_.expires_after(attempt_limit);
-  timer_.async_wait([connection](error_code cancelled) {
+  timer_.async_wait([this, connection](error_code cancelled) {
     if (!cancelled) {
+      ++timeouts_;
       connection->close();
     }
   });
-  asio::async_connect(connection->socket(), endpoints_, [this, connection](error_code failed, const Tcp::endpoint&) {
+  // An address that never answers takes a whole attempt, so the next begins with another.
+  std::vector<Tcp::endpoint> order(endpoints_.begin(), endpoints_.end());
+  std::ranges::rotate(order, order.begin() + (order.empty() ? 0 : timeouts_ % std::ssize(order)));
+  asio::async_connect(connection->socket(), order, [this, connection](error_code failed, const Tcp::endpoint&) {
     if (failed) {
       dial_after(redial_gap);
       return;

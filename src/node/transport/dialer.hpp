@@ -33,6 +33,7 @@ class Dialer {
   Conduit& conduit_;
   boost::asio::steady_timer timer_;  ///< Limits an attempt, or the pause after one.
   Tcp::resolver::results_type endpoints_;
+  std::int64_t timeouts_ = 0;
   Instant next_lookup_;
   std::future<void> lookup_;
   std::string last_complaint_;  ///< Logged once, not at every attempt.
