@@ -95,7 +95,7 @@ BorderedLu factor_jacobian(const Layout& layout, const Network& network, const S
   const auto add_end = [&](Node here, Node there, Complex own_admittance, Complex mutual_admittance, int slot) {
     const EndFlow flow = end_flow(own_admittance, mutual_admittance, {voltages[here], state.vm[here]},
                                   {voltages[there], state.vm[there]});
-    const bool holding = here < network.bus_count() && state.modes[here] == Mode::holding;
+    const bool holding = here < network.bus_count() && is_held(state, here);
     add(factors.at(slot), flow.by_far, holding);
     add(factors.at(pattern.diagonal_slot(here)), flow.by_near, holding);
   };
@@ -113,8 +113,10 @@ BorderedLu factor_jacobian(const Layout& layout, const Network& network, const S
     }
     if (network.energised[bus] == 0) {
       block = {1, 0, 0, 1};
-    } else if (state.modes[bus] == Mode::holding) {
+    } else if (is_held(state, bus)) {
       block.q_by_magnitude = 1;
+    } else if (state.modes[bus] == Mode::holding) {
+      block.q_by_magnitude += state.droop.gain(network.buses[bus].plant);
     }
   }
   if (anchor) {

@@ -62,6 +62,18 @@ std::vector<Complex> node_powers(const Network& network, std::span<const Complex
 /// What a plant that is not holding its voltage makes.
 double given_reactive(const Plant& plant, Mode mode);
 
+/// The bus is at its setpoint whatever that takes, so it has no equation for Q.
+inline bool is_held(const State& state, Node bus) {
+  return state.modes[bus] == Mode::holding && !state.droop.is_on();
+}
+
+/// What the plant makes at a bus that is not held.
+inline double given_reactive(const State& state, Node bus, const Plant& plant) {
+  return state.modes[bus] == Mode::holding
+             ? state.droop.reactive[bus] + state.droop.gain(plant) * (plant.set_point - state.vm[bus])
+             : given_reactive(plant, state.modes[bus]);
+}
+
 /// By bus: dF_P by the slack or, when `spreading`, by the excess.
 std::vector<double> slack_slopes(const Network& network, double slack, bool spreading);
 

@@ -126,6 +126,20 @@ void Interior::set_ramp(double ramp) {
   }
 }
 
+void Interior::set_droop(double over_range_pu) {
+  Droop droop{over_range_pu};
+  for (Node bus = 0; droop.is_on() && bus < network_->bus_count(); ++bus) {
+    const Plant& plant = network_->buses[bus].plant;
+    // Away from a solution, what the network draws from a bus that is held can be anything.
+    const double made = is_held(state_, bus) ? plant.scheduled.imag() : given_reactive(state_, bus, plant);
+    droop.reactive.push_back(std::max(plant.q_min, std::min(made, plant.q_max)));
+  }
+  if (over_range_pu != state_.droop.over_range_pu) {
+    tangent_ = {};
+  }
+  state_.droop = std::move(droop);
+}
+
 void Interior::evaluate() {
   voltages_ = phasors(state_);
   powers_ = node_powers(*network_, voltages_);
@@ -150,12 +164,12 @@ void Interior::find_residuals() {
       const Complex needed = powers_[bus] + network.buses[bus].load;
       Pair& residual = residuals_[bus];
       residual.p += needed.real();
-      residual.q = state_.modes[bus] == Mode::holding ? state_.vm[bus] - plant.set_point
-                                                      : needed.imag() - given_reactive(plant, state_.modes[bus]);
+      const bool held = is_held(state_, bus);
+      residual.q = held ? state_.vm[bus] - plant.set_point : needed.imag() - given_reactive(state_, bus, plant);
       // A voltage off its setpoint counts as the flow that it could drive.
       const double allowance = bus == problem_->anchor ? problem_->anchor_allowance_pu : 0;
-      raise(residual_pu_, std::max(std::abs(residual.p) - allowance, 0.0) +
-                              std::abs(residual.q) * (state_.modes[bus] == Mode::holding ? stiffness_pu_ : 1));
+      raise(residual_pu_,
+            std::max(std::abs(residual.p) - allowance, 0.0) + std::abs(residual.q) * (held ? stiffness_pu_ : 1));
     }
   }
   for (Node node = network.bus_count(); node < network.node_count(); ++node) {

@@ -58,7 +58,9 @@ class Interior {
   /// `step` is by node, and only the buses take it.
   void take(std::span<const Pair> step, double length);
   void set_ramp(double ramp);
-  /// Must follow any of the last three, before what is below.
+  /// From now on each plant droops about what it makes now.
+  void set_droop(double over_range_pu);
+  /// Must follow any of the last four, before what is below.
   void evaluate();
 
   [[nodiscard]] std::span<const Complex> voltages() const { return voltages_; }

@@ -38,8 +38,11 @@ std::vector<Breach> find_breaches(const Network& network, const State& state, st
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
     if (state.modes[bus] != Mode::scheduled) {
       const Bus& here = network.buses[bus];
+      const Droop& droop = state.droop;
+      const double sag_pu =
+          droop.is_on() ? (given_reactive(state, bus, here.plant) - droop.reactive[bus]) / droop.gain(here.plant) : 0;
       const Breach breach =
-          breach_at(bus, here.plant, state.modes[bus], state.vm[bus], (powers[bus] + here.load).imag());
+          breach_at(bus, here.plant, state.modes[bus], state.vm[bus] + sag_pu, (powers[bus] + here.load).imag());
       if (breach.size > band_pu) {
         breaches.push_back(breach);
       }

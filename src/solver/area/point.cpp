@@ -54,6 +54,9 @@ Point Point::after(const peer::Move& move) const {
   }
   const bool ramps = move.ramp() != there.ramp() && (there.problem().ramped || !there.problem().relief.empty());
   there.set_ramp(move.ramp());
+  if (move.has_droop_pu()) {
+    there.set_droop(move.droop_pu());
+  }
   there.evaluate();
   const bool switched = there.switch_modes(move.switching_share(), move.resort());
   if (!there.is_sane() || (move.solve_interior() && !there.converge(true))) {
@@ -61,7 +64,8 @@ Point Point::after(const peer::Move& move) const {
     return next;
   }
   // Only a whole step on unchanged equations tells by its length how near a solution is.
-  const bool converges = move.length() >= 1 && !ramps && !switched && next.stride_ < near_stride;
+  const bool converges =
+      move.length() >= 1 && !ramps && !move.has_droop_pu() && !switched && next.stride_ < near_stride;
   const bool near = there.residual_pu() < (converges ? near_residual_pu : small_residual_pu);
   next.balance_ = there.is_balanced() ? Answer::EXACT : (near ? Answer::NEAR : Answer::FAR);
   next.wants_switching_ = !there.breaches().empty();
@@ -145,7 +149,8 @@ peer::NewtonAnswer Point::answer(std::uint64_t known_jacobian) const {
 }
 
 bool Point::is_solution() const {
-  return balance_ == Answer::EXACT && interior_.ramp() == 1 && !is_overdrawn() && !wants_switching_;
+  return balance_ == Answer::EXACT && interior_.ramp() == 1 && !interior_.state().droop.is_on() && !is_overdrawn() &&
+         !wants_switching_;
 }
 
 bool Point::is_overdrawn() const {

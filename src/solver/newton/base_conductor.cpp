@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <complex>
 
+#include "solver/newton/relaxation.hpp"
 #include "solver/newton/rungs.hpp"
 #include "solver/newton/search.hpp"
 #include "solver/newton/ties.hpp"
@@ -60,7 +61,7 @@ class BaseConductor final : public ScriptedConductor {
       : outlines_(std::move(outlines)), physics_(physics), ties_(match_halves(outlines_)) {}
 
  private:
-  enum class Way : std::uint8_t { by_areas, lockstep, descent, ramp, ramp_with_limits, exploration };
+  enum class Way : std::uint8_t { by_areas, lockstep, descent, relaxation, ramp, ramp_with_limits, exploration };
 
   struct Rung {
     Start start{};
@@ -126,7 +127,7 @@ class BaseConductor final : public ScriptedConductor {
   [[nodiscard]] std::vector<Rung> ladder() const {
     std::vector<Rung> rungs{
         {Question::SEEDED, Way::by_areas, 20},   {Question::SEEDED, Way::lockstep, 60},
-        {Question::STORED, Way::descent, 200},   {Question::STORED, Way::exploration, 100},
+        {Question::STORED, Way::descent, 200},   {Question::RELEASED, Way::relaxation, 300},
         {Question::FLAT, Way::ramp, 250},        {Question::FLAT, Way::ramp_with_limits, 250},
         {Question::RELEASED, Way::descent, 200}, {Question::RELEASED, Way::exploration, most_exploring_exchanges},
     };
@@ -144,6 +145,9 @@ class BaseConductor final : public ScriptedConductor {
     }
     if (rung.way == Way::exploration) {
       co_return co_await search.explore();
+    }
+    if (rung.way == Way::relaxation) {
+      co_return co_await relax(walk, tolerance_pu);
     }
     const bool held = co_await walk.hold({.solve_interior = rung.way == Way::by_areas});
     if (!held) {

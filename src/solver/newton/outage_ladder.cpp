@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "solver/newton/quiet_areas.hpp"
+#include "solver/newton/relaxation.hpp"
 #include "solver/newton/search.hpp"
 
 namespace tieline::solver {
@@ -24,14 +25,13 @@ constexpr Rise rises{.first = 0.5, .least = 1.0 / 64, .least_share = 0.2, .has_f
 /// The error of an equivalent could decide an outage that the ramp takes this far.
 constexpr double close_ramp = 0.85;
 
-/// Of all rungs together. Confirming what they find comes on top.
+/// Of all rungs together. The relaxation, and confirming what they find, come on top.
 constexpr int most_exchanges = 500;
 constexpr int quick_exchanges = 60;
 /// A central solver goes through up to 60 limit states, and each takes about five.
 constexpr int descent_exchanges = 300;
 constexpr int exploring_exchanges = 250;
-/// More for the search, and for all rungs together, where only the limits are tangled: a legal state is then likely.
-constexpr int tangled_exchanges = 500;
+constexpr int relaxing_exchanges = 200;
 constexpr Walk::Budget confirming_budget{.exchanges = 40, .moves = 100};
 
 /// Past a nose Newton's method flails, and where its steps happen to take the X-nodes says little.
@@ -153,6 +153,14 @@ class OutageLadder {
     co_return solved;
   }
 
+  Task<bool> solve_by_relaxing() {
+    const bool held = co_await quiet_.start_over(Question::RELEASED, 1);
+    if (!held) {
+      co_return false;
+    }
+    co_return co_await relax(walk_, tolerance_pu);
+  }
+
   Task<bool> descend(LimitSearch& search, Start start) {
     const bool held = co_await quiet_.start_over(start, 1);
     if (!held) {
@@ -173,26 +181,29 @@ class OutageLadder {
       if (goes_on()) {
         const int exchanges = shows_nose_ ? quick_exchanges : descent_exchanges;
         done = co_await attempt(descend(search, start), exchanges, quiet_.trust_radius());
-        bonus_exchanges_ = search.is_tangled() ? tangled_exchanges : 0;
       }
     }
     if (goes_on() && !best_) {
       co_await doubt_equivalents(search);
     }
+    if (goes_on() && !is_collapse(search)) {
+      allowed_exchanges_ = most_exchanges + relaxing_exchanges;
+      done = co_await attempt(solve_by_relaxing(), relaxing_exchanges, quiet_.trust_radius());
+    }
     if (goes_on() && !shows_nose_ && !has_held_solution()) {
-      done = co_await attempt(search.explore(), exploring_exchanges + bonus_exchanges_, quiet_.trust_radius());
+      done = co_await attempt(search.explore(), exploring_exchanges, quiet_.trust_radius());
     }
     co_return done;
   }
 
-  /// A failure with no nose comes from limits that work against each other, maybe across a border. Linear equivalents
-  /// cannot show that, however little their X-nodes move.
+  /// A failure that is no collapse comes from limits that work against each other, maybe across a border. Linear
+  /// equivalents cannot show that, however little their X-nodes move.
   Task<bool> doubt_equivalents(const LimitSearch& search) {
     const Position* furthest = search.dead_end() != nullptr || !top_ ? search.dead_end() : &*top_;
     if (search.has_circled()) {
       quiet_.set_trust_radius(trust_radius_of_circle);
     }
-    if (!shows_nose_) {
+    if (!is_collapse(search)) {
       quiet_.suspect_all();
     } else if (quiet_.are_trusted() && furthest != nullptr && furthest->frozen) {
       walk_.set_budget(confirming_budget);
@@ -204,8 +215,7 @@ class OutageLadder {
   /// Takes what a rung finds to a solution of the true network. True if that needs no second opinion.
   Task<bool> attempt(Task<bool> rung, int exchanges, double strain = std::numeric_limits<double>::infinity()) {
     // Moves that the owner makes alone are cheaper, and it may make more.
-    walk_.set_budget(
-        {std::min(exchanges, most_exchanges + bonus_exchanges_ - walk_.exchanges()), 3 * exchanges, strain});
+    walk_.set_budget({std::min(exchanges, allowed_exchanges_ - walk_.exchanges()), 3 * exchanges, strain});
     bool solved = co_await rung;
     const Position& position = walk_.position();
     if (!solved || std::ranges::any_of(offered_, [&](const Position& each) { return is_same(each, position); })) {
@@ -222,6 +232,7 @@ class OutageLadder {
     co_return solved && !position.verdict.doubtful;
   }
 
+  [[nodiscard]] bool is_collapse(const LimitSearch& search) const { return shows_nose_ && !search.is_tangled(); }
   [[nodiscard]] bool has_held_solution() const { return best_ && best_->verdict.holds_voltage; }
 
   bool wake_suspects() {
@@ -238,7 +249,7 @@ class OutageLadder {
   std::vector<Position> offered_;  ///< Frozen solutions that the true network has been asked about.
   std::optional<Position> best_;
   std::optional<Position> top_;  ///< The ramp's last solution, until the equivalents have been examined there.
-  int bonus_exchanges_ = 0;
+  int allowed_exchanges_ = most_exchanges;
   bool came_close_ = false;
   /// The ramp rose, and some voltage gave way as it did. Any other failure is more likely the method's own.
   bool shows_nose_ = false;

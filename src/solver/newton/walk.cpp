@@ -318,6 +318,9 @@ peer::Move Walk::move_for(int party, const Stride& stride, double length) const 
   move.set_spreading(position_.slack.is_spreading());
   move.set_length(length);
   move.set_ramp(position_.ramp);
+  if (stride.droop_pu) {
+    move.set_droop_pu(static_cast<float>(*stride.droop_pu));
+  }
   if (stride.only_switcher.value_or(party) == party) {
     move.set_switching_share(static_cast<float>(stride.switching_share));
   }

@@ -88,6 +88,7 @@ struct Position {
 
 struct Stride {
   std::optional<double> ramp;
+  std::optional<double> droop_pu;
   double switching_share = 0;
   std::optional<int> only_switcher;
   peer::Move::Resort resort = peer::Move::NONE;
