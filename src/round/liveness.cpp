@@ -128,6 +128,25 @@ void Liveness::probe(ReplicaId replica, std::span<const std::uint64_t> nonces) {
   post_.send(replica, std::move(message));
 }
 
+void Liveness::answer(ReplicaId from, const peer::Probe& probe) {
+  peer::RoundMessage message;
+  message.mutable_probe_reply()->set_sent_us(probe.sent_us());
+  const Duration stalled = post_.stalled_since(context_.runtime.now() - context_.settings.deadline);
+  message.mutable_probe_reply()->set_stalled_us(std::chrono::ceil<microseconds>(stalled).count());
+  message.mutable_probe_reply()->set_stranded(steps_aside());
+  for (const std::uint32_t id : probe.centers()) {
+    if (const Center* center = context_.membership.find(CenterId{id}); center && vouch_for(*center)) {
+      message.mutable_probe_reply()->add_centers(id);
+    }
+  }
+  for (const std::uint64_t nonce : probe.nonces()) {
+    if (!post_.serving(from, nonce)) {
+      message.mutable_probe_reply()->add_nonces(nonce);
+    }
+  }
+  post_.send(from, std::move(message));
+}
+
 void Liveness::watch(ReplicaId replica, Duration recently) {
   const Peer& peer = peers_.at(replica);
   if (replica != context_.self && !peer.waiting_since && peer.heard_at < context_.runtime.now() - recently) {

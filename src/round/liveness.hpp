@@ -57,6 +57,7 @@ class Liveness {
 
   /// Also asks whether the requests with these nonces are being served.
   void probe(ReplicaId replica, std::span<const std::uint64_t> nonces);
+  void answer(ReplicaId from, const peer::Probe& probe);
   /// Probes, unless a probe is under way or the replica has replied within `recently`.
   void watch(ReplicaId replica, Duration recently);
   void watch_all(Duration recently);
@@ -69,8 +70,6 @@ class Liveness {
   /// Tells everyone of a change that others would otherwise learn of only at their next probe.
   void announce_change();
   void changed(ReplicaId replica, bool stranded);
-  /// For a sibling that has lost that center: whether it has just been heard here. Probes it for the next time.
-  bool vouch_for(const Center& center);
   /// Gives the time at which the probe was sent.
   Instant replied(ReplicaId replica, const peer::Probe& reply);
   void mark_lagging(ReplicaId replica);
@@ -99,6 +98,8 @@ class Liveness {
 
   [[nodiscard]] bool measures_the_link(ReplicaId replica, Instant sent_at) const;
   [[nodiscard]] bool lost(const Center& center) const;
+  /// For a sibling that has lost that center: whether it has just been heard here. Probes it for the next time.
+  bool vouch_for(const Center& center);
   void take_stock();
   void note_stall(bool stalled);
   void look_for_loss(CenterId center, Duration waited);

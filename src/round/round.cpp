@@ -70,7 +70,7 @@ class ReplicaRounds final : public Rounds {
     }
     const SnapshotId snapshot{message.snapshot()};
     if (message.has_probe()) {
-      answer_probe(from, message.probe());
+      site_.liveness.answer(from, message.probe());
     } else if (message.probe_reply().starting()) {
       if (site_.liveness.starting(from)) {
         review();
@@ -250,25 +250,6 @@ class ReplicaRounds final : public Rounds {
     } else {
       tell_decided(from, snapshot);
     }
-  }
-
-  void answer_probe(ReplicaId from, const peer::Probe& probe) {
-    peer::RoundMessage message;
-    message.mutable_probe_reply()->set_sent_us(probe.sent_us());
-    const Duration stalled = site_.post.stalled_since(site_.runtime.now() - site_.settings.deadline);
-    message.mutable_probe_reply()->set_stalled_us(std::chrono::ceil<std::chrono::microseconds>(stalled).count());
-    message.mutable_probe_reply()->set_stranded(site_.liveness.steps_aside());
-    for (const std::uint32_t id : probe.centers()) {
-      if (const Center* center = site_.membership.find(CenterId{id}); center && site_.liveness.vouch_for(*center)) {
-        message.mutable_probe_reply()->add_centers(id);
-      }
-    }
-    for (const std::uint64_t nonce : probe.nonces()) {
-      if (!site_.post.serving(from, nonce)) {
-        message.mutable_probe_reply()->add_nonces(nonce);
-      }
-    }
-    site_.post.send(from, std::move(message));
   }
 
   void tell_decided(ReplicaId replica, SnapshotId snapshot) {
