@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <random>
 
+#include "solver/small_grids.hpp"
 #include "solver_support/audit.hpp"
 #include "solver_support/random_grids.hpp"
 
@@ -110,6 +111,37 @@ TEST(LaneReads, AnOutageThatConvergesSlowlyIsTakenFurther) {
         << seed;
   }
 }
+
+class NearCollapse : public ::testing::TestWithParam<int> {};
+
+TEST_P(NearCollapse, SmallResidualsHideNoErrorOfVoltage) {
+  const auto [grid, outages, conditions] = random_study(GetParam());
+  EXPECT_THAT(audit(*Federation(grid, outages, conditions).solve(), grid, outages, conditions).faults,
+              ::testing::IsEmpty());
+}
+
+// A long feeder in area 2 is loaded to within a hair of its nose, and area 1 loses one of many slight lines.
+TEST(NearCollapseInsideAnArea, SmallResidualsHideNoErrorOfVoltage) {
+  for (const double margin : {1e-2, 3e-3, 1e-3, 5e-4, 2e-4, 1e-4}) {
+    SmallGrid grid(4);
+    grid.set_areas({1, 1, 2, 2});
+    std::vector<grid::Outage> outages;
+    double admittance_pu = 100;
+    grid.line(1, 2, 1 / admittance_pu);
+    for (int element = 2; element < 30; ++element) {
+      admittance_pu += 1 / grid.line(1, 2, 0.1 * element).x_pu;
+      outages.push_back(branch_outage(element));
+    }
+    const double reactance_pu = 1 / admittance_pu + grid.line(2, 3, 0.01).x_pu + grid.line(3, 4, 2).x_pu;
+    grid.bus(4).pd_mw = (1 - margin) * 100 / (2 * reactance_pu);
+    grid.unit(1, grid.bus(4).pd_mw);
+    SCOPED_TRACE(margin);
+    EXPECT_LT(2 * solve(grid, outages)->hard_outages.size(), outages.size()) << "most outages stay in the lanes";
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AfterAnOutage, NearCollapse, ::testing::Values(214636, 3050754));
+INSTANTIATE_TEST_SUITE_P(AcrossABorderInTheBaseCase, NearCollapse, ::testing::Values(801666));
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Lanes, ::testing::Range(0, 6));
 

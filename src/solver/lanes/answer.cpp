@@ -88,6 +88,9 @@ Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, An
       answer.add_failed(index);
       std::ranges::fill(each.flow_changes_pu, 0);
     }
+    if (each.is_weak) {
+      answer.add_weak(index);
+    }
     put_flows(corrections, each.flow_changes_pu);
     for (const TieId tie : overloaded_ties(area, each)) {
       peer::TieInOutage& overloaded = *answer.add_overloaded();

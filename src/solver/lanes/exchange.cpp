@@ -11,10 +11,18 @@ namespace {
 
 /// In a weak network a mismatch within the tolerance can still stand for a larger error of voltage.
 constexpr double voltage_tolerance_pu = 1.5e-5;
-/// That error is estimated from the base equivalents. An outage that takes this many exchanges has shown that they are
-/// far from true, and the estimate can then be thirty times too small.
+/// That error is estimated from the base equivalents, so it is too small by the outage's weakness.
+constexpr double weak_voltage_tolerance_pu = 2e-6;
+/// An outage that takes this many exchanges is weak in the other areas, where the owner's steps cannot show it.
 constexpr int slow_exchanges = 4;
-constexpr double slow_voltage_tolerance_pu = 2e-6;
+
+/// Whether the voltages would show the 1e-5 pu of flow that no mismatch shows: the rounding of the answers, and what
+/// the interiors' residuals add to them.
+bool is_too_loose(const Owner& owner, const Attempt& attempt, int exchanges) {
+  constexpr double most_impedance_pu = 5;
+  const double in_other_areas = exchanges < slow_exchanges ? 1 : 2;
+  return owner.impedance_pu * attempt.own.weakness * in_other_areas > most_impedance_pu;
+}
 
 void add_opened_ties(const grid::Model& model, int outage, int index, CenterId center, peer::BatchQuestion& question) {
   for (const int tie : model.outages[outage].ties) {
@@ -58,6 +66,9 @@ void read_findings(const peer::BatchAnswer& answer, Attempts attempts) {
   };
   for (const std::uint32_t index : answer.failed()) {
     at(index).failed = true;
+  }
+  for (const std::uint32_t index : answer.weak()) {
+    at(index).own.is_weak = true;
   }
   for (const peer::TieInOutage& overloaded : answer.overloaded()) {
     at(overloaded.outage()).result.add_overloaded_ties(overloaded.tie());
@@ -113,13 +124,14 @@ std::vector<double> voltage_errors(const Owner& owner, Matrix mismatches) {
   return errors;
 }
 
-void mark_closed(const Owner& owner, double tolerance_pu, std::span<Attempt* const> attempts) {
+void mark_closed(const Owner& owner, std::span<Attempt* const> attempts) {
   const Matrix boundaries =
       from_columns(owner.row_count(), static_cast<int>(attempts.size()), attempts, &Attempt::boundary);
   Matrix mismatches = mismatches_of(owner, attempts, boundaries);
   const std::vector<double> worst = worst_of(*owner.interconnection, mismatches, boundaries);
   const std::vector<double> errors = voltage_errors(owner, std::move(mismatches));
   for (std::size_t index = 0; index < attempts.size(); ++index) {
+    const double tolerance_pu = attempts[index]->own.is_weak ? weak_voltage_tolerance_pu : voltage_tolerance_pu;
     if (worst[index] < tie_tolerance_pu && errors[index] < tolerance_pu) {
       attempts[index]->closed_within_pu = worst[index];
     }
@@ -147,7 +159,8 @@ PerCenter<peer::Question> questions_for(const Owner& owner, Attempts attempts) {
 
 void judge_answers(const Owner& owner, const PerCenter<peer::Answer>& answers, int exchanges, Attempts attempts) {
   for (const auto& attempt : attempts) {
-    attempt->own.is_slow |= exchanges >= slow_exchanges;
+    attempt->own.is_weak |= exchanges >= slow_exchanges;
+    attempt->failed |= is_too_loose(owner, *attempt, exchanges);
     attempt->result.Clear();
     attempt->answered.assign(attempt->corrections.size(), 0);
   }
@@ -162,7 +175,7 @@ void judge_answers(const Owner& owner, const PerCenter<peer::Answer>& answers, i
     }
   }
   if (!hopeful.empty()) {
-    mark_closed(owner, exchanges < slow_exchanges ? voltage_tolerance_pu : slow_voltage_tolerance_pu, hopeful);
+    mark_closed(owner, hopeful);
   }
 }
 

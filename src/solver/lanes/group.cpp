@@ -14,10 +14,16 @@ namespace {
 constexpr int most_iterations = 40;
 /// A case has failed when its residual has not fallen for this many iterations.
 constexpr int patience = 6;
-constexpr int slow_iterations = 14;
-/// A slow case goes on toward this. Rounding may keep it away, so a few passes within the tolerance will do as well.
-constexpr double slow_aim_pu = interior_tolerance_pu / 4;
-constexpr int most_passes = 3;
+/// Past the first, a case is weak. Past the second, the rounding of the X-nodes and flows would show in its voltages,
+/// and a read might not find its root again, so it fails.
+constexpr double notable_weakness = 3;
+constexpr double most_weakness = 6;
+/// The same for an area whose base solution is near collapse. That touches every outage, so more is allowed.
+constexpr double notable_magnification = 4;
+constexpr double most_magnification = 40;
+/// A weak case goes on toward this. Rounding may keep it away, so a few passes within the tolerance will do as well.
+constexpr double weak_aim_pu = interior_tolerance_pu / 100;
+constexpr int most_passes = 5;
 
 /// An owner's voltages are large, and most outages of a long list hardly reach the other areas.
 bool may_need_another_exchange(const LaneCase* each) {
@@ -67,6 +73,9 @@ class Group {
  private:
   [[nodiscard]] int count() const { return static_cast<int>(cases_.size()); }
   [[nodiscard]] bool is_owner() const { return model_.surroundings() != nullptr; }
+  [[nodiscard]] bool is_too_weak(const LaneCase& each) const {
+    return each.weakness > most_weakness || area_.magnification > most_magnification;
+  }
 
   /// Where a solve starts, the interior is in balance but for the outage, so the first step needs no evaluation. Gives
   /// its sides.
@@ -113,13 +122,13 @@ class Group {
         best_[lane] = residual;
         best_at_[lane] = iteration_;
       }
-      each.is_slow |= iteration_ + 1 >= slow_iterations;
+      each.is_weak |= each.weakness > notable_weakness || area_.magnification > notable_magnification;
       if (residual < interior_tolerance_pu &&
-          (!each.is_slow || residual < slow_aim_pu || ++passes_[lane] == most_passes)) {
+          (!each.is_weak || residual < weak_aim_pu || ++passes_[lane] == most_passes)) {
         each.residual_pu = residual;
       }
       if (each.residual_pu || !std::isfinite(residual) || iteration_ == most_iterations ||
-          iteration_ - best_at_[lane] == patience) {
+          iteration_ - best_at_[lane] == patience || is_too_weak(each)) {
         moving_[lane] = 0;
         each.iterations = std::max(each.iterations, iteration_ + 1);
       }
@@ -153,7 +162,12 @@ class Group {
       history_.emplace(LaneArray<float, 2>(tables_.node_count + 1, width_),
                        LaneArray<float, 2>(tables_.node_count + 1, width_));
     }
-    kernels_.accelerate(tables_, linear_, *history_, first);
+    const PerLane<float> weaknesses = kernels_.accelerate(tables_, linear_, *history_, first);
+    for (int lane = 0; lane < count(); ++lane) {
+      if (moving_[lane] != 0) {
+        cases_[lane]->weakness = std::max<double>(cases_[lane]->weakness, weaknesses[lane]);
+      }
+    }
   }
 
   /// A lane that has stopped keeps its voltages, so the last evaluation holds for all.
@@ -165,7 +179,7 @@ class Group {
       each.violations.clear();
       each.flow_sketch = sketch_of(each.flow_changes_pu);
       // With nothing left to hold a voltage, the root found could be the low one. The general path decides.
-      if (each.correction.loses_all_control() || !encodable(each.flow_changes_pu)) {
+      if (each.correction.loses_all_control() || is_too_weak(each) || !encodable(each.flow_changes_pu)) {
         each.residual_pu.reset();
       }
       if (const auto reference = area_.base->reference) {

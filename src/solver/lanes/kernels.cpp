@@ -67,28 +67,34 @@ struct Loops {
     return lanes_of(worst);
   }
 
-  static void accelerate(const Tables& tables, LinearLanes& linear, History& history, bool first) {
+  static PerLane<float> accelerate(const Tables& tables, LinearLanes& linear, History& history, bool first) {
     float* steps = linear.steps.data();
     const int rows = tables.node_count + 1;
     if (first) {
       std::copy_n(steps, rows * 2 * Width, history.proposed.data());
       std::copy_n(steps, rows * 2 * Width, history.taken.data());
-      return;
+      return {};
     }
     Single along = Single::all(0);
-    Single size = Single::all(0);
+    Single size = along;
+    Single stride = along;
     for (int node = 0; node < rows; ++node) {
       const Step step = Step::load(steps, node);
       const Step change = step - Step::load(history.proposed.data(), node);
       along = along + change.dot(step);
       size = size + change.norm();
+      stride = stride + Step::load(history.taken.data(), node).norm();
     }
     const PerLane<float> alongs = lanes_of(along);
     const PerLane<float> sizes = lanes_of(size);
+    const PerLane<float> strides = lanes_of(stride);
     PerLane<float> factors{};
+    PerLane<float> weaknesses{};
     for (int lane = 0; lane < Width; ++lane) {
       constexpr float largest = 5;
       factors[lane] = sizes[lane] > 0 ? std::clamp(alongs[lane] / sizes[lane], -largest, largest) : 0;
+      constexpr float least_stride = 5e-5F;  // Far above the rounding of the X-nodes.
+      weaknesses[lane] = strides[lane] > least_stride * least_stride ? std::sqrt(strides[lane] / sizes[lane]) : 0;
     }
     const Single factor = Single::load(factors.data());
     for (int node = 0; node < rows; ++node) {
@@ -99,6 +105,7 @@ struct Loops {
       taken.store(history.taken.data(), node);
       taken.store(steps, node);
     }
+    return weaknesses;
   }
 
   static constexpr Kernels table(decltype(Kernels::superpose) superpose) {

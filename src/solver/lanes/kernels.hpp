@@ -130,8 +130,9 @@ struct Kernels {
   /// How far each lane's `outputs` pass a bound.
   PerLane<double> (*overreach)(const Tables&, const EquationLanes&, const LinearLanes&);
   /// Anderson's method of depth one: replaces `steps` with the best mix of it and the step before, and renews the
-  /// history.
-  void (*accelerate)(const Tables&, LinearLanes&, History&, bool first);
+  /// history. Gives each lane's *weakness*: how many times larger the step before was than the change that it made to
+  /// the step proposed. That is 1 where the factors are exact, and 0 if the step was too small to tell.
+  PerLane<float> (*accelerate)(const Tables&, LinearLanes&, History&, bool first);
   /// For one lane: sums `weights` times `columns` onto `start`, into `outputs`, and lists those that pass a bound by
   /// more than `margin`.
   void (*superpose)(const Tables&, const float* start, std::span<const float* const> columns,

@@ -1,7 +1,9 @@
 #include "solver/lanes/owner.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
+#include <random>
 
 #include "solver/lanes/batch_conductor.hpp"
 
@@ -72,6 +74,21 @@ Surroundings empty_surroundings(const LaneArea& area) {
   return surroundings;
 }
 
+/// The root mean square over a few draws of the signs.
+double impedance_of(const Owner& owner) {
+  constexpr int draws = 8;
+  std::minstd_rand random;  // NOLINT(cert-msc32-c,cert-msc51-cpp): replicas draw the same.
+  Matrix steps(owner.row_count(), draws);
+  std::generate_n(steps[0], (steps.rows() - 1) * draws,
+                  [&] { return random() > std::minstd_rand::max() / 2 ? 1 : -1; });
+  owner.solve_boundary(steps);
+  double most = 0;
+  for (int row = 0; row + 1 < steps.rows(); ++row) {
+    most = std::max(most, std::transform_reduce(steps[row], steps[row] + draws, steps[row], 0.0));
+  }
+  return std::sqrt(most / draws);
+}
+
 }  // namespace
 
 Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Interconnection> whole,
@@ -115,6 +132,7 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
   surroundings = own.x_nodes.empty()
                      ? empty_surroundings(*area)
                      : surroundings_of(*area->base, reduction->equivalent(), gather(reduced_kink, flow_rows(own_rows)));
+  impedance_pu = impedance_of(*this);
 }
 
 void Owner::solve_boundary(Matrix& sides) const {

@@ -49,7 +49,8 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
   /// Both are absent for an owner that is dark, whose outages all take the general path.
   std::optional<Reduction> reduction;
   std::optional<Surroundings> surroundings;
-  Matrix reduced_kink;  ///< The sides that the other areas' kinks make, after the reduction.
+  double impedance_pu = 0;  ///< How far the weakest X-node moves for mismatches of one pu and any sign at them all.
+  Matrix reduced_kink;      ///< The sides that the other areas' kinks make, after the reduction.
 
  private:
   std::vector<std::vector<int>> batches_;

@@ -16,7 +16,6 @@ namespace {
 using Question = peer::NewtonQuestion;
 
 constexpr double tolerance_pu = tie_tolerance_pu / 10;
-constexpr Goal exact{.tolerance_pu = tolerance_pu, .patience = 2, .repeats = 2};
 /// Near a nose a small mismatch stands for a large error of voltage.
 constexpr Goal fine{.tolerance_pu = tolerance_pu / 10, .patience = 2, .repeats = 2};
 constexpr Goal rough{.patience = 1, .repeats = 1};
@@ -225,7 +224,7 @@ class OutageLadder {
       offered_.push_back(position);
     }
     walk_.set_budget(confirming_budget);
-    solved = co_await quiet_.confirm(position.verdict.doubtful ? fine : exact);
+    solved = co_await quiet_.confirm(fine);
     if (solved && (!best_ || is_better(position, *best_))) {
       best_ = position;
     }

@@ -46,6 +46,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"BatchAnswer.failed", outages},
       {"BatchAnswer.overloaded", outages * halves},
       {"BatchAnswer.reference_turns_rad", outages},
+      {"BatchAnswer.weak", outages},
       {"OutageResult.overloaded_ties", ties},
       {"UsedAnswer.outages", outages},
       {"Manifest.outages", outages},
