@@ -275,6 +275,16 @@ TEST_F(DeskTest, AReplicaWithoutItsSiblingsServesByIdButIsNotSureOfTheLatest) {
   EXPECT_LT(world.elapsed() - crashed_at, 100ms) << "siblings that are known to be down are not waited for";
 }
 
+TEST_F(DeskTest, AReplicaWithoutItsSiblingsSoonSaysThatItLacksItsNewestSolution) {
+  siblings.drop_if(
+      [](ReplicaId from, ReplicaId to, const auto&) { return from != to && (from == third || to == third); });
+  publish(1);
+  ASSERT_TRUE(world.run_until([&] { return desks[third]->position() == desks[first]->position(); }, 5s));
+  const Duration asked_at = world.elapsed();
+  EXPECT_EQ(obstacle(latest(third, true)), Obstacle::unavailable);
+  EXPECT_LT(world.elapsed() - asked_at, 2600ms);
+}
+
 TEST_F(DeskTest, ACenterCutOffFromTheOthersIsStillSureOfItsLatest) {
   publish(1);
   world.run_for(1s);

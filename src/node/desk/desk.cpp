@@ -21,6 +21,7 @@ using Stage = SnapshotState::Stage;
 constexpr std::size_t recent_outcomes = 20;
 constexpr std::size_t entries_per_read = 256;
 constexpr Duration follower_remembered = std::chrono::minutes(1);
+constexpr Duration stale_read_limit = std::chrono::milliseconds(500);
 
 class ReplicaDesk final : public Desk {
  public:
@@ -134,7 +135,7 @@ class ReplicaDesk final : public Desk {
       if (const auto* refusal = std::get_if<Refusal>(&reached)) {
         const std::optional<ledger::Entry> newest = context_.ledger.latest_published();
         if (allow_stale && newest) {
-          read(*newest, true, done);
+          read_stale(*newest, done);
         } else {
           done(*refusal);
         }
@@ -182,6 +183,15 @@ class ReplicaDesk final : public Desk {
     archive_.solution(entry, then<Shared>(done, [this, possibly_stale, done](const Shared& solution) {
                         done(SolutionRead{solution, age_s(solution->record), possibly_stale});
                       }));
+  }
+
+  /// A solution that this disk lacks would be sought for long among siblings that have just failed to answer.
+  void read_stale(const ledger::Entry& entry, const Answered<SolutionRead>& done) {
+    using Read = Answer<SolutionRead>;
+    read(entry, true, or_nothing_after<Read>(context_.runtime, stale_read_limit, [done](std::optional<Read> answer) {
+           done(answer.value_or(
+               Refusal{Obstacle::unavailable, "this replica lacks the newest solution that it knows of"}));
+         }));
   }
 
   void read_known(SnapshotId snapshot, const Answered<SolutionRead>& done) {
