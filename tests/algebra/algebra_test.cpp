@@ -47,6 +47,18 @@ TEST(DenseLu, SolvesAtEverySizeOnEveryInstructionSet) {
   hwy::SetSupportedTargetsForTest(0);
 }
 
+TEST(DenseLu, GivesTheSignOfTheDeterminant) {
+  std::mt19937 random(4);
+  for (int trial = 0; trial < 100; ++trial) {
+    const Matrix m = random_matrix(3, 3, random);
+    double determinant = 0;
+    for (int i = 0; i < 3; ++i) {
+      determinant += m[0][i] * (m[1][(i + 1) % 3] * m[2][(i + 2) % 3] - m[1][(i + 2) % 3] * m[2][(i + 1) % 3]);
+    }
+    EXPECT_EQ(DenseLu(m).sign(), determinant > 0 ? 1 : -1);
+  }
+}
+
 TEST(BorderedLu, SolvesTheWholeSystemThroughItsSchurComplementAndGivesSensitivities) {
   std::mt19937 random(2);
   constexpr int interior = 60;

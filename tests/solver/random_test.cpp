@@ -69,10 +69,12 @@ INSTANTIATE_TEST_SUITE_P(ReadJustPastAFold, RareNetwork, ::testing::Values(83959
 INSTANTIATE_TEST_SUITE_P(RootAtAShortCircuit, RareNetwork, ::testing::Values(895644, 902290));
 INSTANTIATE_TEST_SUITE_P(LimitsSettleOnlyByRelaxing, RareNetwork,
                          ::testing::Values(618149, 818986, 823756, 855994, 899462, 910229, 1123503, 2017339, 2125016,
-                                           2127458, 2159555, 2204412, 2248669, 2262616));
+                                           2127458, 2159555, 2204412, 2248669, 2262616, 2314749));
 INSTANTIATE_TEST_SUITE_P(NoseThatLimitsExplain, RareNetwork, ::testing::Values(1314295));
 INSTANTIATE_TEST_SUITE_P(HigherStateByRelaxing, RareNetwork, ::testing::Values(2142137));
 INSTANTIATE_TEST_SUITE_P(LegalStateAtHalfVoltage, RareNetwork, ::testing::Values(144100, 524934, 2126788));
+INSTANTIATE_TEST_SUITE_P(LegalStatePastAFold, RareNetwork,
+                         ::testing::Values(173491, 910969, 2144735, 2284479, 3039831));
 INSTANTIATE_TEST_SUITE_P(KinkInTheSlack, RareNetwork, ::testing::Values(376, 1781, 12461));
 INSTANTIATE_TEST_SUITE_P(LoopOfStiffTies, RareNetwork, ::testing::Values(25591, 75549, 114469));
 INSTANTIATE_TEST_SUITE_P(TwoLegalStatesAtNormalVoltages, RareNetwork, ::testing::Values(36870, 50055, 56240, 62694));

@@ -193,6 +193,15 @@ void BorderedLu::factor() {
   }
 }
 
+int BorderedLu::sign() const {
+  int sign = 1;
+  for (const int slot : pattern_->lower_ends().first(pattern_->interior_count())) {
+    const Block& pivot = blocks_[slot];
+    sign *= pivot.p_by_angle * pivot.q_by_magnitude < pivot.p_by_magnitude * pivot.q_by_angle ? -1 : 1;
+  }
+  return sign;
+}
+
 void BorderedLu::schur_complement(View<double> out) const {
   const int border_count = pattern_->node_count() - pattern_->interior_count();
   for (int row = 0; row < border_count; ++row) {

@@ -88,6 +88,8 @@ class BorderedLu {
   /// After `factor`: multipliers left of the diagonal, the pivots' inverses on it, and U and W, divided by their
   /// row's pivot, to its right.
   [[nodiscard]] std::span<const Block> blocks() const { return blocks_; }
+  /// Of the determinant of A.
+  [[nodiscard]] int sign() const;
   /// Writes S to the top left of `out`: two rows and two columns for each border node.
   void schur_complement(View<double> out) const;
 

@@ -172,6 +172,14 @@ void Reduction::expand(Matrix& steps) const {
   });
 }
 
+int Reduction::sign() const {
+  int sign = 1;
+  for (const Front& front : fronts_) {
+    sign *= front.inner.sign();
+  }
+  return sign;
+}
+
 GaugedLu::GaugedLu(const BoundaryPart& whole) : rows_(rows_of(whole.x_nodes)) {
   // The gauge angle is known, so its column stands for the slack.
   const int size = whole.jacobian.rows();

@@ -37,6 +37,8 @@ class Reduction {
   void reduce(Matrix& sides) const;
   /// Given those intermediates, and the steps of the kept X-nodes and the slack, fills in the other steps.
   void expand(Matrix& steps) const;
+  /// Of the determinant of what was eliminated.
+  [[nodiscard]] int sign() const;
 
  private:
   struct Front {
@@ -59,6 +61,8 @@ class GaugedLu {
   explicit GaugedLu(const BoundaryPart& whole);
   /// Touches only the rows of the part's X-nodes and the slack.
   void solve(Matrix& sides) const;
+  /// Of the determinant, which is the same for every gauge.
+  [[nodiscard]] int sign() const { return factors_.sign(); }
 
  private:
   std::vector<int> rows_;
@@ -72,6 +76,8 @@ class BoundaryLu {
   BoundaryLu(std::span<const BoundaryPart* const> parts, int x_count);
   /// Replaces sides with steps. `sides` has 2 * x_count + 1 rows.
   void solve(Matrix& sides) const;
+  /// Of the determinant.
+  [[nodiscard]] int sign() const { return reduction_.sign() * root_.sign(); }
 
  private:
   Reduction reduction_;

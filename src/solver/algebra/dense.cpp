@@ -104,6 +104,14 @@ DenseLu::DenseLu(Matrix matrix) : factors_(std::move(matrix)), pivots_(factors_.
   }
 }
 
+int DenseLu::sign() const {
+  int sign = 1;
+  for (int row = 0; row < factors_.rows(); ++row) {
+    sign *= (factors_[row][row] < 0) == (pivots_[row] != row) ? 1 : -1;
+  }
+  return sign;
+}
+
 void DenseLu::solve(View<double> sides) const {
   check(sides.rows == factors_.rows(), "the sides fit the matrix");
   for (int row = 0; row < sides.rows; ++row) {

@@ -23,6 +23,8 @@ class DenseLu {
 
   /// Replaces each column of `sides` with its solution.
   void solve(View<double> sides) const;
+  /// Of the determinant.
+  [[nodiscard]] int sign() const;
 
  private:
   Matrix factors_;

@@ -108,6 +108,7 @@ class OutageLadder {
     if (!held) {
       co_return false;
     }
+    first_orientation_ = walk_.orientation();
     co_return co_await solve_by_areas(walk_, tolerance_pu);
   }
 
@@ -116,6 +117,7 @@ class OutageLadder {
     if (!held) {
       co_return false;
     }
+    first_orientation_ = walk_.orientation();
     co_return co_await solve_in_lockstep(walk_, rough);
   }
 
@@ -182,7 +184,7 @@ class OutageLadder {
         done = co_await attempt(descend(search, start), exchanges, quiet_.trust_radius());
       }
     }
-    if (goes_on() && !best_) {
+    if (goes_on() && (!best_ || best_is_past_fold_)) {
       co_await doubt_equivalents(search);
     }
     if (goes_on() && !is_collapse(search)) {
@@ -225,13 +227,18 @@ class OutageLadder {
     }
     walk_.set_budget(confirming_budget);
     solved = co_await quiet_.confirm(fine);
+    const bool is_past_fold = solved && walk_.orientation() == -first_orientation_;
     if (solved && (!best_ || is_better(position, *best_))) {
       best_ = position;
+      best_is_past_fold_ = is_past_fold;
     }
-    co_return solved && !position.verdict.doubtful;
+    co_return solved && !position.verdict.doubtful && !is_past_fold;
   }
 
-  [[nodiscard]] bool is_collapse(const LimitSearch& search) const { return shows_nose_ && !search.is_tangled(); }
+  /// The network explains why no better solution was found, and the limits do not.
+  [[nodiscard]] bool is_collapse(const LimitSearch& search) const {
+    return shows_nose_ && !search.is_tangled() && !best_is_past_fold_;
+  }
   [[nodiscard]] bool has_held_solution() const { return best_ && best_->verdict.holds_voltage; }
 
   bool wake_suspects() {
@@ -249,6 +256,9 @@ class OutageLadder {
   std::optional<Position> best_;
   std::optional<Position> top_;  ///< The ramp's last solution, until the equivalents have been examined there.
   int allowed_exchanges_ = most_exchanges;
+  int first_orientation_ = 0;  ///< At the base solution's voltages and modes, once a rung has been there.
+  /// Solutions meet in pairs at a fold, so one that is oriented the other way has a partner, most likely a higher one.
+  bool best_is_past_fold_ = false;
   bool came_close_ = false;
   /// The ramp rose, and some voltage gave way as it did. Any other failure is more likely the method's own.
   bool shows_nose_ = false;

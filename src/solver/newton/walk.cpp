@@ -253,6 +253,15 @@ Matrix Walk::newton_step() {
   return step;
 }
 
+int Walk::orientation() {
+  const std::shared_ptr<const Reduction> rest = position_.frozen ? position_.frozen->rest : steps_.reduce(parts(true));
+  int sign = rest->sign() * steps_.factor(parts(false), rest).sign();
+  for (const Standing& standing : position_.standings) {
+    sign *= standing.point ? standing.point->interior().tangent().factors->sign() : 1;
+  }
+  return sign;
+}
+
 Task<bool> Walk::hold(Stride stride) {
   return exchange(stride, 0);
 }
