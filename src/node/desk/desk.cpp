@@ -188,7 +188,8 @@ class ReplicaDesk final : public Desk {
   /// A solution that this disk lacks would be sought for long among siblings that have just failed to answer.
   void read_stale(const ledger::Entry& entry, const Answered<SolutionRead>& done) {
     using Read = Answer<SolutionRead>;
-    read(entry, true, or_nothing_after<Read>(context_.runtime, stale_read_limit, [done](std::optional<Read> answer) {
+    read(entry, true,
+         or_nothing_after<Read>(context_.runtime, stale_read_limit, [done](const std::optional<Read>& answer) {
            done(answer.value_or(
                Refusal{Obstacle::unavailable, "this replica lacks the newest solution that it knows of"}));
          }));
