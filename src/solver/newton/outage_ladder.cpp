@@ -16,8 +16,7 @@ namespace {
 using Question = peer::NewtonQuestion;
 
 constexpr double tolerance_pu = tie_tolerance_pu / 10;
-/// Near a nose a small mismatch stands for a large error of voltage.
-constexpr Goal fine{.tolerance_pu = tolerance_pu / 10, .patience = 2, .repeats = 2};
+constexpr Goal exact{.tolerance_pu = tolerance_pu, .patience = 2, .repeats = 2, .step_size = 3e-6};
 constexpr Goal rough{.patience = 1, .repeats = 1};
 constexpr Goal stage{.patience = 0, .repeats = 1};
 constexpr Rise rises{.first = 0.5, .least = 1.0 / 64, .least_share = 0.2, .has_failed = true};
@@ -226,7 +225,7 @@ class OutageLadder {
       offered_.push_back(position);
     }
     walk_.set_budget(confirming_budget);
-    solved = co_await quiet_.confirm(fine);
+    solved = co_await quiet_.confirm(exact);
     const bool is_past_fold = solved && walk_.orientation() == -first_orientation_;
     if (solved && (!best_ || is_better(position, *best_))) {
       best_ = position;

@@ -64,7 +64,7 @@ Task<bool> QuietAreas::confirm(Goal goal) {
       position = before;
       break;
     }
-    if (is_solved(walk_.verdict(), goal.tolerance_pu.value())) {
+    if (has_reached(walk_, goal)) {
       co_return true;
     }
     solved = co_await measure_error();

@@ -43,6 +43,11 @@ bool is_solved(const Verdict& verdict, double tolerance_pu) {
   return verdict.balance == Answer::EXACT && verdict.switchers.empty() && verdict.mismatch_pu < tolerance_pu;
 }
 
+bool has_reached(Walk& walk, const Goal& goal) {
+  return is_solved(walk.verdict(), goal.tolerance_pu.value()) &&
+         (!goal.step_size || walk.next_step_size() < *goal.step_size);
+}
+
 Task<bool> solve_by_areas(Walk& walk, double tolerance_pu) {
   double best_pu = std::numeric_limits<double>::infinity();
   int setbacks = 0;
@@ -67,15 +72,13 @@ Task<bool> solve_in_lockstep(Walk& walk, Goal goal) {
   int repeats = 0;
   int polishings = 0;
   for (int round = 0; near && round < most_rounds && polishings < most_newton_steps; ++round) {
-    Verdict verdict = walk.verdict();
-    if (!goal.limits) {
-      verdict.switchers.clear();
-    }
-    if (goal.tolerance_pu ? is_solved(verdict, *goal.tolerance_pu) : verdict.switchers.empty()) {
+    const Verdict& verdict = walk.verdict();
+    const bool switches = goal.limits && !verdict.switchers.empty();
+    if (goal.tolerance_pu ? has_reached(walk, goal) : !switches) {
       co_return true;
     }
     Stride stride;
-    if (verdict.switchers.empty()) {
+    if (!switches) {
       stride.renew_quiet = ++polishings > 3;
     } else {
       polishings = 0;

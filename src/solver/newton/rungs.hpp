@@ -12,7 +12,12 @@ struct Goal {
   bool limits = true;
   int patience = 4;  ///< Steps of one Newton solve that may stall or be shortened.
   int repeats = 3;   ///< Times that switching may lead back to earlier modes.
+  /// Of the step that would come next. Near a fold a small mismatch stands for a large error of voltage.
+  std::optional<double> step_size;
 };
+
+/// The walk is at a solution within the goal's tolerances.
+bool has_reached(Walk& walk, const Goal& goal);
 
 /// Every area solves its own interior, limits included, at each exchange. It takes the fewest exchanges, but an area
 /// that is held at its X-nodes can fail where the whole network would not.

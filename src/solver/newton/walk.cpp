@@ -253,6 +253,15 @@ Matrix Walk::newton_step() {
   return step;
 }
 
+double Walk::next_step_size() {
+  const Matrix step = newton_step();
+  double size = 0;
+  for (int row = 0; row < step.rows() - 1; ++row) {
+    size = std::max(size, std::abs(step[row][0]));
+  }
+  return size;
+}
+
 int Walk::orientation() {
   const std::shared_ptr<const Reduction> rest = position_.frozen ? position_.frozen->rest : steps_.reduce(parts(true));
   int sign = rest->sign() * steps_.factor(parts(false), rest).sign();

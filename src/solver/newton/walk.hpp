@@ -116,6 +116,8 @@ class Walk {
   [[nodiscard]] const Verdict& verdict() const { return position_.verdict; }
   /// By X-node.
   [[nodiscard]] std::vector<double> mismatches_pu() const;
+  /// The furthest that one more Newton step would move an X-node, in pu or radians.
+  [[nodiscard]] double next_step_size();
   /// The sign of the whole Jacobian's determinant, but for the interiors of other centers. It changes at a fold.
   [[nodiscard]] int orientation();
   /// Before anything went wrong, a step asked for more than all headroom.
