@@ -6,6 +6,7 @@
 #include "solver/area/bridges.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/area/pieces.hpp"
+#include "solver/area/saved_state.hpp"
 #include "solver/area/trail.hpp"
 #include "solver/area/violations.hpp"
 #include "solver/lanes/batches.hpp"

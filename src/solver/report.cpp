@@ -5,7 +5,8 @@
 
 #include "base/check.hpp"
 #include "solver/area/pieces.hpp"
-#include "solver/area/settled.hpp"
+#include "solver/area/rebuild.hpp"
+#include "solver/area/saved_state.hpp"
 #include "solver/area/violations.hpp"
 #include "solver/area_solver.hpp"
 
@@ -180,7 +181,7 @@ OutageReporter outage_reporter(const AreaSolver& solver, const grid::Snapshot& s
                                                     build_network(base->grid, solver.physics()), base->result,
                                                     results.base(), Settled::Purpose::reading);
   return [base, area, &results](const peer::OutageResult& outage, const center::OutageState& state) {
-    const Interior interior = area->rebuild(state, outage.rotation_rad());
+    const Interior interior = rebuild(*area, state, outage.rotation_rad());
     const Problem& problem = interior.problem();
     // An area that is the whole island has no X-node to keep it in the gauge that it was solved in.
     const double rotation_rad =

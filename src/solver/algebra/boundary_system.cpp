@@ -4,6 +4,7 @@
 #include <array>
 #include <deque>
 #include <limits>
+#include <numeric>
 #include <optional>
 
 #include "base/check.hpp"
@@ -82,6 +83,18 @@ std::vector<int> rows_of(std::span<const int> x_nodes) {
     rows.insert(rows.end(), {2 * x_node, 2 * x_node + 1});
   }
   return rows;
+}
+
+std::vector<double> BoundaryPart::change_of_flows(std::span<const double> steps) const {
+  std::vector<double> moved(2 * x_nodes.size() + 1, steps.back());
+  for (int place = 0; place < 2 * std::ssize(x_nodes); ++place) {
+    moved[place] = steps[row_of(x_nodes, place)];
+  }
+  std::vector<double> flows(jacobian.rows());
+  for (int place = 0; place < jacobian.rows(); ++place) {
+    flows[place] = std::transform_reduce(moved.begin(), moved.end(), jacobian[place], 0.0);
+  }
+  return flows;
 }
 
 Reduction::Reduction(std::span<const BoundaryPart* const> parts, int x_count, std::vector<int> kept) {

@@ -15,6 +15,10 @@
 
 namespace tieline::solver {
 
+/// `place` counts two for each of `x_nodes`.
+inline int row_of(std::span<const int> x_nodes, int place) {
+  return 2 * x_nodes[place / 2] + place % 2;
+}
 std::vector<int> rows_of(std::span<const int> x_nodes);
 
 /// One area's J, or that of several together.
@@ -22,6 +26,9 @@ struct BoundaryPart {
   std::vector<int> x_nodes;
   /// Two rows and two columns for each of `x_nodes`, then a column for the slack.
   Matrix jacobian;
+
+  /// To first order, for one column of steps of the whole system.
+  [[nodiscard]] std::vector<double> change_of_flows(std::span<const double> steps) const;
 };
 
 /// Eliminates every X-node but the kept ones, by merging neighbouring parts, cheapest first. Two areas that do not

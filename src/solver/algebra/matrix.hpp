@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <cstddef>
 #include <functional>
 #include <span>
@@ -94,6 +95,10 @@ void to_columns(const Matrix& matrix, Items&& items, Member member) {
     std::invoke(member, item).resize(matrix.rows());
   }
   zip_columns(matrix.view(), items, member, [](double entry, double& value) { value = entry; });
+}
+
+inline bool is_finite(const Matrix& matrix) {
+  return std::all_of(matrix[0], matrix[matrix.rows()], [](double value) { return std::isfinite(value); });
 }
 
 }  // namespace tieline::solver

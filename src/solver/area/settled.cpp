@@ -2,27 +2,19 @@
 
 #include <cmath>
 #include <numbers>
-#include <stdexcept>
 
-#include "base/check.hpp"
-#include "solver/area/flow_sketch.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/area/pieces.hpp"
+#include "solver/area/rebuild.hpp"
+#include "solver/area/saved_state.hpp"
 #include "solver/area/starts.hpp"
 #include "solver/area/violations.hpp"
-#include "solver/lanes/batches.hpp"
 #include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
 namespace {
 
 constexpr double outage_tolerance_pu = interior_tolerance_pu / 10;
-/// A state this far from the base solution is saved whole, without trying whether less would do.
-constexpr double far_distance = 0.1;
-constexpr double same_state_distance = 1e-5;
-constexpr double same_flow_pu = 1e-5;
-constexpr double exact_pu = 1e-8;
-constexpr int rebuilding_stages = 16;
 
 /// Numbers the live X-nodes as the whole interconnection does.
 std::vector<int> number_x_nodes(const grid::Grid& grid, const Network& network, const peer::BaseResult& result) {
@@ -39,87 +31,7 @@ std::vector<int> number_x_nodes(const grid::Grid& grid, const Network& network, 
   return numbers;
 }
 
-/// With the voltages of the X-nodes alone, or of every node.
-center::SavedState save_outage(const Interior& interior, const Change& change, const State& base, bool whole) {
-  const State& state = interior.state();
-  const int bus_count = interior.problem().network->bus_count();
-  center::SavedState saved;
-  *saved.mutable_scope() = interior.problem().scope;
-  saved.set_slack(state.slack);
-  saved.mutable_vm()->Add(state.vm.begin() + (whole ? 0 : bus_count), state.vm.end());
-  saved.mutable_va()->Add(state.va.begin() + (whole ? 0 : bus_count), state.va.end());
-  saved.mutable_lines()->Add(change.lines.begin(), change.lines.end());
-  saved.mutable_units()->Add(change.units.begin(), change.units.end());
-  for (Node bus = 0; bus < bus_count; ++bus) {
-    if (state.modes[bus] != base.modes[bus]) {
-      saved.add_switches(4 * bus + raw(state.modes[bus]));
-    }
-  }
-  return saved;
-}
-
-std::pair<Change, State> load_outage(const center::SavedState& saved, State state) {
-  state.slack = saved.slack();
-  std::ranges::copy(saved.vm(), state.vm.end() - saved.vm_size());
-  std::ranges::copy(saved.va(), state.va.end() - saved.va_size());
-  for (const std::uint32_t code : saved.switches()) {
-    state.modes.at(code / 4) = static_cast<Mode>(code % 4);
-  }
-  return {Change{.lines = {saved.lines().begin(), saved.lines().end()},
-                 .units = {saved.units().begin(), saved.units().end()}},
-          std::move(state)};
-}
-
-/// A step that brings the X-nodes, the slack and the outage a part of the way from `from` to `to`.
-peer::Move move_between(const State& from, const State& to, const Network& network, double part) {
-  peer::Move move;
-  for (const int tie : live_ties(network)) {
-    const Node node = network.bus_count() + tie;
-    move.add_voltages(std::lerp(from.va[node], to.va[node], part));
-    move.add_voltages(std::lerp(from.vm[node], to.vm[node], part));
-  }
-  move.set_slack(std::lerp(from.slack, to.slack, part));
-  move.set_ramp(part);
-  move.set_length(1);
-  move.set_solve_interior(true);
-  return move;
-}
-
-bool is_same(const Interior& one, const Interior& other) {
-  const Network& network = *one.problem().network;
-  return one.distance_from(other.state()) < same_state_distance &&
-         std::ranges::all_of(
-             std::span(network.lines).subspan(network.branch_count),
-             [&](const Line& line) {
-               return std::abs(line_flows(line, one.voltages()).second - line_flows(line, other.voltages()).second) <
-                      same_flow_pu;
-             });
-}
-
 }  // namespace
-
-center::SavedState save_base(const Interior& interior) {
-  const State& state = interior.state();
-  center::SavedState saved;
-  *saved.mutable_scope() = interior.problem().scope;
-  saved.set_slack(state.slack);
-  saved.mutable_vm()->Add(state.vm.begin(), state.vm.end());
-  saved.mutable_va()->Add(state.va.begin(), state.va.end());
-  saved.set_modes(state.modes.data(), state.modes.size());
-  return saved;
-}
-
-State load_base(const center::SavedState& saved, const Network& network) {
-  check(saved.vm_size() == network.node_count() && saved.va_size() == network.node_count() &&
-            std::ssize(saved.modes()) == network.bus_count(),
-        "a saved state fits its model");
-  State state{{saved.vm().begin(), saved.vm().end()}, {saved.va().begin(), saved.va().end()}, {}, saved.slack()};
-  state.modes.reserve(saved.modes().size());
-  for (const char mode : saved.modes()) {
-    state.modes.push_back(static_cast<Mode>(mode));
-  }
-  return state;
-}
 
 std::optional<Node> anchor_of(const Network& network, const peer::Scope& scope) {
   return scope.has_whole_island() ? reference_bus(network) : std::nullopt;
@@ -283,72 +195,11 @@ center::Detail Settled::conclude(const Interior& interior, const Change& change,
   center::Detail detail;
   center::OutageState& state = *detail.add_states();
   state.set_key(raw(key));
-  // Held at its X-nodes, an area may have other roots, or be near resonance. So the short form is tried out first.
-  *state.mutable_saved() = save_outage(interior, change, base_->state, false);
-  const std::optional<Interior> again =
-      interior.distance_from(base_->state) < far_distance ? recover(state, 1, exact_pu) : std::nullopt;
-  if (!again || !is_same(interior, *again)) {
-    *state.mutable_saved() = save_outage(interior, change, base_->state, true);
-  }
+  *state.mutable_saved() = save_for_reading(*this, interior, change);
   if (findings.violations_size() > 0 || findings.dark_buses() > 0) {
     *detail.add_findings() = std::move(findings);
   }
   return detail;
-}
-
-std::optional<Interior> Settled::recover(const center::OutageState& saved, int stages, double tolerance_pu) const {
-  const auto [change, target] =
-      saved.has_batch() ? unpack(saved.batch(), *base_) : load_outage(saved.saved(), base_->state);
-  const std::shared_ptr<Problem> problem = pose(change, saved.has_batch() ? nullptr : &saved.saved().scope());
-  const Network& network = *problem->network;
-  if (saved.saved().vm_size() == network.node_count()) {
-    problem->start = target;
-    Interior interior(problem);
-    interior.evaluate();
-    return interior;
-  }
-  if (saved.has_batch() && live_ties(base_->network).empty()) {
-    problem->anchor = reference_bus(base_->network);
-  }
-  problem->start.modes = target.modes;
-  fit_modes(network, problem->start.modes);
-  if (stages > 1) {
-    problem->relief = relief_for(network, problem->start);
-  }
-  problem->tolerance_pu = tolerance_pu;
-  // With the slack given, an anchor is left with the sum of the residuals that the solve allowed, as an X-node is.
-  problem->anchor_allowance_pu = tie_tolerance_pu;
-
-  // A trial must take the steps that a read will take, or it may end at another root. A read factors afresh, which
-  // gives the base factors only if the base solution still holds: the residuals are part of the Jacobian.
-  const bool keeps_factors = purpose_ == Purpose::solving && change.lines.empty() && change.units.empty() &&
-                             change.dark.empty() && (saved.has_batch() || leaves_alone(problem->scope, equivalent_)) &&
-                             problem->start.modes == base_->state.modes;
-  Interior interior(problem, keeps_factors ? base_tangent() : Tangent{});
-  for (int stage = 1; stage <= stages; ++stage) {
-    if (!interior.solve_at(move_between(problem->start, target, network, 1.0 * stage / stages))) {
-      return std::nullopt;
-    }
-  }
-  return interior;
-}
-
-Interior Settled::rebuild(const center::OutageState& saved, double rotation_rad) const {
-  // An area with no tie is turned afterwards, as a whole.
-  std::optional<double> reference_angle_rad;
-  if (base_->reference && !live_ties(base_->network).empty()) {
-    reference_angle_rad = model_grid().buses[*base_->reference].va_deg * std::numbers::pi / 180 - rotation_rad;
-  }
-  // Just past the fold of a resonance there is no exact root, but there are states within the tolerance.
-  for (const double tolerance_pu : {exact_pu, interior_tolerance_pu}) {
-    for (const int stages : {1, rebuilding_stages}) {
-      std::optional<Interior> interior = recover(saved, stages, tolerance_pu);
-      if (interior && (!saved.has_batch() || match_sketch(*interior, saved.batch(), *base_, reference_angle_rad))) {
-        return std::move(*interior);
-      }
-    }
-  }
-  throw std::runtime_error("the state after this outage could not be rebuilt from what was saved");
 }
 
 }  // namespace tieline::solver

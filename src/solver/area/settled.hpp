@@ -10,9 +10,6 @@
 
 namespace tieline::solver {
 
-center::SavedState save_base(const Interior& interior);
-State load_base(const center::SavedState& saved, const Network& network);
-
 /// The bus whose angles a spring holds, if `scope` leaves the area with no X-node to do that.
 std::optional<Node> anchor_of(const Network& network, const peer::Scope& scope);
 
@@ -47,16 +44,17 @@ class Settled {
   center::Detail conclude(const Interior& interior, const Change& change, OutageKey key,
                           peer::NewtonAnswer& answer) const;
 
-  /// The area after an outage, from either kind of saved state. `rotation_rad` is that of its result.
-  [[nodiscard]] Interior rebuild(const center::OutageState& saved, double rotation_rad) const;
+  /// The equations after `change`, within `scope` if there is one, starting from the base solution.
+  [[nodiscard]] std::shared_ptr<Problem> pose(const Change& change, const peer::Scope* scope) const;
+  /// By bus: the injections with which the base voltages solve `network` in the modes of `start`.
+  [[nodiscard]] std::vector<Complex> relief_for(const Network& network, const State& start) const;
+  /// Empty if it was made for reading.
+  [[nodiscard]] Tangent base_tangent() const {
+    return purpose_ == Purpose::solving ? Tangent{{base_, &base_->factors}, {base_, &base_->state}} : Tangent{};
+  }
 
  private:
-  [[nodiscard]] std::optional<Interior> recover(const center::OutageState& saved, int stages,
-                                                double tolerance_pu) const;
   void describe(std::span<const Complex> voltages);
-  [[nodiscard]] Tangent base_tangent() const { return {{base_, &base_->factors}, {base_, &base_->state}}; }
-  [[nodiscard]] std::shared_ptr<Problem> pose(const Change& change, const peer::Scope* scope) const;
-  [[nodiscard]] std::vector<Complex> relief_for(const Network& network, const State& start) const;
 
   std::shared_ptr<const Layout> layout_;
   std::shared_ptr<const BaseSolution> base_;

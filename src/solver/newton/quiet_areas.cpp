@@ -19,7 +19,7 @@ Task<bool> QuietAreas::start_over(Start start, double ramp) {
     walk_.freeze();
     latest_ = position;
   }
-  if (latest_.frozen && !is_finite(latest_.frozen->sides)) {
+  if (latest_.frozen && latest_.frozen->is_singular()) {
     suspect_all();  // Held at the busy parties' X-nodes, they are singular.
   }
   position = base_;

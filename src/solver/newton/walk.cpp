@@ -4,9 +4,6 @@
 #include <cmath>
 #include <iterator>
 #include <limits>
-#include <numeric>
-
-#include "solver/area/jacobian.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -35,30 +32,14 @@ std::vector<int> shared_x_nodes(std::span<const Party> parties) {
   return shared;
 }
 
-int row_of(std::span<const int> x_nodes, int place) {
-  return 2 * x_nodes[place / 2] + place % 2;
-}
-
-/// The rows of some X-nodes, then the last one, which is the slack's.
-std::vector<double> gather(std::span<const int> x_nodes, std::span<const double> rows) {
-  std::vector<double> values(2 * x_nodes.size() + 1, rows.back());
-  for (int place = 0; place < 2 * std::ssize(x_nodes); ++place) {
-    values[place] = rows[row_of(x_nodes, place)];
-  }
-  return values;
-}
-
-std::vector<double> change_since(const Frozen& frozen, const Position& position) {
-  std::vector<double> change(frozen.voltages.size() + 1, position.slack.value() - frozen.slack);
-  std::ranges::transform(position.voltages, frozen.voltages, change.begin(), std::minus{});
-  return change;
+/// The rows of the boundary system.
+std::vector<double> point_of(const Position& position) {
+  std::vector<double> point = position.voltages;
+  point.push_back(position.slack.value());
+  return point;
 }
 
 }  // namespace
-
-bool is_finite(const Matrix& matrix) {
-  return std::all_of(matrix[0], matrix[matrix.rows()], [](double value) { return std::isfinite(value); });
-}
 
 Walk::Walk(Channel& channel, std::vector<Party> parties, int x_count, OutageKey outage)
     : channel_(channel),
@@ -87,14 +68,13 @@ void Walk::freeze() {
   if (position_.slack.is_spreading() || std::ranges::none_of(parties_, &Party::quiet)) {
     return;
   }
-  Frozen frozen{steps_.reduce(parts(true)), new_sides(), position_.voltages, position_.slack.value()};
+  Matrix sides = new_sides();
   for (int party = 0; party < std::ssize(parties_); ++party) {
     if (parties_[party].quiet) {
-      subtract_flows(party, true, frozen.sides);
+      subtract_flows(parties_[party], position_.standings[party], true, sides);
     }
   }
-  frozen.rest->reduce(frozen.sides);
-  position_.frozen = std::make_shared<const Frozen>(std::move(frozen));
+  position_.frozen = std::make_shared<const Frozen>(steps_.reduce(parts(true)), std::move(sides), point_of(position_));
 }
 
 void Walk::wake(const std::set<int>& parties) {
@@ -106,24 +86,17 @@ void Walk::wake(const std::set<int>& parties) {
 }
 
 void Walk::note_strain() {
-  const std::vector<int>& shared = position_.frozen->rest->equivalent().x_nodes;
-  const std::vector<double> change = change_since(*position_.frozen, position_);
-  double rotation = 0;
-  for (const int x_node : shared) {
-    rotation += change[2 * x_node] / static_cast<double>(shared.size());
-  }
+  const std::vector<double> strains = position_.frozen->strains(point_of(position_));
+  const double slack_strain = std::abs(position_.slack.value() - position_.frozen->origin().back());
   // A shared slack is a part of each unit's PMAX, and bends at their limits. One unit's slack is linear.
   const bool is_shared = std::ranges::none_of(parties_, [](const Party& each) { return each.scope.takes_slack(); });
   for (int party = 0; party < std::ssize(parties_); ++party) {
     if (!parties_[party].quiet) {
       continue;
     }
-    strains_[party] = std::max(strains_[party], is_shared ? std::abs(change.back()) : 0);
+    strains_[party] = std::max(strains_[party], is_shared ? slack_strain : 0);
     for (const int x_node : parties_[party].x_nodes) {
-      if (std::ranges::binary_search(shared, x_node)) {
-        strains_[party] =
-            std::max({strains_[party], std::abs(change[2 * x_node] - rotation), std::abs(change[2 * x_node + 1])});
-      }
+      strains_[party] = std::max(strains_[party], strains[x_node]);
     }
   }
 }
@@ -143,64 +116,31 @@ void Walk::thaw() {
   if (!frozen) {
     return;
   }
-  Matrix steps = frozen->sides;
-  const std::vector<double> change = change_since(*frozen, position_);
-  for (const int x_node : x_nodes_of(parties_, false)) {
-    for (const int row : {2 * x_node, 2 * x_node + 1}) {
-      steps[row][0] = change[row];
-    }
-  }
-  steps[steps.rows() - 1][0] = change.back();
-  frozen->rest->expand(steps);
-  std::transform(frozen->voltages.begin(), frozen->voltages.end(), steps[0], position_.voltages.begin(), std::plus{});
+  const std::vector<double> steps = frozen->steps_to(point_of(position_), x_nodes_of(parties_, false));
+  std::transform(steps.begin(), steps.end() - 1, frozen->origin().begin(), position_.voltages.begin(), std::plus{});
   // Until they answer again, the next step must start from what was predicted of them.
   for (int party = 0; party < std::ssize(parties_); ++party) {
     if (parties_[party].quiet) {
-      position_.standings[party].answer = predict(party, steps);
+      predict(steps, position_.standings[party]);
     }
   }
   position_.verdict.balance = Answer::FAR;
   position_.verdict.predicted = true;
 }
 
-std::shared_ptr<const Answer> Walk::predict(int party, const Matrix& steps) const {
-  const auto& [x_nodes, jacobian] = *position_.standings[party].part;
-  auto answer = std::make_shared<Answer>(*position_.standings[party].answer);
-  const std::vector<double> moved = gather(x_nodes, {steps[0], steps[steps.rows()]});
-  for (int place = 0; place < jacobian.rows(); ++place) {
-    (*answer->mutable_balanced_flows())[place] +=
-        std::transform_reduce(moved.begin(), moved.end(), jacobian[place], 0.0);
-  }
-  return answer;
-}
-
 Matrix Walk::new_sides() const {
   return {static_cast<int>(position_.voltages.size()) + 1, 1};
-}
-
-void Walk::subtract_flows(int party, bool balanced, Matrix& sides) const {
-  const Answer& answer = *position_.standings[party].answer;
-  const auto& flows = balanced ? answer.balanced_flows() : answer.flows();
-  check(flows.size() == 2 * std::ssize(parties_[party].x_nodes), "an answer covers its area's live halves");
-  for (int place = 0; place < flows.size(); ++place) {
-    sides[row_of(parties_[party].x_nodes, place)][0] -= flows[place];
-  }
 }
 
 Matrix Walk::shortages(bool balanced) const {
   Matrix sides = new_sides();
   for (int party = 0; party < std::ssize(parties_); ++party) {
     if (is_asked(party)) {
-      subtract_flows(party, balanced, sides);
+      subtract_flows(parties_[party], position_.standings[party], balanced, sides);
     }
   }
-  if (const auto& frozen = position_.frozen) {
-    const auto& [x_nodes, jacobian] = frozen->rest->equivalent();
-    const std::vector<double> moved = gather(x_nodes, change_since(*frozen, position_));
-    for (int place = 0; place < jacobian.rows(); ++place) {
-      const int row = row_of(x_nodes, place);
-      sides[row][0] += frozen->sides[row][0] - std::transform_reduce(moved.begin(), moved.end(), jacobian[place], 0.0);
-    }
+  if (position_.frozen) {
+    position_.frozen->subtract_flows(point_of(position_), sides);
   }
   return sides;
 }
@@ -243,7 +183,7 @@ Verdict Walk::judge() const {
 Matrix Walk::newton_step() {
   Matrix step = shortages(true);
   if (position_.frozen) {
-    steps_.factor(parts(false), position_.frozen->rest).solve(step);
+    steps_.factor(parts(false), position_.frozen->rest()).solve(step);
     return step;
   }
   const std::shared_ptr<const Reduction> rest = steps_.reduce(parts(true));
@@ -263,7 +203,8 @@ double Walk::next_step_size() {
 }
 
 int Walk::orientation() {
-  const std::shared_ptr<const Reduction> rest = position_.frozen ? position_.frozen->rest : steps_.reduce(parts(true));
+  const std::shared_ptr<const Reduction> rest =
+      position_.frozen ? position_.frozen->rest() : steps_.reduce(parts(true));
   int sign = rest->sign() * steps_.factor(parts(false), rest).sign();
   for (const Standing& standing : position_.standings) {
     sign *= standing.point ? standing.point->interior().tangent().factors->sign() : 1;
@@ -348,34 +289,6 @@ peer::Move Walk::move_for(int party, const Stride& stride, double length) const 
   return move;
 }
 
-peer::Question Walk::question_for(int party) const {
-  const Standing& standing = position_.standings[party];
-  peer::Question question;
-  peer::NewtonQuestion& newton = *question.mutable_newton();
-  newton.set_outage(raw(outage_));
-  *newton.mutable_scope() = parties_[party].scope;
-  newton.set_start(standing.start);
-  newton.set_known_jacobian(standing.part_id);
-  for (const PathLink* link = standing.path.get(); link != nullptr; link = link->earlier.get()) {
-    *newton.add_path() = link->move;
-  }
-  std::reverse(newton.mutable_path()->pointer_begin(), newton.mutable_path()->pointer_end());
-  return question;
-}
-
-void Walk::record(int party, peer::NewtonAnswer answer, AnswerId id) {
-  Standing& standing = position_.standings[party];
-  if (answer.has_jacobian()) {
-    const std::vector<int>& x_nodes = parties_[party].x_nodes;
-    standing.part = std::make_shared<const BoundaryPart>(
-        BoundaryPart{x_nodes, unpack(answer.jacobian(), static_cast<int>(x_nodes.size()))});
-    standing.part_id = answer.jacobian().id();
-    answer.clear_jacobian();
-  }
-  standing.answer = std::make_shared<const Answer>(std::move(answer));
-  standing.answer_id = id;
-}
-
 Task<bool> Walk::exchange(Stride stride, double length) {
   if (!has_budget()) {
     position_.verdict = {};
@@ -398,7 +311,7 @@ Task<bool> Walk::exchange(Stride stride, double length) {
     const peer::Move& move = standing.path->move;
     standing.point = std::make_shared<const Point>(
         standing.point ? standing.point->after(move) : parties_[party].local_start(standing.start).after(move));
-    record(party, standing.point->answer(standing.part_id), {});
+    record(parties_[party], standing.point->answer(standing.part_id), {}, standing);
     if (standing.answer->balance() < Answer::FAR) {
       position_.verdict = {.balance = standing.answer->balance()};
       troubled_ = true;
@@ -407,14 +320,14 @@ Task<bool> Walk::exchange(Stride stride, double length) {
   }
 
   for (const int party : remote) {
-    channel_.questions[parties_[party].center] = question_for(party);
+    channel_.questions[parties_[party].center] = question_for(parties_[party], position_.standings[party], outage_);
   }
   budget_.exchanges -= remote.empty() ? 0 : 1;
   exchanges_ += remote.empty() ? 0 : 1;
   co_await channel_.exchange();
   for (const int party : remote) {
     const peer::Answer& answer = channel_.answers->at(parties_[party].center);
-    record(party, answer.newton(), AnswerId{answer.id()});
+    record(parties_[party], answer.newton(), AnswerId{answer.id()}, position_.standings[party]);
   }
   position_.verdict = judge();
   if (position_.frozen) {

@@ -6,51 +6,22 @@
 //
 // so when every area takes one interior step for each exchange, this is exactly a central solver's iteration.
 
-#include <functional>
 #include <limits>
 #include <memory>
 #include <optional>
 #include <set>
 #include <vector>
 
-#include "solver/area/point.hpp"
 #include "solver/newton/boundary_steps.hpp"
+#include "solver/newton/frozen.hpp"
+#include "solver/newton/party.hpp"
 #include "solver/newton/slack.hpp"
 #include "solver/newton/task.hpp"
 
 namespace tieline::solver {
 
-using Start = peer::NewtonQuestion::Start;
-
 /// One for each party.
 using ModeLabels = std::vector<std::uint32_t>;
-
-/// An area, as the conductor deals with it.
-struct Party {
-  CenterId center{};
-  peer::Scope scope;
-  std::vector<int> x_nodes;
-  /// The outage leaves its network as it is, so its Jacobian seldom moves and can stand in for it.
-  bool quiet = false;
-  /// Set for the conductor's own area, which it evaluates itself.
-  std::function<Point(Start)> local_start;
-};
-
-struct PathLink {
-  std::shared_ptr<const PathLink> earlier;
-  peer::Move move;
-};
-
-/// What is known of one party.
-struct Standing {
-  Start start{};
-  std::shared_ptr<const PathLink> path;  ///< Its last move is where `answer` holds.
-  std::shared_ptr<const Point> point;    ///< Only of the local party.
-  std::shared_ptr<const peer::NewtonAnswer> answer = std::make_shared<const peer::NewtonAnswer>();
-  AnswerId answer_id{};
-  std::shared_ptr<const BoundaryPart> part;
-  std::uint64_t part_id = 0;
-};
 
 /// What the parties' answers say together.
 struct Verdict {
@@ -64,14 +35,6 @@ struct Verdict {
   bool holds_voltage = false;
   bool predicted = false;  ///< The quiet parties have not been asked at this position.
   double mismatch_pu = 0;  ///< The largest at an X-node, of power or of current.
-};
-
-/// The quiet parties as one linear equivalent, taken at some position.
-struct Frozen {
-  std::shared_ptr<const Reduction> rest;
-  Matrix sides;  ///< Minus their balanced flows, reduced.
-  std::vector<double> voltages;
-  double slack = 0;
 };
 
 /// A point of the whole interconnection. Keep a copy to go back to it.
@@ -97,8 +60,6 @@ struct Stride {
   bool renew_quiet = false;
   bool may_shorten = true;
 };
-
-bool is_finite(const Matrix& matrix);
 
 class Walk {
  public:
@@ -149,15 +110,11 @@ class Walk {
   [[nodiscard]] bool is_asked(int party) const { return !parties_[party].quiet || !position_.frozen; }
   [[nodiscard]] Parts parts(bool quiet) const;
   [[nodiscard]] Matrix new_sides() const;
-  [[nodiscard]] std::shared_ptr<const peer::NewtonAnswer> predict(int party, const Matrix& steps) const;
-  void subtract_flows(int party, bool balanced, Matrix& sides) const;
   /// Minus the sums of the flows into each X-node's halves.
   [[nodiscard]] Matrix shortages(bool balanced) const;
   [[nodiscard]] Matrix newton_step();
   [[nodiscard]] Verdict judge() const;
   [[nodiscard]] peer::Move move_for(int party, const Stride& stride, double length) const;
-  [[nodiscard]] peer::Question question_for(int party) const;
-  void record(int party, peer::NewtonAnswer answer, AnswerId id);
   void note_strain();
   Task<bool> exchange(Stride stride, double length);
 
