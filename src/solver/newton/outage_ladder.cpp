@@ -1,5 +1,6 @@
 // The ladder for an outage. The quick rungs solve nearly all that can be solved. An outage is given up, or left at a
-// doubtful solution, only after a central solver's procedure has been gone through with equivalents that held.
+// doubtful solution, only after a central solver's procedure has been gone through with equivalents that held and,
+// unless it is a collapse, the limits have been relaxed.
 
 #include "solver/newton/outage_ladder.hpp"
 
@@ -190,7 +191,7 @@ class OutageLadder {
       allowed_exchanges_ = most_exchanges + relaxing_exchanges;
       done = co_await attempt(solve_by_relaxing(), relaxing_exchanges, quiet_.trust_radius());
     }
-    if (goes_on() && !shows_nose_ && !has_held_solution()) {
+    if (goes_on() && !shows_nose_ && (!has_held_solution() || best_is_past_fold_)) {
       done = co_await attempt(search.explore(), exploring_exchanges, quiet_.trust_radius());
     }
     co_return done;
