@@ -140,7 +140,8 @@ TEST(NearCollapseInsideAnArea, SmallResidualsHideNoErrorOfVoltage) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(AfterAnOutage, NearCollapse, ::testing::Values(214636, 3050754));
+INSTANTIATE_TEST_SUITE_P(AfterAnOutage, NearCollapse, ::testing::Values(214636, 2320454, 2356560, 3050754));
+INSTANTIATE_TEST_SUITE_P(WithPlantsAtTheirLimits, NearCollapse, ::testing::Values(2205806, 2330700));
 INSTANTIATE_TEST_SUITE_P(AcrossABorderInTheBaseCase, NearCollapse, ::testing::Values(801666));
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Lanes, ::testing::Range(0, 6));

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <numeric>
+#include <utility>
 
 #include "base/check.hpp"
 
@@ -78,10 +80,22 @@ void read_findings(const peer::BatchAnswer& answer, Attempts attempts) {
   }
 }
 
-/// But for rounding, the mismatches are what the corrections were out by. Far out, they need not be computed.
-bool may_have_closed(const Attempt& attempt) {
-  const auto is_near = [](double one, double other) { return std::abs(one - other) < 3 * tie_tolerance_pu; };
-  return !attempt.failed && std::ranges::equal(attempt.corrections, attempt.answered, is_near);
+double distance(std::span<const double> one, std::span<const double> other) {
+  return std::transform_reduce(one.begin(), one.end(), other.begin(), 0.0, std::ranges::max,
+                               [](double a, double b) { return std::abs(a - b); });
+}
+
+Attempt::Trial trial_of(const Attempt& attempt) {
+  Attempt::Trial trial{attempt.boundary, distance(attempt.corrections, attempt.answered)};
+  trial.voltages.back() = attempt.own.reference_turn_rad;
+  return trial;
+}
+
+/// Far out, the mismatches need not be computed. And the last exchange has shown how far closing a gap moves the
+/// voltages. With the limits and headroom that an outage leaves, that can be a hundred times what the equivalents say.
+bool may_have_closed(const Attempt::Trial& last, const Attempt::Trial& trial) {
+  return trial.gap_pu < 3 * tie_tolerance_pu &&
+         distance(last.voltages, trial.voltages) * trial.gap_pu <= voltage_tolerance_pu * last.gap_pu;
 }
 
 /// The flows that fail to cancel at each X-node, a column for each attempt.
@@ -170,7 +184,8 @@ void judge_answers(const Owner& owner, const PerCenter<peer::Answer>& answers, i
   }
   std::vector<Attempt*> hopeful;
   for (const auto& attempt : attempts) {
-    if (may_have_closed(*attempt)) {
+    const Attempt::Trial last = std::exchange(attempt->last_trial, trial_of(*attempt));
+    if (!attempt->failed && may_have_closed(last, attempt->last_trial)) {
       hopeful.push_back(attempt.get());
     }
   }
