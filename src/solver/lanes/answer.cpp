@@ -88,7 +88,7 @@ Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, An
       answer.add_failed(index);
       std::ranges::fill(each.flow_changes_pu, 0);
     }
-    if (each.is_weak) {
+    if (each.weakness.is_notable()) {
       answer.add_weak(index);
     }
     put_flows(corrections, each.flow_changes_pu);

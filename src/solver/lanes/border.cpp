@@ -48,10 +48,10 @@ void Border::start_held() {
   }
   place();
   for (int row = 0; row <= rows_; ++row) {
-    std::copy_n(boundary_[row], linear_.width, &linear_.steps(position_of(row), row % 2, 0));
+    std::copy_n(boundary_[row], linear_.width, &linear_.steps(model_.position_of(row), row % 2, 0));
   }
   for (int lane = 0; lane < count(); ++lane) {
-    linear_.steps(position_of(rows_), 1, lane) = static_cast<float>(past_zero_of(equations_.slacks[lane]));
+    linear_.steps(model_.position_of(rows_), 1, lane) = static_cast<float>(past_zero_of(equations_.slacks[lane]));
   }
 }
 
@@ -60,10 +60,6 @@ void Border::start_joined() {
   wanted_ = from_columns(rows_, linear_.width, cases_, &LaneCase::surroundings_side);
   PerLane<double> ignored{};
   add_sides(from_columns(rows_, linear_.width, cases_, &LaneCase::flow_changes_pu), ignored);
-}
-
-int Border::position_of(int row) const {
-  return row < rows_ ? area_.tables.bus_count + area_.live_ties[row / 2] : area_.tables.node_count;
 }
 
 void Border::place() {
@@ -92,7 +88,7 @@ void Border::add_sides(const Matrix& flows, PerLane<double>& worst) {
     sides[row][lane] = flows[row][lane];
   }
   for (int row = 0; row < rows_; ++row) {
-    float* sums = &linear_.halfway(position_of(row), row % 2, 0);
+    float* sums = &linear_.halfway(model_.position_of(row), row % 2, 0);
     for (int lane = 0; lane < count(); ++lane) {
       const double side = sides[row][lane] - flows[row][lane];
       sums[lane] += static_cast<float>(side);
@@ -103,7 +99,7 @@ void Border::add_sides(const Matrix& flows, PerLane<double>& worst) {
 
 PerLane<double> Border::balance() {
   for (const auto& [row, lane] : dead_) {
-    linear_.halfway(position_of(row), row % 2, lane) = 0;
+    linear_.halfway(model_.position_of(row), row % 2, lane) = 0;
   }
   // What the interior's residuals would still move a tie flow. Near a series resonance that is far more than they are.
   PerLane<double> worst = kernels_for(linear_.width).pending_flows(area_.tables, linear_);
@@ -138,11 +134,12 @@ void Border::follow_kink() {
   for (int lane = 0; lane < count() && feedback < most_feedback; ++lane) {
     // The new slack is `straight` plus `feedback` times its own part past zero.
     const double before = past_zero_of(equations_.slacks[lane]);
-    const double straight = equations_.slacks[lane] + linear_.steps(position_of(rows_), 0, lane) - feedback * before;
+    const double straight =
+        equations_.slacks[lane] + linear_.steps(model_.position_of(rows_), 0, lane) - feedback * before;
     const double change = past_zero_of(straight) / (1 - feedback) - before;
-    linear_.steps(position_of(rows_), 1, lane) = static_cast<float>(change);
+    linear_.steps(model_.position_of(rows_), 1, lane) = static_cast<float>(change);
     for (int row = 0; change != 0 && row <= rows_; ++row) {
-      linear_.steps(position_of(row), row % 2, lane) += static_cast<float>(change * steps[row][0]);
+      linear_.steps(model_.position_of(row), row % 2, lane) += static_cast<float>(change * steps[row][0]);
     }
   }
 }
@@ -154,7 +151,7 @@ void Border::move(const VoltageGrid& grid, PerLane<float>& moving) {
     }
     std::vector<double>& boundary = cases_[lane]->boundary;
     for (int row = 0; row <= rows_; ++row) {
-      boundary[row] += linear_.steps(position_of(row), row % 2, lane);
+      boundary[row] += linear_.steps(model_.position_of(row), row % 2, lane);
     }
     if (encodable(boundary)) {
       grid.round(boundary);

@@ -29,7 +29,6 @@ class Border {
 
  private:
   [[nodiscard]] int count() const { return static_cast<int>(cases_.size()); }
-  [[nodiscard]] int position_of(int row) const;
   [[nodiscard]] Matrix flow_changes() const;
   [[nodiscard]] double past_zero_of(double slack) const { return past_zero(slack, area_.base->state.slack); }
   void find_dead_rows();

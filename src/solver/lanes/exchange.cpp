@@ -23,7 +23,7 @@ constexpr int slow_exchanges = 4;
 bool is_too_loose(const Owner& owner, const Attempt& attempt, int exchanges) {
   constexpr double most_impedance_pu = 5;
   const double in_other_areas = exchanges < slow_exchanges ? 1 : 2;
-  return owner.impedance_pu * attempt.own.weakness * in_other_areas > most_impedance_pu;
+  return owner.impedance_pu * attempt.own.weakness.of_steps() * in_other_areas > most_impedance_pu;
 }
 
 void add_opened_ties(const grid::Model& model, int outage, int index, CenterId center, peer::BatchQuestion& question) {
@@ -70,7 +70,7 @@ void read_findings(const peer::BatchAnswer& answer, Attempts attempts) {
     at(index).failed = true;
   }
   for (const std::uint32_t index : answer.weak()) {
-    at(index).own.is_weak = true;
+    at(index).own.weakness.note_in_another_area();
   }
   for (const peer::TieInOutage& overloaded : answer.overloaded()) {
     at(overloaded.outage()).result.add_overloaded_ties(overloaded.tie());
@@ -145,7 +145,8 @@ void mark_closed(const Owner& owner, std::span<Attempt* const> attempts) {
   const std::vector<double> worst = worst_of(*owner.interconnection, mismatches, boundaries);
   const std::vector<double> errors = voltage_errors(owner, std::move(mismatches));
   for (std::size_t index = 0; index < attempts.size(); ++index) {
-    const double tolerance_pu = attempts[index]->own.is_weak ? weak_voltage_tolerance_pu : voltage_tolerance_pu;
+    const double tolerance_pu =
+        attempts[index]->own.weakness.is_notable() ? weak_voltage_tolerance_pu : voltage_tolerance_pu;
     if (worst[index] < tie_tolerance_pu && errors[index] < tolerance_pu) {
       attempts[index]->closed_within_pu = worst[index];
     }
@@ -173,7 +174,9 @@ PerCenter<peer::Question> questions_for(const Owner& owner, Attempts attempts) {
 
 void judge_answers(const Owner& owner, const PerCenter<peer::Answer>& answers, int exchanges, Attempts attempts) {
   for (const auto& attempt : attempts) {
-    attempt->own.is_weak |= exchanges >= slow_exchanges;
+    if (exchanges >= slow_exchanges) {
+      attempt->own.weakness.note_in_another_area();
+    }
     attempt->failed |= is_too_loose(owner, *attempt, exchanges);
     attempt->result.Clear();
     attempt->answered.assign(attempt->corrections.size(), 0);

@@ -14,13 +14,6 @@ namespace {
 constexpr int most_iterations = 40;
 /// A case has failed when its residual has not fallen for this many iterations.
 constexpr int patience = 6;
-/// Past the first, a case is weak. Past the second, the rounding of the X-nodes and flows would show in its voltages,
-/// and a read might not find its root again, so it fails.
-constexpr double notable_weakness = 3;
-constexpr double most_weakness = 6;
-/// The same for an area whose base solution is near collapse. That touches every outage, so more is allowed.
-constexpr double notable_magnification = 4;
-constexpr double most_magnification = 40;
 /// A weak case goes on toward this. Rounding may keep it away, so a few passes within the tolerance will do as well.
 constexpr double weak_aim_pu = interior_tolerance_pu / 100;
 constexpr int most_passes = 5;
@@ -73,9 +66,6 @@ class Group {
  private:
   [[nodiscard]] int count() const { return static_cast<int>(cases_.size()); }
   [[nodiscard]] bool is_owner() const { return model_.surroundings() != nullptr; }
-  [[nodiscard]] bool is_too_weak(const LaneCase& each) const {
-    return each.weakness > most_weakness || area_.magnification > most_magnification;
-  }
 
   /// Where a solve starts, the interior is in balance but for the outage, so the first step needs no evaluation. Gives
   /// its sides.
@@ -122,13 +112,12 @@ class Group {
         best_[lane] = residual;
         best_at_[lane] = iteration_;
       }
-      each.is_weak |= each.weakness > notable_weakness || area_.magnification > notable_magnification;
       if (residual < interior_tolerance_pu &&
-          (!each.is_weak || residual < weak_aim_pu || ++passes_[lane] == most_passes)) {
+          (!each.weakness.is_notable() || residual < weak_aim_pu || ++passes_[lane] == most_passes)) {
         each.residual_pu = residual;
       }
       if (each.residual_pu || !std::isfinite(residual) || iteration_ == most_iterations ||
-          iteration_ - best_at_[lane] == patience || is_too_weak(each)) {
+          iteration_ - best_at_[lane] == patience || each.weakness.is_too_much()) {
         moving_[lane] = 0;
         each.iterations = std::max(each.iterations, iteration_ + 1);
       }
@@ -165,7 +154,7 @@ class Group {
     const PerLane<float> weaknesses = kernels_.accelerate(tables_, linear_, *history_, first);
     for (int lane = 0; lane < count(); ++lane) {
       if (moving_[lane] != 0) {
-        cases_[lane]->weakness = std::max<double>(cases_[lane]->weakness, weaknesses[lane]);
+        cases_[lane]->weakness.note_step(weaknesses[lane]);
       }
     }
   }
@@ -179,7 +168,7 @@ class Group {
       each.violations.clear();
       each.flow_sketch = sketch_of(each.flow_changes_pu);
       // With nothing left to hold a voltage, the root found could be the low one. The general path decides.
-      if (each.correction.loses_all_control() || is_too_weak(each) || !encodable(each.flow_changes_pu)) {
+      if (each.correction.loses_all_control() || each.weakness.is_too_much() || !encodable(each.flow_changes_pu)) {
         each.residual_pu.reset();
       }
       if (const auto reference = area_.base->reference) {

@@ -1,7 +1,5 @@
 #include "solver/lanes/lane_area.hpp"
 
-#include <algorithm>
-#include <cmath>
 #include <numeric>
 
 #include "solver/lanes/batches.hpp"
@@ -13,26 +11,6 @@ std::vector<int> half_ties_of(const Network& network) {
   std::vector<int> lines(network.tie_count());
   std::iota(lines.begin(), lines.end(), network.branch_count);
   return lines;
-}
-
-float magnification_of(const Tables& tables) {
-  const Kernels& kernels = kernels_for(fewest_lanes);
-  LinearLanes linear(tables, fewest_lanes);
-  linear.halfway.clear_from(0);
-  linear.steps.clear_from(tables.bus_count);
-  for (const Tables::Regulator& regulator : tables.regulators) {
-    linear.halfway(regulator.position, 1, 0) = regulator.mode == Mode::holding ? 1 : 0;
-  }
-  for (int x_node = tables.bus_count; x_node < tables.node_count; ++x_node) {
-    linear.steps(x_node, 1, 0) = 1;
-  }
-  kernels.forward(tables, linear);
-  kernels.backward(tables, 0, tables.bus_count, linear);
-  float most = 1;
-  for (int bus = 0; bus < tables.bus_count; ++bus) {
-    most = std::max(most, std::abs(linear.steps(bus, 1, 0)));
-  }
-  return most;
 }
 
 }  // namespace

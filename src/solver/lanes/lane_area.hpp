@@ -6,6 +6,7 @@
 #include "solver/lanes/linear_model.hpp"
 #include "solver/lanes/prediction.hpp"
 #include "solver/lanes/tables.hpp"
+#include "solver/lanes/weakness.hpp"
 
 namespace tieline::solver {
 
@@ -23,9 +24,9 @@ class LaneArea {
   const std::vector<int> live_ties;   ///< A boundary has these half ties' X-nodes, in this order.
   std::vector<double> base_flows_pu;  ///< P and Q into each, at its X-node.
   const Prediction prediction;
-  const float largest_gain;   ///< The most by which one pu of residual at a bus moves a tie flow.
-  const float magnification;  ///< The most that a bus rises when all setpoints and X-nodes rise by one.
-  const LinearModel held;     ///< For other centers' outages.
+  const float largest_gain;  ///< The most by which one pu of residual at a bus moves a tie flow.
+  const float magnification;
+  const LinearModel held;  ///< For other centers' outages.
 };
 
 }  // namespace tieline::solver

@@ -42,9 +42,12 @@ class LaneArray {
       from[lane] = sources[lane].first->data() + sources[lane].second;
       strides[lane] = sources[lane].first->width_;
     }
-    for (std::size_t row = 0; row < size_ / width_; ++row) {
+    for (std::size_t row = 0; row < size_ / width_; row += Parts) {
       for (int lane = 0; lane < width_; ++lane) {
-        values_[row * width_ + lane] = from[lane][row * strides[lane]];
+#pragma GCC unroll 2
+        for (int part = 0; part < Parts; ++part) {
+          values_[(row + part) * width_ + lane] = from[lane][(row + part) * strides[lane]];
+        }
       }
     }
   }

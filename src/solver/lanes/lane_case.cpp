@@ -58,6 +58,7 @@ LaneCase::LaneCase(const LaneArea& area, const LinearModel& model, OutageKey out
     : key(outage_key),
       change(std::move(outage)),
       correction(*area.base, model),
+      weakness(area.magnification),
       flow_changes_pu(area.base_flows_pu.size()) {
   for (const Node bus : change.dark) {
     dark.push_back(area.position_of(bus));

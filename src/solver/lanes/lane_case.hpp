@@ -45,10 +45,8 @@ struct LaneCase {
   /// For an owner: the group, and the lane in it, where its last solve ended, if that was worth keeping.
   std::shared_ptr<const Voltages> last_group;
   int last_lane = 0;
-  /// Near collapse a small residual stands for a large error, so a weak case is solved more closely than others.
-  bool is_weak = false;
-  double weakness = 1;  ///< The most that any step has shown; see Kernels::accelerate.
-  int iterations = 0;   ///< Of its longest solve.
+  Weakness weakness;
+  int iterations = 0;  ///< Of its longest solve.
 
   /// The worst residual at the end, unless the solve failed. The fields below go with it.
   std::optional<double> residual_pu;

@@ -37,11 +37,11 @@ void LinearModel::add_step(std::span<const Side> sides, LinearLanes& linear) con
     Matrix reduced(rows, linear.width);
     Matrix steps(rows + 1, linear.width);
     for (int row = 0; row < rows; ++row) {
-      std::copy_n(&linear.halfway(tables_.bus_count + live_ties_[row / 2], row % 2, 0), linear.width, reduced[row]);
+      std::copy_n(&linear.halfway(position_of(row), row % 2, 0), linear.width, reduced[row]);
     }
     multiply_add(steps.view(), 1, surroundings_->closed.view(), reduced.view());
     for (int row = 0; row <= rows; ++row) {
-      float* sum = &linear.steps(row < rows ? tables_.bus_count + live_ties_[row / 2] : tables_.node_count, row % 2, 0);
+      float* sum = &linear.steps(position_of(row), row % 2, 0);
       std::transform(sum, sum + linear.width, steps[row], sum, std::plus{});
     }
   }

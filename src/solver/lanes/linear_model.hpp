@@ -38,6 +38,10 @@ class LinearModel {
 
   [[nodiscard]] const Tables& tables() const { return tables_; }
   [[nodiscard]] const Surroundings* surroundings() const { return surroundings_; }
+  /// Of a boundary's row. The last row is the slack's.
+  [[nodiscard]] int position_of(int row) const {
+    return row < 2 * std::ssize(live_ties_) ? tables_.bus_count + live_ties_[row / 2] : tables_.node_count;
+  }
 
   /// Adds the step that answers `sides`, and any that the forward solve has left at the X-nodes, to the step in
   /// `linear`.

@@ -150,7 +150,7 @@ class Solves {
   }
 
   /// A row of the backward solve on its way. Two sums halve the wait for each term, where there are registers for them.
-  struct Row {
+  struct PendingRow {
     Step sum;
     Step other_sum;
 
@@ -166,14 +166,14 @@ class Solves {
     [[nodiscard]] HWY_INLINE Step step() const { return Single::is_one_vector ? sum + other_sum : sum; }
   };
 
-  HWY_INLINE Row start_row(int bus, const float* halfway, const Step& slack) const {
+  HWY_INLINE PendingRow start_row(int bus, const float* halfway, const Step& slack) const {
     const Step own = Step::load(halfway, bus);
     return {bus >= trunk_start_ ? less(own, by_slack_[bus], slack) : own, {Single::all(0), Single::all(0)}};
   }
 
   /// The nearest ancestor was stored last, so it is read last.
   HWY_INLINE void substitute(int bus, const float* halfway, const Step& slack, float* steps) const {
-    Row row = start_row(bus, halfway, slack);
+    PendingRow row = start_row(bus, halfway, slack);
     for (std::ptrdiff_t index = starts_[bus + 1] - 1, first = starts_[bus]; index >= first; --index) {
       row.take(uppers_[index], Step::load(steps, above_[index]));
     }
@@ -183,8 +183,8 @@ class Solves {
   HWY_INLINE void substitute_twins(int child, const float* halfway, const Step& slack, float* steps) const {
     const int parent = child + 1;
     const Tables::SingleBlock* below = uppers_ + starts_[parent];
-    Row lower = start_row(child, halfway, slack);
-    Row upper = start_row(parent, halfway, slack);
+    PendingRow lower = start_row(child, halfway, slack);
+    PendingRow upper = start_row(parent, halfway, slack);
     for (std::ptrdiff_t index = starts_[parent + 1] - 1, first = starts_[parent]; index >= first; --index) {
       const Step known = Step::load(steps, above_[index]);
       upper.take(uppers_[index], known);

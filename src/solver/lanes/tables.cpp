@@ -187,7 +187,7 @@ void Tables::add_regulators() {
   const auto regulates = [&](Node node) {
     return node < bus_count && network.energised[node] != 0 && network.buses[node].plant.regulates;
   };
-  std::vector<std::pair<int, Reach>> ends;
+  std::vector<std::pair<int, LineEnd>> ends;
   for (const Line& line : network.lines) {
     if (line.live && regulates(line.from)) {
       ends.push_back({line.from, {line.y_ff, line.y_ft, line.to}});
@@ -197,10 +197,10 @@ void Tables::add_regulators() {
     }
   }
   const std::vector<double> grips = grips_of_x_nodes(network);
-  const Rows<Reach> reaches = by_row(bus_count, ends);
+  const Rows<LineEnd> ends_at = by_row(bus_count, ends);
   for (const auto [position, seat] : evaluation.equations) {
     if (const Node bus = solves.node_at[position]; regulates(bus)) {
-      add_regulator(position, reaches[bus], grips[bus]);
+      add_regulator(position, ends_at[bus], grips[bus]);
     }
   }
   const std::size_t padded = (regulators.size() + most_lanes - 1) / most_lanes * most_lanes;
@@ -208,11 +208,11 @@ void Tables::add_regulators() {
   highest.resize(padded, unbounded);
 }
 
-void Tables::add_regulator(int position, std::span<const Reach> lines, double grip_pu) {
+void Tables::add_regulator(int position, std::span<const LineEnd> lines, double grip_pu) {
   const Node bus = solves.node_at[position];
   const Plant& plant = base.network.buses[bus].plant;
   Complex self_admittance = base.network.buses[bus].shunt;
-  for (const Reach& line : lines) {
+  for (const LineEnd& line : lines) {
     self_admittance += line.near_by_near;
   }
   // A report puts the bus exactly at its setpoint and keeps the X-nodes, which must not change the flow of a stiff tie.
@@ -225,7 +225,7 @@ void Tables::add_regulator(int position, std::span<const Reach> lines, double gr
     const EndFlow own = end_flow(self_admittance, 0, terminal(bus), terminal(bus));
     regulator.base_q = own.power.imag() + base.network.buses[bus].load.imag();
     Pair by_own{0, own.by_near.q_by_magnitude};
-    for (const Reach& line : lines) {
+    for (const LineEnd& line : lines) {
       const EndFlow flow = end_flow(0, line.near_by_far, terminal(bus), terminal(line.far));
       regulator.base_q += flow.power.imag();
       by_own = {by_own.p + flow.by_near.q_by_angle, by_own.q + flow.by_near.q_by_magnitude};

@@ -114,7 +114,7 @@ struct Tables {
   std::vector<float> highest;
 
  private:
-  struct Reach {
+  struct LineEnd {
     Complex near_by_near, near_by_far;
     Node far = 0;
   };
@@ -125,7 +125,7 @@ struct Tables {
   void add_thresholds();
   void add_shares();
   void add_regulators();
-  void add_regulator(int position, std::span<const Reach> lines, double grip_pu);
+  void add_regulator(int position, std::span<const LineEnd> lines, double grip_pu);
 };
 
 /// A voltage beyond these shares of its base value sends the outage to the general path. Below the first, the root

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <algorithm>
+
+#include "solver/lanes/tables.hpp"
+
+namespace tieline::solver {
+
+/// The most that a bus rises when all the area's setpoints and X-nodes rise by one. It is near 1 in a sound area.
+float magnification_of(const Tables& tables);
+
+/// The signs that a case is near collapse, where a small residual stands for a large error of voltage.
+class Weakness {
+ public:
+  explicit Weakness(double magnification) : magnification_(magnification) {}
+
+  /// Takes what Kernels::accelerate gives.
+  void note_step(double weakness) { of_steps_ = std::max(of_steps_, weakness); }
+  void note_in_another_area() { is_elsewhere_ = true; }
+
+  [[nodiscard]] double of_steps() const { return of_steps_; }
+  /// The case must be solved more closely than others.
+  [[nodiscard]] bool is_notable() const { return of_steps_ > 3 || magnification_ > 4 || is_elsewhere_; }
+  /// The rounding of the X-nodes and flows would show in its voltages, and a read might not find its root again. The
+  /// magnification sends every outage the slow way, so it is allowed more.
+  [[nodiscard]] bool is_too_much() const { return of_steps_ > 6 || magnification_ > 40; }
+
+ private:
+  double magnification_;
+  double of_steps_ = 1;
+  bool is_elsewhere_ = false;
+};
+
+}  // namespace tieline::solver
