@@ -61,6 +61,9 @@ bool is_better(const Position& solution, const Position& best) {
   if (solution.verdict.overdrawn != best.verdict.overdrawn) {
     return best.verdict.overdrawn;
   }
+  if (solution.verdict.doubtful && !best.verdict.doubtful) {
+    return false;  // The partner of a solution past a fold was looked for, and not a root at which no grid runs.
+  }
   return height_of(solution) + (solution.verdict.doubtful ? 0 : same_height_pu) > height_of(best);
 }
 
