@@ -140,6 +140,14 @@ TEST(NearCollapseInsideAnArea, SmallResidualsHideNoErrorOfVoltage) {
   }
 }
 
+// Network equivalents have such branches.
+TEST(LongTie, IsNoSignOfCollapse) {
+  SmallGrid grid = one_line();
+  grid.line(1, 2);
+  grid.line(1, 2, 70);
+  EXPECT_THAT(solve(grid, {branch_outage(2)})->hard_outages, ::testing::IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(AfterAnOutage, NearCollapse, ::testing::Values(214636, 2320454, 2356560, 3050754));
 INSTANTIATE_TEST_SUITE_P(WithPlantsAtTheirLimits, NearCollapse, ::testing::Values(2205806, 2330700));
 INSTANTIATE_TEST_SUITE_P(AcrossABorderInTheBaseCase, NearCollapse, ::testing::Values(801666));

@@ -84,9 +84,11 @@ double impedance_of(const Owner& owner) {
   owner.solve_boundary(steps);
   double most = 0;
   for (int row = 0; row + 1 < steps.rows(); ++row) {
-    most = std::max(most, std::transform_reduce(steps[row], steps[row] + draws, steps[row], 0.0));
+    const double moved = std::sqrt(std::transform_reduce(steps[row], steps[row] + draws, steps[row], 0.0) / draws);
+    // The middle of a long tie moves far by itself, which no bus feels.
+    most = std::max(most, moved - 1 / owner.interconnection->x_nodes[row / 2].admittance_pu);
   }
-  return std::sqrt(most / draws);
+  return most;
 }
 
 }  // namespace
