@@ -71,3 +71,32 @@ The aim was a third of the time, and this is a half to two thirds. The other are
 invariant needs 11.6, and the owners 9 million. Of those 49, about 15 are idle lanes: those that finish before their
 group, and those of late exchanges, when a batch has a few outages left. Merging the late questions of several owners at
 the area that answers would fill some, at the price of waiting.
+
+## A second look, which found no large gain
+
+A recount on `stitched-62k`, in millions of buses for each drifting snapshot, with a narrow group as 0.6:
+
+| Evaluation | Other areas: by groups | Lanes at work, over 16 | Owners: by groups | Lanes at work, over 16 |
+|---|---|---|---|---|
+| First | 25.8 | 23.7 | 2.7 | 2.6 |
+| Second | 15.1 | 11.4 | 2.3 | 1.6 |
+| Later | 4.1 | 1.1 | 5.0 | 3.2 |
+
+So the other areas' 45 million are the least 11.6, times 2.0 exchanges, times 1.5 iterations, times 1.2 for idle lanes.
+Evaluations are 39% of the batches' time, the triangular solves 22% and dense products 10%. Nothing else reaches 5%.
+
+Each change ran beside the unchanged program, with AVX-512 and with AVX2 alone. Two runs of one program differ by up to
+3%, so small gains were read from the profile of the function concerned.
+
+| Idea | Gain in the batches' time | Kept |
+|---|---|---|
+| Copying both parts of a kept voltage together | 1% | Yes |
+| `-O3` for the folder | 2 to 3%, of which that copy is half | No |
+| The second-order pass again, with a gain for each bus in the bound, so that its rounding spoils nothing | 44 million evaluations became 33, with 13 million passes. Nothing with AVX-512, 4% with AVX2, and nothing on `synth:uneven` | No |
+| No check of the lines once an evaluation cannot be the last | 1 to 2% | No |
+| Eight lanes at a time within each bus, which spares AVX2 about half its spills (`experiments/lanes/slices.patch`, against f1aed70) | 1% with AVX2 on a Zen 5. It was not run on a processor that has only AVX2 | No |
+| Remembering a running mean of the corrections | 2% fewer bytes. It suits the benchmark's independent drifts, and would lag behind a trend | No |
+| BMI2 for the bit codes | Under 1% | No |
+
+I did not build regrouping. Copying a group's voltages takes about as long as an iteration, and the idle lanes of the
+second evaluation are mostly in the one group of each question that has both easy and hard outages.
