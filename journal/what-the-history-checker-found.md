@@ -98,6 +98,25 @@ the 42 replicas had been restarted, a third at a time, and a restart begins a re
 The limit now runs from when a quorum knew of the snapshot. While the replicas that kept running are a quorum it is as
 before, and a doctored record shows that.
 
+## A third reading
+
+Another fresh list of the promises took the rules from 22 to 26, with 23 more doctored records.
+
+| Gap | What was done |
+|---|---|
+| A solution could come long after its deadline, and a lone replica could keep a client waiting | `in time` |
+| `late` and `unreachable` were taken for each other, and a state could differ from its event | `true reason`, and more in `one outcome` |
+| `wait`, `overdue` and a pending snapshot's `missing_areas` were recorded and never judged | `pending` |
+| No read asked for losses, unsolved outages or branch flows, and lost load and slack were not judged | `nothing hidden`. Branches are read once, in the end, since they would treble the record. |
+
+| Finding | How it showed | Outcome |
+|---|---|---|
+| After a cut of 7.8 s, replicas gave 503 for `latest` for another 8.4 s, while TCP backed off | `stays readable`, with `--seed 2 --period 0.4`. On 42 machines it took up to 6.9 s after cuts of 7 to 10 s. | Fixed by dialling again. The same cuts on 42 machines then cost at most 1.4 s. |
+| A cut-off replica took 8.8 s over `latest?allow_stale=true`, asking its silent siblings for a solution | `in time`, with the same seed | Fixed |
+
+A power loss closes no connection, so after one of every machine each event stream waits out its 15 s of silence. I first
+took that for a stall of 10 s, but the replicas' logs had the solution published within 2 s of their start.
+
 ## Bugs in the checker
 
 | Bug | How it showed |
