@@ -36,7 +36,7 @@ TEST_P(RareNetwork, SatisfiesTheRulesAndMatchesTheCentralSolver) {
 }
 
 INSTANTIATE_TEST_SUITE_P(LowRootWithEveryPlantAtALimit, RareNetwork,
-                         ::testing::Values(2339, 3445, 4292, 5330, 6330, 27306, 37815));
+                         ::testing::Values(2339, 3445, 4292, 5330, 6330, 27306, 37815, 4188105, 4282084));
 INSTANTIATE_TEST_SUITE_P(TangledLimits, RareNetwork,
                          ::testing::Values(3812, 4218, 5773, 6081, 9850, 10876, 11328, 11927, 11998, 13113, 15186,
                                            33150, 35388));

@@ -187,14 +187,14 @@ class OutageLadder {
         done = co_await attempt(descend(search, start), exchanges, quiet_.trust_radius());
       }
     }
-    if (goes_on() && (!best_ || best_is_past_fold_)) {
+    if (goes_on() && wants_better()) {
       co_await doubt_equivalents(search);
     }
     if (goes_on() && !is_collapse(search)) {
       allowed_exchanges_ = most_exchanges + relaxing_exchanges;
       done = co_await attempt(solve_by_relaxing(), relaxing_exchanges, quiet_.trust_radius());
     }
-    if (goes_on() && !shows_nose_ && (!has_held_solution() || best_is_past_fold_)) {
+    if (goes_on() && !shows_nose_ && wants_better()) {
       done = co_await attempt(search.explore(), exploring_exchanges, quiet_.trust_radius());
     }
     co_return done;
@@ -240,8 +240,10 @@ class OutageLadder {
 
   /// The network explains why no better solution was found, and the limits do not.
   [[nodiscard]] bool is_collapse(const LimitSearch& search) const {
-    return shows_nose_ && !search.is_tangled() && !best_is_past_fold_;
+    return shows_nose_ && !search.is_tangled() && !(best_ && wants_better());
   }
+  /// There is no solution yet, or only one that likely has a higher partner.
+  [[nodiscard]] bool wants_better() const { return !has_held_solution() || best_is_past_fold_; }
   [[nodiscard]] bool has_held_solution() const { return best_ && best_->verdict.holds_voltage; }
 
   bool wake_suspects() {
