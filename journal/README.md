@@ -20,6 +20,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Small residuals near collapse](small-residuals-near-collapse.md) | When does a residual within the tolerance hide an error of voltage? |
 | [Outages with no solution](outages-with-no-solution.md) | How is `no_solution` shown cheaply, and not falsely? |
 | [Before giving up](before-giving-up.md) | What must be tried before `no_solution`, and which areas need take part? |
+| [Relaxing the limits](relaxing-the-limits.md) | What closed the false `no_solution` of tangled limits, and how is a lower branch recognised? |
 | [Reading an outage back](reading-an-outage-back.md) | How does a read find the very state that was checked? |
 
 ## A snapshot's protocol

@@ -143,3 +143,5 @@ One seed, 910229, is a new miss: without its stale nose the descents are lavish,
 I read, the oracle often fails on a limit state that we solve, or takes a worst quarter that spans areas, and from there
 the two walks have nothing in common. The later cures were followed by only 3 million fresh cases, with two false
 verdicts, which is too few to show a change.
+
+A method that does not switch at all came next: see [relaxing the limits](relaxing-the-limits.md).
