@@ -41,3 +41,30 @@ once a quorum has accepted it. So `spec/ledger.pml` needs no change. Three fault
 
 `VoltageGrid::pack` was rewritten in integers, and `VoltageGrid.KeepsItsBytes` was written after that, so it might have
 pinned the new bytes. It also passes against the code of 37a03e7.
+
+## From 255b164 to 57bdff1
+
+A second reader, a model that wrote none of these changes, read them and ran nothing. No limit, timing, seed or
+tolerance was relaxed, and nothing was removed. But four forged records, unchanged themselves, now prove less.
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| f291e4b: the three earlier forgeries of `no false error` | No | **No.** They change only the status, so the new `check_error_forms` rejects them under the same rule. They would be rejected with `check_errors` gone. Each needs the `error` and `message` that fit its status. |
+| f291e4b: the forgery `publishes_what_was_refused` | No | **No.** The new `check_decided_states` rejects it too, so no forgery needs `check_one_outcome`. Only that check compares a served solution with a refusal. It needs a forgery in which every state and event says `incomplete` and a read still succeeds. |
+| f291e4b: the checker's rules | No | Stricter. A refusal is due when it was before. The new read with a neighbour's token is the only call newly excused from `reads back` and `no false error`, and any answer to it but 401 breaks `members only`. |
+| f291e4b: the workload | No | Yes. Area reads ask for two more lists, and up to three reads at each replica follow the old ones. The faults, pace and seeds are the same. |
+| 64e5bc2: `APortInUseIsRefused` | Yes. A busy port is no bad input, and systemd would not have tried again. | Yes. The words are the same, and the error must now not be an `InputError`. |
+| 799efb1: `AnEmptyDiskIsNoWitnessAfterTheGrace` | No | Yes. Its body is shared with a new test. The seed, steps, times and empty disk are the same. |
+| 065eb3e: `TheLogOfAKilledProcessIsSyncedBeforeItIsRead` | No, but a start now syncs the log itself, so it would have missed `skipped-fsync-at-start`. | Stricter: the database must be synced too. The new sync has its own test and planted bug. |
+| 83f2c92: a bound for `BatchAnswer.weak` | No | Yes. It has the bound of `failed`, one entry for each outage, and no other bound moved. `Move.droop_pu` is no list and needs none. |
+| 5e6e936: the node tests make the logger before any thread | No | Yes. A node does the same, and no assertion changed. |
+| `server_test`, `snapshot_test`, `random_test`, `test_python_client`, `test_docs` | | Only added to |
+
+Both new fields are within the privacy list. `weak` is a status of an opaque key, like `failed`. `droop_pu` steers a
+solve, like `ramp`: it is 0, or 0.05 scaled by fixed factors according to statuses that cross already. Neither names or
+counts anything inside an area. A peer can infer a little more, though: that an area is near collapse, after an outage or
+in its base case, and from its answers under droop, roughly how much reactive range lies near its border. No traffic
+test demands that either field crosses.
+
+The four forgeries were then mended as the reader proposed: the three errors are well formed, and
+`serves_what_was_refused` is new. On a real record, each is rejected with its own check and accepted without it.

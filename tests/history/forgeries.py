@@ -6,6 +6,7 @@ import copy
 from dataclasses import replace
 from datetime import UTC, datetime
 
+from history.answers import ERROR_WORDS
 from history.evidence import is_sure_latest, shows_published
 from history.record import Fault, Layout, Record
 
@@ -38,6 +39,10 @@ class Doctored(Record):
         for event in self.reads(snapshot, "event"):
             event.answer |= {"state": "incomplete", "reason": reason, "missing_areas": missing}
             event.end_s += self.run.deadline_s
+
+    def fail(self, call, status):
+        """With an error that is well formed, so that only its being false is left to find."""
+        call.status, call.answer = status, {"error": ERROR_WORDS[status], "message": "forged"}
 
     def strike(self, call, **members):
         """As if a fault had been in force during this call."""
@@ -165,6 +170,11 @@ def publishes_what_was_refused(record):
     record.last("state", snapshot=record.published[-1]).answer["state"] = "incomplete"
 
 
+def serves_what_was_refused(record):
+    """Every state and event says `incomplete`."""
+    record.last("solution").snapshot = record.refusals_during_the_absence()[0].snapshot
+
+
 def blames_a_healthy_center(record):
     for event in record.refusals_during_the_absence():
         event.answer["missing_areas"] = record.layouts[0].centers
@@ -209,7 +219,7 @@ def withholds_latest(record):
 
 
 def reports_broken_data(record):
-    record.last("area").status = 500
+    record.fail(record.last("area"), 500)
 
 
 def a_replica_stays_down(record):
@@ -387,11 +397,11 @@ def is_overtaken_by_a_mistyped_id(record):
 
 
 def says_that_a_roomy_disk_is_full(record):
-    record.reads(record.published[-1], "submit")[0].status = 507
+    record.fail(record.reads(record.published[-1], "submit")[0], 507)
 
 
 def refuses_its_own_token(record):
-    record.last("area").status = 401
+    record.fail(record.last("area"), 401)
 
 
 def gives_a_wrong_branch_flow(record):
@@ -580,6 +590,7 @@ FORGERIES = {
     "age": [gives_no_age, gives_a_young_age, counts_the_age_from_a_later_center],
     "one outcome": [
         publishes_what_was_refused,
+        serves_what_was_refused,
         names_other_centers_than_the_event,
         has_another_outcome_in_its_status,
         has_an_old_latest_in_its_status,
