@@ -59,3 +59,11 @@ snapshot after a start: 23 s, against 13 to 16 later.
 At 100 ms, 0.5% loss and 10 Mbit/s per center, Reno's windows are small, and BBR should win. Apart it took 12 and 17 s,
 and Reno 13, 16 and 16: too few snapshots to tell. I did not build a switch between them. A fast link with much random
 loss is the case that I would expect to suffer, and it was not measured.
+
+## When the route grows longer
+
+I once added the 40 ms after the replicas had connected over 1 ms, and took the result for a regression: 2.39 s apart,
+with two needless hedges in a snapshot. Restarted, the same program took 1.47 s. The uplink reckons what may be under
+way from the kernel's least round trip, which it keeps for 300 s, so I take it that it held the links to a fraction of
+their speed, and thought the siblings near. I did not wait the five minutes to see it recover. A shorter memory of our
+own would follow a new route sooner, but a standing queue would then pass for distance. It is not built.
