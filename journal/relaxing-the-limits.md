@@ -96,3 +96,8 @@ relaxation and the search both fail). The other two have no plant at a limit: Ne
 
 Two of the three lower states had one cause, found afterwards: a solution that held no voltage kept the frozen areas
 from being doubted.
+
+A third range, 5,000,000 to 5,359,999, was run once on the finished code (57bdff1), and was less kind: 6 false
+`no_solution`, 3 lower states, 4 twin roots, 5 inexact results and 7 reads that failed, in 15 networks. Faults come in
+clusters within a network, so the second row was partly luck. Over both later ranges false verdicts are about half as
+frequent as before, not a third, and the other kinds show no gain. The failed reads were not traced.
