@@ -37,3 +37,11 @@ and not that the disk makes one. Killing a process does not show it either, sinc
 removed branch never ran: none of its 3,000 seeds broke agreement. It needs one replica to miss a decision, a second to
 lose its disk, and the third to be cut off before either has learnt it. That is now a scripted test, and the ledger's
 bugs count as caught only by a broken promise. It came to light by reading why each check had failed.
+
+## A catch that was luck
+
+At 57bdff1 `store-acknowledges-before-sync` survived `SeededFaults.ThreeReplicas`, the one suite that was named for it.
+Three of the other seeded suites did catch it, so CI would have failed. With three replicas it shows only if two lose
+power within a sync of a refusal, and I take it that some change moved the dice of the seed that had done so.
+`PowerCut.AtTheMomentOfARefusalDoesNotUndoIt` now scripts that moment, and catches it in 36 of its 40 runs. The bug must
+be caught both by that script and by the seeded suites together.

@@ -61,6 +61,24 @@ TEST_F(Recovery, ABareMajoritySurvivesDamagedBlobsAndThenALoss) {
   expect_survival_of_a_second_loss();
 }
 
+// A refusal has no blob, so only the sync of its row stands between it and a power cut.
+TEST(PowerCut, AtTheMomentOfARefusalDoesNotUndoIt) {
+  for (const std::uint32_t replicas : {1U, 3U}) {
+    for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+      SimulatedCenter center({.replicas = replicas, .seed = seed});
+      ASSERT_TRUE(center.start_all());
+      ASSERT_EQ(center.submit(0, 1, submission_of(1)), Saved::yes);
+      center.world.run_for(2s);
+      ASSERT_EQ(center.refuse(0, 1), Saved::yes);
+      for (std::uint32_t index = 0; index < replicas; ++index) {
+        center.restart_with(index, center.disk(index).image());
+      }
+      ASSERT_TRUE(center.start_all());
+      EXPECT_EQ(center.seal(0, 1, bundle_of(1)), Saved::conflict) << replicas << " replicas, seed " << seed;
+    }
+  }
+}
+
 TEST_F(Recovery, AReplicaThatWasCutOffCatchesUpPromptly) {
   publish_on_bare_majority(1);
   center.world.heal();
