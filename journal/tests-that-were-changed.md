@@ -68,3 +68,8 @@ test demands that either field crosses.
 
 The four forgeries were then mended as the reader proposed: the three errors are well formed, and
 `serves_what_was_refused` is new. On a real record, each is rejected with its own check and accepted without it.
+
+Another reader, also a model, found those forgeries stricter than before. It also read cf5049d, which changed the checks
+of the planted bug `store-acknowledges-before-sync`. The new pair is at least as strict for that bug, but no longer shows
+that three replicas' seeds detect it. `SeededFaults.*` alone was looser, since a rare path that never ran would have
+counted as a catch. Its alarm is now a violation only, as the reader proposed.

@@ -100,7 +100,7 @@ BUGS = (
         "src/store/server.cpp",
         "rows_.flush(synced);",
         "rows_.flush([](bool) {}); synced(true);",
-        (simulator("store", "SeededFaults.*"), simulator("store", "PowerCut.*")),
+        (gtest("simulator", "store", "SeededFaults.*", "Value of: violations_in"), simulator("store", "PowerCut.*")),
     ),
     Bug(
         "skipped-fsync-of-blob",
