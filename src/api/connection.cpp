@@ -22,6 +22,7 @@ namespace http = beast::http;
 using beast::error_code;
 using namespace std::chrono_literals;
 
+constexpr unsigned http_1_1 = 11;
 constexpr std::uint32_t most_header_bytes = 16 << 10;
 /// Beast's limit on the head leaves out the fields after a chunked body, and it throws for one of 64 KiB.
 constexpr std::size_t read_buffer_bytes = 60 << 10;
@@ -32,16 +33,23 @@ constexpr Duration linger_limit = 5s;
 constexpr Duration presence_period = 2s;
 
 /// The console is the only page, and it loads nothing from outside and runs no inline script.
-constexpr std::string_view guard_headers =
-    "Cache-Control: no-store\r\n"
-    "X-Content-Type-Options: nosniff\r\n"
-    "Referrer-Policy: no-referrer\r\n"
-    "Content-Security-Policy: default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
-    "img-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for "
-    "'script'\r\n";
+constexpr beast::string_view content_policy =
+    "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src 'self'; base-uri 'none'; "
+    "form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
 std::string_view view(beast::string_view text) {
   return {text.data(), text.size()};
+}
+
+beast::string_view view(std::string_view text) {
+  return {text.data(), text.size()};
+}
+
+using Head = http::response<http::empty_body>;
+
+/// As text, so that it leaves in one write with a body that is not copied.
+std::string text_of(const Head& head) {
+  return beast::buffers_to_string(http::fields::writer(head, head.version(), head.result_int()).get());
 }
 
 template <typename Stream>
@@ -118,8 +126,8 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     if (parser_->is_done()) {
       serve({});
     } else if (beast::iequals(head[http::field::expect], "100-continue")) {
-      static constexpr std::string_view go_on = "HTTP/1.1 100 Continue\r\n\r\n";
-      asio::async_write(stream_, asio::buffer(go_on.data(), go_on.size()), resume(&Connection::read_body));
+      outgoing_ = text_of(Head(http::status::continue_, http_1_1));
+      asio::async_write(stream_, asio::buffer(outgoing_), resume(&Connection::read_body));
     } else {
       read_body({});
     }
@@ -180,19 +188,23 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     });
   }
 
-  [[nodiscard]] std::string head_of(const Response& response, std::size_t body_bytes) const {
-    std::string head = fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\nConnection: {}\r\n{}", response.status,
-                                   view(http::obsolete_reason(http::int_to_status(response.status))),
-                                   response.content_type, keep_alive_ ? "keep-alive" : "close", guard_headers);
+  [[nodiscard]] Head head_of(const Response& response) const {
+    Head head(http::int_to_status(response.status), http_1_1);
+    head.set(http::field::content_type, view(response.content_type));
+    head.set(http::field::connection, keep_alive_ ? "keep-alive" : "close");  // An HTTP/1.0 client must be told both.
+    head.set(http::field::cache_control, "no-store");
+    head.set("X-Content-Type-Options", "nosniff");
+    head.set("Referrer-Policy", "no-referrer");
+    head.set("Content-Security-Policy", content_policy);
     for (const auto& [name, value] : response.headers) {
-      head += fmt::format("{}: {}\r\n", name, value);
+      head.set(view(name), value);
     }
-    if (!response.more) {
-      head += fmt::format("Content-Length: {}\r\n", body_bytes);
-    } else if (chunked_) {
-      head += "Transfer-Encoding: chunked\r\n";
+    if (response.more) {
+      head.chunked(chunked_);
+    } else {
+      head.content_length(response.start.size() + (response.rest ? response.rest->size() : 0));
     }
-    return head + "\r\n";
+    return head;
   }
 
   void write(Response response) {
@@ -203,14 +215,14 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     response_ = std::move(response);
     if (response_.more) {
       keep_alive_ = false;
-      chunked_ = parser_->get().version() >= 11;
+      chunked_ = parser_->get().version() >= http_1_1;
     }
     const std::string_view rest = response_.rest && !head_only_ ? std::string_view(*response_.rest) : "";
-    outgoing_ = first ? head_of(response_, response_.start.size() + (response_.rest ? response_.rest->size() : 0)) : "";
+    outgoing_ = first ? text_of(head_of(response_)) : "";
     if (head_only_) {
       response_.more = nullptr;
     } else if (response_.more && chunked_) {
-      outgoing_ += fmt::format("{:x}\r\n{}\r\n", response_.start.size(), response_.start);
+      outgoing_ += beast::buffers_to_string(http::make_chunk(asio::buffer(response_.start)));
     } else {
       outgoing_ += response_.start;
     }
