@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from history.evidence import grouped
-from history.liveness import lives
+from history.liveness import Life, lives
 from history.record import Call, Record, Violation
 
 ERROR_WORDS = {
@@ -28,9 +28,14 @@ def _outcome(state: dict[str, Any]) -> list[Any]:
     return [state[name] for name in ("snapshot", "state", "reason", "missing_areas", "disputed_ties", "combiner")]
 
 
-def check_decided_states(record: Record) -> Iterator[Violation]:
-    """A center that is out of touch may refuse by itself, and gives its own account until it hears the ledger's."""
+def check_states(record: Record) -> Iterator[Violation]:
     every = lives(record)
+    yield from _check_decided(record, every)
+    yield from _check_undecided(record, every)
+
+
+def _check_decided(record: Record, every: dict[int, Life]) -> Iterator[Violation]:
+    """A center that is out of touch may refuse by itself, and gives its own account until it hears the ledger's."""
     told = grouped(record.answered("event"), lambda call: (call.node, call.snapshot))
     for call in record.answered("state", "event"):
         state, life = call.answer["state"], every.get(call.snapshot)
@@ -44,8 +49,7 @@ def check_decided_states(record: Record) -> Iterator[Violation]:
             yield Violation("one outcome", call.end_s, f"{life.outcome} and {call}")
 
 
-def check_undecided_states(record: Record) -> Iterator[Violation]:
-    every = lives(record)
+def _check_undecided(record: Record, every: dict[int, Life]) -> Iterator[Violation]:
     for call in (call for call in record.calls if call.what == "state"):
         is_pending = call.answer.get("state") == "pending"
         held_s = call.end_s - call.start_s + TIMER_TOLERANCE_S
@@ -84,4 +88,4 @@ def check_error_forms(record: Record) -> Iterator[Violation]:
             yield Violation("no false error", call.end_s, f"{call} does not name its cause")
 
 
-CHECKS = (check_decided_states, check_undecided_states, check_statuses, check_error_forms)
+CHECKS = (check_states, check_statuses, check_error_forms)
