@@ -43,6 +43,10 @@ without it. The manual covered for this with "restore with the others running". 
 back, but `restore` knows, so it now clears the two flags that tell a used disk from an empty one. Both states already
 arose in the simulator, from a crash while catching up.
 
+A copy was drafted beside its destination and renamed onto it, which a mount point refuses, and a data folder is often
+one. Into a folder that exists it is now drafted inside, under the replica's own lock, and moved up piece by piece: blobs,
+rows, and last the `format` file. Stopped before the rows, it is an empty disk; stopped before `format`, it is no backup.
+
 ## Fuzzing
 
 libFuzzer with the address and undefined-behaviour sanitizers, and the rule that accepted input survives being written

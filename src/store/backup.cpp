@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "base/check.hpp"
@@ -16,10 +18,11 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view owner_file = "backup-of";
+constexpr std::string_view inner_draft = "unfinished-copy";
 
 Copied copy_blobs(const fs::path& from, const fs::path& to) {
   Copied copied;
-  fs::create_directory(to);
+  fs::create_directory(to, to.parent_path());
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(from)) {
     const fs::path target = to / entry.path().lexically_relative(from);
     if (entry.is_directory()) {
@@ -56,27 +59,58 @@ void edit_rows(const fs::path& file, std::span<const Disk::Edit> edits) {
   }
 }
 
+/// A fresh file system has a lost+found, and a copy that was killed leaves its lock and its draft.
+bool is_vacant(const fs::path& folder) {
+  return fs::is_directory(folder) && std::ranges::all_of(fs::directory_iterator(folder), [](const fs::path& entry) {
+           return entry.filename() == "lost+found" || entry.filename() == "lock" || entry.filename() == inner_draft;
+         });
+}
+
+/// Each step is synced before the next. Without `format` it is no backup, and without rows it is an empty disk.
+void move_up(const fs::path& draft) {
+  const fs::path folder = draft.parent_path();
+  for (const std::string_view name :
+       std::initializer_list<std::string_view>{"blobs", owner_file, "rows.db", "format"}) {
+    if (fs::exists(draft / name)) {
+      fs::rename(draft / name, folder / name);
+      require(sync_path(folder), folder);
+    }
+  }
+  fs::remove_all(draft);
+}
+
 /// `finish` is given the copy, before that has its name.
 Copied copy_whole(const fs::path& from, const fs::path& destination,
                   const std::function<void(const fs::path&)>& finish) {
   // A link to a folder on another disk must be followed, not replaced.
   const fs::path to = (fs::weakly_canonical(fs::absolute(destination)) / "").parent_path();
-  if (fs::exists(to) && !(fs::is_directory(to) && fs::is_empty(to))) {
-    throw InputError(fmt::format("{} is not empty, and nothing is ever overwritten: move it aside", to.string()));
+  // A folder that is there may be a mount point, which can be filled but not replaced.
+  const bool in_place = fs::exists(to);
+  if (in_place && !is_vacant(to)) {
+    throw InputError(
+        fmt::format("{} is not empty, and nothing is ever overwritten: move its content aside", to.string()));
   }
   if (*to.lexically_relative(fs::weakly_canonical(fs::absolute(from))).begin() != "..") {
     throw InputError(fmt::format("{} lies inside {}", to.string(), from.string()));
   }
   create_synced_folders(to.parent_path());
-  std::string draft = to.string() + ".unfinished-XXXXXX";
-  require(mkdtemp(draft.data()) != nullptr, draft);
+  const std::unique_ptr<File> lock = in_place ? lock_folder(to) : nullptr;
+  std::string draft = in_place ? (to / inner_draft).string() : to.string() + ".unfinished-XXXXXX";
+  if (in_place) {
+    fs::remove_all(draft);
+  }
+  require(in_place ? mkdir(draft.c_str(), S_IRWXU) == 0 : mkdtemp(draft.data()) != nullptr, draft);
   try {
     Copied copied = copy_data(from, draft);
     finish(draft);
     // A sync for each of many small blobs would take minutes.
     require(File(draft, O_RDONLY).sync_everything(), draft);
-    fs::rename(draft, to);
-    require(sync_path(to.parent_path()), to);
+    if (in_place) {
+      move_up(draft);
+    } else {
+      fs::rename(draft, to);
+      require(sync_path(to.parent_path()), to);
+    }
     return copied;
   } catch (...) {
     fs::remove_all(draft);

@@ -16,8 +16,8 @@ struct Copied {
   std::vector<std::filesystem::path> left_out;  ///< Blob files that are damaged, or were being written.
 };
 
-// Both make a folder that appears whole and synced, or not at all. `owner` names the replica: a replica's votes must
-// never be restored as another's. Both throw InputError for a folder that will not do.
+// Both fill a new or empty folder, whose rows appear whole and synced, or not at all. `owner` names the replica: a
+// replica's votes must never be restored as another's. Both throw InputError for a folder that will not do.
 
 /// Copies a data folder, also while its replica runs.
 Copied back_up(const std::filesystem::path& data, const std::filesystem::path& backup, std::string_view owner);

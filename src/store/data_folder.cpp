@@ -59,13 +59,18 @@ OpenRows open_checked(const fs::path& folder) {
 
 }  // namespace
 
-std::unique_ptr<File> claim_folder(const fs::path& folder) {
-  create_synced_folders(folder);
+std::unique_ptr<File> lock_folder(const fs::path& folder) {
   auto lock = std::make_unique<File>(folder / "lock", O_RDWR | O_CREAT);
   require(lock->is_open(), folder / "lock");
   if (!lock->lock()) {
     throw std::runtime_error("another process is using it");
   }
+  return lock;
+}
+
+std::unique_ptr<File> claim_folder(const fs::path& folder) {
+  create_synced_folders(folder);
+  auto lock = lock_folder(folder);
   settle_format(folder / "format");
   fs::permissions(folder, fs::perms::owner_all);
   fs::create_directory(folder / "damaged", folder);

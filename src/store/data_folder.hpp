@@ -8,8 +8,9 @@
 
 namespace tieline::store {
 
-/// Creates the folder if need be, and keeps other processes out while the result lives. Throws if it is in use, cannot
-/// be written, or has an unknown format.
+/// Keeps other processes out while the result lives. Throws if the folder is in use or cannot be written.
+std::unique_ptr<File> lock_folder(const std::filesystem::path& folder);
+/// Locks the folder for a replica, and creates it if need be. Also throws if it has an unknown format.
 std::unique_ptr<File> claim_folder(const std::filesystem::path& folder);
 
 struct OpenRows {
