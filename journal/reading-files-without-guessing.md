@@ -39,6 +39,17 @@ The first version skipped an unterminated file's last row, since it might be hal
 was then also told that it lacked that row's value. Now the row is read, and only a complaint about it gives way to the
 message about the cut.
 
+An outage list has no end marker, and `Tower 40,branch,31` cut by one byte names branch 3.
+
+| Option | Why not, or what it catches |
+|---|---|
+| Require a last line end, or an `end` row | Refuses files that people type, and that worked before |
+| Refuse an unended last row if a longer element number exists | That is most typed lists: any model with 130 branches makes 12 doubtful |
+| An optional `end` row | A cut file looks like one that never had it |
+| Refuse if the id ends in a longer number that starts with the element | Chosen, where the row before shows that ids are made so. Without that condition `c10,branch,1` is refused |
+
+For other ids the commands show the unended row. A cut between two rows leaves a valid list.
+
 ## Speed
 
 The largest center of the 62,427-bus study: 224 kB, 11,393 rows. Medians of 300 runs, on one core of a Xeon that other

@@ -30,15 +30,15 @@ CLI::App& declare(CLI::App& command, BackupOptions& options, const std::string& 
 
 void add_backup(CLI::App& app) {
   auto options = std::make_shared<BackupOptions>();
-  declare(*app.add_subcommand("backup", "Copy a replica's data, also while it runs"), *options, "A new folder")
+  declare(*app.add_subcommand("backup", "Copy a replica's data, also while it runs"), *options, "A new or empty folder")
       .callback([options] {
-        const node::NodeConfig config = node::read_node_config(options->config);
+        const node::DataConfig config = node::read_data_config(options->config);
         report(node::back_up(config, options->folder), options->folder);
       });
   declare(*app.add_subcommand("restore", "Fill a replica's empty data folder from its backup"), *options,
           "A folder that backup made")
       .callback([options] {
-        const node::NodeConfig config = node::read_node_config(options->config);
+        const node::DataConfig config = node::read_data_config(options->config);
         require_owner(std::filesystem::absolute(options->config).parent_path());
         report(node::restore(config, options->folder), config.data_dir);
       });

@@ -7,7 +7,7 @@
 #include <limits>
 #include <map>
 
-#include "node/files.hpp"
+#include "node/replace_file.hpp"
 #include "node/toml_table.hpp"
 
 namespace tieline::cli {

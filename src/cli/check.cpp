@@ -10,7 +10,7 @@
 
 #include "base/files.hpp"
 #include "cli/commands.hpp"
-#include "grid/outages.hpp"
+#include "cli/outage_list.hpp"
 #include "grid/review.hpp"
 #include "grid/study.hpp"
 
@@ -69,10 +69,8 @@ void run_check(CheckOptions options) {
   };
   if (options.outages || !folder.empty()) {
     attempt(options.outages.value_or(folder), [&] {
-      const auto outages = options.outages
-                               ? grid::read_outages(read_file(*options.outages), options.outages->string(), grid)
-                               : grid::read_folder_outages(folder, grid);
-      return fmt::format("{} outages", outages.size());
+      const auto list = options.outages ? options.outages : grid::outages_file(folder);
+      return fmt::format("{} outages", read_outage_list(list, grid).size());
     });
   }
   if (options.snapshots.empty() && !folder.empty()) {

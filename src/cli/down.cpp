@@ -3,7 +3,7 @@
 #include "base/check.hpp"
 #include "cli/commands.hpp"
 #include "cli/processes.hpp"
-#include "node/files.hpp"
+#include "node/layout.hpp"
 
 namespace tieline::cli {
 

@@ -8,7 +8,7 @@
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
 #include "node/charter.hpp"
-#include "node/files.hpp"
+#include "node/replace_file.hpp"
 
 namespace tieline::cli {
 namespace {

@@ -8,14 +8,15 @@
 #include <set>
 
 #include "base/check.hpp"
+#include "base/files.hpp"
 #include "cli/cards.hpp"
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
+#include "cli/outage_list.hpp"
 #include "cli/ownership.hpp"
-#include "cli/whereabouts.hpp"
-#include "grid/outages.hpp"
 #include "grid/study.hpp"
 #include "node/certificates.hpp"
+#include "node/config.hpp"
 #include "node/provision.hpp"
 #include "node/toml_table.hpp"
 
@@ -80,7 +81,7 @@ void run_init(InitOptions options) {
   const grid::Grid grid = grid::read_case_file(options.model);
   const std::vector<TieEnd> ties = declare_ties(grid, center.id);
   if (options.outages) {
-    grid::read_outages(read_file(*options.outages), options.outages->string(), grid);
+    read_outage_list(options.outages, grid);
   }
   const fs::path folder = node::center_folder(options.federation, center.name);
   const node::Card card = node::provision_center(folder, center, places, node::federation_file("../.."));
@@ -96,9 +97,9 @@ PublicCard own_card(const fs::path& folder) {
   if (fs::exists(card_file(folder))) {
     return read_card(card_file(folder));
   }
-  const node::TomlTable settings = node::TomlTable::read(node::replica_file(folder, 0));
+  const node::TomlTable settings = node::read_replica_settings(node::replica_file(folder, 0));
   const node::FederationConfig federation = node::read_federation(settings.path("federation"));
-  const Center& center = center_named_in(settings, federation);
+  const Center& center = node::center_named_in(settings, federation.membership);
   return {.center = center, .card = federation.cards.at(center.id)};
 }
 

@@ -79,7 +79,7 @@ std::optional<node::FederationConfig> serve(node::NodeConfig config) {
                                           .runtime = node.runtime(),
                                           .post = node.runtime().poster(),
                                           .metrics = metrics});
-  spdlog::info("event=started pid={} url={} threads={} revision={}", getpid(), node.config().url(),
+  spdlog::info("event=started pid={} url={} threads={} revision={}", getpid(), node.config().http.url(),
                node.config().threads, node.config().federation.membership.revision);
   node.runtime().run();
   return next;

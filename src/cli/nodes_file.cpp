@@ -6,7 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.hpp"
-#include "node/files.hpp"
+#include "base/files.hpp"
+#include "node/replace_file.hpp"
 
 namespace tieline::cli {
 

@@ -17,7 +17,7 @@
 #include "cli/whereabouts.hpp"
 #include "cli/wording.hpp"
 #include "grid/study.hpp"
-#include "node/files.hpp"
+#include "node/layout.hpp"
 
 namespace tieline::cli {
 namespace {

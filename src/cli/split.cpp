@@ -13,6 +13,7 @@
 #include "base/files.hpp"
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
+#include "cli/outage_list.hpp"
 #include "grid/matpower.hpp"
 #include "grid/outages.hpp"
 #include "grid/study.hpp"
@@ -85,9 +86,9 @@ grid::Study load_study(const SplitOptions& options) {
   if (options.contingencies == "all" || (options.contingencies.empty() && bare_case)) {
     study.outages = grid::all_single_outages(study.grid);
   } else if (options.contingencies.empty()) {
-    study.outages = grid::read_folder_outages(options.study, study.grid);
+    study.outages = read_outage_list(grid::outages_file(options.study), study.grid);
   } else if (options.contingencies != "none") {
-    study.outages = grid::read_outages(read_file(options.contingencies), options.contingencies, study.grid);
+    study.outages = read_outage_list(options.contingencies, study.grid);
   }
   if (!bare_case) {
     study.snapshots = grid::snapshot_files(options.study);

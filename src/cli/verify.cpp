@@ -16,7 +16,7 @@ struct VerifyOptions {
 };
 
 void verify(VerifyOptions options) {
-  node::NodeConfig config = node::read_node_config(options.config);
+  node::DataConfig config = node::read_data_config(options.config);
   if (!options.data.empty()) {
     config.data_dir = options.data;
   }

@@ -6,12 +6,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <cstdlib>
 
 #include "base/check.hpp"
 #include "base/files.hpp"
-#include "node/files.hpp"
+#include "node/layout.hpp"
 #include "node/toml_table.hpp"
 
 namespace tieline::cli {
@@ -35,37 +34,22 @@ void require_private(const std::string& url) {
   }
 }
 
-std::string token_in(std::string text) {
-  absl::StripAsciiWhitespace(&text);
-  return text;
-}
-
 }  // namespace
-
-const Center& center_named_in(const node::TomlTable& settings, const node::FederationConfig& federation) {
-  const auto center = std::ranges::find(federation.membership.centers, settings.text("center"), &Center::name);
-  if (center == federation.membership.centers.end()) {
-    settings.refuse("center", "names no member of the federation");
-  }
-  return *center;
-}
 
 std::vector<Endpoint> center_endpoints(const fs::path& center, node::Role role,
                                        std::optional<node::FederationConfig> federation) {
-  constexpr std::array token_keys = {"read", "submit", "admin"};
   std::vector<Endpoint> endpoints;
   // The folder may hold settings for further replicas, which the federation has yet to approve.
   for (std::uint32_t index = 0, count = 1; index < count && fs::exists(node::replica_file(center, index)); ++index) {
     // Not all of the settings: this machine's copy of a sibling's key may be absent, and its certificate out of date.
-    const node::TomlTable settings = node::versioned(node::TomlTable::read(node::replica_file(center, index)));
+    const node::TomlTable settings = node::read_replica_settings(node::replica_file(center, index));
     if (!federation) {
       federation = node::read_federation(settings.path("federation"));
     }
-    const Center& own = center_named_in(settings, *federation);
+    const Center& own = node::center_named_in(settings, federation->membership);
     count = own.replicas;
-    const node::NodeConfig served{.http = node::parse_address(settings, "http", settings.text("http"))};
-    endpoints.push_back({served.url(), token_in(read_file(settings.table("tokens").path(token_keys.at(raw(role))))),
-                         federation->cards.at(own.id).authority_pem});
+    const node::Address http = node::parse_address(settings, "http", settings.text("http"));
+    endpoints.push_back({http.url(), node::read_token(settings, role), federation->cards.at(own.id).authority_pem});
   }
   if (endpoints.empty()) {
     throw InputError(fmt::format("{} does not exist", node::replica_file(center, 0).string()));
@@ -88,9 +72,10 @@ std::vector<Endpoint> Whereabouts::by_url() const {
     throw InputError("--center goes with a federation's folder; a URL already belongs to one center");
   }
   const char* from_environment = std::getenv("TIELINE_TOKEN");
-  const std::string token = token_in(!token_file_.empty()          ? read_file(token_file_)
-                                     : from_environment != nullptr ? from_environment
-                                                                   : "");
+  std::string token = !token_file_.empty()          ? read_file(token_file_)
+                      : from_environment != nullptr ? from_environment
+                                                    : "";
+  absl::StripAsciiWhitespace(&token);
   if (token.empty() || !std::ranges::all_of(token, absl::ascii_isgraph)) {
     throw InputError("a URL needs a token, one word: give --token-file FILE, or set TIELINE_TOKEN");
   }

@@ -13,9 +13,6 @@
 
 namespace tieline::cli {
 
-/// The member that a replica's settings name. Throws InputError.
-const Center& center_named_in(const node::TomlTable& settings, const node::FederationConfig& federation);
-
 /// The replicas whose settings lie in a center's folder, with the token for `role`. Pass the `federation` if it
 /// is at hand: reading it checks every center's certificate.
 std::vector<Endpoint> center_endpoints(const std::filesystem::path& center, node::Role role,

@@ -1,2 +1,3 @@
+find_package(absl REQUIRED)
 find_library(METIS_LIBRARY metis REQUIRED)
-tieline_library(grid tieline_base tieline_proto ${METIS_LIBRARY})
+tieline_library(grid tieline_base tieline_proto absl::strings ${METIS_LIBRARY})

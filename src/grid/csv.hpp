@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <initializer_list>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -24,6 +25,10 @@ class CsvReader {
   bool next();
   /// Whether only blank rows follow.
   [[nodiscard]] bool at_last_row() const;
+  /// Whether nothing at all follows this cell, so that a cut could have shortened it.
+  [[nodiscard]] bool ends_file(std::size_t column) const {
+    return std::to_address(text(column).end()) == std::to_address(text_.end());
+  }
   [[nodiscard]] std::size_t line() const { return row_line_; }
 
   /// Without quotes and surrounding spaces; valid until `next`.

@@ -1,5 +1,6 @@
 #include "grid/csv_numbers.hpp"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -13,9 +14,9 @@ namespace {
 
 /// Whether the mark at `place` could group thousands, as in 1,234 or -12.500.
 bool could_group_thousands(std::string_view number, std::size_t place) {
-  const std::size_t first = is_digit(number.front()) ? 0 : 1;
+  const std::size_t first = absl::ascii_isdigit(number.front()) ? 0 : 1;
   return place > first && place - first <= 3 && number[first] != '0' && number.size() - place == 4 &&
-         std::all_of(number.begin() + place + 1, number.end(), is_digit);
+         std::all_of(number.begin() + place + 1, number.end(), absl::ascii_isdigit);
 }
 
 std::optional<std::int64_t> whole_number_with_decimals(std::string text) {
@@ -28,7 +29,7 @@ std::optional<std::int64_t> whole_number_with_decimals(std::string text) {
     return std::nullopt;
   }
   const auto whole = static_cast<std::int64_t>(*value);
-  const auto digits_written = std::ranges::count_if(text.substr(0, text.find_first_of("eE")), is_digit);
+  const auto digits_written = std::ranges::count_if(text.substr(0, text.find_first_of("eE")), absl::ascii_isdigit);
   const auto digits_needed = std::ssize(std::to_string(std::abs(whole)));
   return text.front() != '0' && digits_written >= digits_needed ? std::optional(whole) : std::nullopt;
 }
@@ -54,7 +55,8 @@ std::optional<double> DecimalReader::read(std::string_view cell, std::string_vie
   const auto value = comma ? parse_number(std::string(cell).replace(place, 1, ".")) : parse_number(cell);
   if (value && place < cell.size()) {
     note_mark(cell, place, line);
-  } else if (value && separator_ == ',' && !first_split_ && !remark.empty() && std::ranges::all_of(remark, is_digit)) {
+  } else if (value && separator_ == ',' && !first_split_ && !remark.empty() &&
+             std::ranges::all_of(remark, absl::ascii_isdigit)) {
     first_split_ = {line, fmt::format("{},{}", cell, remark)};
   }
   return value;

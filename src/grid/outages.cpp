@@ -32,6 +32,20 @@ std::string read_id(const CsvReader& csv) {
   return id;
 }
 
+/// The digits that end an id, as in branch-120.
+std::string_view number_in(std::string_view id) {
+  return id.substr(id.find_last_not_of("0123456789") + 1);
+}
+
+/// Where ids carry their element's number, they show a file that stops inside that number.
+void refuse_cut_number(const CsvReader& csv) {
+  const std::string_view named = number_in(csv.text(id_column));
+  const std::string_view element = csv.text(element_column);
+  if (csv.ends_file(element_column) && named.starts_with(element) && named != element) {
+    csv.fail(fmt::format("the file seems cut off inside the number {}; if {} is meant, end the line", named, element));
+  }
+}
+
 void add_once(std::vector<std::int32_t>& positions, std::int32_t position) {
   if (std::ranges::find(positions, position) == positions.end()) {
     positions.push_back(position);
@@ -46,6 +60,7 @@ std::vector<Outage> read_outages(std::string_view text, std::string_view file_na
   Numbering branches(grid, Table::branch);
   std::vector<Outage> outages;
   std::unordered_map<std::string, std::size_t> by_id;
+  bool id_named_element = false;  // In the row before.
   while (csv.next()) {
     const auto [entry, is_new] = by_id.try_emplace(read_id(csv), outages.size());
     Outage& outage = is_new ? outages.emplace_back(Outage{.id = entry->first}) : outages[entry->second];
@@ -55,6 +70,10 @@ std::vector<Outage> read_outages(std::string_view text, std::string_view file_na
       csv.fail(fmt::format("kind is {}; it must be branch or generator", excerpt(kind)));
     }
     const std::int64_t element = csv.integer(element_column);
+    if (id_named_element) {
+      refuse_cut_number(csv);
+    }
+    id_named_element = number_in(outage.id) == csv.text(element_column);
     const auto position = (is_branch ? branches : generators).find(element);
     if (!position) {
       csv.fail(fmt::format("the model has no {} {}", is_branch ? "branch" : "generator", element));

@@ -95,7 +95,8 @@ std::vector<std::string> review(const Grid& grid) {
          }));
   remark("Branches with no rating, whose overloads cannot be found", elements_where(grid.branches, unrated));
   remark("Ties with no rating here", elements_where(grid.ties, unrated));
-  remark("DC lines, whose terminals inject fixed MVAr and hold no voltage", dc_lines(grid));
+  remark("DC lines, whose terminals inject as scheduled, even if the other end is dark, and hold no voltage",
+         dc_lines(grid));
   return remarks;
 }
 

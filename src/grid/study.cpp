@@ -29,11 +29,6 @@ std::optional<fs::path> outages_file(const fs::path& folder) {
   return found;
 }
 
-std::vector<Outage> read_folder_outages(const fs::path& folder, const Grid& grid) {
-  const std::optional<fs::path> file = outages_file(folder);
-  return file ? read_outages(read_file(*file), file->string(), grid) : all_single_outages(grid);
-}
-
 std::map<SnapshotId, fs::path> snapshot_files(const fs::path& folder) {
   std::map<SnapshotId, fs::path> files;
   if (!fs::exists(folder / "snapshots")) {
@@ -67,7 +62,8 @@ Snapshot Study::snapshot(SnapshotId id) const {
 
 Study read_study(const fs::path& folder) {
   Study study{.grid = read_case_file(folder / "case.m")};
-  study.outages = read_folder_outages(folder, study.grid);
+  const std::optional<fs::path> list = outages_file(folder);
+  study.outages = list ? read_outages(read_file(*list), list->string(), study.grid) : all_single_outages(study.grid);
   study.snapshots = snapshot_files(folder);
   return study;
 }

@@ -18,9 +18,6 @@ Grid read_case_file(const std::filesystem::path& file);
 /// A folder's contingencies.csv, in any letter case.
 std::optional<std::filesystem::path> outages_file(const std::filesystem::path& folder);
 
-/// The outages in that file or, without it, all single outages.
-std::vector<Outage> read_folder_outages(const std::filesystem::path& folder, const Grid& grid);
-
 /// The files in a study's or a center's snapshots/, by number. The folder may be absent.
 std::map<SnapshotId, std::filesystem::path> snapshot_files(const std::filesystem::path& folder);
 

@@ -20,10 +20,6 @@ std::string_view plain_text(std::string_view text, std::string_view file_name);
 /// A short, printable form of a user's text, in quotes, for a message.
 std::string excerpt(std::string_view text);
 
-constexpr bool is_digit(char letter) {
-  return letter >= '0' && letter <= '9';
-}
-
 /// `word` is in lower case.
 constexpr bool is_word(std::string_view text, std::string_view word) {
   if (text.size() != word.size()) {

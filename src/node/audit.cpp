@@ -50,7 +50,7 @@ double largest_of(std::size_t count, unsigned threads, const std::function<doubl
 
 class Audit {
  public:
-  Audit(const NodeConfig& config, const AuditRequest& request, const std::function<void(const std::string&)>& passed)
+  Audit(const DataConfig& config, const AuditRequest& request, const std::function<void(const std::string&)>& passed)
       : config_(config), request_(request), passed_(passed) {}
 
   void run() {
@@ -177,7 +177,7 @@ class Audit {
                         worst_pu));
   }
 
-  const NodeConfig& config_;
+  const DataConfig& config_;
   const AuditRequest& request_;
   const std::function<void(const std::string&)>& passed_;
   peer::Published record_;
@@ -190,7 +190,7 @@ class Audit {
 
 }  // namespace
 
-void audit_solution(const NodeConfig& config, const AuditRequest& request,
+void audit_solution(const DataConfig& config, const AuditRequest& request,
                     const std::function<void(const std::string&)>& passed) {
   Audit(config, request, passed).run();
 }

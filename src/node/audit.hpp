@@ -16,7 +16,7 @@ struct AuditRequest {
 
 /// Checks a solution in `config.data_dir`, and changes nothing there. Calls `passed` with a sentence for each check.
 /// Throws std::runtime_error at the first that fails, and InputError if there is no such solution.
-void audit_solution(const NodeConfig& config, const AuditRequest& request,
+void audit_solution(const DataConfig& config, const AuditRequest& request,
                     const std::function<void(const std::string&)>& passed);
 
 }  // namespace tieline::node

@@ -8,8 +8,8 @@
 namespace tieline::node {
 
 /// Copies a replica's data, also while it runs.
-store::Copied back_up(const NodeConfig& config, const std::filesystem::path& backup);
+store::Copied back_up(const DataConfig& config, const std::filesystem::path& backup);
 /// Fills the replica's empty data folder from its own backup. It counts as a lost disk until it has caught up.
-store::Copied restore(const NodeConfig& config, const std::filesystem::path& backup);
+store::Copied restore(const DataConfig& config, const std::filesystem::path& backup);
 
 }  // namespace tieline::node

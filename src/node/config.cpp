@@ -5,11 +5,12 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string/trim.hpp>
 
 #include "base/check.hpp"
+#include "base/files.hpp"
 #include "node/certificates.hpp"
-#include "node/files.hpp"
 #include "node/toml_table.hpp"
 
 namespace tieline::node {
@@ -18,14 +19,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t shortest_secret = 16;
-
-ReplicaId read_self(const TomlTable& table, const Membership& membership) {
-  const auto center = std::ranges::find(membership.centers, table.text("center"), &Center::name);
-  if (center == membership.centers.end()) {
-    table.refuse("center", fmt::format("names no center in {}", table.path("federation").string()));
-  }
-  return {center->id, static_cast<std::uint32_t>(table.integer("replica", 0, center->replicas - 1))};
-}
 
 std::string read_secret(const TomlTable& table, std::string_view key) {
   const fs::path file = table.path(key);
@@ -51,13 +44,6 @@ void check_certificate(const TomlTable& table, const NodeConfig& config) {
   if (const WallTime end = *expiry(config.certificate_pem); end < std::chrono::system_clock::now()) {
     table.refuse("certificate", fmt::format("expired on {:%F}", end));
   }
-}
-
-std::map<Role, std::string> read_tokens(const TomlTable& table) {
-  table.allow_only({"read", "submit", "admin"});
-  return {{Role::read, read_secret(table, "read")},
-          {Role::submit, read_secret(table, "submit")},
-          {Role::admin, read_secret(table, "admin")}};
 }
 
 store::Retention read_retention(const TomlTable& table) {
@@ -86,7 +72,7 @@ store::Retention read_retention(const TomlTable& table) {
 
 // Replicas on one machine share its cores, but areas differ tenfold in size and the largest sets the latency. So no
 // replica gets less than a sixth of the cores: the three of the busiest center can use half of the machine.
-unsigned default_threads(const NodeConfig& config) {
+unsigned default_threads(const DataConfig& config) {
   constexpr unsigned most_shares = 6;
   constexpr unsigned fewest_threads = 2;
   const std::string& host = config.card().replicas[config.self.index].host;
@@ -100,26 +86,58 @@ unsigned default_threads(const NodeConfig& config) {
   return std::max(fewest_threads, (CPU_COUNT(&allowed) + shares - 1) / shares);
 }
 
+DataConfig data_config(const TomlTable& table, std::optional<FederationConfig> charter) {
+  DataConfig config{.federation_file = table.path("federation")};
+  config.federation = charter ? std::move(*charter) : read_federation(config.federation_file);
+  const Center& center = center_named_in(table, config.federation.membership);
+  config.self = {center.id, static_cast<std::uint32_t>(table.integer("replica", 0, center.replicas - 1))};
+  config.data_dir = table.path("data_dir");
+  config.center_key = read_secret(table, "center_key");
+  config.threads = table.has("threads") ? table.integer("threads", 1, 1024) : default_threads(config);
+  return config;
+}
+
 }  // namespace
 
+TomlTable read_replica_settings(const fs::path& file) {
+  TomlTable settings = versioned(TomlTable::read(file));
+  settings.allow_only({"format", "federation", "center", "replica", "address", "data_dir", "http", "certificate",
+                       "private_key", "center_key", "tokens", "threads", "grace_s", "retention"});
+  return settings;
+}
+
+const Center& center_named_in(const TomlTable& settings, const Membership& membership) {
+  const auto center = std::ranges::find(membership.centers, settings.text("center"), &Center::name);
+  if (center == membership.centers.end()) {
+    settings.refuse("center", fmt::format("names no center in {}", settings.path("federation").string()));
+  }
+  return *center;
+}
+
+std::string read_token(const TomlTable& settings, Role role) {
+  constexpr std::array<std::string_view, 3> keys = {"read", "submit", "admin"};
+  const TomlTable tokens = settings.table("tokens");
+  tokens.allow_only({keys[0], keys[1], keys[2]});
+  return read_secret(tokens, keys.at(raw(role)));
+}
+
+DataConfig read_data_config(const fs::path& file) {
+  return data_config(read_replica_settings(file), std::nullopt);
+}
+
 NodeConfig read_node_config(const fs::path& file, std::optional<FederationConfig> charter) {
-  const TomlTable table = versioned(TomlTable::read(file));
-  table.allow_only({"format", "federation", "center", "replica", "address", "data_dir", "http", "certificate",
-                    "private_key", "center_key", "tokens", "threads", "grace_s", "retention"});
-  NodeConfig config{.federation_file = table.path("federation")};
-  config.federation = charter ? std::move(*charter) : read_federation(config.federation_file);
-  config.self = read_self(table, config.federation.membership);
+  const TomlTable table = read_replica_settings(file);
+  NodeConfig config{data_config(table, std::move(charter))};
   if (table.has("address")) {
     config.address = parse_address(table, "address", table.text("address"));
   }
-  config.data_dir = table.path("data_dir");
   config.http = parse_address(table, "http", table.text("http"));
   config.certificate_pem = read_file(table.path("certificate"));
   config.private_key_pem = read_secret(table, "private_key") + "\n";
   check_certificate(table, config);
-  config.center_key = read_secret(table, "center_key");
-  config.tokens = read_tokens(table.table("tokens"));
-  config.threads = table.has("threads") ? table.integer("threads", 1, 1024) : default_threads(config);
+  for (const Role role : {Role::read, Role::submit, Role::admin}) {
+    config.tokens[role] = read_token(table, role);
+  }
   if (table.has("grace_s")) {
     config.grace = read_seconds(table, "grace_s");
   }

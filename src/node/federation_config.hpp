@@ -26,6 +26,8 @@ struct Address {
   /// `host:port`, with brackets round an IPv6 address.
   [[nodiscard]] std::string text() const;
   [[nodiscard]] bool is_loopback() const;
+  /// Where clients reach a replica that serves HTTP here: plain on loopback, HTTPS elsewhere.
+  [[nodiscard]] std::string url() const { return (is_loopback() ? "http://" : "https://") + text(); }
 };
 
 /// True for a host name or a numeric address, with no port.

@@ -12,6 +12,7 @@
 #include "base/check.hpp"
 #include "node/certificates.hpp"
 #include "node/charter.hpp"
+#include "node/replace_file.hpp"
 #include "node/toml_table.hpp"
 #include "store/file.hpp"
 

@@ -17,7 +17,7 @@
 
 #include "base/federation.hpp"
 #include "node/config.hpp"
-#include "node/files.hpp"
+#include "node/layout.hpp"
 
 namespace tieline::node {
 

@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.hpp"
-#include "node/files.hpp"
+#include "node/replace_file.hpp"
 
 namespace tieline::node {
 namespace {

@@ -7,7 +7,7 @@
 #include <sstream>
 
 #include "base/check.hpp"
-#include "node/files.hpp"
+#include "base/files.hpp"
 
 namespace tieline::node {
 namespace {

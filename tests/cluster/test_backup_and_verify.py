@@ -1,5 +1,6 @@
 """A backup taken under load restores a replica, and `verify` tells a true copy from a doctored one."""
 
+import fcntl
 import shutil
 import sqlite3
 import struct
@@ -133,6 +134,48 @@ def test_restore_overwrites_nothing_and_takes_only_its_own_backup(program, feder
         result = program.run("restore", *settings(federation, replica), folder)
         assert (result.returncode, cause in result.stderr) == (BAD_INPUT, True), result
     assert backup.stat().st_mode & 0o077 == 0
+
+
+@pytest.fixture
+def spare(federation, tmp_path):
+    """The center's folder on another machine, with no data."""
+    shutil.copytree(federation.folder, tmp_path / "spare", ignore=shutil.ignore_patterns("data"))
+    return tmp_path / "spare/centers/area-1"
+
+
+def test_stored_data_needs_no_good_certificate_or_token(program, backup, spare, tmp_path, monkeypatch):
+    config = "--config", spare / "replica-0.toml"
+    monkeypatch.setenv("LD_PRELOAD", str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))))
+    monkeypatch.setenv("FAKETIME", "+3y")
+    monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+    assert "'certificate' expired" in program.run("node", *config).stderr
+    program.succeed("restore", *config, backup)
+    for file in (*spare.glob("keys/replica-*"), *spare.glob("keys/*.token")):
+        file.unlink()
+    program.succeed("backup", *config, tmp_path / "again")
+    program.succeed("verify", *config, 1, "--data", tmp_path / "again")
+
+
+def test_a_mount_point_is_filled_and_not_replaced(program, backup, spare, tmp_path):
+    config = "--config", spare / "replica-0.toml"
+    data, stick = spare / "data/replica-0", tmp_path / "stick"
+    for command, source, disk in (("restore", backup, data), ("backup", stick, stick)):
+        (disk / "lost+found").mkdir(parents=True)
+        (disk / "unfinished-copy/blobs").mkdir(parents=True)
+        inode = disk.stat().st_ino
+        program.succeed(command, *config, source)
+        assert (disk.stat().st_ino, (disk / "unfinished-copy").exists()) == (inode, False)
+        assert all((disk / name).stat().st_mode & 0o077 == 0 for name in ("blobs", "rows.db"))
+        program.succeed("verify", *config, 1, "--data", disk)
+        assert "not empty" in program.run(command, *config, source).stderr
+
+
+def test_restore_keeps_out_of_a_folder_that_a_starting_replica_holds(program, backup, spare):
+    (spare / "data/replica-0").mkdir(parents=True)
+    with (spare / "data/replica-0/lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        assert "another process" in program.run("restore", "--config", spare / "replica-0.toml", backup).stderr
+    assert not (spare / "data/replica-0/rows.db").exists()
 
 
 def test_a_replica_restored_from_a_backup_taken_under_load_catches_up(program, federation, first, tmp_path):

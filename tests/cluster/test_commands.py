@@ -52,6 +52,15 @@ def test_each_command_has_help_and_refuses_an_unknown_option(program, command):
     assert program.run(command, "--no-such-option").returncode == BAD_INPUT
 
 
+def test_a_client_refuses_a_token_that_others_can_read_or_guess(program, study, tmp_path):
+    center = split(program, study, tmp_path / "federation").folder / "centers/area-1"
+    for text, mode, cause in (("x" * 64, 0o604, "chmod 600"), ("short", 0o600, "fewer than 16 characters")):
+        (center / "keys/read.token").write_text(text)
+        (center / "keys/read.token").chmod(mode)
+        result = program.run("status", center)
+        assert (result.returncode, cause in result.stderr) == (BAD_INPUT, True), result
+
+
 def test_synth_gives_the_same_files_for_a_seed_and_replaces_only_its_own(program, tmp_path):
     program.succeed("synth", tmp_path / "a", *SMALL)
     program.succeed("synth", tmp_path / "b", *SMALL[:-1], 5, "--seed", 2)

@@ -47,6 +47,24 @@ TEST(Outages, NamesTheLineAndCauseOfABadRow) {
   }
 }
 
+TEST(Outages, ACutInsideARowNeverNamesAnotherElement) {
+  Grid grid = four_bus_grid();
+  grid.branches[2].element = 12;
+  grid.branches[3].element = 120;
+  const std::string before = "id,kind,element\nbranch-2,branch,2\n";
+  const std::string last = "branch-120,branch,120";
+  for (std::size_t kept = 1; kept < last.size(); ++kept) {
+    EXPECT_THAT([&] { read_outages(before + last.substr(0, kept), "", grid); }, refuses_with("line 3")) << kept;
+  }
+  EXPECT_EQ(read_outages(before + last, "", grid).back().branches, std::vector{3});
+  EXPECT_EQ(read_outages(before + "branch-120,branch,12\n", "", grid).back().branches, std::vector{2});
+}
+
+TEST(Outages, ATypedListNeedsNoLastLineEnd) {
+  EXPECT_THAT(ids(read_rows("c9,branch,2\nc10,branch,1")), ElementsAre("c9", "c10"));
+  EXPECT_THAT(ids(read_rows("branch-2,branch,2\nNorth,branch,1")), ElementsAre("branch-2", "North"));
+}
+
 TEST(Outages, CentersListEachSingleOutageOnceBetweenThem) {
   const Grid whole = four_bus_grid();
   EXPECT_THAT(ids(all_single_outages(whole)),

@@ -28,7 +28,7 @@ TEST(Config, WhatIsProvisionedReadsBackAfterTheFolderMoves) {
 
   const NodeConfig config = read_node_config(replica_file(center_folder(moved, "b"), 0));
   EXPECT_EQ(config.self, b0);
-  EXPECT_EQ(config.url(), "https://[fd00::3]:7005");
+  EXPECT_EQ(config.http.url(), "https://[fd00::3]:7005");
   EXPECT_EQ(config.card().replicas[1].text(), "alpha.example:7006");
   EXPECT_EQ(config.data_dir, moved / "centers/b/data/replica-0");
   EXPECT_EQ(config.federation.settings.deadline, settings.deadline);

@@ -9,6 +9,7 @@
 #include <string>
 #include <thread>
 
+#include "base/files.hpp"
 #include "node/provision.hpp"
 #include "node/threaded_runtime.hpp"
 #include "node/transport/transport.hpp"

@@ -1,4 +1,4 @@
-#include "node/files.hpp"
+#include "node/replace_file.hpp"
 
 #include <unistd.h>
 

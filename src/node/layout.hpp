@@ -7,8 +7,6 @@
 #include <string>
 #include <string_view>
 
-#include "base/files.hpp"
-
 namespace tieline::node {
 
 inline std::filesystem::path federation_file(const std::filesystem::path& federation) {
@@ -26,8 +24,5 @@ inline std::filesystem::path replica_file(const std::filesystem::path& center, s
 inline std::filesystem::path authority_file(const std::filesystem::path& center) {
   return center / "keys" / "authority.pem";
 }
-
-/// As write_file, but in one step that a reader never sees half done, and synced: lost keys cannot be made again.
-void replace_file(const std::filesystem::path& file, std::string_view text, FileMode mode = FileMode::everyone);
 
 }  // namespace tieline::node

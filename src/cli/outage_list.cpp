@@ -1,0 +1,26 @@
+#include "cli/outage_list.hpp"
+
+#include <fmt/format.h>
+
+#include "base/files.hpp"
+#include "grid/outages.hpp"
+#include "grid/text.hpp"
+
+namespace tieline::cli {
+
+std::string read_outage_text(const std::filesystem::path& file) {
+  std::string text = read_file(file);
+  const std::string_view plain = grid::plain_text(text, file.string());
+  // Typed files often end so too, and nothing tells them from a cut one.
+  if (const std::string_view unended = plain.substr(plain.find_last_of("\r\n") + 1); !unended.empty()) {
+    fmt::print(stderr, "Note: {} stops at {} with no line end. Make sure that it is not cut off.\n", file.string(),
+               grid::excerpt(unended));
+  }
+  return text;
+}
+
+std::vector<grid::Outage> read_outage_list(const std::optional<std::filesystem::path>& file, const grid::Grid& grid) {
+  return file ? grid::read_outages(read_outage_text(*file), file->string(), grid) : grid::all_single_outages(grid);
+}
+
+}  // namespace tieline::cli
