@@ -9,6 +9,7 @@
 #include "solver/area/saved_state.hpp"
 #include "solver/area/violations.hpp"
 #include "solver/area_solver.hpp"
+#include "solver/lanes/replay.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -177,11 +178,17 @@ OutageReporter outage_reporter(const AreaSolver& solver, const grid::Snapshot& s
                                const center::AreaResults& results) {
   const auto& model = dynamic_cast<const ModelSolver&>(solver);
   const auto base = std::make_shared<const Baseline>(solver, snapshot, results);
-  const auto area = std::make_shared<const Settled>(model.shared_from_this(), model.layout(), base->grid,
-                                                    build_network(base->grid, solver.physics()), base->result,
-                                                    results.base(), Settled::Purpose::reading);
-  return [base, area, &results](const peer::OutageResult& outage, const center::OutageState& state) {
-    const Interior interior = rebuild(*area, state, outage.rotation_rad());
+  const auto settle = [&model, &results, base](Settled::Purpose purpose) {
+    return std::make_shared<const Settled>(model.shared_from_this(), model.layout(), base->grid,
+                                           build_network(base->grid, model.physics()), base->result, results.base(),
+                                           purpose);
+  };
+  const Replay in_lanes = [&model, settle](const center::BatchState& saved) {
+    return replay(*prepare_lanes(model.schedule(), settle(Settled::Purpose::solving)->base()), saved);
+  };
+  return [base, area = settle(Settled::Purpose::reading), in_lanes, &results](const peer::OutageResult& outage,
+                                                                              const center::OutageState& state) {
+    const Interior interior = rebuild(*area, state, outage.rotation_rad(), in_lanes);
     const Problem& problem = interior.problem();
     // An area that is the whole island has no X-node to keep it in the gauge that it was solved in.
     const double rotation_rad =

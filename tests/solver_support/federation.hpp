@@ -35,6 +35,15 @@ struct Cost {
 /// One snapshot's solve.
 class Solve {
  public:
+  struct Center {
+    std::shared_ptr<const AreaSolver> solver;
+    grid::Snapshot snapshot;
+    std::vector<std::shared_ptr<const AreaCase>> cases;
+    std::vector<std::shared_ptr<const AreaBase>> bases;
+    AreaRecord record;
+    center::OutageStates states;
+  };
+
   Solve(const PerCenter<std::vector<std::shared_ptr<const AreaSolver>>>& solvers, PerCenter<grid::Snapshot> snapshots,
         Conditions conditions);
 
@@ -44,6 +53,7 @@ class Solve {
 
   [[nodiscard]] const peer::OutageResult& outage(const std::string& id) const { return results_.at(keys_.at(id)); }
   [[nodiscard]] OutageKey key(const std::string& id) const { return keys_.at(id); }
+  [[nodiscard]] const PerCenter<Center>& centers() const { return centers_; }
   /// Every center's report, joined.
   [[nodiscard]] AreaReport report() const;
   [[nodiscard]] AreaReport report(const std::string& outage_id) const;
@@ -56,15 +66,6 @@ class Solve {
   std::map<std::string, Cost> hard_outages;  ///< Those that took the general path.
 
  private:
-  struct Center {
-    std::shared_ptr<const AreaSolver> solver;
-    grid::Snapshot snapshot;
-    std::vector<std::shared_ptr<const AreaCase>> cases;
-    std::vector<std::shared_ptr<const AreaBase>> bases;
-    AreaRecord record;
-    center::OutageStates states;
-  };
-
   PerCenter<peer::Answer> ask(const PerCenter<peer::Question>& questions, Cost& cost);
   Step drive(Conductor& conductor, Cost& cost, std::vector<std::shared_ptr<Conductor>>& offshoots);
   void keep(AnswerId id, std::optional<center::Detail> detail);

@@ -72,8 +72,8 @@ FlowSketch sketch_of(std::span<const double> flow_changes_pu) {
   return {static_cast<float>(totals[0]), static_cast<float>(totals[1]), static_cast<float>(totals[2])};
 }
 
-bool match_sketch(Interior& interior, const center::BatchState& saved, const BaseSolution& base,
-                  std::optional<double> reference_angle_rad) {
+std::optional<double> match_sketch(Interior& interior, const center::BatchState& saved, const BaseSolution& base,
+                                   std::optional<double> reference_angle_rad) {
   const std::span<const float> sketch(saved.flow_sketch().data(), saved.flow_sketch_size());
   // As much as if every tie flow were out by the whole tolerance, and all the same way.
   const double allowed_pu = tie_tolerance_pu * (10 + 2 * base.network.tie_count());
@@ -84,19 +84,19 @@ bool match_sketch(Interior& interior, const center::BatchState& saved, const Bas
       gaps.push_back(gap_of_angle(interior, base.reference.value(), *reference_angle_rad));
     }
     if (std::ranges::all_of(gaps, [](const Gap& gap) { return std::abs(gap.size) < gap.negligible; })) {
-      return true;
+      return std::abs(of_flows.size);
     }
     Interior nudged = interior;
     nudge(nudged, gaps);
-    if (std::abs(widest(gaps_from(nudged, sketch, base)).size) < allowed_pu) {
+    if (const double left_pu = std::abs(widest(gaps_from(nudged, sketch, base)).size); left_pu < allowed_pu) {
       interior = std::move(nudged);
-      return true;
+      return left_pu;
     }
     if (!cross_resonance(interior, of_flows)) {
-      return false;
+      return std::nullopt;
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 }  // namespace tieline::solver

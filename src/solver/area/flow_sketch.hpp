@@ -18,8 +18,8 @@ using FlowSketch = std::array<float, 3>;
 FlowSketch sketch_of(std::span<const double> flow_changes_pu);
 
 /// Brings a rebuilt state's tie flows, and the reference bus's angle if that is given, back to those that were checked.
-/// False if it is another state, and stays so.
-bool match_sketch(Interior& interior, const center::BatchState& saved, const BaseSolution& base,
-                  std::optional<double> reference_angle_rad);
+/// Gives the most by which a sum is still out, or nothing if it is another state, and stays so.
+std::optional<double> match_sketch(Interior& interior, const center::BatchState& saved, const BaseSolution& base,
+                                   std::optional<double> reference_angle_rad);
 
 }  // namespace tieline::solver

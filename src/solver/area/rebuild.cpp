@@ -16,6 +16,8 @@ namespace {
 constexpr double far_distance = 0.1;
 constexpr double same_state_distance = 1e-5;
 constexpr double same_flow_pu = 1e-5;
+/// How near a read should come to the flows that the lanes checked, which had residuals of their own.
+constexpr double close_pu = tie_tolerance_pu / 2;
 constexpr double exact_pu = 1e-8;
 constexpr int rebuilding_stages = 16;
 
@@ -34,33 +36,44 @@ peer::Move move_between(const State& from, const State& to, const Network& netwo
   return move;
 }
 
-bool is_same(const Interior& one, const Interior& other) {
+bool is_same(const Interior& one, const Interior& other, double flow_pu) {
   const Network& network = *one.problem().network;
   return one.distance_from(other.state()) < same_state_distance &&
          std::ranges::all_of(
              std::span(network.lines).subspan(network.branch_count),
              [&](const Line& line) {
                return std::abs(line_flows(line, one.voltages()).second - line_flows(line, other.voltages()).second) <
-                      same_flow_pu;
+                      flow_pu;
              });
+}
+
+std::pair<Change, State> load(const center::OutageState& saved, const BaseSolution& base) {
+  return saved.has_batch() ? unpack(saved.batch(), base) : load_outage(saved.saved(), base.state);
+}
+
+std::shared_ptr<Problem> pose(const Settled& area, const Change& change, const center::OutageState& saved) {
+  std::shared_ptr<Problem> problem = area.pose(change, saved.has_batch() ? nullptr : &saved.saved().scope());
+  if (const Network& network = area.base()->network; saved.has_batch() && live_ties(network).empty()) {
+    problem->anchor = reference_bus(network);
+  }
+  return problem;
+}
+
+Interior standing_at(const Settled& area, const center::OutageState& saved, State state) {
+  const std::shared_ptr<Problem> problem = pose(area, load(saved, *area.base()).first, saved);
+  problem->start = std::move(state);
+  fit_modes(*problem->network, problem->start.modes);
+  Interior interior(problem);
+  interior.evaluate();
+  return interior;
 }
 
 std::optional<Interior> recover(const Settled& area, const center::OutageState& saved, int stages,
                                 double tolerance_pu) {
   const BaseSolution& base = *area.base();
-  const auto [change, target] =
-      saved.has_batch() ? unpack(saved.batch(), base) : load_outage(saved.saved(), base.state);
-  const std::shared_ptr<Problem> problem = area.pose(change, saved.has_batch() ? nullptr : &saved.saved().scope());
+  const auto [change, target] = load(saved, base);
+  const std::shared_ptr<Problem> problem = pose(area, change, saved);
   const Network& network = *problem->network;
-  if (saved.saved().vm_size() == network.node_count()) {
-    problem->start = target;
-    Interior interior(problem);
-    interior.evaluate();
-    return interior;
-  }
-  if (saved.has_batch() && live_ties(base.network).empty()) {
-    problem->anchor = reference_bus(base.network);
-  }
   problem->start.modes = target.modes;
   fit_modes(network, problem->start.modes);
   if (stages > 1) {
@@ -84,6 +97,47 @@ std::optional<Interior> recover(const Settled& area, const center::OutageState& 
   return interior;
 }
 
+std::optional<Interior> find_again(const Settled& area, const center::OutageState& saved, double rotation_rad,
+                                   const Replay& replay) {
+  const BaseSolution& base = *area.base();
+  if (saved.saved().vm_size() == base.network.node_count() || saved.batch().vm_size() > 0) {
+    return standing_at(area, saved, load(saved, base).second);
+  }
+  // An area with no tie is turned afterwards, as a whole.
+  std::optional<double> reference_angle_rad;
+  if (base.reference && !live_ties(base.network).empty()) {
+    reference_angle_rad = area.model_grid().buses[*base.reference].va_deg * std::numbers::pi / 180 - rotation_rad;
+  }
+  const auto gap_after_matching = [&](Interior& interior) {
+    return saved.has_batch() ? match_sketch(interior, saved.batch(), base, reference_angle_rad) : 0.0;
+  };
+
+  std::optional<Interior> first = recover(area, saved, 1, exact_pu);
+  const std::optional<double> gap_pu = first ? gap_after_matching(*first) : std::nullopt;
+  if (gap_pu && *gap_pu < close_pu && first->residual_pu() < close_pu) {
+    return first;
+  }
+  if (std::optional<State> state = saved.has_batch() ? replay(saved.batch()) : std::nullopt) {
+    Interior again = standing_at(area, saved, std::move(*state));
+    if (gap_after_matching(again).value_or(tie_tolerance_pu) < close_pu) {
+      return again;
+    }
+  }
+  if (gap_pu) {
+    return first;
+  }
+  // Just past the fold of a resonance there is no exact root, but there are states within the tolerance.
+  for (const auto& [stages, tolerance_pu] : {std::pair(rebuilding_stages, exact_pu),
+                                             {1, interior_tolerance_pu},
+                                             {rebuilding_stages, interior_tolerance_pu}}) {
+    if (std::optional<Interior> interior = recover(area, saved, stages, tolerance_pu);
+        interior && gap_after_matching(*interior)) {
+      return interior;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 center::SavedState save_for_reading(const Settled& area, const Interior& solution, const Change& change) {
@@ -93,27 +147,22 @@ center::SavedState save_for_reading(const Settled& area, const Interior& solutio
   *trial.mutable_saved() = save_outage(solution, change, base, false);
   const std::optional<Interior> again =
       solution.distance_from(base) < far_distance ? recover(area, trial, 1, exact_pu) : std::nullopt;
-  return again && is_same(solution, *again) ? std::move(*trial.mutable_saved())
-                                            : save_outage(solution, change, base, true);
+  return again && is_same(solution, *again, same_flow_pu) ? std::move(*trial.mutable_saved())
+                                                          : save_outage(solution, change, base, true);
 }
 
-Interior rebuild(const Settled& area, const center::OutageState& saved, double rotation_rad) {
-  const BaseSolution& base = *area.base();
-  // An area with no tie is turned afterwards, as a whole.
-  std::optional<double> reference_angle_rad;
-  if (base.reference && !live_ties(base.network).empty()) {
-    reference_angle_rad = area.model_grid().buses[*base.reference].va_deg * std::numbers::pi / 180 - rotation_rad;
+bool reads_back(const Settled& area, const center::OutageState& saved, double rotation_rad, const Replay& replay,
+                State checked) {
+  const std::optional<Interior> again = find_again(area, saved, rotation_rad, replay);
+  return again && is_same(standing_at(area, saved, std::move(checked)), *again, close_pu);
+}
+
+Interior rebuild(const Settled& area, const center::OutageState& saved, double rotation_rad, const Replay& replay) {
+  std::optional<Interior> interior = find_again(area, saved, rotation_rad, replay);
+  if (!interior) {
+    throw std::runtime_error("the state after this outage could not be rebuilt from what was saved");
   }
-  // Just past the fold of a resonance there is no exact root, but there are states within the tolerance.
-  for (const double tolerance_pu : {exact_pu, interior_tolerance_pu}) {
-    for (const int stages : {1, rebuilding_stages}) {
-      std::optional<Interior> interior = recover(area, saved, stages, tolerance_pu);
-      if (interior && (!saved.has_batch() || match_sketch(*interior, saved.batch(), base, reference_angle_rad))) {
-        return std::move(*interior);
-      }
-    }
-  }
-  throw std::runtime_error("the state after this outage could not be rebuilt from what was saved");
+  return std::move(*interior);
 }
 
 }  // namespace tieline::solver

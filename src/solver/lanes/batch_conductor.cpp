@@ -12,6 +12,9 @@ namespace tieline::solver {
 namespace {
 
 constexpr int most_exchanges = 9;
+/// Without series capacitors, a residual moves a tie flow by little more than itself. Past this gain the area resonates
+/// when it is held at its X-nodes, as a read holds it and its owner did not.
+constexpr float resonant_gain = 4;
 
 class BatchConductor : public Conductor, public std::enable_shared_from_this<BatchConductor> {
  public:
@@ -99,6 +102,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
       attempts_.push_back(std::make_unique<Attempt>(
           outage, LaneCase(area_, *model_, area_.base->solver->keys()[outage], std::move(change), dead), effort,
           owner_->memory.recall(outage, owner_->ties)));
+      attempts_.back()->own.keeps_voltages = area_.largest_gain > resonant_gain;
     }
     std::ranges::stable_sort(attempts_, std::greater{}, &Attempt::effort);
   }
@@ -197,6 +201,20 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
       step.detail.emplace();
     }
     attempt.own.record(area_, owner_->own_grid, owner_->own_grid.pack(attempt.own.boundary), *step.detail);
+    if (attempt.own.keeps_voltages) {
+      make_readable(attempt.own, result.rotation_rad(), *step.detail->mutable_states()->rbegin());
+    }
+  }
+
+  /// Tries the read, and stores every voltage if it does not come back.
+  void make_readable(const LaneCase& solved, double rotation_rad, center::OutageState& saved) const {
+    State state = unpack(saved.batch(), *area_.base).second;
+    solved.write_state(area_, state);
+    if (!owner_->general.reads_back(saved, rotation_rad, state)) {
+      const int bus_count = area_.tables.bus_count;
+      saved.mutable_batch()->mutable_vm()->Assign(state.vm.begin(), state.vm.begin() + bus_count);
+      saved.mutable_batch()->mutable_va()->Assign(state.va.begin(), state.va.begin() + bus_count);
+    }
   }
 
   std::shared_ptr<const Owner> owner_;

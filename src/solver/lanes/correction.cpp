@@ -192,6 +192,7 @@ void Correction::factor() {
     ++row;
   }
   factors_.emplace(std::move(matrix));
+  is_past_fold_ = factors_->sign() < 0;
 }
 
 bool Correction::solve(Workspace& workspace) {

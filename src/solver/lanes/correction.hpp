@@ -57,6 +57,8 @@ class Correction {
   [[nodiscard]] const std::vector<Switch>& switches() const { return switches_; }
   /// Some bus held its voltage in the base case, and none does now.
   [[nodiscard]] bool loses_all_control() const;
+  /// Whether the last step's Jacobian had a determinant of the other sign than the base case's.
+  [[nodiscard]] bool is_past_fold() const { return is_past_fold_; }
   /// Writes this lane of `in_base_mode`, for the regulators that it answers for.
   void mark(EquationLanes& equations, int lane, double in_base_mode) const;
   /// The worst error of those regulators at the evaluated state.
@@ -106,6 +108,7 @@ class Correction {
   std::vector<float> weights_;
   const float* start_ = nullptr;  ///< The outputs after d0.
   bool from_base_ = true;
+  bool is_past_fold_ = false;
   int rounds_ = 0;
 };
 

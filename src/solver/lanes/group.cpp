@@ -167,8 +167,11 @@ class Group {
       LaneCase& each = *cases_[lane];
       each.violations.clear();
       each.flow_sketch = sketch_of(each.flow_changes_pu);
-      // With nothing left to hold a voltage, the root found could be the low one. The general path decides.
-      if (each.correction.loses_all_control() || each.weakness.is_too_much() || !encodable(each.flow_changes_pu)) {
+      // With nothing left to hold a voltage, or past a fold, the root found could be the low one. The general path
+      // decides.
+      const bool is_past_fold = each.correction.is_past_fold() || each.weakness.is_repelled();
+      if (is_past_fold || each.correction.loses_all_control() || each.weakness.is_too_much() ||
+          !encodable(each.flow_changes_pu)) {
         each.residual_pu.reset();
       }
       if (const auto reference = area_.base->reference) {
@@ -176,8 +179,9 @@ class Group {
         const Complex voltage(voltages_->buses(bus, 0, lane), voltages_->buses(bus, 1, lane));
         each.reference_turn_rad = border_.turn_rad(lane) + std::arg(voltage / tables_.arrivals[bus].voltage);
       }
-      each.last_group = worth_keeping ? voltages_ : nullptr;
+      each.last_group = worth_keeping || each.keeps_voltages ? voltages_ : nullptr;
       each.last_lane = lane;
+      each.last_turn_rad = border_.turn_rad(lane);
     }
     for (const Excess& excess : found_) {
       if (excess.lane < count() && cases_[excess.lane]->residual_pu) {

@@ -78,23 +78,29 @@ struct Loops {
     Single along = Single::all(0);
     Single size = along;
     Single stride = along;
+    Single relief = along;
     for (int node = 0; node < rows; ++node) {
       const Step step = Step::load(steps, node);
       const Step change = step - Step::load(history.proposed.data(), node);
       along = along + change.dot(step);
       size = size + change.norm();
-      stride = stride + Step::load(history.taken.data(), node).norm();
+      const Step taken = Step::load(history.taken.data(), node);
+      stride = stride + taken.norm();
+      relief = relief - change.dot(taken);
     }
     const PerLane<float> alongs = lanes_of(along);
     const PerLane<float> sizes = lanes_of(size);
     const PerLane<float> strides = lanes_of(stride);
+    const PerLane<float> reliefs = lanes_of(relief);
     PerLane<float> factors{};
     PerLane<float> weaknesses{};
     for (int lane = 0; lane < Width; ++lane) {
       constexpr float largest = 5;
       factors[lane] = sizes[lane] > 0 ? std::clamp(alongs[lane] / sizes[lane], -largest, largest) : 0;
       constexpr float least_stride = 5e-5F;  // Far above the rounding of the X-nodes.
-      weaknesses[lane] = strides[lane] > least_stride * least_stride ? std::sqrt(strides[lane] / sizes[lane]) : 0;
+      weaknesses[lane] = strides[lane] > least_stride * least_stride
+                             ? std::copysign(std::sqrt(strides[lane] / sizes[lane]), reliefs[lane])
+                             : 0;
     }
     const Single factor = Single::load(factors.data());
     for (int node = 0; node < rows; ++node) {

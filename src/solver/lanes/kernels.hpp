@@ -131,7 +131,8 @@ struct Kernels {
   PerLane<double> (*overreach)(const Tables&, const EquationLanes&, const LinearLanes&);
   /// Anderson's method of depth one: replaces `steps` with the best mix of it and the step before, and renews the
   /// history. Gives each lane's *weakness*: how many times larger the step before was than the change that it made to
-  /// the step proposed. That is 1 where the factors are exact, and 0 if the step was too small to tell.
+  /// the step proposed. That is 1 where the factors are exact, and 0 if the step was too small to tell. It is negative
+  /// if the step made the next one longer.
   PerLane<float> (*accelerate)(const Tables&, LinearLanes&, History&, bool first);
   /// For one lane: sums `weights` times `columns` onto `start`, into `outputs`, and lists those that pass a bound by
   /// more than `margin`.

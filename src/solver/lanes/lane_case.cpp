@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/check.hpp"
 #include "solver/lanes/batches.hpp"
 
 namespace tieline::solver {
@@ -96,6 +97,18 @@ void LaneCase::note(const LaneArea& area, const Excess& excess) {
   violations.push_back({excess.kind, is_flow ? excess.index : bus, value});
 }
 
+void LaneCase::write_state(const LaneArea& area, State& state) const {
+  for (Node bus = 0; bus < area.tables.bus_count; ++bus) {
+    if (area.base->network.energised[bus] != 0 && !is_dark(area.position_of(bus))) {
+      const int index = area.tables.evaluation.arrival_of[bus];
+      const Complex voltage(last_group->buses(index, 0, last_lane), last_group->buses(index, 1, last_lane));
+      state.vm[bus] = std::abs(voltage);
+      state.va[bus] =
+          area.base->state.va[bus] + last_turn_rad + std::arg(voltage / area.tables.arrivals[index].voltage);
+    }
+  }
+}
+
 void LaneCase::record(const LaneArea& area, const VoltageGrid& grid, std::string packed, center::Detail& detail) const {
   center::OutageState& state = *detail.add_states();
   state.set_key(raw(key));
@@ -149,6 +162,12 @@ std::pair<Change, State> unpack(const center::BatchState& saved, const BaseSolut
   }
   for (const std::uint32_t each : saved.switches()) {
     state.modes.at(each / mode_count) = static_cast<Mode>(each % mode_count);
+  }
+  if (saved.vm_size() > 0) {
+    check(saved.vm_size() == base.network.bus_count() && saved.va_size() == saved.vm_size(),
+          "a saved state fits its model");
+    std::ranges::copy(saved.vm(), state.vm.begin());
+    std::ranges::copy(saved.va(), state.va.begin());
   }
   Change change{{saved.lines().begin(), saved.lines().end()},
                 {saved.units().begin(), saved.units().end()},

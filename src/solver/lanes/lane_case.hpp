@@ -29,6 +29,8 @@ struct LaneCase {
   void return_to_base();
   /// Lists a violation, unless it is on a dark bus or a lost line. A voltage that has moved too far fails the case.
   void note(const LaneArea& area, const Excess& excess);
+  /// Gives `state` the voltages of the buses where the last solve ended, which must have been kept.
+  void write_state(const LaneArea& area, State& state) const;
   /// Adds the private side of a solved case to `detail`, given its packed boundary.
   void record(const LaneArea& area, const VoltageGrid& grid, std::string packed, center::Detail& detail) const;
 
@@ -45,6 +47,8 @@ struct LaneCase {
   /// For an owner: the group, and the lane in it, where its last solve ended, if that was worth keeping.
   std::shared_ptr<const Voltages> last_group;
   int last_lane = 0;
+  double last_turn_rad = 0;     ///< What was left out of all that lane's angles.
+  bool keeps_voltages = false;  ///< Makes any solve worth keeping.
   Weakness weakness;
   int iterations = 0;  ///< Of its longest solve.
 

@@ -60,20 +60,6 @@ Surroundings surroundings_of(const BaseSolution& own, const BoundaryPart& outsid
   return surroundings;
 }
 
-/// For an area that is the whole island.
-Surroundings empty_surroundings(const LaneArea& area) {
-  LinearLanes linear(area.tables, fewest_lanes);
-  linear.halfway.clear_from(0);
-  linear.steps.clear_from(area.tables.bus_count);
-  // One lane has a unit of slack, and the next a unit of it past zero.
-  linear.steps(area.tables.node_count, 0, 0) = 1;
-  linear.steps(area.tables.node_count, 1, 1) = 1;
-  const PerLane<double> turns = area.held.reference_turns(linear);
-  Surroundings surroundings{Matrix(0, 1), Matrix(1, 0), Matrix(0, 1), Matrix(1, 1), -1 / turns[0]};
-  surroundings.kink_steps[0][0] = -turns[1] / turns[0];
-  return surroundings;
-}
-
 /// The root mean square over a few draws of the signs.
 double impedance_of(const Owner& owner) {
   constexpr int draws = 8;
@@ -92,6 +78,19 @@ double impedance_of(const Owner& owner) {
 }
 
 }  // namespace
+
+Surroundings empty_surroundings(const LaneArea& area) {
+  LinearLanes linear(area.tables, fewest_lanes);
+  linear.halfway.clear_from(0);
+  linear.steps.clear_from(area.tables.bus_count);
+  // One lane has a unit of slack, and the next a unit of it past zero.
+  linear.steps(area.tables.node_count, 0, 0) = 1;
+  linear.steps(area.tables.node_count, 1, 1) = 1;
+  const PerLane<double> turns = area.held.reference_turns(linear);
+  Surroundings surroundings{Matrix(0, 1), Matrix(1, 0), Matrix(0, 1), Matrix(1, 1), -1 / turns[0]};
+  surroundings.kink_steps[0][0] = -turns[1] / turns[0];
+  return surroundings;
+}
 
 Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Interconnection> whole,
              std::vector<std::vector<int>> batches, GeneralPath general_path, OutageMemory& outage_memory)

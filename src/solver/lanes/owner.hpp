@@ -16,6 +16,9 @@ inline std::span<const int> flow_rows(std::span<const int> rows) {
   return rows.first(rows.size() - 1);
 }
 
+/// For an area that is the whole island.
+Surroundings empty_surroundings(const LaneArea& area);
+
 /// What all of an owner's batches share: the rest of the interconnection, reduced to the owner's X-nodes.
 class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
  public:

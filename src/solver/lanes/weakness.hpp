@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "solver/lanes/tables.hpp"
 
@@ -15,10 +16,16 @@ class Weakness {
   explicit Weakness(double magnification) : magnification_(magnification) {}
 
   /// Takes what Kernels::accelerate gives.
-  void note_step(double weakness) { of_steps_ = std::max(of_steps_, weakness); }
+  void note_step(double weakness) {
+    of_steps_ = std::max(of_steps_, std::abs(weakness));
+    is_repelled_ = weakness == 0 ? is_repelled_ : weakness < 0;
+  }
   void note_in_another_area() { is_elsewhere_ = true; }
 
   [[nodiscard]] double of_steps() const { return of_steps_; }
+  /// Along its last step, the true equations sloped the other way than the factors. Plain steps would have left that
+  /// root.
+  [[nodiscard]] bool is_repelled() const { return is_repelled_; }
   /// The case must be solved more closely than others.
   [[nodiscard]] bool is_notable() const { return of_steps_ > 3 || magnification_ > 4 || is_elsewhere_; }
   /// The rounding of the X-nodes and flows would show in its voltages, and a read might not find its root again. The
@@ -29,6 +36,7 @@ class Weakness {
   double magnification_;
   double of_steps_ = 1;
   bool is_elsewhere_ = false;
+  bool is_repelled_ = false;
 };
 
 }  // namespace tieline::solver
