@@ -3,6 +3,7 @@ from __future__ import annotations
 import json
 import time
 import tomllib
+import warnings
 from collections.abc import Iterator, Sequence
 from datetime import datetime
 from os import PathLike
@@ -38,6 +39,17 @@ def _snapshot_text(readings: pd.DataFrame) -> bytes:
     return f"{rows.to_csv(index=False)}end,,,\n".encode()
 
 
+def _outage_text(file: Path) -> str:
+    try:
+        text = file.read_text("utf-8")
+    except UnicodeDecodeError as error:  # Replacing letters could merge two names.
+        error.add_note(f"Save {file} as UTF-8.")
+        raise
+    if unended := text.rpartition("\n")[2]:
+        warnings.warn(f"{file} stops at {unended!r} with no line end. Make sure that it is not cut off.", stacklevel=3)
+    return text
+
+
 class Client:
     """One center, through any of its replicas. Use one per thread.
 
@@ -57,7 +69,7 @@ class Client:
     ) -> Self:
         """Takes the addresses, token and authority from a center's folder, `FED/centers/NAME`."""
         folder = Path(center)
-        settings = [tomllib.loads(file.read_text()) for file in sorted(folder.glob("replica-*.toml"))]
+        settings = [tomllib.loads(file.read_text("utf-8-sig")) for file in sorted(folder.glob("replica-*.toml"))]
         if not settings:
             raise ValueError(f"{folder} is not a center's folder: it has no replica-I.toml")
         addresses = [each["http"] for each in settings]
@@ -79,15 +91,10 @@ class Client:
 
     def register_model(self, case: File, contingencies: File | None = None) -> str:
         """Gives the model's version. Needs the admin token. Without a list, every single outage is studied."""
-        # Old case files have Latin-1 letters in their comments. In a list, replacing letters could merge two names.
+        # Old case files have Latin-1 letters in their comments.
         body = {"case": Path(case).read_text("utf-8", "replace"), "case_name": Path(case).name}
         if contingencies is not None:
-            listed = Path(contingencies)
-            try:
-                body |= {"contingencies": listed.read_text("utf-8"), "contingencies_name": listed.name}
-            except UnicodeDecodeError as error:
-                error.add_note(f"Save {listed} as UTF-8.")
-                raise
+            body |= {"contingencies": _outage_text(Path(contingencies)), "contingencies_name": Path(contingencies).name}
         answer = self._replicas.open("POST", "/v1/models", body=json.dumps(body).encode(), silence_s=MODEL_SILENCE_S)
         return str(answer.json()["model_version"])
 

@@ -103,6 +103,21 @@ def test_mistakes_are_named(federation, clients, tmp_path):
     assert client.status()["model_versions"] == [version]
 
 
+def test_a_list_that_may_be_cut_off_brings_a_warning(clients, tmp_path):
+    folder = next(iter(clients))
+    (tmp_path / "list.csv").write_text((folder / "contingencies.csv").read_text().rstrip())
+    with tieline.Client.from_folder(folder, "admin") as admin, pytest.warns(UserWarning, match="no line end"):
+        assert [admin.register_model(folder / "model.m", tmp_path / "list.csv")] == admin.status()["model_versions"]
+
+
+def test_settings_that_a_windows_editor_saved_are_read(federation, clients, tmp_path):
+    folder = next(iter(clients))
+    (tmp_path / "keys").symlink_to(folder / "keys")
+    (tmp_path / "replica-0.toml").write_text((folder / "replica-0.toml").read_text(), "utf-8-sig", newline="\r\n")
+    with tieline.Client.from_folder(tmp_path) as client:
+        assert client.status()["center"] == folder.name
+
+
 def test_calls_and_events_move_to_another_replica(federation, clients):
     snapshot, (killed, paused, _) = unused_id(clients), federation.centers["area-1"]
     with tieline.Client.from_folder(next(iter(clients)), "read") as listener:
