@@ -10,7 +10,7 @@
 
 #include "base/files.hpp"
 #include "cli/commands.hpp"
-#include "cli/outage_list.hpp"
+#include "cli/user_tables.hpp"
 #include "grid/review.hpp"
 #include "grid/study.hpp"
 
@@ -82,8 +82,8 @@ void run_check(CheckOptions options) {
   for (const fs::path& snapshot : options.snapshots) {
     attempt(snapshot, [&] {
       const auto coverage = is_study ? grid::Coverage::study : center_coverage;
-      return fmt::format("{} values",
-                         grid::read_snapshot(read_file(snapshot), snapshot.string(), grid, coverage).readings.size());
+      const std::string text = is_study ? read_table_text(snapshot) : read_file(snapshot);
+      return fmt::format("{} values", grid::read_snapshot(text, snapshot.string(), grid, coverage).readings.size());
     });
   }
   if (!all_good) {

@@ -7,10 +7,13 @@
 #include <system_error>
 #include <thread>
 
+#include "base/check.hpp"
 #include "cli/commands.hpp"
 #include "cli/nodes_file.hpp"
 #include "cli/up.hpp"
 #include "node/config.hpp"
+#include "node/layout.hpp"
+#include "node/toml_table.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -72,9 +75,8 @@ void stop_when_interrupted(const fs::path& federation) {
 
 void show_console(const fs::path& federation) {
   const NodeEntry first = read_nodes(federation).front();
-  const node::NodeConfig config = node::read_node_config(first.command.back());
   fmt::print("While it runs, the console of {} is at {}/#token={}\n", first.center, first.url,
-             config.tokens.at(node::Role::read));
+             node::read_token(node::read_replica_settings(first.command.back()), node::Role::read));
 }
 
 void say_what_next(const fs::path& federation, bool running) {
@@ -100,6 +102,9 @@ void demo(const DemoOptions& options) {
   const fs::path folder = options.folder.empty() ? make_scratch_folder() : fs::absolute(options.folder);
   const fs::path study = folder / "study";
   const fs::path federation = folder / "federation";
+  if (fs::exists(node::federation_file(federation))) {  // `split` would say so only after the study was replaced.
+    throw InputError(fmt::format("{} holds an earlier demo; choose another folder", folder.string()));
+  }
   require(run_step({"synth", study}, options.synth));
   require(run_step({"split", study, federation}, options.split));
 

@@ -13,7 +13,7 @@
 #include "base/files.hpp"
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
-#include "cli/outage_list.hpp"
+#include "cli/user_tables.hpp"
 #include "grid/matpower.hpp"
 #include "grid/outages.hpp"
 #include "grid/study.hpp"
@@ -130,7 +130,7 @@ void write_snapshots(const fs::path& folder, const grid::Study& study, const Mod
   constexpr std::size_t between_reports = 50;
   std::size_t written = 0;
   for (const auto& [id, file] : study.snapshots) {
-    write(id, study.snapshot(id));
+    write(id, grid::read_snapshot(read_table_text(file), file.string(), study.grid, grid::Coverage::study));
     if (++written % between_reports == 0) {
       fmt::print(stderr, "Split {} of {} snapshots\n", written, study.snapshots.size());
     }

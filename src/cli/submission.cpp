@@ -8,7 +8,7 @@
 
 #include "base/check.hpp"
 #include "base/files.hpp"
-#include "cli/outage_list.hpp"
+#include "cli/user_tables.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -46,7 +46,7 @@ Response register_model(Contact& contact, const std::filesystem::path& case_file
                         const std::function<bool()>& keep_trying) {
   Json files{{"case", read_file(case_file)}, {"case_name", case_file.filename().string()}};
   if (outages_file) {
-    files["contingencies"] = read_outage_text(*outages_file);
+    files["contingencies"] = read_table_text(*outages_file);
     files["contingencies_name"] = outages_file->filename().string();
     try {
       std::ignore = files["contingencies"].dump();

@@ -68,9 +68,6 @@ void Whereabouts::declare(CLI::App& command) {
 }
 
 std::vector<Endpoint> Whereabouts::by_url() const {
-  if (!center_.empty()) {
-    throw InputError("--center goes with a federation's folder; a URL already belongs to one center");
-  }
   const char* from_environment = std::getenv("TIELINE_TOKEN");
   std::string token = !token_file_.empty()          ? read_file(token_file_)
                       : from_environment != nullptr ? from_environment
@@ -90,8 +87,8 @@ std::vector<Endpoint> Whereabouts::by_url() const {
 
 std::vector<Endpoint> Whereabouts::by_federation(node::Role role, Default unnamed) const {
   if (!fs::exists(node::federation_file(where_))) {
-    throw InputError(
-        fmt::format("{} is neither a federation's folder nor a URL that starts with http:// or https://", where_));
+    throw InputError(fmt::format(
+        "{} is no federation's or center's folder, and no URL that starts with http:// or https://", where_));
   }
   std::vector<std::string> names;
   std::vector<fs::path> folders;
@@ -117,13 +114,17 @@ std::vector<Endpoint> Whereabouts::by_federation(node::Role role, Default unname
 }
 
 Contact Whereabouts::contact(node::Role role, Default unnamed) const {
-  if (where_.starts_with("http://") || where_.starts_with("https://")) {
+  const bool is_url = where_.starts_with("http://") || where_.starts_with("https://");
+  const bool is_center = !is_url && fs::exists(node::replica_file(where_, 0));
+  if ((is_url || is_center) && !center_.empty()) {
+    throw InputError(fmt::format("--center goes with a federation's folder, and {} is one center already", where_));
+  }
+  if (is_url) {
     return Contact(by_url());
   }
   if (!token_file_.empty() || !authority_file_.empty()) {
     throw InputError("--token-file and --authority go with URLs; a folder holds its own");
   }
-  const bool is_center = center_.empty() && fs::exists(node::replica_file(where_, 0));
   return Contact(is_center ? center_endpoints(where_, role) : by_federation(role, unnamed));
 }
 

@@ -42,7 +42,7 @@ void check_certificate(const TomlTable& table, const NodeConfig& config) {
     table.refuse("private_key", "is not the key of the certificate");
   }
   if (const WallTime end = *expiry(config.certificate_pem); end < std::chrono::system_clock::now()) {
-    table.refuse("certificate", fmt::format("expired on {:%F}", end));
+    table.refuse("certificate", fmt::format("expired on {:%F}; `tieline renew` makes a new one", end));
   }
 }
 

@@ -209,6 +209,9 @@ def test_demo_publishes_and_leaves_no_process(program, tmp_path):
     output = program.succeed("demo", "--folder", tmp_path, "--period", 0, *SMALL)
     assert output.count("20 of 20") == 2
     assert not processes_naming(tmp_path)
+    before = contents(tmp_path)
+    assert program.run("demo", "--folder", tmp_path, *SMALL, "--seed", 2).returncode == BAD_INPUT
+    assert contents(tmp_path) == before
 
 
 def test_an_interrupted_demo_leaves_no_process(program, tmp_path):

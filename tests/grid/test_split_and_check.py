@@ -101,12 +101,14 @@ def test_a_misnamed_snapshot_is_not_skipped(study: Path, federation: Path, name:
     assert cause in tieline("split", study, federation).stderr
 
 
-def test_a_list_without_a_last_line_end_is_taken_and_its_last_row_shown(study: Path, federation: Path) -> None:
+def test_a_file_without_a_last_line_end_is_taken_and_its_last_row_shown(study: Path, federation: Path) -> None:
     assert tieline("check", study).stderr == ""
     (study / "contingencies.csv").write_text("id,kind,element\nborder,branch,2")
+    (study / "snapshots/3.csv").write_text(HEADER + "bus,7,pd,4")
     for result in (tieline("check", study), tieline("split", study, federation)):
         assert result.returncode == 0
         assert "stops at 'border,branch,2' with no line end" in result.stderr
+        assert "3.csv stops at 'bus,7,pd,4'" in result.stderr
 
 
 def test_check_names_every_bad_file(study: Path, federation: Path) -> None:

@@ -1,4 +1,4 @@
-#include "cli/outage_list.hpp"
+#include "cli/user_tables.hpp"
 
 #include <fmt/format.h>
 
@@ -8,7 +8,7 @@
 
 namespace tieline::cli {
 
-std::string read_outage_text(const std::filesystem::path& file) {
+std::string read_table_text(const std::filesystem::path& file) {
   std::string text = read_file(file);
   const std::string_view plain = grid::plain_text(text, file.string());
   // Typed files often end so too, and nothing tells them from a cut one.
@@ -20,7 +20,7 @@ std::string read_outage_text(const std::filesystem::path& file) {
 }
 
 std::vector<grid::Outage> read_outage_list(const std::optional<std::filesystem::path>& file, const grid::Grid& grid) {
-  return file ? grid::read_outages(read_outage_text(*file), file->string(), grid) : grid::all_single_outages(grid);
+  return file ? grid::read_outages(read_table_text(*file), file->string(), grid) : grid::all_single_outages(grid);
 }
 
 }  // namespace tieline::cli
