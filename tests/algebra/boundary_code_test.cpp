@@ -72,14 +72,16 @@ TEST(VoltageGrid, KeepsItsBytes) {
 
 TEST(Flows, AreRoundedByHalfAQuantumAtMost) {
   const std::vector<double> flows_pu{0, 4.9e-6, -5.1e-6, 0.123456789, -999.9};
-  BitWriter writer;
-  put_flows(writer, flows_pu);
-  const std::string bytes = writer.finish();
-  BitReader reader(bytes);
-  std::vector<double> read(flows_pu.size());
-  get_flows(reader, read);
-  for (std::size_t index = 0; index < read.size(); ++index) {
-    EXPECT_NEAR(read[index], flows_pu[index], flow_quantum_pu / 2);
+  for (const double quantum_pu : {flow_quantum_pu, fine_flow_quantum_pu}) {
+    BitWriter writer;
+    put_flows(writer, flows_pu, quantum_pu);
+    const std::string bytes = writer.finish();
+    BitReader reader(bytes);
+    std::vector<double> read(flows_pu.size());
+    get_flows(reader, read, quantum_pu);
+    for (std::size_t index = 0; index < read.size(); ++index) {
+      EXPECT_NEAR(read[index], flows_pu[index], quantum_pu / 2);
+    }
   }
   EXPECT_FALSE(encodable(std::vector{0.0, std::nan("")}));
 }

@@ -120,6 +120,15 @@ TEST_P(NearCollapse, SmallResidualsHideNoErrorOfVoltage) {
               ::testing::IsEmpty());
 }
 
+// The second solve starts from the first one's answers, so its exchanges show nothing of the network.
+TEST_P(NearCollapse, AGoodStartHidesNoErrorOfVoltage) {
+  auto [grid, outages, conditions] = random_study(GetParam());
+  conditions.replicas = 1;
+  const Federation federation(grid, outages, conditions);
+  ASSERT_EQ(federation.solve()->base().refusal(), peer::REASON_NONE);
+  EXPECT_THAT(audit(*federation.solve(), grid, outages, conditions).faults, ::testing::IsEmpty());
+}
+
 // A long feeder in area 2 is loaded to within a hair of its nose, and area 1 loses one of many slight lines.
 TEST(NearCollapseInsideAnArea, SmallResidualsHideNoErrorOfVoltage) {
   for (const double margin : {1e-2, 3e-3, 1e-3, 5e-4, 2e-4, 1e-4}) {
@@ -151,6 +160,8 @@ TEST(LongTie, IsNoSignOfCollapse) {
 INSTANTIATE_TEST_SUITE_P(AfterAnOutage, NearCollapse, ::testing::Values(214636, 2320454, 2356560, 3050754));
 INSTANTIATE_TEST_SUITE_P(WithPlantsAtTheirLimits, NearCollapse, ::testing::Values(2205806, 2330700));
 INSTANTIATE_TEST_SUITE_P(AcrossABorderInTheBaseCase, NearCollapse, ::testing::Values(801666));
+INSTANTIATE_TEST_SUITE_P(WhereRoundingWouldShow, NearCollapse, ::testing::Values(4100770, 5025708, 5117892, 5216874));
+INSTANTIATE_TEST_SUITE_P(OnceTheOwnerHasLostItsVoltageControl, NearCollapse, ::testing::Values(4431178));
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Lanes, ::testing::Range(0, 6));
 

@@ -33,6 +33,9 @@ std::vector<LaneCase> cases_of(const LaneArea& area, const VoltageGrid& grid, co
     cases.emplace_back(area, area.held, OutageKey{question.keys(index)}, std::move(change), opened[index]);
     cases.back().boundary = grid.unpack(question.boundaries(index));
   }
+  for (const std::uint32_t index : question.loose()) {
+    cases.at(index).weakness.note_loose();
+  }
   return cases;
 }
 
@@ -79,6 +82,8 @@ Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, An
     zip_columns(predictions.view(), cases, &LaneCase::flow_changes_pu,
                 [](double predicted, double& flow) { flow -= predicted; });
   }
+  answer.set_finer(!question.loose().empty());
+  answer.set_reference_turn_by_slack(area.turn_by_slack);
   BitWriter corrections;
   for (int index = 0; index < std::ssize(cases); ++index) {
     LaneCase& each = cases[index];
@@ -88,10 +93,10 @@ Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, An
       answer.add_failed(index);
       std::ranges::fill(each.flow_changes_pu, 0);
     }
-    if (each.weakness.is_notable()) {
+    if (each.weakness.is_here()) {
       answer.add_weak(index);
     }
-    put_flows(corrections, each.flow_changes_pu);
+    put_flows(corrections, each.flow_changes_pu, each.weakness.is_loose() ? fine_flow_quantum_pu : flow_quantum_pu);
     for (const TieId tie : overloaded_ties(area, each)) {
       peer::TieInOutage& overloaded = *answer.add_overloaded();
       overloaded.set_outage(index);

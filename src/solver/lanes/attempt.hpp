@@ -5,6 +5,7 @@
 
 #include "solver/lanes/anderson.hpp"
 #include "solver/lanes/lane_case.hpp"
+#include "solver/lanes/looseness.hpp"
 
 namespace tieline::solver {
 
@@ -18,7 +19,8 @@ struct Attempt {
 
   int outage = 0;
   LaneCase own;
-  std::pair<int, double> effort;    ///< What is expected, so that like outages share a group: iterations, then size.
+  std::pair<int, double> effort;  ///< What is expected, so that like outages share a group: iterations, then size.
+  Looseness looseness;
   std::vector<double> corrections;  ///< The sum of the c_a, by row of the interconnection, as are the next two.
   std::vector<double> boundary;     ///< z, rounded.
   std::vector<double> answered;     ///< The sum of the c_a at z.

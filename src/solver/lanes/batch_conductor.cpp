@@ -34,6 +34,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
       judge(answers, own_id, step);
     }
     while (!attempts_.empty() && step.questions.empty()) {
+      mark_loose(*owner_, attempts_);
       solve_own_area(step);
       if (attempts_.empty()) {
         break;
@@ -101,7 +102,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
       const std::pair effort(owner_->memory.iterations(outage), size_of(change));
       attempts_.push_back(std::make_unique<Attempt>(
           outage, LaneCase(area_, *model_, area_.base->solver->keys()[outage], std::move(change), dead), effort,
-          owner_->memory.recall(outage, owner_->ties)));
+          Looseness(owner_->memory.impedance_pu(outage)), owner_->memory.recall(outage, owner_->ties)));
       attempts_.back()->own.keeps_voltages = area_.largest_gain > resonant_gain;
     }
     std::ranges::stable_sort(attempts_, std::greater{}, &Attempt::effort);
@@ -155,13 +156,14 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
   }
 
   void judge(const PerCenter<peer::Answer>& answers, AnswerId own_id, Step& step) {
-    judge_answers(*owner_, answers, exchanges_, attempts_);
+    judge_answers(*owner_, *model_, answers, exchanges_, attempts_);
     std::vector<std::uint32_t> finished;
     for (auto& attempt : attempts_) {
       if (attempt->closed_within_pu) {
         finished.push_back(step.finished.outages_size());
         finish(*attempt, step);
-        owner_->memory.keep(attempt->outage, owner_->ties, attempt->answered, attempt->own.iterations);
+        owner_->memory.keep(attempt->outage, owner_->ties, attempt->answered, attempt->own.iterations,
+                            attempt->looseness.seen_pu());
         attempt.reset();
       } else {
         attempt->failed |= exchanges_ == most_exchanges;

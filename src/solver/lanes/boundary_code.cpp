@@ -99,17 +99,18 @@ bool encodable(std::span<const double> values) {
   return std::ranges::all_of(values, [](double value) { return std::abs(value) < largest; });
 }
 
-void put_flows(BitWriter& writer, std::span<const double> flows_pu) {
+void put_flows(BitWriter& writer, std::span<const double> flows_pu, double quantum_pu) {
   Counts counts(flows_pu.size(), boost::container::default_init);
-  std::ranges::transform(flows_pu, counts.begin(), [](double flow) { return nearest(flow * (1 / flow_quantum_pu)); });
+  std::ranges::transform(flows_pu, counts.begin(),
+                         [per_unit = 1 / quantum_pu](double flow) { return nearest(flow * per_unit); });
   writer.put_run(span_of(counts));
 }
 
-void get_flows(BitReader& reader, std::span<double> flows_pu) {
+void get_flows(BitReader& reader, std::span<double> flows_pu, double quantum_pu) {
   Counts counts(flows_pu.size(), boost::container::default_init);
   reader.get_run(span_of(counts));
   std::ranges::transform(counts, flows_pu.begin(),
-                         [](std::int64_t count) { return static_cast<double>(count) * flow_quantum_pu; });
+                         [quantum_pu](std::int64_t count) { return static_cast<double>(count) * quantum_pu; });
 }
 
 }  // namespace tieline::solver

@@ -16,6 +16,8 @@ namespace tieline::solver {
 
 /// Flows travel as multiples of this. Their rounding counts against the tie tolerance.
 inline constexpr double flow_quantum_pu = 1e-5;
+/// For a loose outage, whose voltages would show that rounding.
+inline constexpr double fine_flow_quantum_pu = flow_quantum_pu / 32;
 
 /// The voltages that a question may name.
 class VoltageGrid {
@@ -46,7 +48,7 @@ class VoltageGrid {
 /// Whether a boundary or some flows are finite, and small enough for their codes.
 bool encodable(std::span<const double> values);
 
-void put_flows(BitWriter& writer, std::span<const double> flows_pu);
-void get_flows(BitReader& reader, std::span<double> flows_pu);
+void put_flows(BitWriter& writer, std::span<const double> flows_pu, double quantum_pu);
+void get_flows(BitReader& reader, std::span<double> flows_pu, double quantum_pu);
 
 }  // namespace tieline::solver

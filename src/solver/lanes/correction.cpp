@@ -123,13 +123,16 @@ double Correction::worst_error(const Voltages& state, int lane) const {
   return worst;
 }
 
+double Correction::Cut::flow_of(const LinearLanes& linear, int lane) const {
+  const int near = raw(row) / 2;
+  return by_step[0] * linear.steps(near, 0, lane) + by_step[1] * linear.steps(near, 1, lane) +
+         by_step[2] * linear.steps(far, 0, lane) + by_step[3] * linear.steps(far, 1, lane);
+}
+
 void Correction::begin(const Voltages& state, const LinearLanes& linear, int lane) {
   start_ = linear.outputs_of(lane);
   for (Cut& cut : cuts_) {
-    const int near = raw(cut.row) / 2;
-    cut.start = (from_base_ ? cut.base_flow : 0) + cut.by_step[0] * linear.steps(near, 0, lane) +
-                cut.by_step[1] * linear.steps(near, 1, lane) + cut.by_step[2] * linear.steps(cut.far, 0, lane) +
-                cut.by_step[3] * linear.steps(cut.far, 1, lane);
+    cut.start = (from_base_ ? cut.base_flow : 0) + cut.flow_of(linear, lane);
   }
   for (Switch& change : switches_) {
     change.input = state.regulators(change.plant, 0, lane);
@@ -251,7 +254,7 @@ bool Correction::switch_modes(const Workspace& workspace) {
   return changed;
 }
 
-void Correction::finish(int lane, std::vector<Side>& sides) {
+void Correction::add_weights(int lane, std::vector<Side>& sides) const {
   const float* weight = weights_.data();
   for (const Cut& cut : cuts_) {
     if (cut.holding_plant < 0) {
@@ -262,12 +265,38 @@ void Correction::finish(int lane, std::vector<Side>& sides) {
   for (const Switch& change : switches_) {
     sides.push_back(model_.side_of(row_at(tables_.regulators[change.plant].position, 1), lane, *weight++));
   }
+}
+
+void Correction::finish(int lane, std::vector<Side>& sides) {
+  add_weights(lane, sides);
   const auto is_back = [this](const Switch& change) {
     return !change.altered && change.mode == tables_.regulators[change.plant].mode;
   };
   if (std::erase_if(switches_, is_back) > 0) {
     factors_.reset();
   }
+}
+
+void Correction::respond(const LinearLanes& linear, int lane, std::vector<Side>& sides) {
+  if (empty()) {
+    return;
+  }
+  if (!factors_) {
+    std::span<const float* const> none;
+    take(none);
+    factor();
+  }
+  Matrix wanted(static_cast<int>(responses_.size()), 1);
+  double* side = wanted[0];
+  for (const Cut& cut : cuts_) {
+    *side++ = cut.flow_of(linear, lane);
+  }
+  for (const Switch& change : switches_) {
+    *side++ = fixes_input(change) ? 0 : -linear.outputs(change.plant, 0, lane);
+  }
+  factors_->solve(wanted.view());
+  weights_.assign(wanted[0], side);
+  add_weights(lane, sides);
 }
 
 }  // namespace tieline::solver

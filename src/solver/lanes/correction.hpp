@@ -74,6 +74,9 @@ class Correction {
   /// Adds w to the sides.
   void finish(int lane, std::vector<Side>& sides);
 
+  /// After a solve: adds the w that corrects any further small step in `linear`, with the modes as they are.
+  void respond(const LinearLanes& linear, int lane, std::vector<Side>& sides);
+
  private:
   /// One equation of a lost line.
   struct Cut {
@@ -86,6 +89,9 @@ class Correction {
     int holding_plant = -1;           ///< Set where the row is not in the factors, and only that output changes.
     double start = 0;                 ///< J_line d0.
     const float* response = nullptr;
+
+    /// J_line d.
+    [[nodiscard]] double flow_of(const LinearLanes& linear, int lane) const;
   };
 
   [[nodiscard]] Switch switch_of(int plant, const Plant& limits) const;
@@ -93,6 +99,7 @@ class Correction {
   [[nodiscard]] std::pair<double, double> voltage_and_q(const Switch& change, double input, double output) const;
   static double target(const Switch& change);
   void factor();
+  void add_weights(int lane, std::vector<Side>& sides) const;
   bool switch_modes(const Workspace& workspace);
 
   const BaseSolution& base_;

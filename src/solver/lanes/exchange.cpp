@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "solver/lanes/remaining_error.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -17,6 +18,17 @@ constexpr double voltage_tolerance_pu = 1.5e-5;
 constexpr double weak_voltage_tolerance_pu = 2e-6;
 /// An outage that takes this many exchanges is weak in the other areas, where the owner's steps cannot show it.
 constexpr int slow_exchanges = 4;
+/// For the owner's buses, by its corrected factors.
+constexpr double bus_tolerance_pu = 2.5e-5;
+/// A smaller gap is mostly the rounding of the answers, and says nothing of the network.
+constexpr double slight_gap_pu = 2.5 * flow_quantum_pu;
+/// Past this, the ordinary tolerances and rounding could add up to 1e-4 pu of voltage.
+constexpr double loose_impedance_pu = 0.5;
+constexpr double loose_voltage_tolerance_pu = 5e-6;
+
+double impedance_of(const Owner& owner, const Attempt& attempt) {
+  return attempt.looseness.impedance_pu(owner.impedance_pu * attempt.own.weakness.of_steps());
+}
 
 /// Whether the voltages would show the 1e-5 pu of flow that no mismatch shows: the rounding of the answers, and what
 /// the interiors' residuals add to them.
@@ -24,6 +36,10 @@ bool is_too_loose(const Owner& owner, const Attempt& attempt, int exchanges) {
   constexpr double most_impedance_pu = 5;
   const double in_other_areas = exchanges < slow_exchanges ? 1 : 2;
   return owner.impedance_pu * attempt.own.weakness.of_steps() * in_other_areas > most_impedance_pu;
+}
+
+bool is_loose(const Owner& owner, const Attempt& attempt) {
+  return !owner.others.empty() && impedance_of(owner, attempt) > loose_impedance_pu;
 }
 
 void add_opened_ties(const grid::Model& model, int outage, int index, CenterId center, peer::BatchQuestion& question) {
@@ -47,7 +63,8 @@ void read_flows(const Owner& owner, const Owner::Party& party, const peer::Batch
   BitReader reader(answer.corrections());
   std::vector<double> flows(party.rows.size() - 1);
   for (const auto& attempt : attempts) {
-    get_flows(reader, flows);
+    get_flows(reader, flows,
+              answer.finer() && attempt->own.weakness.is_loose() ? fine_flow_quantum_pu : flow_quantum_pu);
     for (std::size_t row = 0; row < flows.size(); ++row) {
       attempt->answered[party.rows[row]] += flows[row];
     }
@@ -71,6 +88,7 @@ void read_findings(const peer::BatchAnswer& answer, Attempts attempts) {
   }
   for (const std::uint32_t index : answer.weak()) {
     at(index).own.weakness.note_in_another_area();
+    at(index).looseness.note_magnified();
   }
   for (const peer::TieInOutage& overloaded : answer.overloaded()) {
     at(overloaded.outage()).result.add_overloaded_ties(overloaded.tie());
@@ -96,6 +114,13 @@ Attempt::Trial trial_of(const Attempt& attempt) {
 bool may_have_closed(const Attempt::Trial& last, const Attempt::Trial& trial) {
   return trial.gap_pu < 3 * tie_tolerance_pu &&
          distance(last.voltages, trial.voltages) * trial.gap_pu <= voltage_tolerance_pu * last.gap_pu;
+}
+
+/// An outage that has only now turned out to be loose must be asked again.
+bool is_fine_enough(const Owner& owner, const Attempt& attempt) {
+  return attempt.own.weakness.is_loose()
+             ? attempt.last_trial.gap_pu * impedance_of(owner, attempt) < loose_voltage_tolerance_pu
+             : !is_loose(owner, attempt);
 }
 
 /// The flows that fail to cancel at each X-node, a column for each attempt.
@@ -127,33 +152,58 @@ std::vector<double> worst_of(const Interconnection& whole, const Matrix& mismatc
   return worst;
 }
 
-/// For each column, the most that closing its mismatches would move an X-node's angle or magnitude.
-std::vector<double> voltage_errors(const Owner& owner, Matrix mismatches) {
-  owner.solve_boundary(mismatches);
-  std::vector<double> errors(mismatches.columns());
-  for (int row = 0; row + 1 < mismatches.rows(); ++row) {
-    std::transform(errors.begin(), errors.end(), mismatches[row], errors.begin(),
-                   [](double error, double step) { return std::max(error, std::abs(step)); });
+/// The columns of `matrix` at `places`.
+Matrix columns_of(const Matrix& matrix, std::span<const int> places) {
+  Matrix taken(matrix.rows(), static_cast<int>(places.size()));
+  for (int row = 0; row < matrix.rows(); ++row) {
+    std::ranges::transform(places, taken[row], [&](int column) { return matrix[row][column]; });
   }
-  return errors;
+  return taken;
 }
 
-void mark_closed(const Owner& owner, std::span<Attempt* const> attempts) {
+void mark_closed(const Owner& owner, const LinearModel& model, std::span<Attempt* const> attempts,
+                 double turn_by_slack) {
   const Matrix boundaries =
       from_columns(owner.row_count(), static_cast<int>(attempts.size()), attempts, &Attempt::boundary);
-  Matrix mismatches = mismatches_of(owner, attempts, boundaries);
+  const Matrix mismatches = mismatches_of(owner, attempts, boundaries);
   const std::vector<double> worst = worst_of(*owner.interconnection, mismatches, boundaries);
-  const std::vector<double> errors = voltage_errors(owner, std::move(mismatches));
-  for (std::size_t index = 0; index < attempts.size(); ++index) {
-    const double tolerance_pu =
-        attempts[index]->own.weakness.is_notable() ? weak_voltage_tolerance_pu : voltage_tolerance_pu;
+  const std::vector<double> errors = boundary_errors(owner, mismatches, turn_by_slack);
+  std::vector<int> places;
+  std::vector<LaneCase*> corrected;
+  for (int index = 0; index < std::ssize(attempts); ++index) {
+    Attempt& attempt = *attempts[index];
+    const double tolerance_pu = attempt.own.weakness.is_notable() ? weak_voltage_tolerance_pu : voltage_tolerance_pu;
     if (worst[index] < tie_tolerance_pu && errors[index] < tolerance_pu) {
-      attempts[index]->closed_within_pu = worst[index];
+      attempt.closed_within_pu = worst[index];
+      if (attempt.last_trial.gap_pu > slight_gap_pu) {
+        places.push_back(index);
+        corrected.push_back(&attempt.own);
+      }
+    }
+  }
+  if (places.empty()) {
+    return;
+  }
+  const std::vector<double> further = corrected_errors(owner, model, corrected, columns_of(mismatches, places));
+  for (std::size_t place = 0; place < places.size(); ++place) {
+    if (!(further[place] < bus_tolerance_pu)) {
+      attempts[places[place]]->closed_within_pu.reset();
     }
   }
 }
 
 }  // namespace
+
+void mark_loose(const Owner& owner, Attempts attempts) {
+  for (const auto& attempt : attempts) {
+    if (owner.area->magnification > Weakness::notable_magnification) {
+      attempt->looseness.note_magnified();
+    }
+    if (is_loose(owner, *attempt)) {
+      attempt->own.weakness.note_loose();
+    }
+  }
+}
 
 PerCenter<peer::Question> questions_for(const Owner& owner, Attempts attempts) {
   PerCenter<peer::Question> questions;
@@ -165,6 +215,9 @@ PerCenter<peer::Question> questions_for(const Owner& owner, Attempts attempts) {
     for (const auto& attempt : attempts) {
       std::ranges::transform(party.rows, boundary.begin(), [&](int row) { return attempt->boundary[row]; });
       add_opened_ties(owner.area->base->solver->model(), attempt->outage, question.keys_size(), party.center, question);
+      if (attempt->own.weakness.is_loose()) {
+        question.add_loose(question.keys_size());
+      }
       question.add_keys(raw(attempt->own.key));
       question.add_boundaries(party.grid.pack(boundary));
     }
@@ -172,7 +225,8 @@ PerCenter<peer::Question> questions_for(const Owner& owner, Attempts attempts) {
   return questions;
 }
 
-void judge_answers(const Owner& owner, const PerCenter<peer::Answer>& answers, int exchanges, Attempts attempts) {
+void judge_answers(const Owner& owner, const LinearModel& model, const PerCenter<peer::Answer>& answers, int exchanges,
+                   Attempts attempts) {
   for (const auto& attempt : attempts) {
     if (exchanges >= slow_exchanges) {
       attempt->own.weakness.note_in_another_area();
@@ -181,19 +235,24 @@ void judge_answers(const Owner& owner, const PerCenter<peer::Answer>& answers, i
     attempt->result.Clear();
     attempt->answered.assign(attempt->corrections.size(), 0);
   }
+  double turn_by_slack = owner.area->turn_by_slack;
   for (const Owner::Party& party : owner.others) {
+    turn_by_slack += answers.at(party.center).batch().reference_turn_by_slack();
     read_flows(owner, party, answers.at(party.center).batch(), attempts);
     read_findings(answers.at(party.center).batch(), attempts);
   }
   std::vector<Attempt*> hopeful;
   for (const auto& attempt : attempts) {
     const Attempt::Trial last = std::exchange(attempt->last_trial, trial_of(*attempt));
-    if (!attempt->failed && may_have_closed(last, attempt->last_trial)) {
+    if (last.gap_pu > slight_gap_pu) {
+      attempt->looseness.note_exchange(last.gap_pu, distance(last.voltages, attempt->last_trial.voltages));
+    }
+    if (!attempt->failed && is_fine_enough(owner, *attempt) && may_have_closed(last, attempt->last_trial)) {
       hopeful.push_back(attempt.get());
     }
   }
   if (!hopeful.empty()) {
-    mark_closed(owner, hopeful);
+    mark_closed(owner, model, hopeful, turn_by_slack);
   }
 }
 

@@ -1,5 +1,6 @@
 #include "solver/lanes/lane_area.hpp"
 
+#include <algorithm>
 #include <numeric>
 
 #include "solver/lanes/batches.hpp"
@@ -13,6 +14,18 @@ std::vector<int> half_ties_of(const Network& network) {
   return lines;
 }
 
+float turn_by_slack_of(const BaseSolution& base) {
+  if (!base.reference) {
+    return 0;
+  }
+  std::vector<Pair> side(base.network.node_count());
+  std::ranges::transform(base.p_by_slack, side.begin(), [](double slope) { return Pair{-slope, 0}; });
+  base.factors.forward(side);
+  std::fill(side.begin() + base.network.bus_count(), side.end(), Pair{});
+  base.factors.backward(side);
+  return static_cast<float>(side[*base.reference].p);
+}
+
 }  // namespace
 
 LaneArea::LaneArea(const Schedule& schedule, std::shared_ptr<const BaseSolution> solution)
@@ -22,6 +35,7 @@ LaneArea::LaneArea(const Schedule& schedule, std::shared_ptr<const BaseSolution>
       prediction(base->part, base->kink.flows, base->state.slack),
       largest_gain(kernels_for(most_lanes).largest_gain(tables)),
       magnification(magnification_of(tables)),
+      turn_by_slack(turn_by_slack_of(*base)),
       held(tables, live_ties, nullptr, ends_of(half_ties_of(base->network))) {
   for (const int tie : live_ties) {
     const Line& line = base->network.lines[base->network.branch_count + tie];

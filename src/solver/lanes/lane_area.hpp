@@ -26,7 +26,8 @@ class LaneArea {
   const Prediction prediction;
   const float largest_gain;  ///< The most by which one pu of residual at a bus moves a tie flow.
   const float magnification;
-  const LinearModel held;  ///< For other centers' outages.
+  const float turn_by_slack;  ///< Of the reference bus while the X-nodes stand still; 0 if it is not here.
+  const LinearModel held;     ///< For other centers' outages.
 };
 
 }  // namespace tieline::solver

@@ -114,6 +114,7 @@ void LaneCase::record(const LaneArea& area, const VoltageGrid& grid, std::string
   state.set_key(raw(key));
   center::BatchState& saved = *state.mutable_batch();
   saved.set_boundary(std::move(packed));
+  saved.set_loose(weakness.is_loose());
   saved.set_exponents(grid.exponents());
   for (const Correction::Switch& each : correction.switches()) {
     saved.add_switches(mode_count * area.tables.regulators[each.plant].bus + raw(each.mode));

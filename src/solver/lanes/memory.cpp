@@ -7,7 +7,8 @@
 
 namespace tieline::solver {
 
-void OutageMemory::keep(int outage, const Ties& ties, std::span<const double> corrections, int iterations) {
+void OutageMemory::keep(int outage, const Ties& ties, std::span<const double> corrections, int iterations,
+                        double impedance_pu) {
   // Most outages of a long list need none.
   const auto matters = [](double correction) { return std::abs(correction) > tie_tolerance_pu / 4; };
   Entry entry;
@@ -15,6 +16,7 @@ void OutageMemory::keep(int outage, const Ties& ties, std::span<const double> co
     entry = {ties, {corrections.begin(), corrections.end()}};
   }
   entry.iterations = iterations;
+  entry.impedance_pu = impedance_pu;
   const std::scoped_lock lock(mutex_);
   entries_[outage] = std::move(entry);
 }
@@ -38,6 +40,11 @@ std::vector<double> OutageMemory::recall(int outage, const Ties& ties) const {
 int OutageMemory::iterations(int outage) const {
   const std::scoped_lock lock(mutex_);
   return entries_[outage].iterations;
+}
+
+double OutageMemory::impedance_pu(int outage) const {
+  const std::scoped_lock lock(mutex_);
+  return entries_[outage].impedance_pu;
 }
 
 void OutageMemory::note_failure(int outage) {

@@ -32,6 +32,9 @@ std::optional<State> replay(const LaneArea& area, const center::BatchState& save
   LaneCase again(area, model, {}, std::move(change), opened);
   again.boundary = surroundings ? std::vector<double>(1) : grid.unpack(saved.boundary());
   again.keeps_voltages = true;
+  if (saved.loose()) {
+    again.weakness.note_loose();
+  }
   solve_in_lanes(area, model, grid, std::array{&again});
   if (!again.residual_pu || !has_modes(area, again, state)) {
     return std::nullopt;

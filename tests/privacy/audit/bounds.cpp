@@ -43,6 +43,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"BatchQuestion.keys", outages},
       {"BatchQuestion.boundaries", outages},
       {"BatchQuestion.opened", outages * halves},
+      {"BatchQuestion.loose", outages},
       {"BatchAnswer.failed", outages},
       {"BatchAnswer.overloaded", outages * halves},
       {"BatchAnswer.reference_turns_rad", outages},

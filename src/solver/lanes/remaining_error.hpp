@@ -1,0 +1,23 @@
+#pragma once
+
+// How far an outage still is from its solution, by the step that would close its tie mismatches. `mismatches` has the
+// interconnection's rows, and a column for each outage.
+
+#include <span>
+#include <vector>
+
+#include "solver/lanes/lane_case.hpp"
+#include "solver/lanes/owner.hpp"
+
+namespace tieline::solver {
+
+/// The most that the step moves an X-node, by the base equivalents alone, or the reference bus by its share of the
+/// slack.
+std::vector<double> boundary_errors(const Owner& owner, Matrix mismatches, double turn_by_slack);
+
+/// The most that it moves an X-node or a bus of the owner, without the lost lines and with the limits that each case
+/// has reached. This costs about as much as an iteration.
+std::vector<double> corrected_errors(const Owner& owner, const LinearModel& model, std::span<LaneCase* const> cases,
+                                     Matrix mismatches);
+
+}  // namespace tieline::solver
