@@ -23,3 +23,23 @@ These were not built:
 | Shorter ticks of our own | They cannot tell a cut from a pause, and would drop what waits for a replica that is merely slow. |
 | `TCP_RTO_MAX_MS` | It needs Linux 6.15, and Debian 12 has 6.1. |
 | A second connection beside the silent one | Two streams to reconcile, to gain about a second. |
+
+## The first read afterwards
+
+On 42 machines three reads of `latest` still got 503, at once, 0.4 to 0.7 s after a cut had healed. A replica with no
+connection to its siblings did not wait for them at all. `tests/cluster/test_after_a_cut.py` reads at the moment of
+healing, and failed already at its first cut, of 3.3 s, where the connection is open and TCP is pausing. So there were
+two faults.
+
+| Fault | Options | Chosen |
+|---|---|---|
+| No wait without a connection | Always wait 2 s: a replica whose siblings were killed would answer in 2 s, not 0.05. Judge by how the connection ended: a peer that gave up during a cut resets it too, and the verdict goes stale. | Skip the wait only if the sibling's machine has just refused a connection. The end that never dials now knocks, to learn that. |
+| The silence could outlast the wait | A shorter limit for siblings: it would also end the connection to one that is paused with full buffers, or slow. | An attempt to connect ends after 1.8 s, so the first segment is repeated every second. `TCP_RTO_MAX_MS` does the same for open connections, where the kernel has it. |
+
+I had rejected that option because Debian 12's kernel lacks it. It is one line, and an older kernel is left with what
+the table above shows for cuts of 3 to 5 s.
+
+A read by ID of a solution that the replica lacked took 2 s for the read position, and then 16 s until the vault's
+doubling retries noticed its patience of 10 s. A plain limit would also cut off a large blob on a slow link. So after
+100 ms the reader sends the sibling an empty request, whose reply passes any blob, and gives up at 2 s if nothing came.
+The position is raised only once there is something to show.

@@ -48,8 +48,10 @@ class Link {
 
   /// `to` may include the sender.
   virtual void send(std::span<const ReplicaId> to, Message message) = 0;
-  /// A hint: false for a replica that is known to be down. A paused replica still looks connected.
+  /// A hint: false for a replica that is down, or has long been out of reach. A paused replica still looks connected.
   [[nodiscard]] virtual bool connected(ReplicaId replica) const = 0;
+  /// A hint: a sibling's machine says that it does not run. One that is merely not connected may answer at any moment.
+  [[nodiscard]] virtual bool stopped(ReplicaId sibling) const { return !connected(sibling); }
   /// A hint: some replica is so far away that one hop less is worth many messages more.
   [[nodiscard]] virtual bool reaches_far() const = 0;
 

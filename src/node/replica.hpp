@@ -65,6 +65,7 @@ class Replica {
 
   [[nodiscard]] bool ready() const { return ready_; }
   [[nodiscard]] bool connected(ReplicaId replica) const { return ports_.peers.connected(replica); }
+  [[nodiscard]] bool stopped(ReplicaId sibling) const { return ports_.siblings.stopped(sibling); }
   [[nodiscard]] const Setup& setup() const { return setup_; }
   [[nodiscard]] Runtime& runtime() const { return ports_.runtime; }
   [[nodiscard]] ledger::Ledger& ledger() const { return *ledger_; }
@@ -85,6 +86,7 @@ class Replica {
       carrier_.send(to, std::move(envelope));
     }
     [[nodiscard]] bool connected(ReplicaId replica) const override { return carrier_.connected(replica); }
+    [[nodiscard]] bool stopped(ReplicaId sibling) const override { return carrier_.stopped(sibling); }
     [[nodiscard]] bool reaches_far() const override { return carrier_.reaches_far(); }
 
    private:

@@ -81,6 +81,10 @@ bool Calls::connected(std::uint32_t sibling) const {
   return link_.connected({context_.self.center, sibling});
 }
 
+bool Calls::stopped(std::uint32_t sibling) const {
+  return link_.stopped({context_.self.center, sibling});
+}
+
 void Calls::serve(std::uint32_t from, const center::VaultMessage& message) {
   if (message.request().pull().starting()) {
     fence(from);

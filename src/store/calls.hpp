@@ -49,6 +49,7 @@ class Calls {
 
   [[nodiscard]] const Contact& contact(std::uint32_t sibling) const { return contacts_[sibling]; }
   [[nodiscard]] bool connected(std::uint32_t sibling) const;
+  [[nodiscard]] bool stopped(std::uint32_t sibling) const;
 
  private:
   struct Open {

@@ -7,15 +7,17 @@ namespace tieline::store {
 namespace {
 
 constexpr Duration hedge_delay = std::chrono::milliseconds(100);
+constexpr Duration reader_patience = std::chrono::seconds(2);
 
 }  // namespace
 
 struct Finder::Search {
   Digest digest;
+  Purpose purpose{};
   Done done;  ///< Empty once called.
   Found found;
   std::vector<std::uint32_t> unasked;
-  std::size_t awaited = 0;
+  std::set<std::uint32_t> awaited;
 
   void finish() {
     if (done) {
@@ -24,14 +26,15 @@ struct Finder::Search {
   }
 };
 
-void Finder::find(const Digest& digest, Done done) {
-  shelf_.read(digest, [this, digest, done = std::move(done)](std::optional<Blob> blob) {
-    const auto search = std::make_shared<Search>(Search{digest, done});
+void Finder::find(const Digest& digest, Purpose purpose, Done done) {
+  shelf_.read(digest, [this, digest, purpose, done = std::move(done)](std::optional<Blob> blob) {
+    const auto search = std::make_shared<Search>(Search{digest, purpose, done});
     search->found.expired = !blob && shelf_.expired(digest);
     search->found.blob = std::move(blob);
     if (!search->found.blob) {
-      std::ranges::copy_if(order_, std::back_inserter(search->unasked),
-                           [this](std::uint32_t sibling) { return calls_.connected(sibling); });
+      std::ranges::copy_if(order_, std::back_inserter(search->unasked), [&](std::uint32_t sibling) {
+        return purpose == Purpose::read ? !calls_.stopped(sibling) : calls_.connected(sibling);
+      });
     }
     ask_next(search);
   });
@@ -42,7 +45,7 @@ void Finder::copy(const Want& want, std::function<void(bool, const std::set<std:
     done(true, {});
     return;
   }
-  find(want.digest, [this, want, done = std::move(done)](const Found& found) {
+  find(want.digest, Purpose::upkeep, [this, want, done = std::move(done)](const Found& found) {
     if (found.blob) {
       shelf_.store(*found.blob, [this, want, done](bool) { done(shelf_.close(want), {}); });
     } else {
@@ -53,18 +56,18 @@ void Finder::copy(const Want& want, std::function<void(bool, const std::set<std:
 
 void Finder::ask_next(const std::shared_ptr<Search>& search) {
   if (!search->done || search->unasked.empty()) {
-    if (search->awaited == 0) {
+    if (search->awaited.empty()) {
       search->finish();
     }
     return;
   }
   const std::uint32_t sibling = search->unasked.front();
   search->unasked.erase(search->unasked.begin());
-  ++search->awaited;
+  search->awaited.insert(sibling);
   Calls::Call call{.targets = {sibling}};
   call.request.set_get(search->digest.bytes());
   call.done = [this, search, sibling](Replies replies) {
-    --search->awaited;
+    search->awaited.erase(sibling);
     if (!replies.empty()) {
       take(*search, sibling, replies.at(sibling));
     }
@@ -72,8 +75,25 @@ void Finder::ask_next(const std::shared_ptr<Search>& search) {
   };
   calls_.start(std::move(call));
   // The timer must not keep a found blob in memory.
-  context_.runtime.after(hedge_delay, [this, weak = std::weak_ptr(search)] {
+  context_.runtime.after(hedge_delay, [this, sibling, weak = std::weak_ptr(search)] {
     if (const auto slow = weak.lock()) {
+      if (slow->purpose == Purpose::read && slow->done && slow->awaited.contains(sibling)) {
+        expect_sign_of_life(slow, sibling);
+      }
+      ask_next(slow);
+    }
+  });
+}
+
+/// A large blob may take long to cross, but the reply to an empty survey passes it.
+void Finder::expect_sign_of_life(const std::shared_ptr<Search>& search, std::uint32_t sibling) {
+  Calls::Call call{.targets = {sibling}};
+  call.request.mutable_survey();
+  calls_.start(std::move(call));
+  const Instant asked_at = context_.runtime.now();
+  context_.runtime.after(reader_patience - hedge_delay, [this, sibling, asked_at, weak = std::weak_ptr(search)] {
+    if (const auto slow = weak.lock(); slow && calls_.contact(sibling).heard < asked_at) {
+      slow->awaited.erase(sibling);
       ask_next(slow);
     }
   });

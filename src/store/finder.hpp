@@ -18,11 +18,14 @@ class Finder {
     std::set<std::uint32_t> lacking;  ///< The siblings that said they do not have it.
   };
   using Done = std::function<void(const Found&)>;
+  /// Upkeep asks the siblings that are connected, and is patient. A read will not be tried again here, so it also asks
+  /// those that are being dialled, but it waits long only for one that gives a sign of life.
+  enum class Purpose { read, upkeep };
 
   Finder(const Context& context, Shelf& shelf, Calls& calls)
       : context_(context), shelf_(shelf), calls_(calls), order_(context.siblings) {}
 
-  void find(const Digest& digest, Done done);
+  void find(const Digest& digest, Purpose purpose, Done done);
   /// Finds the blob and syncs it here, unless the want is met or void already. If it is found but the disk refuses
   /// it, nobody is reported as lacking it.
   void copy(const Want& want, std::function<void(bool met, const std::set<std::uint32_t>& lacking)> done);
@@ -31,6 +34,7 @@ class Finder {
   struct Search;
 
   void ask_next(const std::shared_ptr<Search>& search);
+  void expect_sign_of_life(const std::shared_ptr<Search>& search, std::uint32_t sibling);
   void take(Search& search, std::uint32_t sibling, Reply& reply);
 
   const Context& context_;

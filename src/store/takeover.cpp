@@ -31,7 +31,7 @@ void Takeover::submit_after(SnapshotId snapshot, Duration delay) {
       return;
     }
     const auto again = [this, snapshot, delay](Saved) { submit_after(snapshot, std::min(2 * delay, longest_delay)); };
-    finder_.find(to_digest(*vote), [this, snapshot, again](const Finder::Found& found) {
+    finder_.find(to_digest(*vote), Finder::Purpose::upkeep, [this, snapshot, again](const Finder::Found& found) {
       if (found.blob) {
         context_.count("submission_taken_over");
         majority_.write_content(name_of(snapshot), *found.blob, again, true);

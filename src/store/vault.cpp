@@ -108,7 +108,7 @@ class ReplicatedVault final : public Vault {
   }
 
   void fetch(const Digest& digest, std::function<void(Fetched)> done) override {
-    finder_.find(digest, std::move(done));
+    finder_.find(digest, Finder::Purpose::read, std::move(done));
   }
 
   void read_position(std::uint64_t known, std::function<void(std::optional<std::uint64_t>)> done) override {

@@ -92,7 +92,7 @@ class Vault {
   /// It is harmless to say this again.
   virtual void settle(SnapshotId snapshot, std::optional<Digest> seal) = 0;
 
-  /// From this disk, or else through a sibling.
+  /// From this disk, or else through a sibling. One that gives no sign of life is waited for during 2 s.
   virtual void fetch(const Digest& digest, std::function<void(Fetched)> done) = 0;
 
   /// Raises the center's read position to at least `known`, and gives the highest one, once a majority has synced

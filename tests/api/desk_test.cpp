@@ -160,6 +160,14 @@ class DeskTest : public testing::Test {
     });
   }
 
+  /// The third replica hears of the solution, but gets nothing from its siblings.
+  void publish_without_third(std::uint64_t id) {
+    siblings.drop_if(
+        [](ReplicaId from, ReplicaId to, const auto&) { return from != to && (from == third || to == third); });
+    publish(id);
+    ASSERT_TRUE(world.run_until([&] { return desks[third]->position() == desks[first]->position(); }, 5s));
+  }
+
   const grid::Grid whole = ring();
   const std::map<CenterId, grid::Model> models = grid::split(whole, grid::all_single_outages(whole));
   Membership membership;
@@ -276,13 +284,32 @@ TEST_F(DeskTest, AReplicaWithoutItsSiblingsServesByIdButIsNotSureOfTheLatest) {
 }
 
 TEST_F(DeskTest, AReplicaWithoutItsSiblingsSoonSaysThatItLacksItsNewestSolution) {
-  siblings.drop_if(
-      [](ReplicaId from, ReplicaId to, const auto&) { return from != to && (from == third || to == third); });
-  publish(1);
-  ASSERT_TRUE(world.run_until([&] { return desks[third]->position() == desks[first]->position(); }, 5s));
+  publish_without_third(1);
   const Duration asked_at = world.elapsed();
   EXPECT_EQ(obstacle(latest(third, true)), Obstacle::unavailable);
   EXPECT_LT(world.elapsed() - asked_at, 2600ms);
+}
+
+TEST_F(DeskTest, AReplicaWithoutItsSiblingsSoonSaysThatItLacksASolutionAskedForById) {
+  publish_without_third(1);
+  const Duration asked_at = world.elapsed();
+  EXPECT_EQ(obstacle(solution(third, 1)), Obstacle::unavailable);
+  EXPECT_LT(world.elapsed() - asked_at, 2500ms);
+}
+
+TEST_F(DeskTest, AReadWaitsForSiblingsThatAreBeingDialledAgain) {
+  for (const std::uint64_t id : {1, 2}) {
+    publish_without_third(id);
+    peers.hang_up(third);
+    siblings.hang_up(third);
+    const Duration asked_at = world.elapsed();
+    EXPECT_EQ(obstacle(latest(third)), Obstacle::unavailable);
+    EXPECT_LE(world.elapsed() - asked_at, 2s);
+
+    world.run_for(1s);
+    world.after(1200ms, [this] { siblings.drop_if({}); });
+    EXPECT_EQ(value(id == 1 ? latest(third) : solution(third, id)).solution->record.snapshot(), id);
+  }
 }
 
 TEST_F(DeskTest, ACenterCutOffFromTheOthersIsStillSureOfItsLatest) {

@@ -1,10 +1,6 @@
 """Peers that are known by name."""
 
-import subprocess
-
-import pytest
-
-from history.machines import ISOLATE
+import isolated
 
 # In namespaces of its own, where `peer` has two addresses and the first one swallows every packet.
 SCRIPT = r"""
@@ -24,6 +20,4 @@ timeout 60 sh -c 'until [ "$(grep -c event=ready log)" = 3 ]; do sleep 0.2; done
 
 
 def test_an_address_that_never_answers_does_not_hide_the_next(program, study, tmp_path):
-    if subprocess.run([*ISOLATE, "true"], capture_output=True, check=False).returncode:
-        pytest.skip("it needs root or user namespaces")
-    subprocess.run([*ISOLATE, "bash", "-c", SCRIPT, program.path, study], cwd=tmp_path, check=True)
+    isolated.run("bash", "-c", SCRIPT, program.path, study, folder=tmp_path)

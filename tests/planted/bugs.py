@@ -175,7 +175,7 @@ BUGS = (
     Bug(
         "stale-latest",
         "src/node/desk/horizon.cpp",
-        "offer(newest ? newest->slot : 0,",
+        "offer(newest ? newest->slot : 0, limit,",
         "[&](auto answer) { answer(std::optional<ledger::Slot>(newest ? newest->slot : 0)); }(",
         (simulator("api", "DeskTest.*"), history("cut_minority_from_other_centers")),
     ),

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <utility>
 
@@ -32,6 +33,8 @@ class Network {
   void tap(Tap tap) { tap_ = std::move(tap); }
   /// Loses the messages for which `filter` is true, to script a race. An empty filter loses none.
   void drop_if(Filter filter) { filter_ = std::move(filter); }
+  /// Has the links to and from `replica` look closed, as after a long cut. They still carry what is not dropped.
+  void hang_up(ReplicaId replica) { hung_up_ = replica; }
   /// Hands over a message now, whatever the conditions: one that a tap recorded earlier, say.
   void inject(ReplicaId from, ReplicaId to, Message message) {
     deliver(from, to, std::make_shared<const Message>(std::move(message)));
@@ -47,7 +50,10 @@ class Network {
         network.carry(self, addressee, shared);
       }
     }
-    [[nodiscard]] bool connected(ReplicaId replica) const override { return network.world_.machine(replica).up(); }
+    [[nodiscard]] bool connected(ReplicaId replica) const override {
+      return !stopped(replica) && (replica == self || (network.hung_up_ != replica && network.hung_up_ != self));
+    }
+    [[nodiscard]] bool stopped(ReplicaId sibling) const override { return !network.world_.machine(sibling).up(); }
     [[nodiscard]] bool reaches_far() const override {
       return network.world_.conditions().between_centers.most >= std::chrono::milliseconds(10);
     }
@@ -84,6 +90,7 @@ class Network {
   std::map<ReplicaId, Endpoint> endpoints_;
   Tap tap_;
   Filter filter_;
+  std::optional<ReplicaId> hung_up_;
 };
 
 }  // namespace tieline::simulation

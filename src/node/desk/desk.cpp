@@ -180,9 +180,11 @@ class ReplicaDesk final : public Desk {
 
   void read(const ledger::Entry& entry, bool possibly_stale, const Answered<SolutionRead>& done) {
     using Shared = std::shared_ptr<const Solution>;
-    archive_.solution(entry, then<Shared>(done, [this, possibly_stale, done](const Shared& solution) {
-                        done(SolutionRead{solution, age_s(solution->record), possibly_stale});
-                      }));
+    auto loaded = [this, slot = entry.slot, possibly_stale, done](const Shared& solution) {
+      const auto answer = [=, this] { done(SolutionRead{solution, age_s(solution->record), possibly_stale}); };
+      possibly_stale ? answer() : horizon_.before_showing(slot, answer);
+    };
+    archive_.solution(entry, then<Shared>(done, std::move(loaded)));
   }
 
   /// A solution that this disk lacks would be sought for long among siblings that have just failed to answer.
@@ -196,14 +198,13 @@ class ReplicaDesk final : public Desk {
   }
 
   void read_known(SnapshotId snapshot, const Answered<SolutionRead>& done) {
-    std::optional<ledger::Entry> entry = context_.ledger.outcome(snapshot);
+    const std::optional<ledger::Entry> entry = context_.ledger.outcome(snapshot);
     if (!entry || !entry->record.has_published()) {
       done(Refusal{Obstacle::not_found, fmt::format("snapshot {} has no solution: {}", raw(snapshot),
                                                     entry ? "it is incomplete" : "it has not been published")});
       return;
     }
-    const ledger::Slot slot = entry->slot;
-    horizon_.before_showing(slot, [this, entry = std::move(*entry), done] { read(entry, false, done); });
+    read(*entry, false, done);
   }
 
   void show(SnapshotState state, const Answered<SnapshotState>& done) {
@@ -322,9 +323,9 @@ std::unique_ptr<Desk> Desk::create(Context context) {
 
 std::unique_ptr<Desk> Desk::create(Replica& replica) {
   const Replica::Setup& setup = replica.setup();
-  auto desk =
-      create({setup.self, setup.membership, setup.center_key, replica.runtime(), replica.ledger(), replica.vault(),
-              replica.library(), replica.rounds(), std::bind_front(&Replica::connected, &replica)});
+  auto desk = create({setup.self, setup.membership, setup.center_key, replica.runtime(), replica.ledger(),
+                      replica.vault(), replica.library(), replica.rounds(),
+                      std::bind_front(&Replica::connected, &replica), std::bind_front(&Replica::stopped, &replica)});
   replica.subscribe({.decided = std::bind_front(&Desk::decided, desk.get()),
                      .refused = std::bind_front(&Desk::refused, desk.get()),
                      .finished = std::bind_front(&Desk::finished, desk.get())});

@@ -130,6 +130,7 @@ class Desk {
     round::Library& library;
     round::Rounds& rounds;
     std::function<bool(ReplicaId)> connected;  ///< As Link::connected, for any replica of the federation.
+    std::function<bool(ReplicaId)> stopped;    ///< As Link::stopped.
   };
 
   static std::unique_ptr<Desk> create(Context context);

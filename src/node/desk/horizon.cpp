@@ -8,6 +8,7 @@
 namespace tieline::node {
 namespace {
 
+/// Shorter than a write's wait, since the reader can ask a sibling.
 constexpr Duration majority_limit = std::chrono::seconds(2);
 constexpr Duration catch_up_limit = std::chrono::seconds(2);
 
@@ -45,32 +46,38 @@ void Horizon::release(std::uint64_t ticket) {
 }
 
 Duration Horizon::patience() const {
-  const auto in_reach = [this](ReplicaId replica) { return replica == context_.self || context_.connected(replica); };
+  return patience_for(context_.connected);
+}
+
+Duration Horizon::patience_for(const std::function<bool(ReplicaId)>& may_answer) const {
+  const auto in_reach = [&](ReplicaId replica) { return replica == context_.self || may_answer(replica); };
   const Center& center = context_.membership.at(context_.self.center);
   return std::ranges::count_if(context_.membership.replicas_of(center.id), in_reach) >= center.majority()
              ? majority_limit
              : Duration::zero();
 }
 
-void Horizon::offer(ledger::Slot slot, std::function<void(std::optional<ledger::Slot>)> done) {
+void Horizon::offer(ledger::Slot slot, Duration limit, std::function<void(std::optional<ledger::Slot>)> done) {
   auto note = [this, slot, done = std::move(done)](std::optional<ledger::Slot> position) {
     offered_ = std::max({offered_, slot, position.value_or(0)});
     done(position);
   };
-  context_.vault.read_position(slot, or_nothing_after<ledger::Slot>(context_.runtime, patience(), std::move(note)));
+  context_.vault.read_position(slot, or_nothing_after<ledger::Slot>(context_.runtime, limit, std::move(note)));
 }
 
 void Horizon::before_showing(ledger::Slot slot, Task done) {
   if (slot <= offered_) {
     done();
   } else {
-    offer(slot, [done = std::move(done)](std::optional<ledger::Slot> /*position*/) { done(); });
+    offer(slot, patience(), [done = std::move(done)](std::optional<ledger::Slot> /*position*/) { done(); });
   }
 }
 
 void Horizon::reach(Answered<ledger::Slot> done) {
   const std::optional<ledger::Entry> newest = context_.ledger.latest_published();
-  offer(newest ? newest->slot : 0, [this, done = std::move(done)](std::optional<ledger::Slot> position) {
+  // A cut may have ended just now, with the siblings yet to be dialled.
+  const Duration limit = patience_for(std::not_fn(context_.stopped));
+  offer(newest ? newest->slot : 0, limit, [this, done = std::move(done)](std::optional<ledger::Slot> position) {
     if (!position) {
       done(Refusal{Obstacle::unavailable,
                    "no majority of this center's replicas answered, so this one may be behind the others"});

@@ -25,7 +25,7 @@ class Horizon {
   /// Raises the read position to this replica's newest solution, and gives it once this replica has reached it.
   void reach(Answered<ledger::Slot> done);
 
-  /// How long a read waits for a majority. It is shorter than a write's wait, since the reader can ask a sibling.
+  /// How long a read that can do without a majority waits for one.
   [[nodiscard]] Duration patience() const;
 
  private:
@@ -35,7 +35,9 @@ class Horizon {
   };
 
   void release(std::uint64_t ticket);
-  void offer(ledger::Slot slot, std::function<void(std::optional<ledger::Slot>)> done);
+  /// No wait at all unless this replica and the siblings that `may_answer` are a majority.
+  [[nodiscard]] Duration patience_for(const std::function<bool(ReplicaId)>& may_answer) const;
+  void offer(ledger::Slot slot, Duration limit, std::function<void(std::optional<ledger::Slot>)> done);
 
   const Desk::Context& context_;
   std::map<std::uint64_t, Held> held_;

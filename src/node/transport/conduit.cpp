@@ -28,6 +28,7 @@ void Conduit::open(std::shared_ptr<Connection> connection, Task ended) {
   session_ = std::make_shared<Session>(Session{.connection = std::move(connection), .ended = std::move(ended)});
   session_->far = is_far(*session_->connection);
   connected_ = true;
+  refused_ = false;
   events_.changed(true);
   read(session_);
   flush();

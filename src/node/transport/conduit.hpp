@@ -34,6 +34,9 @@ class Conduit {
   /// Replaces any earlier connection. `ended` is called once this one has ended.
   void open(std::shared_ptr<Connection> connection, Task ended);
   [[nodiscard]] bool connected() const { return connected_; }
+  /// Whether the peer's machine refused the latest attempt to reach it.
+  [[nodiscard]] bool refused() const { return refused_; }
+  void set_refused(bool refused) { refused_ = refused; }
   [[nodiscard]] bool far() const { return session_ && session_->far; }
 
   /// Envelopes that come before `flush`, or while a frame is being written, share the next one.
@@ -71,6 +74,7 @@ class Conduit {
   Outbox outbox_;
   std::shared_ptr<Session> session_;
   std::atomic<bool> connected_ = false;
+  bool refused_ = false;
 };
 
 }  // namespace tieline::node

@@ -22,6 +22,9 @@ using Length = boost::endian::little_uint32_buf_t;
 constexpr std::size_t longest_frame_bytes = 4 * piece_bytes;
 /// TCP doubles its pauses while a cut lasts, and would stay silent long after it has healed. Dialling again is sooner.
 constexpr int unacknowledged_limit_ms = 5000;
+/// TCP_RTO_MAX_MS, which caps those pauses. Linux before 6.15 refuses it, and pauses for up to 2 s within that limit.
+constexpr int longest_pause_option = 44;
+constexpr int longest_pause_ms = 1000;
 
 }  // namespace
 
@@ -80,6 +83,7 @@ void Connection::handshake(asio::ssl::stream_base::handshake_type side, Done don
   // On a slow link, what waits stays in the outbox, where short envelopes can still pass it.
   set_tcp_option(TCP_NOTSENT_LOWAT, 2 * piece_bytes);
   set_tcp_option(TCP_USER_TIMEOUT, unacknowledged_limit_ms);
+  set_tcp_option(longest_pause_option, longest_pause_ms);
   if (side == asio::ssl::stream_base::client) {
     // The end that dials must notice too, even if it has nothing to say.
     error_code closed;

@@ -15,15 +15,24 @@ using namespace std::chrono_literals;
 using boost::system::error_code;
 
 constexpr Duration redial_gap = 200ms;
-constexpr Duration attempt_limit = 5s;
+/// TCP repeats its first segment after a second, and then doubles the pause. A new attempt keeps it at a second.
+constexpr Duration connect_limit = 1800ms;
+constexpr Duration handshake_limit = 5s;
 constexpr Duration lookup_gap = 1s;
 constexpr std::size_t longest_cause = 200;
 
 }  // namespace
 
-Dialer::Dialer(asio::io_context& loop, asio::ssl::context& tls, const FederationConfig& federation, ReplicaId peer,
+Dialer::Dialer(asio::io_context& loop, asio::ssl::context& tls, const NodeConfig& config, ReplicaId peer,
                wire::Service service, Conduit& conduit)
-    : loop_(loop), tls_(tls), federation_(federation), peer_(peer), service_(service), conduit_(conduit), timer_(loop) {
+    : loop_(loop),
+      tls_(tls),
+      federation_(config.federation),
+      peer_(peer),
+      only_knocks_(peer < config.self),
+      service_(service),
+      conduit_(conduit),
+      timer_(loop) {
   dial_after({});
 }
 
@@ -38,6 +47,10 @@ void Dialer::dial_after(Duration delay) {
 
 // Each lookup has its own thread. Asio's share one, where a lost center's name would hold up all the others.
 void Dialer::dial() {
+  if (only_knocks_ && conduit_.connected()) {
+    dial_after(redial_gap);
+    return;
+  }
   if (std::chrono::steady_clock::now() < next_lookup_) {
     connect();
     return;
@@ -56,26 +69,32 @@ void Dialer::dial() {
   });
 }
 
-void Dialer::connect() {
-  const auto connection = std::make_shared<Connection>(loop_, tls_);
-  timer_.expires_after(attempt_limit);
+void Dialer::limit(const std::shared_ptr<Connection>& connection, Duration time) {
+  timer_.expires_after(time);
   timer_.async_wait([this, connection](error_code cancelled) {
     if (!cancelled) {
       ++timeouts_;
       connection->close();
     }
   });
+}
+
+void Dialer::connect() {
+  const auto connection = std::make_shared<Connection>(loop_, tls_);
+  limit(connection, connect_limit);
   // An address that never answers takes a whole attempt, so the next begins with another.
   std::vector<Tcp::endpoint> order(endpoints_.begin(), endpoints_.end());
   std::ranges::rotate(order, order.begin() + (order.empty() ? 0 : timeouts_ % std::ssize(order)));
   asio::async_connect(connection->socket(), order, [this, connection](error_code failed, const Tcp::endpoint&) {
-    if (failed) {
-      dial_after(redial_gap);
-      return;
-    }
-    connection->handshake(asio::ssl::stream_base::client,
-                          [this, connection](bool ok) { ok ? greet(connection) : dial_after(redial_gap); });
+    conduit_.set_refused(failed == asio::error::connection_refused);
+    failed || only_knocks_ ? dial_after(redial_gap) : shake_hands(connection);
   });
+}
+
+void Dialer::shake_hands(const std::shared_ptr<Connection>& connection) {
+  limit(connection, handshake_limit);
+  connection->handshake(asio::ssl::stream_base::client,
+                        [this, connection](bool ok) { ok ? greet(connection) : dial_after(redial_gap); });
 }
 
 void Dialer::greet(const std::shared_ptr<Connection>& connection) {

@@ -12,14 +12,19 @@
 namespace tieline::node {
 
 /// Keeps a conduit supplied with a connection whose other end is `peer`, vouched for by the peer's own center.
+///
+/// Only the lower of two replicas opens connections. The higher one's dialer only knocks while it has none, to learn
+/// whether the peer has stopped or is out of reach.
 class Dialer {
  public:
-  Dialer(boost::asio::io_context& loop, boost::asio::ssl::context& tls, const FederationConfig& federation,
-         ReplicaId peer, wire::Service service, Conduit& conduit);
+  Dialer(boost::asio::io_context& loop, boost::asio::ssl::context& tls, const NodeConfig& config, ReplicaId peer,
+         wire::Service service, Conduit& conduit);
 
  private:
   void dial();
   void connect();
+  void limit(const std::shared_ptr<Connection>& connection, Duration time);
+  void shake_hands(const std::shared_ptr<Connection>& connection);
   void greet(const std::shared_ptr<Connection>& connection);
   void take_reply(const std::shared_ptr<Connection>& connection, const wire::Greeting& reply);
   void complain(const std::string& cause);
@@ -29,6 +34,7 @@ class Dialer {
   boost::asio::ssl::context& tls_;
   const FederationConfig& federation_;
   ReplicaId peer_;
+  bool only_knocks_;
   wire::Service service_;
   Conduit& conduit_;
   boost::asio::steady_timer timer_;  ///< Limits an attempt, or the pause after one.

@@ -62,6 +62,10 @@ class ServiceLink final : public Link<Envelope> {
     return found == conduits_.end() ? replica == self_ : found->second.connected();
   }
 
+  [[nodiscard]] bool stopped(ReplicaId sibling) const override {
+    return !connected(sibling) && conduits_.at(sibling).refused();
+  }
+
   [[nodiscard]] bool reaches_far() const override {
     return std::ranges::any_of(conduits_, [](const auto& each) { return each.second.far(); });
   }
@@ -162,8 +166,8 @@ class TlsTransport final : public Transport {
     // One connection serves both directions, which halves the handshakes and the memory.
     for (const wire::Service service : services) {
       for (auto& [peer, conduit] : conduits(service)) {
-        if (peer > config.self) {
-          dialers_.emplace_back(delivery.loop, tls_, config.federation, peer, service, conduit);
+        if (peer > config.self || service == wire::SERVICE_CENTER) {
+          dialers_.emplace_back(delivery.loop, tls_, config, peer, service, conduit);
         }
       }
     }

@@ -1,0 +1,46 @@
+"""Runs a test's scene in namespaces of its own, where each replica has a machine and the network can misbehave."""
+
+from __future__ import annotations
+
+import importlib
+import os
+import subprocess
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from history import machines
+from history.client import read_nodes
+from history.machines import ISOLATE, Machine
+
+Scene = Callable[[list[Machine]], None]
+
+
+def run(*command: str | Path, folder: Path) -> None:
+    if subprocess.run([*ISOLATE, "true"], capture_output=True, check=False).returncode:
+        pytest.skip("it needs root or user namespaces")
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path))}
+    subprocess.run([*ISOLATE, *command], cwd=folder, env=environment, check=True)
+
+
+def play(scene: Scene, program: Path, study: Path, folder: Path, replicas: int) -> None:
+    """The scene is given the machines of a new federation, started."""
+    run(sys.executable, __file__, scene.__module__, scene.__name__, program, study, str(replicas), folder=folder)
+
+
+def _play_here(module: str, scene: str, program: str, study: str, replicas: str) -> None:
+    most_machines = 30
+    machines.build_network(most_machines)
+    Path("hosts").write_text("".join(f"{machines.address(index)}\n" for index in range(most_machines)))
+    federation = Path("federation").resolve()
+    subprocess.run([program, "split", study, federation, "--hosts", "hosts", "--replicas", replicas], check=True)
+    everyone = [Machine(Path(program), federation, node, False) for node in read_nodes(federation, [])]
+    for machine in everyone:
+        machine.start()
+    getattr(importlib.import_module(module), scene)(everyone)
+
+
+if __name__ == "__main__":
+    _play_here(*sys.argv[1:])
