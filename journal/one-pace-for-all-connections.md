@@ -63,7 +63,27 @@ loss is the case that I would expect to suffer, and it was not measured.
 ## When the route grows longer
 
 I once added the 40 ms after the replicas had connected over 1 ms, and took the result for a regression: 2.39 s apart,
-with two needless hedges in a snapshot. Restarted, the same program took 1.47 s. The uplink reckons what may be under
-way from the kernel's least round trip, which it keeps for 300 s, so I take it that it held the links to a fraction of
-their speed, and thought the siblings near. I did not wait the five minutes to see it recover. A shorter memory of our
-own would follow a new route sooner, but a standing queue would then pass for distance. It is not built.
+with two needless hedges in a snapshot. Restarted, the same program took 1.47 s. I blamed the kernel's least round
+trip, which it keeps for 300 s. That was a third of it. Whether a connection is paced at all was settled once, when it
+opened, so it would never have recovered: 2.39 s is the first table's "each connection for itself". And the rounds kept
+the least time of their own probes for good, so they went on taking the siblings for near.
+
+| Where to learn of a longer route | |
+|---|---|
+| The least of the kernel's smoothed round trips, over some seconds | Delayed acknowledgements add 40 ms on an idle link, and our own queue adds to it on a busy one. Not built. |
+| Dialling again, which resets the kernel's memory | It loses messages, and needs a cause for suspicion, which is the same problem. Not built. |
+| **Pings in the frames** | Sent only while nothing of ours is under way, on any connection. Both ends subtract the time that the frame lay unread, which the kernel knows. An older replica ignores them. |
+
+One echo that is no longer than before clears the doubt, and one that is shorter counts at once. So a queue that is not
+ours can mislead only while it stands. A replica that never stops sending learns nothing until it does.
+
+`python3 -m experiments.transport.longer_route` has 18 replicas behind 10 Mbit/s each, and 25 snapshots without a gap. One
+run each, on a busy machine, in seconds:
+
+| | After the rise: first six; median of the other 19 | After a restart: median |
+|---|---|---|
+| Before | 1.44 to 1.70; 1.58 | 1.33 |
+| With pings | 1.55 to 2.11; 1.35 | 1.40 |
+
+The snapshots during the change are slower than before. I take that for the uplink's first estimate, 24 Mbit/s, meeting a
+link of 10, but did not trace it.

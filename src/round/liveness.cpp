@@ -301,7 +301,16 @@ void Liveness::note_stall(bool stalled) {
   }
 }
 
+// Round trips from before peers became far, or near, would mislead: the least of them for good.
+void Liveness::follow_routes() {
+  const std::pair reach(context_.peers.reaches_far(), context_.crew.reaches_far());
+  if (std::exchange(reach_, reach) != reach) {
+    std::ranges::fill(round_trips_ | std::views::values, Usual());
+  }
+}
+
 void Liveness::tick(Duration stalled) {
+  follow_routes();
   note_stall(stalled > Duration::zero());
   if (stalled > long_pause) {
     woke_at_ = context_.runtime.now();

@@ -100,6 +100,7 @@ class Liveness {
   [[nodiscard]] bool lost(const Center& center) const;
   /// For a sibling that has lost that center: whether it has just been heard here. Probes it for the next time.
   bool vouch_for(const Center& center);
+  void follow_routes();
   void take_stock();
   void note_stall(bool stalled);
   void look_for_loss(CenterId center, Duration waited);
@@ -109,6 +110,7 @@ class Liveness {
   Post& post_;
   std::map<ReplicaId, Peer> peers_;
   std::map<CenterId, Usual> round_trips_;
+  std::pair<bool, bool> reach_;  ///< Whether some peer, and some sibling, was far when those were measured.
   double loss_credit_ = 1;
   Instant lossy_until_ = Instant::min();
   std::optional<Instant> woke_at_;

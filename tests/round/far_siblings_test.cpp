@@ -33,6 +33,16 @@ TEST(FarSiblings, BuildTheSealThemselves) {
   EXPECT_EQ(sent, 0);
 }
 
+TEST(FarSiblings, BuildItAlsoIfTheyUsedToBeNear) {
+  Federation federation(1, busy);
+  federation.publish(1);
+  scatter(federation);
+  federation.publish(2);
+  const std::uint64_t before = federation.counted("seal_rebuilt");
+  federation.publish(3);
+  EXPECT_EQ(federation.counted("seal_rebuilt") - before, 6);
+}
+
 TEST(FarSiblings, AreSentTheSealIfTheyLackAManifest) {
   Federation federation(1, busy);
   scatter(federation);

@@ -5,14 +5,13 @@
 namespace tieline::node {
 namespace {
 
+using std::chrono::microseconds;
+
 // A starting replica speaks before its peers have redialled. Keeping its words this long saves it a round of retries.
 constexpr Duration keep_while_down = std::chrono::seconds(1);
 /// A living peer sends something at least every second tick. Ticks, unlike a clock, stop while this replica is paused.
 constexpr int most_quiet_ticks = 4;
-
-bool is_far(Connection& connection) {
-  return connection.tcp_state().least_round_trip >= std::chrono::milliseconds(5);
-}
+constexpr Duration far_round_trip = std::chrono::milliseconds(5);
 
 }  // namespace
 
@@ -26,7 +25,7 @@ void Conduit::open(std::shared_ptr<Connection> connection, Task ended) {
   close();
   drop_stale();
   session_ = std::make_shared<Session>(Session{.connection = std::move(connection), .ended = std::move(ended)});
-  session_->far = is_far(*session_->connection);
+  session_->far = tcp_state().least_round_trip >= far_round_trip;
   connected_ = true;
   refused_ = false;
   events_.changed(true);
@@ -70,6 +69,47 @@ std::size_t Conduit::send(std::size_t bytes, double bytes_per_s) {
   return frame.ByteSizeLong();
 }
 
+TcpState Conduit::tcp_state() const {
+  if (!session_) {
+    return {};
+  }
+  TcpState state = session_->connection->tcp_state();
+  state.least_round_trip = session_->route.round_trip(state.least_round_trip);
+  return state;
+}
+
+bool Conduit::ping_due() const {
+  return session_ && !session_->writing &&
+         std::chrono::steady_clock::now() >= session_->pinged_at + session_->route.ping_gap();
+}
+
+void Conduit::ping() {
+  session_->pinged_at = std::chrono::steady_clock::now();
+  wire::Frame frame;
+  frame.set_ping_us((session_->pinged_at - session_->began_at) / microseconds(1));
+  transmit(frame);
+}
+
+// Both ends leave out the time that a frame lay unread, or a busy process would pass for a distant one.
+void Conduit::echo(Duration ping) {
+  if (!session_->writing) {
+    wire::Frame frame;
+    frame.set_echo_us((ping + tcp_state().since_arrival) / microseconds(1));
+    transmit(frame);
+  }
+}
+
+void Conduit::take_echo(Duration echo) {
+  const Instant now = std::chrono::steady_clock::now();
+  const TcpState kernels = session_->connection->tcp_state();
+  session_->route.note_echo(now, now - kernels.since_arrival - session_->began_at - echo, kernels.least_round_trip);
+  const Duration round_trip = session_->route.round_trip(kernels.least_round_trip);
+  if (const bool far = round_trip >= far_round_trip; std::exchange(session_->far, far) != far) {
+    session_->connection->lift_pace();
+    events_.moved(far, round_trip);
+  }
+}
+
 void Conduit::tick() {
   if (!session_) {
     return;
@@ -99,7 +139,13 @@ void Conduit::read(const std::shared_ptr<Session>& session) {
 }
 
 void Conduit::take_frame(const std::shared_ptr<Session>& session, std::optional<wire::Frame> frame) {
-  const auto envelopes = frame && session == session_ ? session->inbox.take(std::move(*frame)) : std::nullopt;
+  const bool current = frame && session == session_;
+  if (current && frame->ping_us() != 0) {
+    echo(microseconds(frame->ping_us()));
+  } else if (current && frame->echo_us() != 0) {
+    take_echo(microseconds(frame->echo_us()));
+  }
+  const auto envelopes = current ? session->inbox.take(std::move(*frame)) : std::nullopt;
   if (!envelopes) {
     if (session == session_) {
       close();

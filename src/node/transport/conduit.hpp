@@ -8,6 +8,7 @@
 
 #include "node/transport/connection.hpp"
 #include "node/transport/framing.hpp"
+#include "node/transport/route.hpp"
 
 namespace tieline::node {
 
@@ -19,6 +20,8 @@ class Conduit {
 
   struct Events {
     std::function<void(bool connected)> changed;
+    /// The peer of an open connection has become far, or near.
+    std::function<void(bool far, Duration round_trip)> moved;
     std::function<void(const std::string& envelope)> received;
     std::function<void(const wire::Frame&)> sent;
     std::function<void(std::size_t envelopes)> dropped;
@@ -44,10 +47,14 @@ class Conduit {
   void flush();
 
   [[nodiscard]] const Outbox& outbox() const { return outbox_; }
-  [[nodiscard]] TcpState tcp_state() const { return session_ ? session_->connection->tcp_state() : TcpState(); }
+  /// With the round trip of the route as it is now.
+  [[nodiscard]] TcpState tcp_state() const;
   [[nodiscard]] bool can_send() const { return session_ && !session_->writing && !outbox_.empty(); }
   /// Writes a frame of about `bytes`, at that pace, and gives its size.
   std::size_t send(std::size_t bytes, double bytes_per_s);
+
+  [[nodiscard]] bool ping_due() const;
+  void ping();
 
   /// A paused or vanished peer's socket stays open. Empty frames show a peer that this end lives, and their absence
   /// ends the connection.
@@ -58,6 +65,9 @@ class Conduit {
     std::shared_ptr<Connection> connection;
     Task ended;
     Inbox inbox;
+    Route route;
+    Instant began_at = std::chrono::steady_clock::now();
+    Instant pinged_at = began_at;
     bool far = false;
     bool writing = false;
     bool wrote_since_tick = true;
@@ -66,6 +76,8 @@ class Conduit {
   void close();
   void read(const std::shared_ptr<Session>& session);
   void take_frame(const std::shared_ptr<Session>& session, std::optional<wire::Frame> frame);
+  void echo(Duration ping);
+  void take_echo(Duration echo);
   void write(const wire::Frame& frame);
   void transmit(const wire::Frame& frame);
   void drop_stale();

@@ -57,6 +57,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] TcpState tcp_state() { return TcpState::of(socket().native_handle()); }
   /// Has the kernel spread a frame's packets.
   void set_pace(double bytes_per_s);
+  void lift_pace() { set_pace(1e15); }
 
   /// Counts a tick of its owner's clock, and gives the number since anything last arrived.
   int tick() { return ++quiet_ticks_; }

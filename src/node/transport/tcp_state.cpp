@@ -19,6 +19,7 @@ TcpState TcpState::of(int socket) {
   const auto resent = static_cast<std::int64_t>(info.tcpi_bytes_retrans);
   const std::int64_t outstanding = static_cast<std::int64_t>(info.tcpi_bytes_sent) - resent - acknowledged;
   return {.least_round_trip = std::chrono::microseconds(info.tcpi_min_rtt),
+          .since_arrival = std::chrono::milliseconds(info.tcpi_last_data_recv),
           .unsent_bytes = info.tcpi_notsent_bytes,
           .flying_bytes = std::max<std::int64_t>(0, outstanding - segment * (info.tcpi_sacked + info.tcpi_lost + 1)),
           .lost_bytes = segment * info.tcpi_lost,

@@ -6,9 +6,10 @@
 
 namespace tieline::node {
 
-/// What the kernel knows of one connection's sending side. All zero for a closed socket.
+/// What the kernel knows of one connection. All zero for a closed socket.
 struct TcpState {
   Duration least_round_trip{};
+  Duration since_arrival{};  ///< Of the latest bytes from the peer, to within a few milliseconds.
   std::int64_t unsent_bytes = 0;
   /// Without the last segment, whose acknowledgement the receiver may delay.
   std::int64_t flying_bytes = 0;

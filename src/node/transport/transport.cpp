@@ -7,11 +7,13 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <optional>
 
 #include "base/check.hpp"
 #include "node/transport/dialer.hpp"
 #include "node/transport/envelopes.hpp"
 #include "node/transport/listener.hpp"
+#include "node/transport/pinger.hpp"
 #include "node/transport/uplink.hpp"
 
 namespace tieline::node {
@@ -23,6 +25,11 @@ struct Wiring {
   boost::asio::io_context& loop;
   Uplink& uplink;
 };
+
+/// Whether peers may be on other machines.
+bool is_remote(const NodeConfig& config) {
+  return !config.card().replicas.at(config.self.index).is_loopback();
+}
 
 /// One service's conduits to all the replicas that share it with this one.
 template <typename Envelope>
@@ -81,8 +88,7 @@ class ServiceLink final : public Link<Envelope> {
 
   // What the tasks now waiting send to one peer shares a frame.
   void enqueue(std::vector<Conduit*> conduits, const Envelope& envelope) {
-    const bool remote = !wiring_.config.card().replicas.at(self_.index).is_loopback();
-    auto bytes = std::make_shared<const std::string>(serialise(envelope, remote));
+    auto bytes = std::make_shared<const std::string>(serialise(envelope, is_remote(wiring_.config)));
     const Haste haste = haste_of(envelope, bytes->size());
     const std::scoped_lock lock(mutex_);
     outgoing_.push_back({std::move(conduits), std::move(bytes), haste});
@@ -121,6 +127,13 @@ class ServiceLink final : public Link<Envelope> {
     }
   }
 
+  void note_move(ReplicaId peer, bool far, Duration round_trip) {
+    if constexpr (std::is_same_v<Envelope, wire::PeerEnvelope>) {
+      spdlog::info("event=route_is_{} peer={} round_trip_ms={}", far ? "far" : "near",
+                   wiring_.config.federation.name_of(peer), round_trip / std::chrono::milliseconds(1));
+    }
+  }
+
   void count_sent(ReplicaId peer, const wire::Frame& frame) {
     Metrics& metrics = wiring_.metrics;
     if (peer.center == self_.center) {
@@ -133,6 +146,7 @@ class ServiceLink final : public Link<Envelope> {
 
   Conduit::Events events(ReplicaId peer) {
     return {.changed = [this, peer](bool connected) { note_change(peer, connected); },
+            .moved = [this, peer](bool far, Duration round_trip) { note_move(peer, far, round_trip); },
             .received = [this, peer](const std::string& serialised) { deliver(peer, serialised); },
             .sent = [this, peer](const wire::Frame& frame) { count_sent(peer, frame); },
             .dropped = [this](std::size_t envelopes) { wiring_.metrics.dropped_messages.Increment(envelopes); },
@@ -163,13 +177,18 @@ class TlsTransport final : public Transport {
                        },
                    .refused = [&metrics] { metrics.refused_peers.Increment(); }}),
         ticker_(delivery.loop) {
+    std::vector<Conduit*> all;
     // One connection serves both directions, which halves the handshakes and the memory.
     for (const wire::Service service : services) {
       for (auto& [peer, conduit] : conduits(service)) {
+        all.push_back(&conduit);
         if (peer > config.self || service == wire::SERVICE_CENTER) {
           dialers_.emplace_back(delivery.loop, tls_, config, peer, service, conduit);
         }
       }
+    }
+    if (is_remote(config)) {
+      pinger_.emplace(delivery.loop, std::move(all));
     }
     tick();
   }
@@ -201,6 +220,7 @@ class TlsTransport final : public Transport {
   ServiceLink<wire::CenterEnvelope> siblings_;
   Listener listener_;
   std::list<Dialer> dialers_;
+  std::optional<Pinger> pinger_;
   boost::asio::steady_timer ticker_;
 };
 

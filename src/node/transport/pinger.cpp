@@ -1,0 +1,39 @@
+#include "node/transport/pinger.hpp"
+
+#include <algorithm>
+
+namespace tieline::node {
+namespace {
+
+constexpr Duration tick_period = std::chrono::milliseconds(100);
+/// More would queue behind each other on a slow link.
+constexpr int pings_per_tick = 8;
+
+}  // namespace
+
+Pinger::Pinger(boost::asio::io_context& loop, std::vector<Conduit*> conduits)
+    : timer_(loop), conduits_(std::move(conduits)) {
+  tick();
+}
+
+void Pinger::tick() {
+  const auto under_way = [](const Conduit* conduit) { return conduit->tcp_state().flying_bytes > 0; };
+  if (std::ranges::any_of(conduits_, &Conduit::ping_due) && std::ranges::none_of(conduits_, under_way)) {
+    auto next = conduits_.begin();
+    for (int pings = 0; next != conduits_.end() && pings < pings_per_tick; ++next) {
+      if ((*next)->ping_due()) {
+        (*next)->ping();
+        ++pings;
+      }
+    }
+    std::ranges::rotate(conduits_, next);
+  }
+  timer_.expires_after(tick_period);
+  timer_.async_wait([this](boost::system::error_code cancelled) {
+    if (!cancelled) {
+      tick();
+    }
+  });
+}
+
+}  // namespace tieline::node

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <utility>  // Boost 1.74 uses std::exchange without including it.
+
+#include <boost/asio/steady_timer.hpp>
+#include <vector>
+
+#include "node/transport/conduit.hpp"
+
+namespace tieline::node {
+
+/// Has the conduits ping their peers in turn, at moments when nothing of this replica's is under way. So its own queue
+/// never passes for a longer route.
+class Pinger {
+ public:
+  /// The conduits must last as long as the loop runs.
+  Pinger(boost::asio::io_context& loop, std::vector<Conduit*> conduits);
+
+ private:
+  void tick();
+
+  boost::asio::steady_timer timer_;
+  std::vector<Conduit*> conduits_;  ///< In the order of their turns.
+};
+
+}  // namespace tieline::node
