@@ -74,6 +74,14 @@ void TappedRun::reverse_loads() {
   federation_.outcome(snapshot_);
 }
 
+void TappedRun::strain() {
+  double factor = 3;
+  do {
+    factor *= 1.03;
+    submit_everywhere([factor](grid::Model&, grid::Snapshot& readings) { scale_loads(readings, factor); });
+  } while (federation_.outcome(snapshot_).has_published());
+}
+
 void TappedRun::split_and_lose_reference() {
   submit_everywhere([](grid::Model& model, grid::Snapshot& readings) {
     std::erase_if(readings.readings, [](const auto& each) { return each.field == grid::Field::branch_status; });

@@ -21,6 +21,8 @@ class TappedRun {
   void publish();
   /// One center's loads become generation. The outcome does not matter.
   void reverse_loads();
+  /// One center's loads rise step by step, to the brink of collapse and over it.
+  void strain();
   /// Publishes with one center an island, with a tie to a dead bus, and with no reference bus.
   void split_and_lose_reference();
   /// Provokes a refusal of every kind.

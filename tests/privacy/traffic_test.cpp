@@ -19,6 +19,7 @@ void run_everything(TappedRun& run) {
   run.split_and_lose_reference();
   run.refuse();
   run.survive_faults();
+  run.strain();
 }
 
 /// A model's digest covers its numbering, and most other digests cover a model's.
@@ -53,7 +54,8 @@ TEST(Traffic, HoldsNoMarkThroughFaultsAndRefusals) {
     for (const char* field :
          {"BatchAnswer.corrections", "Entries.records", "Equivalent.jacobian", "Incomplete.disputed_ties",
           "Incomplete.missing_centers", "Joined.boots", "Ballot.cold", "NewtonQuestion.outage", "Scope.dead_ties",
-          "OutageResult.no_solution", "PieceSurvey.load_mw", "Testimony.unreachable", "Record.model_registered"}) {
+          "OutageResult.no_solution", "PieceSurvey.load_mw", "Testimony.unreachable", "Record.model_registered",
+          "BatchAnswer.weak", "Move.droop_pu"}) {
       EXPECT_TRUE(run.audit().seen().contains(field)) << field << " never crossed with seed " << seed;
     }
     std::cout << run.traffic().size() << " envelopes, with " << run.audit().seen().size() << " different fields\n";
