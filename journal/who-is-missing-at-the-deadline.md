@@ -53,3 +53,10 @@ greeting was itself a probe. At a common start its replies said "still starting"
 A center's own admission counted however few of its replicas testified. The history checker cut one replica off from its
 siblings, and that one happened to hold the inquiry. It heard every other center, and of its own only itself, with no
 submission, so it named its own sound center. An admission now takes testimonies from a majority of the center.
+
+## Behind a backlog
+
+A replica works on only 8 refusals at a time, and waits its turn for each. In the simulator, with 14 centers 40 ms apart,
+200 overdue snapshots took 106 s to clear when one center knew of them, and 19 s when all did. That costs only time, but
+a new snapshot's refusal waited behind them, far past its deadline. The 8 highest IDs now go ahead as well. Skipping the
+turns would be faster still, and would have every replica propose every refusal.

@@ -12,7 +12,7 @@ namespace tieline::round {
 /// What a tick finds out once for all snapshots, of which a center that has long been cut off holds thousands.
 struct Outlook {
   bool quorum_reachable = false;
-  /// False while too many lower snapshots are waiting for their refusal.
+  /// False in the middle of a long backlog of snapshots that wait for their refusal.
   bool may_inquire = false;
 };
 

@@ -287,8 +287,11 @@ class ReplicaRounds final : public Rounds {
   void review() {
     const bool quorum_reachable = site_.liveness.quorum_reachable();
     int ended = 0;
+    auto higher = std::ssize(rounds_);
     for (auto& [snapshot, round] : rounds_) {
-      round.tick({.quorum_reachable = quorum_reachable, .may_inquire = ended < most_inquiries});
+      // A backlog is cleared from both ends, since clients wait for the newest.
+      const bool near_an_end = --higher < most_inquiries || ended < most_inquiries;
+      round.tick({.quorum_reachable = quorum_reachable, .may_inquire = near_an_end});
       ended += round.over() ? 1 : 0;
     }
     if (ended > 0) {

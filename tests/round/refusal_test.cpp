@@ -279,6 +279,26 @@ TEST(Refusal, SurvivorOfTwoCentersIsNotBlamedWhenTheOtherReturns) {
   federation.publish(2);
 }
 
+TEST(Refusal, DoesNotWaitBehindABacklog) {
+  constexpr int backlog = 200;
+  Federation federation(1, {.deadline = 2s});
+  spread_out(federation);
+  for (const Center& center : federation.membership().centers) {
+    federation.cut_off(center.id);
+  }
+  for (int snapshot = 1; snapshot <= backlog; ++snapshot) {
+    federation.submit_everywhere(snapshot);
+  }
+  federation.world().run_for(5s);
+  federation.world().heal();
+  federation.submit(backlog + 1, CenterId{1});
+  federation.submit(backlog + 1, CenterId{3});
+  EXPECT_THAT(federation.outcome(backlog + 1, 2s + 4s).incomplete().missing_centers(), ElementsAre(2));
+  for (int snapshot = 1; snapshot <= backlog; ++snapshot) {
+    ASSERT_TRUE(federation.outcome(snapshot).has_incomplete());
+  }
+}
+
 TEST(Blame, OneDissentingReplicaOrCenterAccusesNobody) {
   const Membership membership{{{CenterId{1}, "a", 3}, {CenterId{2}, "b", 3}, {CenterId{3}, "c", 3}}};
   Testimonies testimonies;
