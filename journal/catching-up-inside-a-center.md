@@ -64,3 +64,28 @@ the copy of a model. Both now fail without their rule and pass with it.
 
 After the second fix, 4,000 seeds passed for each of five kinds of center: 1, 3 and 5 replicas, and 3 and 5 with
 siblings silent past the grace. After the third, so did 4,000 with expiry.
+
+## An old disk and a silent sibling
+
+P6 counts only lost disks. Ours also counted the replicas passed over after the grace: with A rolled back, C lagging and
+B silent, A and C went on without a write that A and B had confirmed.
+
+That cannot be closed entirely. Take a power cut after which B stays down. In one history A and B confirmed a write just
+before it, which C missed and A's disk has lost. In the other there was no such write. A and C hold the same bytes in both,
+so they serve in both or in neither.
+
+| Option | Verdict |
+|---|---|
+| Never pass over a sibling | Safe, but one dead replica and one restart then stop a center, and with it all publishing. |
+| Notice a copied folder by its inode | Blind to the snapshot of a disk or a machine, and it would take a moved folder for an old one. |
+| Ask the ledger | It has the solutions, but not the submissions, marks or read position. |
+| **Believe a sibling's cursor** | C already tells A how far it has read A's log, and A already saw when that was more than it had. It only counted the event. It now marks its disk as old, as `restore` does. |
+
+What is left needs a copy that is newer than C's last reading of A, and `docs/storage.md` lists its effects. A full disk hands
+out changes that it could not sync, and a plain crash then looks like a rollback. Such a cursor says so, and proves nothing.
+
+## Blobs without a record
+
+They were said to cost space only, but they also outlived the retention limits. Writing the record first would put two
+syncs in a row on every write, and would not cover a lost database. They arise only across a start, so each start lists
+the files once, after it has caught up and so has every record.

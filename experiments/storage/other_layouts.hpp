@@ -23,6 +23,9 @@ class WrappedDisk : public Disk {
     inner->get_blob(digest, std::move(done));
   }
   void erase_blob(const Digest& digest) override { inner->erase_blob(digest); }
+  void list_blobs(int group, std::function<void(std::vector<Digest>)> done) override {
+    inner->list_blobs(group, std::move(done));
+  }
 
  protected:
   std::unique_ptr<Disk> inner;

@@ -74,6 +74,8 @@ class Disk {
   /// True once synced. False if the disk refused, as when it is full; the write may be tried again.
   using Synced = std::function<void(bool)>;
 
+  static constexpr int blob_groups = 16;
+
   virtual ~Disk() = default;
 
   /// Commits are atomic, and take effect in the order of the calls. Reads are sure to see one only after `done`.
@@ -87,6 +89,8 @@ class Disk {
   /// Gives nothing for a blob that is absent or does not match its digest.
   virtual void get_blob(const Digest& digest, std::function<void(std::optional<Blob>)> done) = 0;
   virtual void erase_blob(const Digest& digest) = 0;
+  /// The blobs, sound or not, whose digests have `group` as their first hexadecimal digit.
+  virtual void list_blobs(int group, std::function<void(std::vector<Digest>)> done) = 0;
 };
 
 }  // namespace tieline

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/algorithm/hex.hpp>
 #include <cerrno>
 #include <system_error>
 #include <utility>
@@ -14,6 +15,11 @@ namespace tieline::store {
 namespace {
 
 namespace fs = std::filesystem;
+
+bool is_digest(std::string_view name) {
+  return name.size() == 2 * sizeof(Digest::value) &&
+         name.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
 
 }  // namespace
 
@@ -63,6 +69,18 @@ std::optional<Blob> BlobFiles::get(const Digest& digest) const {
 void BlobFiles::erase(const Digest& digest) const {
   std::error_code ignored;
   fs::remove(blob_path(folder_, digest), ignored);
+}
+
+std::vector<Digest> BlobFiles::list(int group) const {
+  std::vector<Digest> digests;
+  std::error_code failed;
+  for (fs::directory_iterator file(folder_ / fmt::format("{:x}", group), failed), end; !failed && file != end;
+       file.increment(failed)) {
+    if (const std::string name = file->path().filename(); is_digest(name)) {
+      boost::algorithm::unhex(name, digests.emplace_back().value.begin());
+    }
+  }
+  return digests;
 }
 
 fs::path blob_path(const fs::path& folder, const Digest& digest) {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <vector>
 
 #include "base/digest.hpp"
 
@@ -21,6 +22,8 @@ class BlobFiles {
   [[nodiscard]] bool put(const Blob& blob) const;
   [[nodiscard]] std::optional<Blob> get(const Digest& digest) const;
   void erase(const Digest& digest) const;
+  /// As Disk::list_blobs. Files with other names are left out.
+  [[nodiscard]] std::vector<Digest> list(int group) const;
 
  private:
   std::filesystem::path folder_;

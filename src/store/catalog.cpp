@@ -51,9 +51,9 @@ Record Catalog::learn(const Record& facts) {
   return after;
 }
 
-void Catalog::set_founded() {
-  if (!head_.founded()) {
-    head_.set_founded(true);
+void Catalog::set_founded(bool founded) {
+  if (head_.founded() != founded) {
+    head_.set_founded(founded);
     save_head();
   }
 }
@@ -87,17 +87,17 @@ std::vector<Record> Catalog::undecided() const {
   return found;
 }
 
-Reply Catalog::page_after(const center::LogCursor& cursor) const {
+bool Catalog::went_back_since(const center::LogCursor& cursor) const {
   const auto boot_end = rows_.get(Table::boot, sortable(cursor.head_boot()));
-  const bool continues = boot_end && from_sortable(*boot_end) >= cursor.head_change();
-  if (!continues && cursor.change() != 0) {
-    context_.count("log_went_back");
-  }
+  return cursor.head_change() > (boot_end ? from_sortable(*boot_end) : 0);
+}
+
+Reply Catalog::page_after(const center::LogCursor& cursor) const {
   Reply page;
   auto& next = *page.mutable_cursor();
   next.set_head_boot(head_.boot());
   next.set_head_change(head_.change());
-  next.set_change(continues ? cursor.change() : 0);
+  next.set_change(went_back_since(cursor) ? 0 : cursor.change());
   for (const auto& [change, name] : rows_.scan(Table::log, sortable(next.change()), page_records)) {
     *page.add_records() = get(name);
     next.set_change(from_sortable(change));

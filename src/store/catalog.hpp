@@ -24,7 +24,7 @@ class Catalog {
   Record learn(const Record& facts);
 
   [[nodiscard]] const center::VaultHead& head() const { return head_; }
-  void set_founded();
+  void set_founded(bool founded);
   [[nodiscard]] std::uint64_t position() const { return position_; }
   void raise_position(std::uint64_t known);
 
@@ -32,6 +32,8 @@ class Catalog {
   [[nodiscard]] std::vector<Record> models() const;
   /// The snapshots that have a submission and no decision.
   [[nodiscard]] std::vector<Record> undecided() const;
+  /// Whether this disk has lost some of the log that it had when it gave `cursor`.
+  [[nodiscard]] bool went_back_since(const center::LogCursor& cursor) const;
   /// The next records of the log. If this disk has gone back since `cursor` was given, they are its first.
   [[nodiscard]] Reply page_after(const center::LogCursor& cursor) const;
 

@@ -171,7 +171,7 @@ void CatchUp::finish() {
   if (witnesses_.size() < context_.siblings.size()) {
     context_.count("grace_ran_out");
   }
-  parts_.catalog.set_founded();
+  parts_.catalog.set_founded(true);
   parts_.rows.flush([this](bool synced) {
     if (synced) {
       done_();

@@ -81,6 +81,12 @@ class FileDisk final : public Disk {
     asio::post(strand_of(digest), [this, digest] { files_.erase(digest); });
   }
 
+  void list_blobs(int group, std::function<void(std::vector<Digest>)> done) override {
+    asio::post(blob_pool_, [this, group, done = std::move(done)]() mutable {
+      post_([done = std::move(done), digests = files_.list(group)]() mutable { done(std::move(digests)); });
+    });
+  }
+
  private:
   using Strand = asio::strand<asio::thread_pool::executor_type>;
 

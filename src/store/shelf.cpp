@@ -24,9 +24,7 @@ void Shelf::relink(const std::string& record, const References& before, const Re
       blob.set_expired(true);
       save(digest, blob);
       // Its file may be here even if it was never referred to: a crash can keep a blob and lose its record.
-      if (blob.references() == 0) {
-        rows_.put(Table::trash, digest.bytes());
-      }
+      discard_if_unused(digest);
     }
   }
 }
@@ -93,6 +91,12 @@ bool Shelf::close(const Want& want) {
   }
   rows_.erase(Table::want, want.key());
   return true;
+}
+
+void Shelf::discard_if_unused(const Digest& digest) {
+  if (state(digest).references() == 0) {
+    rows_.put(Table::trash, digest.bytes());
+  }
 }
 
 void Shelf::empty_trash() {

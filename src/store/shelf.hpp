@@ -50,6 +50,8 @@ class Shelf {
   [[nodiscard]] std::vector<Want> wants(std::string_view after, std::size_t limit) const;
   /// Forgets the want if its blob is held or no longer needed, and says so.
   bool close(const Want& want);
+  /// Has the blob erased soon, unless a record refers to it by then.
+  void discard_if_unused(const Digest& digest);
   /// Erases some of the blobs that no synced record refers to.
   void empty_trash();
 

@@ -10,6 +10,7 @@
 #include "store/repair.hpp"
 #include "store/scrub.hpp"
 #include "store/server.hpp"
+#include "store/sweep.hpp"
 #include "store/takeover.hpp"
 
 namespace tieline::store {
@@ -54,6 +55,7 @@ class ReplicatedVault final : public Vault {
         takeover_(context_, catalog_, finder_, majority_, events_.unconfirmed),
         repair_(context_, shelf_, finder_),
         scrub_(context_, rows_, shelf_),
+        sweep_(context_, rows_, shelf_, disk),
         catch_up_(context_, {rows_, shelf_, catalog_, calls_, finder_, followers_}, [this] { become_healthy(); }) {
     for (const std::uint32_t sibling : context_.siblings) {
       followers_.emplace_back(context_, sibling, rows_, catalog_, calls_, [this] { catch_up_.advance(); });
@@ -134,6 +136,7 @@ class ReplicatedVault final : public Vault {
       changed({}, record);
     }
     repair_.wake();
+    sweep_.start();
     keep_house();
     events_.healthy();
   }
@@ -172,6 +175,7 @@ class ReplicatedVault final : public Vault {
   Takeover takeover_;
   Repair repair_;
   Scrub scrub_;
+  Sweep sweep_;
   std::deque<Follower> followers_;
   CatchUp catch_up_;
 };

@@ -166,6 +166,13 @@ BUGS = (
         (simulator("store", "Race*:Recovery.*"),),
     ),
     Bug(
+        "old-disk-ignores-a-siblings-cursor",
+        "src/store/server.cpp",
+        "catalog_.set_founded(false);",
+        "",
+        (simulator("store", "Recovery.*"),),
+    ),
+    Bug(
         "model-votes-before-catching-up",
         "spec/ledger.pml",
         "(IS_COLD(b) || HAS(seated, r))",

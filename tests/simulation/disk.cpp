@@ -166,4 +166,14 @@ void SimulatedDisk::erase_blob(const Digest& digest) {
   visible_.blobs.erase(digest);
 }
 
+void SimulatedDisk::list_blobs(int group, std::function<void(std::vector<Digest>)> done) {
+  std::vector<Digest> digests;
+  for (const auto& [digest, content] : visible_.blobs) {
+    if (digest.value.front() / blob_groups == group) {
+      digests.push_back(digest);
+    }
+  }
+  machine_.after(world_.conditions().sync.most, [digests, done = std::move(done)] { done(digests); });
+}
+
 }  // namespace tieline::simulation

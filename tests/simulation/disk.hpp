@@ -47,6 +47,7 @@ class SimulatedDisk final : public Disk {
   void put_blob(Blob blob, Synced done) override;
   void get_blob(const Digest& digest, std::function<void(std::optional<Blob>)> done) override;
   void erase_blob(const Digest& digest) override;
+  void list_blobs(int group, std::function<void(std::vector<Digest>)> done) override;
 
  private:
   struct Commit {

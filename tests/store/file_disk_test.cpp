@@ -126,6 +126,22 @@ TEST_F(RealDisk, CommitsTakeEffectInOrderAndFinishBeforeClosing) {
   EXPECT_EQ(disk->get("key"), "500");
 }
 
+TEST_F(RealDisk, ListsEveryBlobOnceAndNoOtherFile) {
+  std::vector<Digest> stored;
+  for (int number = 0; number < 50; ++number) {
+    const Blob blob = Blob::of(std::to_string(number));
+    ASSERT_TRUE(put(blob));
+    stored.push_back(blob.digest);
+  }
+  std::ofstream(folder / "blobs/a/notes.txt") << "not ours";
+  std::vector<Digest> listed;
+  for (int group = 0; group < Disk::blob_groups; ++group) {
+    std::ranges::copy(await<std::vector<Digest>>([&](const auto& done) { disk->list_blobs(group, done); }),
+                      std::back_inserter(listed));
+  }
+  EXPECT_THAT(listed, testing::UnorderedElementsAreArray(stored));
+}
+
 TEST_F(RealDisk, BlobsLastAndShrinkWhereTheyCan) {
   for (const std::string& content : {""s, noise(300'000), std::string(300'000, 'x')}) {
     const Blob blob = Blob::of(content);

@@ -133,6 +133,59 @@ TEST_F(Recovery, ADiskThatIsKnownToBeOldWaitsPastTheGraceForTheOnlyOtherHolder) 
   EXPECT_TRUE(center.disk(0).holds(bundle_of(1).seal.digest));
 }
 
+TEST_F(Recovery, SoDoesADiskThatIsOlderThanASiblingRemembersIt) {
+  const auto old_disk = center.disk(0).image();
+  center.publish(1);
+  center.world.run_for(4s);
+  publish_on_bare_majority(2);
+  center.machine(1).pause();
+  center.restart_with(0, old_disk);
+  center.world.heal();
+  EXPECT_FALSE(center.await_healthy(0, 5min));
+  // The sibling has taken up the old log by now, and will not give it away again.
+  center.machine(0).restart();
+  EXPECT_FALSE(center.await_healthy(0, 5min));
+  center.machine(1).resume();
+  ASSERT_TRUE(center.await_healthy(0));
+  EXPECT_EQ(center.submit(2, 2, submission_of(2, 1)), Saved::conflict);
+}
+
+TEST_F(Recovery, ADiskThatWasFullAtACrashIsNotTakenForAnOldOne) {
+  center.disk(0).set_full(true);
+  ASSERT_EQ(center.submit(1, 1, submission_of(1)), Saved::yes);
+  center.world.run_for(10s);
+  center.machine(1).crash();
+  center.machine(0).crash();
+  center.disk(0).set_full(false);
+  center.machine(0).start();
+  EXPECT_TRUE(center.await_healthy(0, 70s));
+  EXPECT_GT(center.world.counted("log_went_back"), 0);
+}
+
+TEST_F(Recovery, ABlobWithoutARecordIsErasedAndNoOther) {
+  center.publish(1);
+  center.world.run_for(2s);
+  auto image = center.disk(0).image();
+  const std::size_t needed = image.blobs.size();
+  for (std::uint64_t variant = 0; variant < 3000; ++variant) {
+    const Blob stray = blob_of("stray", 1, variant);
+    image.blobs[stray.digest] = stray.content;
+  }
+  center.restart_with(0, image);
+  center.world.run_for(2min);
+  EXPECT_EQ(center.disk(0).image().blobs.size(), needed);
+  EXPECT_EQ(center.world.counted("blob_damaged"), 0);
+  EXPECT_EQ(center.world.counted("blob_from_sibling"), 0);
+}
+
+TEST_F(Recovery, BlobsOutliveALostDatabaseUntilTheirRecordsAreBack) {
+  publish_on_bare_majority(1);
+  center.machine(1).pause();
+  center.restart_with(0, {.blobs = center.disk(0).image().blobs});
+  center.world.run_for(1h);
+  EXPECT_EQ(center.holders(bundle_of(1).seal), 2);
+}
+
 TEST_F(Recovery, TheReadPositionSurvivesAnEmptyDisk) {
   center.isolate(2);
   ASSERT_THAT(center.read_position(0, 9), Optional(9));
