@@ -157,6 +157,29 @@ TEST(LongTie, IsNoSignOfCollapse) {
   EXPECT_THAT(solve(grid, {branch_outage(2)})->hard_outages, ::testing::IsEmpty());
 }
 
+// Two ties meet at a capacitor that all but cancels their halves, so area 2 is far stiffer than either tie.
+TEST(ResonantBorder, RoundingKeepsNoOutageFromClosing) {
+  for (const double detuning : {3e-2, 1e-2, 3e-3, 1e-3}) {
+    SmallGrid grid = one_line(100, 5);
+    grid.set_areas({1, 3, 2, 2, 4});
+    grid.line(1, 3);
+    grid.line(3, 4, -0.1 * (1 - detuning));
+    grid.line(4, 2);
+    grid.line(1, 5);
+    grid.bus(5).pd_mw = 50;
+    std::vector<grid::Outage> outages;
+    for (int element = 6; element < 12; ++element) {
+      grid.line(1, 2, 0.1 * element);
+      grid.line(2, 5, 0.1 * element);
+    }
+    for (int element = 6; element < 18; ++element) {
+      outages.push_back(branch_outage(element));
+    }
+    SCOPED_TRACE(detuning);
+    EXPECT_THAT(solve(grid, outages)->hard_outages, ::testing::IsEmpty());
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(AfterAnOutage, NearCollapse, ::testing::Values(214636, 2320454, 2356560, 3050754));
 INSTANTIATE_TEST_SUITE_P(WithPlantsAtTheirLimits, NearCollapse, ::testing::Values(2205806, 2330700));
 INSTANTIATE_TEST_SUITE_P(AcrossABorderInTheBaseCase, NearCollapse, ::testing::Values(801666));

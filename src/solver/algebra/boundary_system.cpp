@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <deque>
 #include <limits>
 #include <numeric>
@@ -95,6 +96,23 @@ std::vector<double> BoundaryPart::change_of_flows(std::span<const double> steps)
     flows[place] = std::transform_reduce(moved.begin(), moved.end(), jacobian[place], 0.0);
   }
   return flows;
+}
+
+// A row's budget of squared error is shared among its entries in proportion to their sizes.
+void BoundaryPart::raise_to_stiffness(std::span<double> by_x_node) const {
+  const int size = jacobian.rows();
+  std::vector<double> squares(size);
+  for (int row = 0; row < size; ++row) {
+    const double* entries = jacobian[row];
+    const double sum =
+        std::transform_reduce(entries, entries + size, 0.0, std::plus{}, [](double entry) { return std::abs(entry); });
+    std::transform(squares.begin(), squares.end(), entries, squares.begin(),
+                   [sum](double square, double entry) { return std::max(square, sum * std::abs(entry)); });
+  }
+  for (int column = 0; column < size; ++column) {
+    double& stiffness = by_x_node[x_nodes[column / 2]];
+    stiffness = std::max(stiffness, std::sqrt(squares[column]) / 2);
+  }
 }
 
 Reduction::Reduction(std::span<const BoundaryPart* const> parts, int x_count, std::vector<int> kept) {

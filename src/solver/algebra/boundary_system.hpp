@@ -29,6 +29,9 @@ struct BoundaryPart {
 
   /// To first order, for one column of steps of the whole system.
   [[nodiscard]] std::vector<double> change_of_flows(std::span<const double> steps) const;
+  /// `by_x_node` covers the whole system. If each X-node's angle and magnitude are then out by e over its stiffness, in
+  /// any direction, the root mean square error of each flow is at most 2e.
+  void raise_to_stiffness(std::span<double> by_x_node) const;
 };
 
 /// Eliminates every X-node but the kept ones, by merging neighbouring parts, cheapest first. Two areas that do not

@@ -11,10 +11,15 @@
 namespace tieline::solver {
 namespace {
 
-constexpr int most_exchanges = 9;
 /// Without series capacitors, a residual moves a tie flow by little more than itself. Past this gain the area resonates
 /// when it is held at its X-nodes, as a read holds it and its owner did not.
 constexpr float resonant_gain = 4;
+
+/// The work of an exchange grows with the square of the number of ties, and that of the general path with its cube.
+int most_exchanges(const Owner& owner) {
+  constexpr int ties_for_each = 64;
+  return std::max(9, static_cast<int>(owner.halves.size()) / ties_for_each);
+}
 
 class BatchConductor : public Conductor, public std::enable_shared_from_this<BatchConductor> {
  public:
@@ -166,7 +171,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
                             attempt->looseness.seen_pu());
         attempt.reset();
       } else {
-        attempt->failed |= exchanges_ == most_exchanges;
+        attempt->failed |= exchanges_ == most_exchanges(*owner_);
         attempt->mixer.advance(attempt->corrections, std::move(attempt->answered));
       }
     }

@@ -12,7 +12,7 @@ namespace {
 
 /// One step of the grid drives at most this much power through a half tie.
 constexpr double voltage_step_pu = 3e-5;
-constexpr double least_admittance_pu = 25;
+constexpr double least_stiffness_pu = 25;
 constexpr int owners_extra_bits = 4;
 constexpr int most_bits = 46;
 
@@ -37,8 +37,9 @@ VoltageGrid::VoltageGrid(std::string exponents) : exponents_(std::move(exponents
   }
 }
 
-char VoltageGrid::exponent_for(double admittance_pu, bool is_owners) {
-  const int exponent = std::ilogb(std::max(admittance_pu, least_admittance_pu) / voltage_step_pu) + 1;
+char VoltageGrid::exponent_for(double stiffness_pu, bool is_owners) {
+  const int exponent =
+      std::min(std::ilogb(std::max(stiffness_pu, least_stiffness_pu) / voltage_step_pu), most_bits) + 1;
   return static_cast<char>(std::min(exponent + (is_owners ? owners_extra_bits : 0), most_bits));
 }
 

@@ -26,9 +26,9 @@ class VoltageGrid {
   /// One byte e for each X-node: its angle and magnitude are multiples of 2^-e.
   explicit VoltageGrid(std::string exponents);
 
-  /// A stiffer tie gets a finer grid. The owner's own X-nodes get a finer one still, because their rounding lands in
+  /// A stiffer X-node gets a finer grid. The owner's own X-nodes get a finer one still, because their rounding lands in
   /// its interior residuals.
-  static char exponent_for(double admittance_pu, bool is_owners);
+  static char exponent_for(double stiffness_pu, bool is_owners);
 
   [[nodiscard]] const std::string& exponents() const { return exponents_; }
   void round(std::span<double> boundary) const;

@@ -10,13 +10,19 @@
 namespace tieline::solver {
 namespace {
 
+/// An area that resonates with its half ties answers a small move of an X-node with far more than their admittance.
 VoltageGrid grid_of(const Interconnection& whole, const BoundaryPart& own) {
+  std::vector<double> stiffness_pu(whole.x_nodes.size());
+  std::ranges::transform(whole.x_nodes, stiffness_pu.begin(), &Interconnection::XNode::admittance_pu);
+  for (const auto& [center, part] : whole.parts) {
+    part.raise_to_stiffness(stiffness_pu);
+  }
   std::string exponents;
-  for (const Interconnection::XNode& x_node : whole.x_nodes) {
-    exponents += VoltageGrid::exponent_for(x_node.admittance_pu, false);
+  for (const double each : stiffness_pu) {
+    exponents += VoltageGrid::exponent_for(each, false);
   }
   for (const int x_node : own.x_nodes) {
-    exponents[x_node] = VoltageGrid::exponent_for(whole.x_nodes[x_node].admittance_pu, true);
+    exponents[x_node] = VoltageGrid::exponent_for(stiffness_pu[x_node], true);
   }
   return VoltageGrid(std::move(exponents));
 }
