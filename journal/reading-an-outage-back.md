@@ -42,6 +42,22 @@ a limit of 100 MB for all, and writing them would double the lanes' CPU time. Th
   there. Its lost line's current is added and taken out again, which rounded the live end's residual to nothing, and a
   shortfall passed as solved. A lane now fails if a dark bus passes 10 pu.
 
+## A read that must succeed
+
+Seven reads in 20 million still failed, all in areas with no tie. There a read fixes the slack and lets the reference bus
+take what is left, while the solve shared it. That problem has roots of its own, one with 6.7 pu at the reference bus. I
+had expected resonance. A further search of 2.7 million found one that was: seed 6113906, whose owner has a gain of 48.
+
+| Option | Result |
+|---|---|
+| Try every read when it is saved | Not built: 4 ms for each area and outage, against about 0.1 ms for solving it. In the lanes and for owners alone, I estimate 7% more |
+| Store small areas whole | Not built. It would cure the random networks, and stop them testing what large areas do |
+| **Replay the lanes** | Kept as the last resort. Made the first, on 67,000 outages, it came back in every held area and every area with no tie. It failed for 378 owners with ties, which it has to hold |
+| **An owner with a gain over 4 tries its read** | Kept. In 3.6 million outages five reads needed more than Newton's method and a nudge. All were owners', with gains of 5.9 to 173. The studies and public cases, cut by `split`, have at most 2.9 |
+| Store the owner's tie flows, and read it against resistors | Not built. It damps the resonance, but moves the X-nodes, which a stiff tie turns into a flow |
+
+An owner whose outage itself makes a resonance is still not tried. None has been seen to fail.
+
 ## Weak networks in the lanes
 
 A tie mismatch of 1e-4 pu was up to 2.3e-4 pu of voltage. Estimating the error from the base equivalents cured one seed
@@ -58,6 +74,3 @@ exchanges, and seed 146546, after twenty iterations. As a tolerance it again sen
 down the general path, because the rounding of the X-nodes is of the same size. It is now an aim: from the fourteenth
 iteration, or after the fourth exchange, an owner goes on to a quarter of the tolerance, or until it has passed three times.
 That costs no outage its lane.
-
-The same search left one read that fails, seed 143484: an area finds a state whose flows are 0.05 pu from those that were
-checked, and cannot cross to the right one. It reports an error, and shows no wrong state.
