@@ -13,7 +13,6 @@ constexpr Duration reader_patience = std::chrono::seconds(2);
 
 struct Finder::Search {
   Digest digest;
-  Purpose purpose{};
   Done done;  ///< Empty once called.
   Found found;
   std::vector<std::uint32_t> unasked;
@@ -28,7 +27,7 @@ struct Finder::Search {
 
 void Finder::find(const Digest& digest, Purpose purpose, Done done) {
   shelf_.read(digest, [this, digest, purpose, done = std::move(done)](std::optional<Blob> blob) {
-    const auto search = std::make_shared<Search>(Search{digest, purpose, done});
+    const auto search = std::make_shared<Search>(Search{digest, done});
     search->found.expired = !blob && shelf_.expired(digest);
     search->found.blob = std::move(blob);
     if (!search->found.blob) {
@@ -37,6 +36,9 @@ void Finder::find(const Digest& digest, Purpose purpose, Done done) {
       });
     }
     ask_next(search);
+    if (purpose == Purpose::read && search->done) {
+      unless_finished(search, hedge_delay, [this](const auto& slow) { expect_signs_of_life(slow); });
+    }
   });
 }
 
@@ -74,27 +76,25 @@ void Finder::ask_next(const std::shared_ptr<Search>& search) {
     ask_next(search);
   };
   calls_.start(std::move(call));
-  // The timer must not keep a found blob in memory.
-  context_.runtime.after(hedge_delay, [this, sibling, weak = std::weak_ptr(search)] {
-    if (const auto slow = weak.lock()) {
-      if (slow->purpose == Purpose::read && slow->done && slow->awaited.contains(sibling)) {
-        expect_sign_of_life(slow, sibling);
-      }
-      ask_next(slow);
-    }
-  });
+  unless_finished(search, hedge_delay, [this](const auto& slow) { ask_next(slow); });
 }
 
 /// A large blob may take long to cross, but the reply to an empty survey passes it.
-void Finder::expect_sign_of_life(const std::shared_ptr<Search>& search, std::uint32_t sibling) {
-  Calls::Call call{.targets = {sibling}};
+void Finder::expect_signs_of_life(const std::shared_ptr<Search>& search) {
+  Calls::Call call{.targets = context_.siblings};
   call.request.mutable_survey();
   calls_.start(std::move(call));
-  const Instant asked_at = context_.runtime.now();
-  context_.runtime.after(reader_patience - hedge_delay, [this, sibling, asked_at, weak = std::weak_ptr(search)] {
-    if (const auto slow = weak.lock(); slow && calls_.contact(sibling).heard < asked_at) {
-      slow->awaited.erase(sibling);
-      ask_next(slow);
+  unless_finished(search, reader_patience - hedge_delay, [this, asked_at = context_.runtime.now()](const auto& slow) {
+    std::erase_if(slow->awaited, [&](std::uint32_t sibling) { return calls_.contact(sibling).heard < asked_at; });
+    ask_next(slow);
+  });
+}
+
+// The timer must not keep a found blob in memory.
+void Finder::unless_finished(const std::shared_ptr<Search>& search, Duration delay, Step step) {
+  context_.runtime.after(delay, [weak = std::weak_ptr(search), step = std::move(step)] {
+    if (const auto slow = weak.lock(); slow && slow->done) {
+      step(slow);
     }
   });
 }

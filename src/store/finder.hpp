@@ -32,9 +32,11 @@ class Finder {
 
  private:
   struct Search;
+  using Step = std::function<void(const std::shared_ptr<Search>&)>;
 
   void ask_next(const std::shared_ptr<Search>& search);
-  void expect_sign_of_life(const std::shared_ptr<Search>& search, std::uint32_t sibling);
+  void expect_signs_of_life(const std::shared_ptr<Search>& search);
+  void unless_finished(const std::shared_ptr<Search>& search, Duration delay, Step step);
   void take(Search& search, std::uint32_t sibling, Reply& reply);
 
   const Context& context_;

@@ -166,5 +166,40 @@ TEST(Vault, AnIdleCenterSendsLittleAndWritesNothing) {
   EXPECT_EQ(center.world.counted("write refused by a full disk"), 0);
 }
 
+// A read of the latest solution first reaches a majority, and may then join a fetch that began during the cut.
+TEST(Fetch, UnderWayWhenAMajorityAnswersAgainSucceeds) {
+  for (Duration cut = 1500ms; cut < 2500ms; cut += 20ms) {
+    SimulatedCenter center({});
+    ASSERT_TRUE(center.start_all());
+    center.isolate(2);
+    center.publish(1);
+    std::optional<Vault::Fetched> fetched;
+    center.vault(2).fetch(bundle_of(1).seal.digest, [&](Vault::Fetched given) { fetched = std::move(given); });
+    center.world.run_for(cut);
+    center.world.heal();
+    center.isolate(1);
+    ASSERT_TRUE(center.read_position(2, 0));
+    if (!fetched) {
+      ASSERT_TRUE(center.world.run_until([&] { return fetched.has_value(); }, 20s));
+      EXPECT_TRUE(fetched->blob) << "after " << cut / 1ms << " ms";
+    }
+  }
+}
+
+TEST(Fetch, WaitsForABlobThatCrossesSlowlyFromASiblingThatLives) {
+  SimulatedCenter center({});
+  ASSERT_TRUE(center.start_all());
+  center.isolate(2);
+  center.publish(1);
+  center.world.run_for(15s);
+  center.world.heal();
+  const Duration arrives_at = center.world.elapsed() + 5s;
+  center.network.drop_if([&](ReplicaId, ReplicaId, const center::VaultMessage& message) {
+    return !message.reply().content().empty() && center.world.elapsed() < arrives_at;
+  });
+  EXPECT_TRUE(center.fetch(2, bundle_of(1).seal).blob);
+  EXPECT_GT(center.world.elapsed(), arrives_at);
+}
+
 }  // namespace
 }  // namespace tieline::store
