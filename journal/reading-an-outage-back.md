@@ -53,7 +53,8 @@ had expected resonance. A further search of 2.7 million found one that was: seed
 | Try every read when it is saved | Not built: 4 ms for each area and outage, against about 0.1 ms for solving it. In the lanes and for owners alone, I estimate 7% more |
 | Store small areas whole | Not built. It would cure the random networks, and stop them testing what large areas do |
 | **Replay the lanes** | Kept as the last resort. Made the first, on 67,000 outages, it came back in every held area and every area with no tie. It failed for 378 owners with ties, which it has to hold |
-| **An owner with a gain over 4 tries its read** | Kept. In 3.6 million outages five reads needed more than Newton's method and a nudge. All were owners', with gains of 5.9 to 173. The studies and public cases, cut by `split`, have at most 2.9 |
+| **An owner with a gain over 4 tries a replay** | Kept. In 3.6 million outages five reads needed more than Newton's method and a nudge. All were owners', with gains of 5.9 to 173. The studies and public cases, cut by `split`, have at most 2.9 |
+| It tries the whole read, Newton's method first | The first design. On `stitched-62k` cut at random that took 350 ms an outage, and stored 9 of 185 whole. A replay takes 16 ms, and about as few need storing |
 | Store the owner's tie flows, and read it against resistors | Not built. It damps the resonance, but moves the X-nodes, which a stiff tie turns into a flow |
 
 An owner whose outage itself makes a resonance is still not tried. None has been seen to fail.

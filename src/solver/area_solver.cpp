@@ -6,12 +6,10 @@
 #include "solver/area/bridges.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/area/pieces.hpp"
-#include "solver/area/rebuild.hpp"
 #include "solver/area/saved_state.hpp"
 #include "solver/area/trail.hpp"
 #include "solver/area/violations.hpp"
 #include "solver/lanes/batches.hpp"
-#include "solver/lanes/replay.hpp"
 #include "solver/newton/outage_conductor.hpp"
 
 namespace tieline::solver {
@@ -66,16 +64,10 @@ class SettledBase final : public AreaBase {
   [[nodiscard]] std::shared_ptr<const OutageOwner> own(const PerCenter<peer::Equivalent>& others) const override {
     const auto view = view_interconnection(area_, others);
     const auto bridges = std::make_shared<const Bridges>(area_, view->equivalents);
-    return own_outages(
-        lanes_, view->interconnection, solver_.batches(),
-        {[bridges](int outage) { return bridges->local_change(outage); },
-         [view](int outage) { return conduct_alone(view, outage); },
-         [area = area_, lanes = lanes_](const center::OutageState& saved, double rotation_rad, State checked) {
-           return reads_back(
-               *area, saved, rotation_rad, [&](const auto& batch) { return replay(*lanes, batch); },
-               std::move(checked));
-         }},
-        solver_.outage_memory());
+    return own_outages(lanes_, view->interconnection, solver_.batches(),
+                       {[bridges](int outage) { return bridges->local_change(outage); },
+                        [view](int outage) { return conduct_alone(view, outage); }},
+                       solver_.outage_memory());
   }
 
  private:

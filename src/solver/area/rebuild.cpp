@@ -1,6 +1,7 @@
 #include "solver/area/rebuild.hpp"
 
 #include <cmath>
+#include <limits>
 #include <numbers>
 #include <stdexcept>
 
@@ -36,14 +37,14 @@ peer::Move move_between(const State& from, const State& to, const Network& netwo
   return move;
 }
 
-bool is_same(const Interior& one, const Interior& other, double flow_pu) {
+bool is_same(const Interior& one, const Interior& other) {
   const Network& network = *one.problem().network;
   return one.distance_from(other.state()) < same_state_distance &&
          std::ranges::all_of(
              std::span(network.lines).subspan(network.branch_count),
              [&](const Line& line) {
                return std::abs(line_flows(line, one.voltages()).second - line_flows(line, other.voltages()).second) <
-                      flow_pu;
+                      same_flow_pu;
              });
 }
 
@@ -112,16 +113,24 @@ std::optional<Interior> find_again(const Settled& area, const center::OutageStat
     return saved.has_batch() ? match_sketch(interior, saved.batch(), base, reference_angle_rad) : 0.0;
   };
 
+  const auto replayed_within = [&](double most_gap_pu) -> std::optional<Interior> {
+    std::optional<State> state = saved.has_batch() ? replay(saved.batch()) : std::nullopt;
+    std::optional<Interior> again = state ? std::optional(standing_at(area, saved, std::move(*state))) : std::nullopt;
+    const std::optional<double> gap_pu = again ? gap_after_matching(*again) : std::nullopt;
+    return gap_pu && *gap_pu < most_gap_pu ? std::move(again) : std::nullopt;
+  };
+
+  constexpr double any_pu = std::numeric_limits<double>::infinity();
+  if (std::optional<Interior> again = saved.batch().replays() ? replayed_within(any_pu) : std::nullopt) {
+    return again;
+  }
   std::optional<Interior> first = recover(area, saved, 1, exact_pu);
   const std::optional<double> gap_pu = first ? gap_after_matching(*first) : std::nullopt;
   if (gap_pu && *gap_pu < close_pu && first->residual_pu() < close_pu) {
     return first;
   }
-  if (std::optional<State> state = saved.has_batch() ? replay(saved.batch()) : std::nullopt) {
-    Interior again = standing_at(area, saved, std::move(*state));
-    if (gap_after_matching(again).value_or(tie_tolerance_pu) < close_pu) {
-      return again;
-    }
+  if (std::optional<Interior> again = replayed_within(gap_pu ? close_pu : any_pu)) {
+    return again;
   }
   if (gap_pu) {
     return first;
@@ -147,14 +156,8 @@ center::SavedState save_for_reading(const Settled& area, const Interior& solutio
   *trial.mutable_saved() = save_outage(solution, change, base, false);
   const std::optional<Interior> again =
       solution.distance_from(base) < far_distance ? recover(area, trial, 1, exact_pu) : std::nullopt;
-  return again && is_same(solution, *again, same_flow_pu) ? std::move(*trial.mutable_saved())
-                                                          : save_outage(solution, change, base, true);
-}
-
-bool reads_back(const Settled& area, const center::OutageState& saved, double rotation_rad, const Replay& replay,
-                State checked) {
-  const std::optional<Interior> again = find_again(area, saved, rotation_rad, replay);
-  return again && is_same(standing_at(area, saved, std::move(checked)), *again, close_pu);
+  return again && is_same(solution, *again) ? std::move(*trial.mutable_saved())
+                                            : save_outage(solution, change, base, true);
 }
 
 Interior rebuild(const Settled& area, const center::OutageState& saved, double rotation_rad, const Replay& replay) {

@@ -9,12 +9,9 @@ namespace tieline::solver {
 /// The shortest form from which `rebuild` comes back to `solution`.
 center::SavedState save_for_reading(const Settled& area, const Interior& solution, const Change& change);
 
-/// As solver::replay. It needs the base factors, so it is called only when Newton's method has failed.
+/// As solver::replay. It needs the base factors, so it is called only if the owner asked for it or Newton's method has
+/// failed.
 using Replay = std::function<std::optional<State>(const center::BatchState&)>;
-
-/// Whether `rebuild` comes back to the state that the lanes `checked`.
-bool reads_back(const Settled& area, const center::OutageState& saved, double rotation_rad, const Replay& replay,
-                State checked);
 
 /// The area after an outage, from either kind of saved state. `rotation_rad` is that of its result.
 Interior rebuild(const Settled& area, const center::OutageState& saved, double rotation_rad, const Replay& replay);

@@ -6,6 +6,7 @@
 
 #include "solver/lanes/exchange.hpp"
 #include "solver/lanes/group.hpp"
+#include "solver/lanes/replay.hpp"
 #include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
@@ -209,18 +210,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     }
     attempt.own.record(area_, owner_->own_grid, owner_->own_grid.pack(attempt.own.boundary), *step.detail);
     if (attempt.own.keeps_voltages) {
-      make_readable(attempt.own, result.rotation_rad(), *step.detail->mutable_states()->rbegin());
-    }
-  }
-
-  /// Tries the read, and stores every voltage if it does not come back.
-  void make_readable(const LaneCase& solved, double rotation_rad, center::OutageState& saved) const {
-    State state = unpack(saved.batch(), *area_.base).second;
-    solved.write_state(area_, state);
-    if (!owner_->general.reads_back(saved, rotation_rad, state)) {
-      const int bus_count = area_.tables.bus_count;
-      saved.mutable_batch()->mutable_vm()->Assign(state.vm.begin(), state.vm.begin() + bus_count);
-      saved.mutable_batch()->mutable_va()->Assign(state.va.begin(), state.va.begin() + bus_count);
+      make_readable(area_, attempt.own, *step.detail->mutable_states()->rbegin()->mutable_batch());
     }
   }
 

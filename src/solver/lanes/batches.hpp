@@ -25,15 +25,13 @@ std::shared_ptr<const Schedule> schedule_lanes(const grid::Grid& grid, const Lay
 std::shared_ptr<const LaneArea> prepare_lanes(const Schedule& schedule, std::shared_ptr<const BaseSolution> base);
 Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, AnswerId id);
 
-/// What the fast path needs from the general one. Any thread may call these. An `outage` is a position in the list.
+/// What the fast path needs from the general one. Both take a position in the outage list, on any thread.
 struct GeneralPath {
   /// The outage's effect on the owner, if it darkens no bus of another area and leaves the reference bus, the unit
   /// that takes a reference slack, the main island and, if the owner has live ties, one of them in place.
   std::function<std::optional<Change>(int outage)> local_change;
   /// A conductor for one outage that the lanes cannot take or could not solve.
   std::function<std::shared_ptr<Conductor>(int outage)> conduct_alone;
-  /// Whether a read of what was saved, with its result's rotation, comes back to the state that was checked.
-  std::function<bool(const center::OutageState& saved, double rotation_rad, State checked)> reads_back;
 };
 
 /// `memory` lives as long as the area's solver.

@@ -1,5 +1,8 @@
 #include "solver/lanes/replay.hpp"
 
+#include <algorithm>
+#include <cmath>
+
 #include "solver/lanes/group.hpp"
 #include "solver/lanes/owner.hpp"
 
@@ -14,9 +17,12 @@ bool has_modes(const LaneArea& area, const LaneCase& solved, const State& state)
   return modes == state.modes;
 }
 
-}  // namespace
+struct Ending {
+  State state;
+  std::vector<double> flow_changes_pu;
+};
 
-std::optional<State> replay(const LaneArea& area, const center::BatchState& saved) {
+std::optional<Ending> solve_again(const LaneArea& area, const center::BatchState& saved) {
   auto [change, state] = unpack(saved, *area.base);
   std::vector<int> opened;
   for (const int line : change.lines) {
@@ -41,7 +47,32 @@ std::optional<State> replay(const LaneArea& area, const center::BatchState& save
   }
   state.slack = area.base->state.slack + again.boundary.back();
   again.write_state(area, state);
-  return std::move(state);
+  return Ending{std::move(state), std::move(again.flow_changes_pu)};
+}
+
+bool are_within(std::span<const double> one, std::span<const double> other, double most) {
+  return std::ranges::equal(one, other, [most](double a, double b) { return std::abs(a - b) < most; });
+}
+
+}  // namespace
+
+std::optional<State> replay(const LaneArea& area, const center::BatchState& saved) {
+  std::optional<Ending> ending = solve_again(area, saved);
+  return ending ? std::optional(std::move(ending->state)) : std::nullopt;
+}
+
+void make_readable(const LaneArea& area, const LaneCase& solved, center::BatchState& saved) {
+  constexpr double same_voltage_pu = 1e-5;
+  State state = unpack(saved, *area.base).second;
+  solved.write_state(area, state);
+  const std::optional<Ending> again = solve_again(area, saved);
+  saved.set_replays(again && are_within(again->flow_changes_pu, solved.flow_changes_pu, tie_tolerance_pu / 2) &&
+                    are_within(again->state.vm, state.vm, same_voltage_pu) &&
+                    are_within(again->state.va, state.va, same_voltage_pu));
+  if (!saved.replays()) {
+    saved.mutable_vm()->Assign(state.vm.begin(), state.vm.begin() + area.tables.bus_count);
+    saved.mutable_va()->Assign(state.va.begin(), state.va.begin() + area.tables.bus_count);
+  }
 }
 
 }  // namespace tieline::solver
