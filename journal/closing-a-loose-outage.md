@@ -29,12 +29,12 @@ weak, and had taken five to seven exchanges. They could not get closer.
 ## Results
 
 Results of the fast path with the oracle's limit states, on even seeds from 6,000,000. The second row's had not been
-looked at. Two thirds of them ran with the fixed bound on the slack, which the true slope then replaced.
+looked at. Two fifths of them ran with the fixed bound on the slack, which the true slope then replaced.
 
 | | Results | Over 2e-5 pu | Over 4e-5 pu | Over 6e-5 pu | Worst |
 |---|--:|--:|--:|--:|--:|
 | Before | 6.3 million | 1,565 | 36 | 6 | 8.7e-5 |
-| After | 4.9 million | 517 | 5 | 1 | 6.2e-5 |
+| After | 8.5 million | 997 | 9 | 2 | 6.5e-5 |
 
 | | Exchanges in the lanes | On the general path |
 |---|---|---|

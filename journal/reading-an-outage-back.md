@@ -57,7 +57,15 @@ had expected resonance. A further search of 2.7 million found one that was: seed
 | It tries the whole read, Newton's method first | The first design. On `stitched-62k` cut at random that took 350 ms an outage, and stored 9 of 185 whole. A replay takes 16 ms, and about as few need storing |
 | Store the owner's tie flows, and read it against resistors | Not built. It damps the resonance, but moves the X-nodes, which a stiff tie turns into a flow |
 
-An owner whose outage itself makes a resonance is still not tried. None has been seen to fail.
+I took an owner whose outage itself makes a resonance to be too rare to meet. The next 3.6 million had two, seeds 6856862
+and 6859794, with gains of about 1. Each had lost a line beside a series capacitor. No threshold on the base case can
+see that, so the read got a method that does not mind it: Gauss and Newton's, with the three sums as further equations.
+A direction that is singular only when the area is held must change its tie flows, so the sums see it. Both seeds take
+three steps.
+
+Made the first resort in 8,000 networks, it failed in 9 of about a million reads, and in 13 of the 366 that a replay had
+not brought back. So it is no guarantee, but it stands behind a case that arises once in some millions. My first version
+left out the residuals of plants that return to their setpoints, which is harmless anywhere but near a resonance.
 
 ## Weak networks in the lanes
 

@@ -64,6 +64,7 @@ INSTANTIATE_TEST_SUITE_P(ReadOfWhatWasChecked, RareNetwork,
                          ::testing::Values(50170, 143484, 531640, 543726, 550852, 582998, 747382, 747426));
 INSTANTIATE_TEST_SUITE_P(ReadOnlyByReplay, RareNetwork, ::testing::Values(5081384, 5138546));
 INSTANTIATE_TEST_SUITE_P(ReadOfAResonantOwner, RareNetwork, ::testing::Values(2356560, 6113906));
+INSTANTIATE_TEST_SUITE_P(ReadOfAResonanceThatTheOutageMade, RareNetwork, ::testing::Values(6856862, 6859794));
 INSTANTIATE_TEST_SUITE_P(LanesPastAFold, RareNetwork, ::testing::Values(3068366, 5140814));
 INSTANTIATE_TEST_SUITE_P(NoseOfFailedEquivalents, RareNetwork, ::testing::Values(545292, 545548, 582945, 895879));
 INSTANTIATE_TEST_SUITE_P(OnlyTheSearchFindsIt, RareNetwork, ::testing::Values(500336, 512803, 753499));

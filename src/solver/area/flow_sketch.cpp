@@ -99,4 +99,17 @@ std::optional<double> match_sketch(Interior& interior, const center::BatchState&
   return std::nullopt;
 }
 
+bool solve_with_sketch(Interior& interior, const center::BatchState& saved, const BaseSolution& base) {
+  constexpr int most_steps = 30;
+  constexpr double settled_distance = 1e-7;
+  const std::span<const float> sketch(saved.flow_sketch().data(), saved.flow_sketch_size());
+  for (int step = 0; step < most_steps && interior.is_sane(); ++step) {
+    if (step_toward(interior, gaps_from(interior, sketch, base)) < settled_distance &&
+        interior.residual_pu() < tie_tolerance_pu) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace tieline::solver

@@ -22,4 +22,8 @@ FlowSketch sketch_of(std::span<const double> flow_changes_pu);
 std::optional<double> match_sketch(Interior& interior, const center::BatchState& saved, const BaseSolution& base,
                                    std::optional<double> reference_angle_rad);
 
+/// Solves an area that stands at its X-nodes, with the sketch as three more equations. They tell apart what a resonance
+/// does not. False unless it ends with the residuals of a result, roughly.
+bool solve_with_sketch(Interior& interior, const center::BatchState& saved, const BaseSolution& base);
+
 }  // namespace tieline::solver

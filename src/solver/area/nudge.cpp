@@ -12,15 +12,29 @@ namespace {
 constexpr double bound_pu = interior_tolerance_pu;
 constexpr int most_rounds = 16;
 
-/// Of a gap's sum by the residuals, P and Q for each bus. A bus that holds its voltage keeps it.
-std::vector<double> slopes_of(const Interior& interior, const Gap& gap) {
+std::vector<Pair> sensitivities_of(const Interior& interior, const Gap& gap) {
   std::vector<Pair> side = gap.weights;
   interior.tangent().factors->sensitivities(side);
+  return side;
+}
+
+/// Of a gap's sum by the residuals, P and Q for each bus. A bus that holds its voltage keeps it.
+std::vector<double> slopes_of(const Interior& interior, const Gap& gap) {
+  const std::vector<Pair> side = sensitivities_of(interior, gap);
   std::vector<double> slopes;
   for (Node bus = 0; bus < interior.network().bus_count(); ++bus) {
     slopes.insert(slopes.end(), {side[bus].p, interior.state().modes[bus] == Mode::holding ? 0 : side[bus].q});
   }
   return slopes;
+}
+
+/// P and Q for each bus.
+std::vector<double> by_row(const Interior& interior, std::span<const Pair> by_node) {
+  std::vector<double> rows;
+  for (const Pair& each : by_node.first(interior.network().bus_count())) {
+    rows.insert(rows.end(), {each.p, each.q});
+  }
+  return rows;
 }
 
 double dot(std::span<const double> one, std::span<const double> other) {
@@ -84,6 +98,22 @@ void nudge(Interior& interior, std::span<const Gap> gaps) {
     }
   }
   add_residuals(interior, residuals, 1);
+}
+
+double step_toward(Interior& interior, std::span<const Gap> gaps) {
+  interior.refactor();
+  const std::vector<double> present = by_row(interior, interior.residuals());
+  std::vector<std::vector<double>> slopes;
+  std::vector<double> sizes;
+  for (const Gap& gap : gaps) {
+    slopes.push_back(slopes_of(interior, gap));
+    sizes.push_back(gap.size + dot(by_row(interior, sensitivities_of(interior, gap)), present));
+  }
+  std::vector<double> changes = least_residuals(gaps, slopes, sizes);
+  std::ranges::transform(changes, present, changes.begin(), std::minus{});
+  const State before = interior.state();
+  add_residuals(interior, changes, 1);
+  return interior.distance_from(before);
 }
 
 bool cross_resonance(Interior& interior, const Gap& gap) {

@@ -22,6 +22,10 @@ struct Gap {
 /// Closes the gaps of a solved area with the least residuals, none of them past the tolerance of a result.
 void nudge(Interior& interior, std::span<const Gap> gaps);
 
+/// One step of Gauss and Newton's method on the equations and the gaps together, from any state. Where the equations
+/// alone are all but singular, the gaps say how far to go. Gives the step's distance.
+double step_toward(Interior& interior, std::span<const Gap> gaps);
+
 /// Closes one gap with no bound, and then solves again, which leads to the twin root.
 bool cross_resonance(Interior& interior, const Gap& gap);
 

@@ -98,6 +98,19 @@ std::optional<Interior> recover(const Settled& area, const center::OutageState& 
   return interior;
 }
 
+/// For an owner whose outage has made it resonate.
+std::optional<Interior> recover_by_sketch(const Settled& area, const center::OutageState& saved) {
+  const BaseSolution& base = *area.base();
+  const State target = load(saved, base).second;
+  // The outage's own equations could throw a first step anywhere, so it is taken on the base case's.
+  Interior intact(area.pose({}, nullptr));
+  intact.follow(move_between(base.state, target, base.network, 1));
+  State start = intact.state();
+  start.modes = target.modes;
+  Interior interior = standing_at(area, saved, std::move(start));
+  return solve_with_sketch(interior, saved.batch(), base) ? std::optional(std::move(interior)) : std::nullopt;
+}
+
 std::optional<Interior> find_again(const Settled& area, const center::OutageState& saved, double rotation_rad,
                                    const Replay& replay) {
   const BaseSolution& base = *area.base();
@@ -131,6 +144,11 @@ std::optional<Interior> find_again(const Settled& area, const center::OutageStat
   }
   if (std::optional<Interior> again = replayed_within(gap_pu ? close_pu : any_pu)) {
     return again;
+  }
+  if (std::optional<Interior> steered =
+          saved.has_batch() && !live_ties(base.network).empty() ? recover_by_sketch(area, saved) : std::nullopt;
+      steered && gap_after_matching(*steered)) {
+    return steered;
   }
   if (gap_pu) {
     return first;
