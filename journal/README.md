@@ -10,6 +10,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 |---|---|
 | [Area factors and equivalents](area-factors-and-equivalents.md) | Why a bordered block LU, and not KLU? |
 | [The boundary system](boundary-system.md) | Why merge neighbouring areas, and not factor it whole? |
+| [Thousands of ties](thousands-of-ties.md) | Why did a large case cut at random take so long? |
 | [The base case's ladder](base-case-ladder.md) | What is tried, and in what order, before a snapshot is refused? |
 | [Cycles of reactive limits](cycles-of-reactive-limits.md) | How is a cycle seen and left when no one sees all plants? |
 | [Outages as corrections](outages-as-corrections.md) | How do 3,000 outages share one factorisation? |
