@@ -46,3 +46,29 @@ went to factoring the area's Jacobian while rebuilding the state. It is the one 
 The console puts one page of each table into the document. With 98,634 outages it showed its first solution 0.33 s
 after opening, and sorted or searched the center's 698 violations in under 8 ms. With 100,000 invented violations in one
 center, a search took 0.24 s and a sort up to 0.9 s; that was before searches matched numbers as wholes.
+
+## Reads during a long solve
+
+With all 96,621 outages of `stitched-62k`, a solve keeps every worker's queue full for seconds, and a read could wait for
+its end. The first read of an outage also parsed all 96,621 stored states, and the protocol thread later freed them.
+
+Now a third of the workers take a read before a batch, the states are indexed and only one is parsed, and a solution's
+outages lie in one protobuf arena. Three and four runs of `bench --contingencies all`, beside other work with load
+averages of 20 to 70, so only large differences count:
+
+| ms | Before | After |
+|---|---|---|
+| An area, slowest | 576, 2,023, 8,275 | 400, 915, 962, 1,273 |
+| An area after an outage, slowest | 902, 4,157, 5,200 | 489, 691, 740, 887 |
+| The same, median | 29, 40, 56 | 15, 25, 25, 26 |
+| `latest`, p99 | 134, 143, 251 | 77, 154, 219, 718 |
+| With no solve running: a replica's first read of an outage, median | 37 to 47 | 22 to 28 |
+| The same at the two largest centers | 65 to 155 | 130 to 200 |
+
+The last row got worse. Those centers' states pass 32 MB, so they get fresh pages, which this virtual machine is slow to
+give, and they are now held for the cache's 10 s. Serving them from the heap (`mmap_max=0`) took 1 GB more over all
+replicas, and was not kept.
+
+`latest` is no better. With no solve running, a replica's first takes 11 ms. I blamed the rest on the heap's one lock,
+since the protocol thread was held up for over 10 ms about 2,600 times in 14 snapshots. But with 16 arenas that happened
+2,500 times, with a larger `tcache` 2,500 and with jemalloc 2,000, all side by side: the thread mostly waits for a core.

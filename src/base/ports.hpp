@@ -23,7 +23,7 @@ using Duration = std::chrono::steady_clock::duration;
 using WallTime = std::chrono::system_clock::time_point;
 using Task = std::function<void()>;
 
-/// Waiting work starts in this order.
+/// Waiting work starts in this order, except that a few workers may take a read before a batch.
 enum class Urgency { critical, batch, read, background };
 
 class Runtime {

@@ -13,6 +13,9 @@
 namespace tieline::node {
 namespace {
 
+constexpr std::array batches_first{Urgency::critical, Urgency::batch, Urgency::read, Urgency::background};
+constexpr std::array reads_first{Urgency::critical, Urgency::read, Urgency::batch, Urgency::background};
+
 bool can_wait(Urgency urgency) {
   return urgency >= Urgency::read;
 }
@@ -25,7 +28,8 @@ std::mt19937_64 seeded() {
 
 }  // namespace
 
-ThreadedRuntime::ThreadedRuntime(unsigned workers) : random_(seeded()), spare_workers_((workers + 1) / 2) {
+ThreadedRuntime::ThreadedRuntime(unsigned workers)
+    : random_(seeded()), reading_first_(workers / 3), most_reading_((workers + 1) / 2) {
   for (unsigned index = 0; index < workers; ++index) {
     workers_.emplace_back([this] { work(); });
   }
@@ -62,12 +66,13 @@ void ThreadedRuntime::run() {
 std::optional<ThreadedRuntime::Job> ThreadedRuntime::next_job() {
   std::unique_lock lock(mutex_);
   while (!stopping_) {
-    const auto queue = std::ranges::find_if(waiting_, [](const auto& jobs) { return !jobs.empty(); });
-    if (queue != waiting_.end() && (!can_wait(queue->front().urgency) || spare_workers_ > 0)) {
-      Job job = std::move(queue->front());
-      queue->pop_front();
-      spare_workers_ -= can_wait(job.urgency) ? 1 : 0;
-      return job;
+    for (const Urgency urgency : reading_ < reading_first_ ? reads_first : batches_first) {
+      if (auto& queue = waiting_.at(raw(urgency)); !queue.empty() && (!can_wait(urgency) || reading_ < most_reading_)) {
+        Job job = std::move(queue.front());
+        queue.pop_front();
+        reading_ += can_wait(urgency) ? 1 : 0;
+        return job;
+      }
     }
     wake_.wait(lock);
   }
@@ -85,7 +90,7 @@ void ThreadedRuntime::work() {
     }
     if (can_wait(job->urgency)) {
       const std::scoped_lock lock(mutex_);
-      ++spare_workers_;
+      --reading_;
       wake_.notify_one();
     }
   }

@@ -54,8 +54,10 @@ class ThreadedRuntime final : public Runtime {
   std::mutex mutex_;
   std::condition_variable wake_;
   std::array<std::deque<Job>, 4> waiting_;  ///< By urgency.
-  /// Workers that reads and background work may still take. The rest stay free for the next snapshot.
-  unsigned spare_workers_;
+  unsigned reading_ = 0;                    ///< Workers that have a read or background work.
+  /// While fewer have, a read goes before the batches: a long list of outages leaves no gap for seconds on end.
+  unsigned reading_first_;
+  unsigned most_reading_;  ///< The rest stay free for the next snapshot.
   bool stopping_ = false;
   std::vector<std::jthread> workers_;
 };

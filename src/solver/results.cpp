@@ -14,12 +14,6 @@ namespace {
 
 using google::protobuf::internal::WireFormatLite;
 
-/// A serialised OutageState or OutageFindings. Most are only copied, and parsing them would take far longer.
-struct Item {
-  std::uint64_t key = 0;
-  std::string_view bytes;
-};
-
 google::protobuf::io::CodedInputStream reader_of(std::string_view bytes) {
   return google::protobuf::io::CodedInputStream(reinterpret_cast<const std::uint8_t*>(bytes.data()),
                                                 static_cast<int>(bytes.size()));
@@ -33,25 +27,37 @@ std::uint64_t key_of(std::string_view item) {
   return WireFormatLite::GetTagFieldNumber(reader.ReadTag()) == 1 && reader.ReadLittleEndian64(&key) ? key : 0;
 }
 
-/// Adds the states and findings of `detail` that have one of the `keys`. Each of its fields is a message.
-void pick(std::string_view detail, const std::vector<std::uint64_t>& keys, std::vector<Item>& states,
-          std::vector<Item>& findings) {
-  auto reader = reader_of(detail);
+/// Calls `visit(field number, item)` for each field of a Detail or an OutageStates, which are all messages.
+/// False if it is malformed.
+template <typename Visit>
+bool for_each_item(std::string_view message, Visit visit) {
+  auto reader = reader_of(message);
   while (const int field = WireFormatLite::GetTagFieldNumber(reader.ReadTag())) {
     int size = 0;
-    check(reader.ReadVarintSizeAsInt(&size) && reader.Skip(size), "a detail can be read");
-    const std::string_view bytes = detail.substr(reader.CurrentPosition() - size, size);
-    const Item item{key_of(bytes), bytes};
+    if (!reader.ReadVarintSizeAsInt(&size) || !reader.Skip(size)) {
+      return false;
+    }
+    const std::string_view bytes = message.substr(reader.CurrentPosition() - size, size);
+    visit(field, SerialisedItem{key_of(bytes), bytes});
+  }
+  return true;
+}
+
+/// Adds the states and findings of `detail` that have one of the `keys`.
+void pick(std::string_view detail, const std::vector<std::uint64_t>& keys, std::vector<SerialisedItem>& states,
+          std::vector<SerialisedItem>& findings) {
+  const bool is_whole = for_each_item(detail, [&](int field, const SerialisedItem& item) {
     if (field != center::Detail::kBaseFieldNumber && std::ranges::binary_search(keys, item.key)) {
       (field == center::Detail::kStatesFieldNumber ? states : findings).push_back(item);
     }
-  }
+  });
+  check(is_whole, "a detail can be read");
 }
 
-std::string join_states(std::span<const Item> states) {
+std::string join_states(std::span<const SerialisedItem> states) {
   constexpr std::size_t most_framing_bytes = 6;
   std::size_t size = 0;
-  for (const Item& state : states) {
+  for (const SerialisedItem& state : states) {
     size += most_framing_bytes + state.bytes.size();
   }
   std::string joined;
@@ -132,23 +138,36 @@ AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<cons
     }
   }
 
-  std::vector<Item> states;
-  std::vector<Item> findings;
+  std::vector<SerialisedItem> states;
+  std::vector<SerialisedItem> findings;
   for (auto& [answer, keys] : wanted) {
     std::ranges::sort(keys);
     pick(find(answer), keys, states, findings);
   }
   check(std::ssize(states) == solved, "the area has evaluated every solved outage, once");
-  std::ranges::sort(states, {}, &Item::key);
-  std::ranges::sort(findings, {}, &Item::key);
+  std::ranges::sort(states, {}, &SerialisedItem::key);
+  std::ranges::sort(findings, {}, &SerialisedItem::key);
 
   AreaRecord record{.states = join_states(states)};
   record.results.set_base_result(stable_bytes(base));
   *record.results.mutable_base() = parse<center::Detail>(find(AnswerId{base.answers().at(raw(center))})).base();
-  for (const Item& item : findings) {
+  for (const SerialisedItem& item : findings) {
     *record.results.add_findings() = parse<center::OutageFindings>(item.bytes);
   }
   return record;
+}
+
+StateIndex::StateIndex(std::shared_ptr<const std::string> states) : states_(std::move(states)) {
+  for_each_item(*states_, [this](int /*field*/, const SerialisedItem& item) { items_.push_back(item); });
+}
+
+std::optional<center::OutageState> StateIndex::find(OutageKey outage) const {
+  const auto item = std::ranges::find(items_, raw(outage), &SerialisedItem::key);
+  center::OutageState state;
+  if (item == items_.end() || !state.ParseFromArray(item->bytes.data(), static_cast<int>(item->bytes.size()))) {
+    return std::nullopt;
+  }
+  return state;
 }
 
 }  // namespace tieline::solver

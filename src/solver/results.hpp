@@ -30,4 +30,22 @@ struct AreaRecord {
 AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<const peer::Manifest> manifests,
                    const std::function<std::string_view(AnswerId)>& find);
 
+/// A serialised OutageState or OutageFindings. Most are only copied, and parsing them would take far longer.
+struct SerialisedItem {
+  std::uint64_t key = 0;
+  std::string_view bytes;
+};
+
+/// An AreaRecord's `states`, of which only those that are asked for are parsed.
+class StateIndex {
+ public:
+  explicit StateIndex(std::shared_ptr<const std::string> states);
+  /// Gives nothing if it is absent or malformed.
+  [[nodiscard]] std::optional<center::OutageState> find(OutageKey outage) const;
+
+ private:
+  std::shared_ptr<const std::string> states_;
+  std::vector<SerialisedItem> items_;
+};
+
 }  // namespace tieline::solver

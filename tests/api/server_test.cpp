@@ -328,7 +328,8 @@ TEST_F(ServerTest, OffLoopbackItSpeaksOnlyHttps) {
 
   cli::Client reader({url, "reader", authority.certificate_pem});
   for (const int ties : {1, 50, 100, 20'000}) {  // From less than one TLS record to more than the socket holds.
-    auto solution = std::make_shared<node::Solution>(node::Solution{.digest = Digest::of(std::to_string(ties))});
+    auto solution = std::make_shared<node::Solution>();
+    solution->digest = Digest::of(std::to_string(ties));
     solution->record.add_areas();
     for (int id = 0; id < ties; ++id) {
       solution->assessment.add_ties()->set_id(id);

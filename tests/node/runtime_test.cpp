@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <array>
 #include <future>
 
 #include "node/threaded_runtime.hpp"
@@ -29,6 +30,35 @@ TEST(ThreadedRuntime, WaitingWorkStartsInOrderOfUrgencyAndEndsOnTheProtocolThrea
   all_queued.set_value();
   runtime.run();
   EXPECT_THAT(order, ElementsAre(Urgency::critical, Urgency::batch, Urgency::read, Urgency::background));
+}
+
+TEST(ThreadedRuntime, AThirdOfTheWorkersTakeReadsBeforeBatches) {
+  ThreadedRuntime runtime(3);
+  std::array<std::promise<void>, 3> gates;
+  for (auto& gate : gates) {
+    runtime.compute(Urgency::critical, [&gate] { gate.get_future().wait(); }, [] {});
+  }
+  // The first read keeps its worker and frees another, which must take the batch before the second read.
+  std::vector<Urgency> order;
+  std::promise<void> solving;
+  const auto first_read = [&] {
+    order.push_back(Urgency::read);
+    gates[1].set_value();
+    EXPECT_EQ(solving.get_future().wait_for(std::chrono::seconds(30)), std::future_status::ready);
+    gates[2].set_value();
+  };
+  runtime.compute(Urgency::batch, [&] { order.push_back(Urgency::batch); }, [] {});
+  runtime.compute(Urgency::read, first_read, [&] { runtime.stop(); });
+  runtime.compute(
+      Urgency::read,
+      [&] {
+        order.push_back(Urgency::read);
+        solving.set_value();
+      },
+      [] {});
+  gates[0].set_value();
+  runtime.run();
+  EXPECT_THAT(order, ElementsAre(Urgency::read, Urgency::batch, Urgency::read));
 }
 
 TEST(ThreadedRuntime, ReadsLeaveAWorkerForTheSnapshot) {

@@ -13,13 +13,10 @@ namespace {
 /// An assessment this small parses in under a millisecond, which is less than a wait for a busy compute thread.
 constexpr std::size_t parsed_in_place_bytes = 256 << 10;
 
-template <typename Message>
-Message parse(const Blob& blob) {
-  Message message;
+void parse(const Blob& blob, google::protobuf::MessageLite& message) {
   if (!message.ParseFromString(*blob.content)) {
     throw std::runtime_error(fmt::format("stored blob {} is not a {}", blob.digest.hex(), message.GetTypeName()));
   }
-  return message;
 }
 
 std::shared_ptr<const solver::AreaSolver> with_physics(std::shared_ptr<const solver::AreaSolver> present,
@@ -67,7 +64,9 @@ void Archive::solution(const ledger::Entry& entry, Answered<std::shared_ptr<cons
   const auto load = [&](const Answered<Shared>& loaded) {
     auto read = [this, record, chain = entry.chain, loaded](const Blob& blob) {
       auto work = [record, chain, blob] {
-        return std::make_shared<const Solution>(Solution{record, parse<peer::Assessment>(blob), chain});
+        const auto solution = std::make_shared<Solution>(record, chain);
+        parse(blob, solution->assessment);
+        return Shared(solution);
       };
       if (blob.content->size() <= parsed_in_place_bytes) {
         loaded(attempt<Shared>(work));
@@ -108,8 +107,10 @@ void Archive::load_results(const peer::SealedArea& area, const std::string& what
           fetch(part->seal.results(), what, then<Blob>(done, [=, this](const Blob& results) {
                   auto decode = [part, submission, results] {
                     part->solver = with_physics(part->solver, physics_of(part->seal));
-                    part->readings = grid::decode_snapshot(parse<center::Submission>(submission).readings());
-                    part->results = parse<center::AreaResults>(results);
+                    center::Submission submitted;
+                    parse(submission, submitted);
+                    part->readings = grid::decode_snapshot(submitted.readings());
+                    parse(results, part->results);
                     return SharedPart(part);
                   };
                   compute_answer(context_.runtime, Urgency::read, std::move(decode), done);
@@ -122,16 +123,14 @@ void Archive::report_outage(const SharedPart& part, SnapshotId snapshot, const p
   const auto load = [&](const Answered<SharedStates>& loaded) {
     fetch(part->seal.outage_states(), fmt::format("the detail of solution {}'s outages", raw(snapshot)),
           then<Blob>(loaded, [this, loaded](const Blob& blob) {
-            auto decode = [blob] {
-              return std::make_shared<const center::OutageStates>(parse<center::OutageStates>(blob));
-            };
-            compute_answer(context_.runtime, Urgency::read, std::move(decode), loaded);
+            auto index = [blob] { return std::make_shared<const solver::StateIndex>(blob.content); };
+            compute_answer(context_.runtime, Urgency::read, std::move(index), loaded);
           }));
   };
   auto report = [this, part, outage, done](SharedStates states) {
     auto rebuild = [part, outage, states = std::move(states)] {
-      const auto state = std::ranges::find(states->states(), outage.key(), &center::OutageState::key);
-      if (state == states->states().end()) {
+      const auto state = states->find(solver::OutageKey{outage.key()});
+      if (!state) {
         throw std::runtime_error(fmt::format("this center saved no state for outage {:016x}", outage.key()));
       }
       return AreaRead{part->solver,

@@ -6,6 +6,7 @@
 #include "node/desk/answers.hpp"
 #include "node/desk/desk.hpp"
 #include "proto/stored.pb.h"
+#include "solver/results.hpp"
 
 namespace tieline::node {
 
@@ -27,11 +28,12 @@ class Archive {
   struct Part {
     std::shared_ptr<const solver::AreaSolver> solver;
     grid::Snapshot readings;
-    center::AreaResults results;
+    google::protobuf::Arena arena;
+    center::AreaResults& results = *google::protobuf::Arena::CreateMessage<center::AreaResults>(&arena);
     center::Seal seal;
   };
   using SharedPart = std::shared_ptr<const Part>;
-  using SharedStates = std::shared_ptr<const center::OutageStates>;
+  using SharedStates = std::shared_ptr<const solver::StateIndex>;
 
   void fetch(const std::string& digest, std::string what, Answered<Blob> done);
   void load_part(const peer::Published& record, const Answered<SharedPart>& done);
@@ -43,7 +45,7 @@ class Archive {
   const Desk::Context& context_;
   AnswerCache<SnapshotId, Solution> solutions_;
   AnswerCache<SnapshotId, Part> parts_;
-  AnswerCache<SnapshotId, center::OutageStates> states_;
+  AnswerCache<SnapshotId, solver::StateIndex> states_;
 };
 
 }  // namespace tieline::node

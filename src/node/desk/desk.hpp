@@ -77,8 +77,10 @@ struct SnapshotState {
 /// The public part of a published solution, which is the same at every center.
 struct Solution {
   peer::Published record;
-  peer::Assessment assessment;
   Digest digest;  ///< The ledger's chain at the record, which names every input and result.
+  /// On the heap, freeing 100,000 outages would hold up the protocol thread.
+  google::protobuf::Arena arena;
+  peer::Assessment& assessment = *google::protobuf::Arena::CreateMessage<peer::Assessment>(&arena);
 };
 
 struct SolutionRead {
