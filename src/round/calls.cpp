@@ -86,7 +86,7 @@ void Calls::send(Running& call, ReplicaId to) {
   center::Request request;
   request.mutable_common()->set_nonce(call.request.common().nonce());
   *request.mutable_common()->mutable_stamp() = call.request.common().stamp();
-  *request.mutable_common()->mutable_question()->mutable_newton() = std::move(*abridged);
+  *request.mutable_common()->mutable_question() = std::move(*abridged);
   post_.count("question_abridged");
   post_.send(to, std::move(request));
 }

@@ -33,7 +33,7 @@ class Calls {
     Errand errand = Errand::waiting;
     center::Request request;
     /// Stands in for the question the first time that it is sent, if that is to the preferred replica.
-    std::optional<peer::NewtonQuestion> abridged;
+    std::optional<peer::Question> abridged;
     std::function<void(const Result&)> done;
     /// A replica has lost what the request needs, and no other can serve it.
     Task lost;

@@ -46,7 +46,7 @@ class Details {
   void answer(const Scope& scope, const Duty& duty, std::shared_ptr<const Area> area) {
     const solver::AnswerId id{site_.runtime.random()};
     const peer::Question& asked = duty->common().question();
-    auto question = asked.has_newton() ? paths_.complete(asked, raw(id)) : duty.keep(asked);
+    auto question = asked.has_batch() ? duty.keep(asked) : paths_.complete(asked, raw(id));
     if (!question) {
       return;
     }

@@ -46,18 +46,18 @@ class Driver : public std::enable_shared_from_this<Driver> {
   }
 
   void ask(CenterId center, peer::Question question) {
+    const bool has_path = !question.has_batch();
     Calls::Call call{.center = center,
-                     .errand = question.has_newton() ? Errand::newton : Errand::question,
+                     .errand = has_path ? Errand::newton : Errand::question,
                      .done = [self = shared_from_this()](const Result& result) { self->answered(result); },
                      .lost = exchange_.lost};
-    if (const auto last = exchange_.answerers.find(center);
-        question.has_newton() && last != exchange_.answerers.end()) {
+    if (const auto last = exchange_.answerers.find(center); has_path && last != exchange_.answerers.end()) {
       call.preferred = last->second;
     } else if (center == site_.self.center) {
       call.preferred = site_.self.index;
     }
-    if (question.has_newton()) {
-      call.abridged = paths_[center].abridge(question.newton());
+    if (has_path) {
+      call.abridged = paths_[center].abridge(question);
     }
     *call.request.mutable_common()->mutable_question() = std::move(question);
     site_.calls.start(scope_, exchange_.stamp, std::move(call));

@@ -9,42 +9,65 @@ namespace {
 /// Many paths end with their first move.
 constexpr int least_moves = 2;
 
+/// One, or one for each draw.
+std::vector<peer::NewtonQuestion*> walks_of(peer::Question& question) {
+  if (question.has_newton()) {
+    return {question.mutable_newton()};
+  }
+  auto& draws = *question.mutable_draws()->mutable_draws();
+  return {draws.pointer_begin(), draws.pointer_end()};
+}
+
+bool is_worth_keeping(const std::vector<peer::NewtonQuestion*>& walks) {
+  return std::ranges::any_of(walks, [](const auto* walk) { return walk->path_size() >= least_moves; });
+}
+
 }  // namespace
 
-std::optional<peer::NewtonQuestion> SentPath::abridge(const peer::NewtonQuestion& question) {
-  std::vector<std::string> moves;
-  moves.reserve(question.path_size());
-  for (const peer::Move& move : question.path()) {
-    moves.push_back(move.SerializeAsString());
+std::optional<peer::Question> SentPath::abridge(peer::Question question) {
+  const std::vector<peer::NewtonQuestion*> walks = walks_of(question);
+  const bool continues = std::exchange(is_kept_, is_worth_keeping(walks)) && walks.size() == moves_.size();
+  moves_.resize(walks.size());
+  for (std::size_t place = 0; place < walks.size(); ++place) {
+    peer::NewtonQuestion& walk = *walks[place];
+    std::vector<std::string> moves;
+    for (const peer::Move& move : walk.path()) {
+      moves.push_back(move.SerializeAsString());
+    }
+    const auto shared = static_cast<int>(std::ranges::mismatch(moves, moves_[place]).in1 - moves.begin());
+    moves_[place] = std::move(moves);
+    walk.mutable_path()->DeleteSubrange(0, shared);
+    walk.set_omitted_moves(shared);
   }
-  const auto shared = static_cast<int>(std::ranges::mismatch(moves, moves_).in1 - moves.begin());
-  const bool kept = std::ssize(std::exchange(moves_, std::move(moves))) >= least_moves;
-  if (!kept) {
-    return std::nullopt;
-  }
-  peer::NewtonQuestion abridged = question;
-  abridged.mutable_path()->DeleteSubrange(0, shared);
-  abridged.set_continues(answer_);
-  abridged.set_omitted_moves(shared);
-  return abridged;
+  walks.front()->set_continues(answer_);
+  return continues ? std::optional(std::move(question)) : std::nullopt;
 }
 
 std::shared_ptr<const peer::Question> HeardPaths::complete(const peer::Question& question, std::uint64_t answer) {
   auto whole = std::make_shared<peer::Question>(question);
-  peer::NewtonQuestion& newton = *whole->mutable_newton();
-  if (newton.has_continues()) {
-    const auto earlier = by_answer_.extract(newton.continues());
-    if (!earlier || std::cmp_less(earlier.mapped()->newton().path_size(), newton.omitted_moves())) {
+  const std::vector<peer::NewtonQuestion*> walks = walks_of(*whole);
+  if (!walks.empty() && walks.front()->has_continues()) {
+    const auto earlier = by_answer_.extract(walks.front()->continues());
+    if (!earlier || earlier.mapped().size() != walks.size()) {
       return nullptr;
     }
-    const auto& moves = earlier.mapped()->newton().path();
-    newton.mutable_path()->Assign(moves.begin(), moves.begin() + static_cast<int>(newton.omitted_moves()));
-    newton.mutable_path()->MergeFrom(question.newton().path());
-    newton.clear_continues();
-    newton.clear_omitted_moves();
+    walks.front()->clear_continues();
+    for (std::size_t place = 0; place < walks.size(); ++place) {
+      peer::NewtonQuestion& walk = *walks[place];
+      Path& path = earlier.mapped()[place];
+      if (std::cmp_less(path.size(), walk.omitted_moves())) {
+        return nullptr;
+      }
+      path.erase(path.begin() + static_cast<int>(walk.omitted_moves()), path.end());
+      path.MergeFrom(walk.path());
+      walk.mutable_path()->Swap(&path);
+      walk.clear_omitted_moves();
+    }
   }
-  if (newton.path_size() >= least_moves) {
-    by_answer_[answer] = whole;
+  if (is_worth_keeping(walks)) {
+    for (const peer::NewtonQuestion* walk : walks) {
+      by_answer_[answer].push_back(walk->path());
+    }
   }
   return whole;
 }

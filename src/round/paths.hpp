@@ -19,11 +19,12 @@ namespace tieline::round {
 class SentPath {
  public:
   /// Notes `question`, and gives a short form of it for whoever gave the last answer, if that is worth it.
-  std::optional<peer::NewtonQuestion> abridge(const peer::NewtonQuestion& question);
+  std::optional<peer::Question> abridge(peer::Question question);
   void answered(std::uint64_t answer) { answer_ = answer; }
 
  private:
-  std::vector<std::string> moves_;
+  std::vector<std::vector<std::string>> moves_;  ///< By draw.
+  bool is_kept_ = false;                         ///< The answerer keeps the last question.
   std::uint64_t answer_ = 0;
 };
 
@@ -34,7 +35,9 @@ class HeardPaths {
   std::shared_ptr<const peer::Question> complete(const peer::Question& question, std::uint64_t answer);
 
  private:
-  std::map<std::uint64_t, std::shared_ptr<const peer::Question>> by_answer_;
+  using Path = google::protobuf::RepeatedPtrField<peer::Move>;
+
+  std::map<std::uint64_t, std::vector<Path>> by_answer_;
 };
 
 }  // namespace tieline::round

@@ -38,6 +38,17 @@ Reply reply_at(const Point& point, const Question& question, AnswerId id) {
   return reply;
 }
 
+template <typename Reach>
+Reply reply_to_draws(const peer::DrawsQuestion& question, AnswerId id, const Reach& reach) {
+  Reply reply;
+  reply.answer.set_id(raw(id));
+  for (const Question& draw : question.draws()) {
+    *reply.answer.mutable_draws()->add_draws() =
+        draw.path().empty() ? peer::NewtonAnswer() : reach(draw)->answer(draw.known_jacobian());
+  }
+  return reply;
+}
+
 class SettledBase final : public AreaBase {
  public:
   SettledBase(std::shared_ptr<const Settled> area, const ModelSolver& solver)
@@ -49,11 +60,17 @@ class SettledBase final : public AreaBase {
     if (question.has_batch()) {
       return answer_batch(*lanes_, question.batch(), id);
     }
+    const auto reach = [this](const Question& each) {
+      return trail_.reach(each, [&] { return area_->start({}, each.scope(), each.start()); });
+    };
+    if (question.has_draws()) {
+      return reply_to_draws(question.draws(), id, reach);
+    }
     const Question& newton = question.newton();
     if (newton.survey()) {
       return survey_of(area_->base()->network, id);
     }
-    const auto point = trail_.reach(newton, [&] { return area_->start({}, newton.scope(), newton.start()); });
+    const auto point = reach(newton);
     Reply reply = reply_at(*point, newton, id);
     if (point->is_solution()) {
       reply.detail = area_->conclude(point->interior(), {}, OutageKey{newton.outage()}, *reply.answer.mutable_newton());
@@ -96,11 +113,17 @@ class OpenCase final : public AreaCase {
   [[nodiscard]] const peer::Outline& outline() const override { return outline_; }
 
   [[nodiscard]] Reply answer(const peer::Question& question, AnswerId id) const override {
+    const auto reach = [this](const Question& each) {
+      return trail_.reach(each, [&] { return start(each.scope(), each.start()); });
+    };
+    if (question.has_draws()) {
+      return reply_to_draws(question.draws(), id, reach);
+    }
     const Question& newton = question.newton();
     if (newton.survey()) {
       return survey_of(network_, id);
     }
-    const auto point = trail_.reach(newton, [&] { return start(newton.scope(), newton.start()); });
+    const auto point = reach(newton);
     Reply reply = reply_at(*point, newton, id);
     if (point->is_solution()) {
       *reply.detail.emplace().mutable_base() = save_base(point->interior());

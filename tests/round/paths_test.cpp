@@ -16,9 +16,7 @@ peer::Question question_with(std::initializer_list<double> slacks) {
 }
 
 peer::Question as_sent(SentPath& sent, const peer::Question& whole) {
-  peer::Question question;
-  *question.mutable_newton() = sent.abridge(whole.newton()).value_or(whole.newton());
-  return question;
+  return sent.abridge(whole).value_or(whole);
 }
 
 TEST(Paths, OnlyNewMovesTravelAlsoAfterAStepBack) {
@@ -36,6 +34,33 @@ TEST(Paths, OnlyNewMovesTravelAlsoAfterAStepBack) {
     sent.answered(answer);
   }
   EXPECT_EQ(moves_sent, (std::vector{4, 1, 2, 1, 2}));
+}
+
+TEST(Paths, EachDrawContinuesItsOwnPath) {
+  const auto draws = [](std::initializer_list<std::initializer_list<double>> paths) {
+    peer::Question question;
+    for (const auto& slacks : paths) {
+      *question.mutable_draws()->add_draws() = question_with(slacks).newton();
+    }
+    return question;
+  };
+  SentPath sent;
+  HeardPaths heard;
+  std::uint64_t answer = 0;
+  std::vector<int> moves_sent;
+  for (const peer::Question& whole :
+       {question_with({1, 2}), draws({{1, 2, 3}, {1, 4}}), draws({{1, 2, 5}, {1, 4, 6, 7}}),
+        draws({{}, {1, 4, 6, 7, 8}}), question_with({1, 4, 6, 7, 8, 9})}) {
+    const peer::Question question = as_sent(sent, whole);
+    for (const peer::NewtonQuestion& draw : question.draws().draws()) {
+      moves_sent.push_back(draw.path_size());
+    }
+    const auto completed = heard.complete(question, ++answer);
+    ASSERT_NE(completed, nullptr);
+    EXPECT_EQ(completed->SerializeAsString(), whole.SerializeAsString());
+    sent.answered(answer);
+  }
+  EXPECT_EQ(moves_sent, (std::vector{3, 2, 1, 2, 0, 1}));
 }
 
 TEST(Paths, AReplicaThatLacksTheEarlierMovesDoesNotAnswer) {

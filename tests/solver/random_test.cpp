@@ -58,7 +58,7 @@ INSTANTIATE_TEST_SUITE_P(NewtonWandersFirst, RareNetwork,
 INSTANTIATE_TEST_SUITE_P(LimitsCoupledAcrossABorder, RareNetwork,
                          ::testing::Values(1423, 8956, 17561, 34624, 57280, 71200, 122062, 124367));
 INSTANTIATE_TEST_SUITE_P(DetourWithNoVoltageHeld, RareNetwork, ::testing::Values(145873, 317654, 317946, 390721));
-INSTANTIATE_TEST_SUITE_P(ShortfallOnlyAtAnotherRoot, RareNetwork, ::testing::Values(311718, 381434));
+INSTANTIATE_TEST_SUITE_P(ShortfallOnlyAtAnotherRoot, RareNetwork, ::testing::Values(311718, 381434, 4210932));
 INSTANTIATE_TEST_SUITE_P(ReadOfAnAreaAlone, RareNetwork, ::testing::Values(247100, 280952, 296920, 364140));
 INSTANTIATE_TEST_SUITE_P(ReadOfWhatWasChecked, RareNetwork,
                          ::testing::Values(50170, 143484, 531640, 543726, 550852, 582998, 747382, 747426));
@@ -67,7 +67,12 @@ INSTANTIATE_TEST_SUITE_P(ReadOfAResonantOwner, RareNetwork, ::testing::Values(23
 INSTANTIATE_TEST_SUITE_P(ReadOfAResonanceThatTheOutageMade, RareNetwork, ::testing::Values(6856862, 6859794));
 INSTANTIATE_TEST_SUITE_P(LanesPastAFold, RareNetwork, ::testing::Values(3068366, 5140814));
 INSTANTIATE_TEST_SUITE_P(NoseOfFailedEquivalents, RareNetwork, ::testing::Values(545292, 545548, 582945, 895879));
-INSTANTIATE_TEST_SUITE_P(OnlyTheSearchFindsIt, RareNetwork, ::testing::Values(500336, 512803, 753499));
+INSTANTIATE_TEST_SUITE_P(OnlyTheLotteryFindsIt, RareNetwork,
+                         ::testing::Values(500336, 512803, 753499, 4116540, 5322436, 7391622, 7793935));
+INSTANTIATE_TEST_SUITE_P(LegalStateBehindANose, RareNetwork,
+                         ::testing::Values(5200753, 5241476, 5258753, 7338161, 7674795));
+INSTANTIATE_TEST_SUITE_P(RootOfTheUndividedEquations, RareNetwork,
+                         ::testing::Values(4152280, 5214000, 7466525, 7677164));
 INSTANTIATE_TEST_SUITE_P(InteriorMovesMoreThanTheXNodes, RareNetwork, ::testing::Values(705692, 754498));
 INSTANTIATE_TEST_SUITE_P(ReadJustPastAFold, RareNetwork, ::testing::Values(839596));
 INSTANTIATE_TEST_SUITE_P(RootAtAShortCircuit, RareNetwork, ::testing::Values(895644, 902290));

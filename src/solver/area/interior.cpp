@@ -44,6 +44,7 @@ Interior::Interior(std::shared_ptr<const Problem> problem, Tangent tangent)
 
 double Interior::follow(const peer::Move& move) {
   check(move.voltages_size() == 2 * std::ssize(ties_), "a move covers the area's live halves");
+  undivided_ = move.undivided();
   double stride = 0;
   if (move.length() > 0) {
     if (residuals_.empty()) {
@@ -197,8 +198,9 @@ bool Interior::switch_modes(double share, peer::Move::Resort resort) {
 }
 
 void Interior::refactor() {
+  const std::span<const Pair> divided = undivided_ ? std::span<const Pair>() : residuals_;
   tangent_ = {std::make_shared<const BorderedLu>(
-                  factor_jacobian(*problem_->layout, *network_, state_, voltages_, problem_->anchor, residuals_)),
+                  factor_jacobian(*problem_->layout, *network_, state_, voltages_, problem_->anchor, divided)),
               std::make_shared<const State>(state_)};
 }
 

@@ -98,6 +98,7 @@ class Interior {
   State state_;
   double excess_ = 0;
   double ramp_ = 1;
+  bool undivided_ = false;
   std::uint32_t label_ = 0;
 
   std::vector<Complex> voltages_;

@@ -8,7 +8,7 @@ namespace tieline::solver {
 namespace {
 
 constexpr std::size_t most_bytes = 48 << 20;
-constexpr std::size_t most_marks = 128;
+constexpr std::size_t most_marks = 4096;
 constexpr std::size_t fewest_marks = 4;
 
 /// One hash for each beginning of the path, the empty one first.
@@ -33,11 +33,11 @@ std::shared_ptr<const Point> Trail::reach(const peer::NewtonQuestion& question, 
   }
   if (!point) {
     point = std::make_shared<const Point>(start());
-    keep({hashes[0], point, point->bytes_beyond(*point)});
+    keep({hashes[0], point->bytes_beyond(*point)}, point);
   }
   for (; done < question.path_size(); ++done) {
     auto next = std::make_shared<const Point>(point->after(question.path(done)));
-    keep({hashes[done + 1], next, next->bytes_beyond(*point)});
+    keep({hashes[done + 1], next->bytes_beyond(*point)}, next);
     point = std::move(next);
   }
   return point;
@@ -45,22 +45,25 @@ std::shared_ptr<const Point> Trail::reach(const peer::NewtonQuestion& question, 
 
 void Trail::clear() {
   const std::scoped_lock lock(mutex_);
+  points_.clear();
   marks_.clear();
   bytes_ = 0;
 }
 
 std::shared_ptr<const Point> Trail::find(std::size_t path_hash) {
   const std::scoped_lock lock(mutex_);
-  const auto found = std::ranges::find(marks_, path_hash, &Mark::path_hash);
-  return found == marks_.end() ? nullptr : found->point;
+  const auto found = points_.find(path_hash);
+  return found == points_.end() ? nullptr : found->second;
 }
 
-void Trail::keep(Mark mark) {
+void Trail::keep(Mark mark, std::shared_ptr<const Point> point) {
   const std::scoped_lock lock(mutex_);
+  points_.insert_or_assign(mark.path_hash, std::move(point));
   bytes_ += mark.bytes;
-  marks_.push_back(std::move(mark));
+  marks_.push_back(mark);
   while (marks_.size() > most_marks || (bytes_ > most_bytes && marks_.size() > fewest_marks)) {
     bytes_ -= marks_.front().bytes;
+    points_.erase(marks_.front().path_hash);
     marks_.pop_front();
   }
 }

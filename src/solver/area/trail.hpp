@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <unordered_map>
 
 #include "proto/peer.pb.h"
 #include "solver/area/point.hpp"
@@ -21,15 +22,15 @@ class Trail {
  private:
   struct Mark {
     std::size_t path_hash = 0;
-    std::shared_ptr<const Point> point;
     std::size_t bytes = 0;
   };
 
   std::shared_ptr<const Point> find(std::size_t path_hash);
-  void keep(Mark mark);
+  void keep(Mark mark, std::shared_ptr<const Point> point);
 
   std::mutex mutex_;
-  std::deque<Mark> marks_;
+  std::unordered_map<std::size_t, std::shared_ptr<const Point>> points_;  ///< By the hash of their path.
+  std::deque<Mark> marks_;                                                ///< The oldest first.
   std::size_t bytes_ = 0;
 };
 

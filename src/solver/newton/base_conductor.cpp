@@ -3,9 +3,10 @@
 #include <algorithm>
 #include <complex>
 
+#include "solver/newton/descents.hpp"
+#include "solver/newton/lottery.hpp"
 #include "solver/newton/relaxation.hpp"
 #include "solver/newton/rungs.hpp"
-#include "solver/newton/search.hpp"
 #include "solver/newton/ties.hpp"
 
 namespace tieline::solver {
@@ -14,9 +15,6 @@ namespace {
 using Question = peer::NewtonQuestion;
 
 constexpr double tolerance_pu = 5e-7;
-/// A refusal costs the whole assessment, so limits that work against each other get a long search. Past a collapse it
-/// would only put the refusal off.
-constexpr int most_exploring_exchanges = 1000;
 constexpr Goal exact{.tolerance_pu = tolerance_pu};
 
 Step refusal(peer::Reason reason, const TieSet& disputed = {}) {
@@ -28,7 +26,7 @@ Step refusal(peer::Reason reason, const TieSet& disputed = {}) {
 
 /// From nothing injected to the whole case. Losses grow with the square of the ramp, so on the way every running unit
 /// takes a part of the imbalance: one reference bus could not.
-Task<bool> solve_from_flat(Walk& walk, LimitSearch& search, bool limits) {
+Task<bool> solve_from_flat(Walk& walk, Descents& descents, bool limits) {
   walk.position().slack.spread(false);
   bool solved = co_await walk.hold({.ramp = 0});
   if (solved) {
@@ -49,7 +47,7 @@ Task<bool> solve_from_flat(Walk& walk, LimitSearch& search, bool limits) {
       }
     }
     if (solved) {
-      co_return co_await search.descend();
+      co_return co_await descents.descend();
     }
   }
   co_return false;
@@ -61,7 +59,7 @@ class BaseConductor final : public ScriptedConductor {
       : outlines_(std::move(outlines)), physics_(physics), ties_(match_halves(outlines_)) {}
 
  private:
-  enum class Way : std::uint8_t { by_areas, lockstep, descent, relaxation, ramp, ramp_with_limits, exploration };
+  enum class Way : std::uint8_t { by_areas, lockstep, descent, relaxation, ramp, ramp_with_limits, lottery };
 
   struct Rung {
     Start start{};
@@ -85,19 +83,25 @@ class BaseConductor final : public ScriptedConductor {
     }
 
     Walk walk(channel, parties(*main), static_cast<int>(x_nodes_.size()) + 1, {});
-    LimitSearch search(walk, tolerance_pu, LimitSearch::Effort::lavish);
+    Descents descents(walk, tolerance_pu, Descents::Effort::lavish);
     std::optional<Position> found;
     bool found_from_flat = false;
     bool shows_nose = false;
     for (const Rung rung : ladder()) {
-      if (rung.way == Way::exploration && (shows_nose || !search.may_have_missed())) {
+      if (rung.way == Way::lottery && shows_nose) {
         continue;
       }
-      const bool solved = co_await attempt(walk, search, rung);
+      const bool solved = co_await attempt(walk, descents, rung);
       shows_nose = shows_nose || (rung.way == Way::ramp_with_limits && !solved && has_given_way(walk.position()));
-      const bool trusted =
-          solved && (!walk.verdict().doubtful || (rung.start == Question::FLAT && walk.verdict().holds_voltage));
-      if (solved && (trusted || !found_from_flat)) {
+      if (!solved) {
+        continue;
+      }
+      const Verdict& verdict = walk.verdict();
+      if (verdict.doubtful && verdict.overdrawn && found && !found->verdict.overdrawn) {
+        continue;  // A shortfall at a doubtful root says nothing against a solution at another.
+      }
+      const bool trusted = !verdict.doubtful || (rung.start == Question::FLAT && verdict.holds_voltage);
+      if (trusted || !found_from_flat) {
         found = walk.position();
         found_from_flat = rung.start == Question::FLAT;
       }
@@ -129,7 +133,7 @@ class BaseConductor final : public ScriptedConductor {
         {Question::SEEDED, Way::by_areas, 20},   {Question::SEEDED, Way::lockstep, 60},
         {Question::STORED, Way::descent, 200},   {Question::RELEASED, Way::relaxation, 300},
         {Question::FLAT, Way::ramp, 250},        {Question::FLAT, Way::ramp_with_limits, 250},
-        {Question::RELEASED, Way::descent, 200}, {Question::RELEASED, Way::exploration, most_exploring_exchanges},
+        {Question::RELEASED, Way::descent, 200}, {Question::RELEASED, Way::lottery, 250},
     };
     if (x_nodes_.empty()) {
       rungs.erase(rungs.begin());
@@ -137,14 +141,16 @@ class BaseConductor final : public ScriptedConductor {
     return rungs;
   }
 
-  Task<bool> attempt(Walk& walk, LimitSearch& search, Rung rung) {
+  Task<bool> attempt(Walk& walk, Descents& descents, Rung rung) {
     walk.position() = starting_position(rung.start);
     walk.set_budget({rung.exchanges, rung.exchanges});
     if (rung.start == Question::FLAT) {
-      co_return co_await solve_from_flat(walk, search, rung.way == Way::ramp_with_limits);
+      co_return co_await solve_from_flat(walk, descents, rung.way == Way::ramp_with_limits);
     }
-    if (rung.way == Way::exploration) {
-      co_return co_await search.explore();
+    if (rung.way == Way::lottery) {
+      const int draws = std::clamp(affordable_draws(walk), few_draws, most_draws);
+      const Lottery lottery{draws, tolerance_pu, starting_position(Question::STORED), walk.position()};
+      co_return co_await hold_lottery(walk, lottery);
     }
     if (rung.way == Way::relaxation) {
       co_return co_await relax(walk, tolerance_pu);
@@ -157,7 +163,7 @@ class BaseConductor final : public ScriptedConductor {
       co_return co_await solve_by_areas(walk, tolerance_pu);
     }
     if (rung.way == Way::descent) {
-      co_return co_await search.descend();
+      co_return co_await descents.descend();
     }
     co_return co_await solve_in_lockstep(walk, exact);
   }

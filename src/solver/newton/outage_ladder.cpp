@@ -5,11 +5,12 @@
 #include "solver/newton/outage_ladder.hpp"
 
 #include <limits>
-#include <numeric>
 
+#include "solver/newton/choice.hpp"
+#include "solver/newton/descents.hpp"
+#include "solver/newton/lottery.hpp"
 #include "solver/newton/quiet_areas.hpp"
 #include "solver/newton/relaxation.hpp"
-#include "solver/newton/search.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -24,48 +25,25 @@ constexpr Rise rises{.first = 0.5, .least = 1.0 / 64, .least_share = 0.2, .has_f
 /// The error of an equivalent could decide an outage that the ramp takes this far.
 constexpr double close_ramp = 0.85;
 
-/// Of all rungs together. The relaxation, and confirming what they find, come on top.
-constexpr int most_exchanges = 500;
-constexpr int quick_exchanges = 60;
-/// A central solver goes through up to 60 limit states, and each takes about five.
-constexpr int descent_exchanges = 300;
-constexpr int exploring_exchanges = 250;
-constexpr int relaxing_exchanges = 200;
+/// Of a rung's exchanges.
+struct Allowance {
+  int own = 0;
+  int with_earlier_rungs = 0;
+};
+
+constexpr Allowance quick{60, 400};
+/// A central solver goes through up to 60 limit states, and each takes about five exchanges.
+constexpr Allowance descending{300, 400};
+constexpr Allowance relaxing{200, 600};
+constexpr Allowance drawing{100, 700};
+constexpr Allowance drawing_briefly{30, 700};
 constexpr Walk::Budget confirming_budget{.exchanges = 40, .moves = 100};
 
 /// Past a nose Newton's method flails, and where its steps happen to take the X-nodes says little.
 constexpr double trust_radius_past_nose = 0.1;
 /// Limits that go round in a circle can hang on a small switch across the border.
 constexpr double trust_radius_of_circle = 0.015;
-constexpr double same_height_pu = 0.01;
 constexpr double same_solution_pu = 0.005;
-
-/// Of the voltages that the owner can see.
-double height_of(const Position& position) {
-  double sum = 0;
-  for (std::size_t place = 1; place < position.voltages.size(); place += 2) {
-    sum += position.voltages[place];
-  }
-  for (const Standing& standing : position.standings) {
-    if (standing.point) {
-      sum =
-          std::reduce(standing.point->interior().state().vm.begin(), standing.point->interior().state().vm.end(), sum);
-    }
-  }
-  return sum;
-}
-
-/// Any solution beats a shortfall, and otherwise the higher wins. A doubtful one also loses if the owner sees no
-/// difference in height, as when the main island lies inside another area.
-bool is_better(const Position& solution, const Position& best) {
-  if (solution.verdict.overdrawn != best.verdict.overdrawn) {
-    return best.verdict.overdrawn;
-  }
-  if (solution.verdict.doubtful && !best.verdict.doubtful) {
-    return false;  // The partner of a solution past a fold was looked for, and not a root at which no grid runs.
-  }
-  return height_of(solution) + (solution.verdict.doubtful ? 0 : same_height_pu) > height_of(best);
-}
 
 bool is_same(const Position& one, const Position& other) {
   const auto is_close = [](double a, double b) { return std::abs(a - b) < same_solution_pu; };
@@ -84,13 +62,13 @@ class OutageLadder {
     bool done = false;
     // With another busy area each step of lockstep is an exchange, so it pays to take fewer and longer ones.
     if (std::ranges::count(walk_.parties(), false, &Party::quiet) > 1) {
-      done = co_await attempt(solve_each_area(), quick_exchanges);
+      done = co_await attempt(solve_each_area(), quick);
     }
     if (!done) {
-      done = co_await attempt(solve_directly(), quick_exchanges);
+      done = co_await attempt(solve_directly(), quick);
     }
     if (!done) {
-      done = co_await attempt(solve_by_ramp(), quick_exchanges);
+      done = co_await attempt(solve_by_ramp(), quick);
     }
     for (bool woke = wake_suspects(); !done; woke = true) {
       done = co_await solve_thoroughly(woke);
@@ -165,12 +143,22 @@ class OutageLadder {
     co_return co_await relax(walk_, tolerance_pu);
   }
 
-  Task<bool> descend(LimitSearch& search, Start start) {
+  Task<bool> try_luck(bool is_collapse) {
+    // A nose far from the end has no other limit states behind it, but near a resonance it may have another root.
+    const bool is_brief = is_collapse && !came_close_;
+    const int draws =
+        std::clamp(affordable_draws(walk_), is_collapse ? 0 : few_draws, is_brief ? few_draws : most_draws);
+    return attempt(
+        hold_lottery(walk_, {draws, tolerance_pu, quiet_.start(Question::SEEDED), quiet_.start(Question::RELEASED)}),
+        is_brief ? drawing_briefly : drawing);
+  }
+
+  Task<bool> descend(Descents& descents, Start start) {
     const bool held = co_await quiet_.start_over(start, 1);
     if (!held) {
       co_return false;
     }
-    co_return co_await search.descend();
+    co_return co_await descents.descend();
   }
 
   /// Ends early if an equivalent becomes suspect.
@@ -178,36 +166,34 @@ class OutageLadder {
     bool done = false;
     const auto goes_on = [&] { return !done && quiet_.are_trusted(); };
     if (has_woken && (came_close_ || shows_nose_) && !has_held_solution()) {
-      done = co_await attempt(solve_by_ramp(), quick_exchanges, quiet_.trust_radius());
+      done = co_await attempt(solve_by_ramp(), quick, quiet_.trust_radius());
     }
-    LimitSearch search(walk_, tolerance_pu, shows_nose_ ? LimitSearch::Effort::frugal : LimitSearch::Effort::lavish);
+    Descents descents(walk_, tolerance_pu, shows_nose_ ? Descents::Effort::frugal : Descents::Effort::lavish);
     for (const Start start : {Question::SEEDED, Question::RELEASED}) {
       if (goes_on()) {
-        const int exchanges = shows_nose_ ? quick_exchanges : descent_exchanges;
-        done = co_await attempt(descend(search, start), exchanges, quiet_.trust_radius());
+        done = co_await attempt(descend(descents, start), shows_nose_ ? quick : descending, quiet_.trust_radius());
       }
     }
     if (goes_on() && wants_better()) {
-      co_await doubt_equivalents(search);
+      co_await doubt_equivalents(descents);
     }
-    if (goes_on() && !is_collapse(search)) {
-      allowed_exchanges_ = most_exchanges + relaxing_exchanges;
-      done = co_await attempt(solve_by_relaxing(), relaxing_exchanges, quiet_.trust_radius());
+    if (goes_on() && !is_collapse(descents)) {
+      done = co_await attempt(solve_by_relaxing(), relaxing, quiet_.trust_radius());
     }
-    if (goes_on() && !shows_nose_ && wants_better()) {
-      done = co_await attempt(search.explore(), exploring_exchanges, quiet_.trust_radius());
+    if (goes_on() && (wants_better() || best_->verdict.overdrawn)) {
+      done = co_await try_luck(is_collapse(descents));
     }
     co_return done;
   }
 
   /// A failure that is no collapse comes from limits that work against each other, maybe across a border. Linear
   /// equivalents cannot show that, however little their X-nodes move.
-  Task<bool> doubt_equivalents(const LimitSearch& search) {
-    const Position* furthest = search.dead_end() != nullptr || !top_ ? search.dead_end() : &*top_;
-    if (search.has_circled()) {
+  Task<bool> doubt_equivalents(const Descents& descents) {
+    const Position* furthest = descents.dead_end() != nullptr || !top_ ? descents.dead_end() : &*top_;
+    if (descents.has_circled()) {
       quiet_.set_trust_radius(trust_radius_of_circle);
     }
-    if (!is_collapse(search)) {
+    if (!is_collapse(descents)) {
       quiet_.suspect_all();
     } else if (quiet_.are_trusted() && furthest != nullptr && furthest->frozen) {
       walk_.set_budget(confirming_budget);
@@ -217,9 +203,10 @@ class OutageLadder {
   }
 
   /// Takes what a rung finds to a solution of the true network. True if that needs no second opinion.
-  Task<bool> attempt(Task<bool> rung, int exchanges, double strain = std::numeric_limits<double>::infinity()) {
+  Task<bool> attempt(Task<bool> rung, Allowance allowance, double strain = std::numeric_limits<double>::infinity()) {
     // Moves that the owner makes alone are cheaper, and it may make more.
-    walk_.set_budget({std::min(exchanges, allowed_exchanges_ - walk_.exchanges()), 3 * exchanges, strain});
+    walk_.set_budget(
+        {std::min(allowance.own, allowance.with_earlier_rungs - walk_.exchanges()), 3 * allowance.own, strain});
     bool solved = co_await rung;
     const Position& position = walk_.position();
     if (!solved || std::ranges::any_of(offered_, [&](const Position& each) { return is_same(each, position); })) {
@@ -239,8 +226,8 @@ class OutageLadder {
   }
 
   /// The network explains why no better solution was found, and the limits do not.
-  [[nodiscard]] bool is_collapse(const LimitSearch& search) const {
-    return shows_nose_ && !search.is_tangled() && !(best_ && wants_better());
+  [[nodiscard]] bool is_collapse(const Descents& descents) const {
+    return shows_nose_ && !descents.is_tangled() && !(best_ && wants_better());
   }
   /// There is no solution yet, or only one that likely has a higher partner.
   [[nodiscard]] bool wants_better() const { return !has_held_solution() || best_is_past_fold_; }
@@ -260,8 +247,7 @@ class OutageLadder {
   std::vector<Position> offered_;  ///< Frozen solutions that the true network has been asked about.
   std::optional<Position> best_;
   std::optional<Position> top_;  ///< The ramp's last solution, until the equivalents have been examined there.
-  int allowed_exchanges_ = most_exchanges;
-  int first_orientation_ = 0;  ///< At the base solution's voltages and modes, once a rung has been there.
+  int first_orientation_ = 0;    ///< At the base solution's voltages and modes, once a rung has been there.
   /// Solutions meet in pairs at a fold, so one that is oriented the other way has a partner, most likely a higher one.
   bool best_is_past_fold_ = false;
   bool came_close_ = false;

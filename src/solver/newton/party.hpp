@@ -22,6 +22,7 @@ struct Party {
   bool quiet = false;
   /// Set for the conductor's own area, which it evaluates itself.
   std::function<Point(Start)> local_start;
+  int local_buses = 0;
 };
 
 struct PathLink {

@@ -12,7 +12,7 @@ constexpr double harmless_error = 0.003;
 
 }  // namespace
 
-Task<bool> QuietAreas::start_over(Start start, double ramp) {
+Position QuietAreas::start(Start start) {
   Position& position = walk_.position();
   if (!latest_.frozen) {
     position = latest_;
@@ -31,6 +31,11 @@ Task<bool> QuietAreas::start_over(Start start, double ramp) {
       position.standings[party].start = start;
     }
   }
+  return position;
+}
+
+Task<bool> QuietAreas::start_over(Start start, double ramp) {
+  walk_.position() = this->start(start);
   return walk_.hold({.ramp = ramp});
 }
 

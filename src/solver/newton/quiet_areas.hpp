@@ -24,7 +24,9 @@ class QuietAreas {
   void set_trust_radius(double radius) { trust_radius_ = radius; }
   [[nodiscard]] bool are_trusted() const { return suspects_.empty() && walk_.strained(trust_radius_).empty(); }
 
-  /// Takes the busy parties back to the base solution and asks them there, with the quiet ones frozen as last seen.
+  /// The busy parties back at the base solution, with the quiet ones frozen as last seen.
+  Position start(Start start);
+  /// Goes there, and asks.
   Task<bool> start_over(Start start, double ramp);
   /// From near a solution, frozen or not, to one of the true network.
   Task<bool> confirm(Goal goal);

@@ -23,7 +23,8 @@ bool is_near(const Verdict& verdict) {
 
 /// Newton's method with the modes fixed, until one more step would do.
 Task<bool> approach(Walk& walk, int patience) {
-  for (int steps = 0; steps < most_newton_steps && patience >= 0; ++steps) {
+  const int most_steps = std::max(most_newton_steps, patience + 5);
+  for (int steps = 0; steps < most_steps && patience >= 0; ++steps) {
     if (is_near(walk.verdict())) {
       co_return true;
     }

@@ -13,7 +13,7 @@
 namespace tieline::solver {
 
 /// Starts when it is awaited, and its caller goes on when it returns. Neither resumes the other: each names the one
-/// that is next and returns to the loop in `ScriptedConductor`. Symmetric transfer would need tail calls, which
+/// that is next and returns to the loop in `Script`. Symmetric transfer would need tail calls, which
 /// sanitizers and unoptimised builds do not make, and then the stack grows with every call.
 template <typename Value>
 class [[nodiscard]] Task {
@@ -85,30 +85,46 @@ struct Channel {
   Wait exchange() { return {this}; }
 };
 
+/// Runs a coroutine from one exchange on its channel to the next.
+template <typename Value>
+class Script {
+ public:
+  Channel channel;
+
+  /// `make_task` is called the first time. Afterwards there is a result, or the channel has questions.
+  template <typename MakeTask>
+  std::optional<Value> advance(const PerCenter<peer::Answer>& answers, MakeTask make_task) {
+    if (task_) {
+      check(!task_->is_done(), "a finished script is left alone");
+      next_ = channel.waiting;
+    } else {
+      task_.emplace(make_task()).start(next_);
+    }
+    channel.answers = &answers;
+    while (next_) {
+      std::exchange(next_, {}).resume();
+    }
+    return task_->is_done() ? std::optional(task_->await_resume()) : std::nullopt;
+  }
+
+ private:
+  std::coroutine_handle<> next_;
+  std::optional<Task<Value>> task_;
+};
+
 /// A conductor whose whole work is one coroutine, which returns the last step.
 class ScriptedConductor : public Conductor {
  public:
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) final {
-    if (script_) {
-      check(!script_->is_done(), "a finished conductor is left alone");
-      next_ = channel_.waiting;
-    } else {
-      script_.emplace(script(channel_)).start(next_);
-    }
-    channel_.answers = &answers;
-    channel_.own_id = own_id;
-    while (next_) {
-      std::exchange(next_, {}).resume();
-    }
-    return script_->is_done() ? script_->await_resume() : Step{std::exchange(channel_.questions, {})};
+    script_.channel.own_id = own_id;
+    std::optional<Step> last = script_.advance(answers, [this] { return script(script_.channel); });
+    return last ? std::move(*last) : Step{std::exchange(script_.channel.questions, {})};
   }
 
  private:
   virtual Task<Step> script(Channel& channel) = 0;
 
-  Channel channel_;
-  std::coroutine_handle<> next_;
-  std::optional<Task<Step>> script_;
+  Script<Step> script_;
 };
 
 }  // namespace tieline::solver

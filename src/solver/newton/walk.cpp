@@ -10,9 +10,7 @@ namespace {
 
 using Answer = peer::NewtonAnswer;
 
-constexpr double longest_vm_step_pu = 0.3;
-constexpr double shortening = 0.35;
-constexpr int most_shortenings = 4;
+constexpr double most_shortening = 0.03;
 constexpr double negligible_length = 1e-9;
 
 std::vector<int> x_nodes_of(std::span<const Party> parties, bool quiet) {
@@ -42,12 +40,19 @@ std::vector<double> point_of(const Position& position) {
 }  // namespace
 
 Walk::Walk(Channel& channel, std::vector<Party> parties, int x_count, OutageKey outage)
-    : channel_(channel),
+    : channel_(&channel),
       parties_(std::move(parties)),
       x_count_(x_count),
       outage_(outage),
       steps_(x_count, shared_x_nodes(parties_)) {
   check(!x_nodes_of(parties_, false).empty(), "a busy party is in the main island");
+}
+
+Walk Walk::beside(Channel& channel, Gait gait) const {
+  Walk other = *this;
+  other.channel_ = &channel;
+  other.gait_ = gait;
+  return other;
 }
 
 bool Walk::has_budget() const {
@@ -240,11 +245,11 @@ Task<bool> Walk::step(Stride stride) {
   }
   double length = 1;
   for (int row = 1; row < size; row += 2) {
-    length = std::min(length, longest_vm_step_pu / std::abs(change[row][0]));
+    length = std::min(length, gait_.longest_vm_step_pu / std::abs(change[row][0]));
   }
 
   const Position before = position_;
-  for (int tries = 0; tries < most_shortenings; ++tries, length *= shortening) {
+  for (const double shortest = most_shortening * length; length > shortest; length *= gait_.shortening) {
     position_ = before;
     for (int row = 0; row < size; ++row) {
       position_.voltages[row] += length * change[row][0];
@@ -277,6 +282,7 @@ peer::Move Walk::move_for(int party, const Stride& stride, double length) const 
   move.set_spreading(position_.slack.is_spreading());
   move.set_length(length);
   move.set_ramp(position_.ramp);
+  move.set_undivided(gait_.undivided);
   if (stride.droop_pu) {
     move.set_droop_pu(static_cast<float>(*stride.droop_pu));
   }
@@ -287,6 +293,16 @@ peer::Move Walk::move_for(int party, const Stride& stride, double length) const 
   move.set_solve_interior(stride.solve_interior || (stride.solve_quiet && parties_[party].quiet));
   move.set_renew(parties_[party].quiet ? stride.renew_quiet : !stride.solve_interior);
   return move;
+}
+
+Task<const PerCenter<peer::Answer>*> Walk::ask(PerCenter<peer::Question> questions) {
+  if (!questions.empty()) {
+    --budget_.exchanges;
+    ++exchanges_;
+  }
+  channel_->questions = std::move(questions);
+  co_await channel_->exchange();
+  co_return channel_->answers;
 }
 
 Task<bool> Walk::exchange(Stride stride, double length) {
@@ -319,14 +335,13 @@ Task<bool> Walk::exchange(Stride stride, double length) {
     }
   }
 
+  PerCenter<peer::Question> questions;
   for (const int party : remote) {
-    channel_.questions[parties_[party].center] = question_for(parties_[party], position_.standings[party], outage_);
+    questions[parties_[party].center] = question_for(parties_[party], position_.standings[party], outage_);
   }
-  budget_.exchanges -= remote.empty() ? 0 : 1;
-  exchanges_ += remote.empty() ? 0 : 1;
-  co_await channel_.exchange();
+  const PerCenter<peer::Answer>* answers = co_await ask(std::move(questions));
   for (const int party : remote) {
-    const peer::Answer& answer = channel_.answers->at(parties_[party].center);
+    const peer::Answer& answer = answers->at(parties_[party].center);
     record(parties_[party], answer.newton(), AnswerId{answer.id()}, position_.standings[party]);
   }
   position_.verdict = judge();

@@ -61,6 +61,13 @@ struct Stride {
   bool may_shorten = true;
 };
 
+/// Far from a solution, these decide which root Newton's method finds, if any.
+struct Gait {
+  bool undivided = false;           ///< See `peer::Move`.
+  double shortening = 0.35;         ///< Of a step that an area finds too long.
+  double longest_vm_step_pu = 0.3;  ///< Of an X-node.
+};
+
 class Walk {
  public:
   struct Budget {
@@ -71,6 +78,8 @@ class Walk {
 
   /// `x_count` includes the anchor's. It cannot move until it is given a budget.
   Walk(Channel& channel, std::vector<Party> parties, int x_count, OutageKey outage);
+  /// Another walk of the same problem, from the same position and with the same budget.
+  [[nodiscard]] Walk beside(Channel& channel, Gait gait) const;
 
   [[nodiscard]] std::span<const Party> parties() const { return parties_; }
   Position& position() { return position_; }
@@ -104,6 +113,8 @@ class Walk {
   Task<bool> hold(Stride stride);
   /// One Newton step, shortened as far as the areas need.
   Task<bool> step(Stride stride);
+  /// One exchange of its channel, for questions of walks beside it. The answers last until the next.
+  Task<const PerCenter<peer::Answer>*> ask(PerCenter<peer::Question> questions);
   [[nodiscard]] bool was_shortened() const { return shortened_; }
 
  private:
@@ -118,7 +129,8 @@ class Walk {
   void note_strain();
   Task<bool> exchange(Stride stride, double length);
 
-  Channel& channel_;
+  Channel* channel_;
+  Gait gait_;
   std::vector<Party> parties_;
   int x_count_;
   OutageKey outage_;

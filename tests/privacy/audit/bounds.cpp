@@ -17,6 +17,7 @@ PublicSizes PublicSizes::of(const std::map<CenterId, grid::Model>& models, std::
 std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
   const auto [centers, replicas, ties, halves, outages] = sizes;
   constexpr std::size_t moves = 600;
+  constexpr std::size_t draws = 32;
   constexpr std::size_t entries_at_once = 256;
   constexpr std::size_t other_requests = 16;
   return {
@@ -26,6 +27,8 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"Scope.dead_ties", halves},
       {"Move.voltages", 2 * halves},
       {"NewtonQuestion.path", moves},
+      {"DrawsQuestion.draws", draws},
+      {"DrawsAnswer.draws", draws},
       {"Jacobian.values", 2 * halves * (2 * halves + 1)},
       {"Jacobian.remainders", 2 * halves * (2 * halves + 1)},
       {"NewtonAnswer.pieces", halves + 1},

@@ -12,7 +12,7 @@
 
 namespace tieline::solver {
 
-class LimitSearch {
+class Descents {
  public:
   enum class Effort : std::uint8_t {
     /// Newton's method is given up once it stalls, and a descent takes over what earlier ones found for the same modes.
@@ -21,7 +21,7 @@ class LimitSearch {
     lavish,
   };
 
-  LimitSearch(Walk& walk, double tolerance_pu, Effort effort)
+  Descents(Walk& walk, double tolerance_pu, Effort effort)
       : walk_(walk), tolerance_pu_(tolerance_pu), effort_(effort) {}
 
   /// A central solver's procedure, from a position that has been asked about. All buses that break the rules switch
@@ -29,29 +29,16 @@ class LimitSearch {
   /// them stays in their areas, so where it would choose between areas, this guesses, and comes back for the others.
   Task<bool> descend();
 
-  /// Goes on from whatever the descents came by, best first and in more ways, for as long as the walk's budget lasts.
-  /// It looks for a solution that is not doubtful, and failing that ends at one that holds a voltage.
-  Task<bool> explore();
-
   /// Where a descent first got stuck, if any solved the equations at all.
-  [[nodiscard]] const Position* dead_end() const { return dead_end_ != nullptr ? &dead_end_->position : nullptr; }
+  [[nodiscard]] const Position* dead_end() const { return dead_end_; }
   /// Some descent came back to a solution that it had left.
   [[nodiscard]] bool has_circled() const { return has_circled_; }
-  /// Some descent went round in a circle, held no voltage, or had to guess.
-  [[nodiscard]] bool may_have_missed() const { return has_circled_ || may_have_missed_; }
   /// Newton's method solved most of the limit states that were tried. Near a collapse it fails on about half.
   [[nodiscard]] bool is_tangled() const { return forks_.size() > 3 * failures_; }
 
  private:
   /// A solution of the equations, which may break the limit rules.
-  struct Fork {
-    Position position;
-    bool natural = true;  ///< No bus was sent to its other limit on the way.
-    std::vector<Stride> ways;
-    std::size_t tried = 0;
-
-    [[nodiscard]] std::size_t remoteness() const;
-  };
+  using Fork = Position;
 
   /// After `exhausted` another guess is worth trying. `failed` came of switching all, which is no guess.
   enum class Turn : std::uint8_t { solved, failed, exhausted };
@@ -59,9 +46,8 @@ class LimitSearch {
   Task<bool> descend_from(const Fork& fork, int failures);
   /// The worst breaches of one party, or of each.
   Task<Turn> switch_ever_fewer(const Fork& fork, std::optional<int> party, int failures);
-  Task<bool> leave(const Fork& fork, Stride way);
   /// The solution with the walk's present modes, if there is one.
-  Task<Fork*> solve(Effort effort, bool natural);
+  Task<Fork*> solve();
 
   Walk& walk_;
   double tolerance_pu_;
@@ -72,7 +58,6 @@ class LimitSearch {
   const Fork* dead_end_ = nullptr;
   std::size_t failures_ = 0;
   bool has_circled_ = false;
-  bool may_have_missed_ = false;
 };
 
 }  // namespace tieline::solver

@@ -1,0 +1,161 @@
+#include "solver/newton/lottery.hpp"
+
+#include <algorithm>
+#include <array>
+#include <deque>
+#include <random>
+#include <set>
+
+#include "solver/newton/choice.hpp"
+#include "solver/newton/rungs.hpp"
+
+namespace tieline::solver {
+namespace {
+
+using Move = peer::Move;
+
+constexpr int affordable_buses = 4000;
+/// A half tie's part of the boundary system and of the messages takes as long as this many buses.
+constexpr int buses_per_half_tie = 2;
+constexpr int first_patience = 20;
+constexpr int patience = 4;
+constexpr int most_failures = 6;
+/// In a row, that led to modes which had been tried.
+constexpr int most_repeats = 6;
+/// One is drawn, so some are there more than once.
+constexpr std::array resorts{Move::NONE,           Move::NONE,          Move::NONE,          Move::OTHER_LIMIT,
+                             Move::OTHER_LIMIT,    Move::OTHER_LIMIT,   Move::MILDEST_FIRST, Move::MILDEST_FIRST,
+                             Move::RELEASE_MINIMA, Move::RELEASE_MAXIMA};
+
+/// One descent.
+class Draw {
+ public:
+  Draw(const Walk& walk, const Lottery& lottery, int number)
+      : dice_(number),
+        walk_(walk.beside(script_.channel, {number % 2 == 0, 0.3 + 0.01 * below(50), 0.15 + 0.01 * below(20)})),
+        tolerance_pu_(lottery.tolerance_pu) {
+    walk_.position() = number % 3 == 1 ? lottery.with_limits : lottery.released;
+  }
+
+  /// Goes on until it ends or has questions, and gives them.
+  PerCenter<peer::Question> advance(const PerCenter<peer::Answer>& answers) {
+    if (!solved_) {
+      solved_ = script_.advance(answers, [this] { return descend(); });
+    }
+    return std::exchange(script_.channel.questions, {});
+  }
+
+  [[nodiscard]] const Position* solution() { return solved_.value_or(false) ? &walk_.position() : nullptr; }
+
+ private:
+  int below(std::size_t bound) { return static_cast<int>(dice_() % bound); }
+
+  Stride some_switching(const std::vector<int>& switchers) {
+    Stride way{.switching_share = 1.0 / (1 << below(4)), .resort = resorts.at(below(resorts.size()))};
+    if (switchers.empty()) {
+      way.resort = below(2) == 0 ? Move::RELEASE_MINIMA : Move::RELEASE_MAXIMA;
+    } else if (below(2) == 0) {
+      way.only_switcher = switchers[below(switchers.size())];
+    }
+    return way;
+  }
+
+  Task<bool> descend() {
+    const bool held = co_await walk_.hold({});
+    if (!held) {
+      co_return false;
+    }
+    Position fork = walk_.position();  // The last solution of the equations, or the start until there is one.
+    std::set<ModeLabels> tried{fork.verdict.mode_labels};
+    for (int failures = 0; failures < most_failures;) {
+      const bool solved = co_await converge(walk_, tolerance_pu_, tried.size() == 1 ? first_patience : patience);
+      failures += solved ? 0 : 1;
+      // Modes that have no solution may still show, by where Newton's method got to, which buses should switch.
+      if (solved || (fork.verdict.switchers.empty() && !walk_.verdict().switchers.empty())) {
+        fork = walk_.position();
+      }
+      const Verdict& verdict = fork.verdict;
+      if (solved && verdict.switchers.empty() && verdict.holds_voltage) {
+        co_return true;
+      }
+      bool is_new = false;
+      for (int repeats = 0; !is_new; ++repeats) {
+        if (repeats == most_repeats) {
+          co_return false;
+        }
+        walk_.position() = fork;
+        const bool switches_all = solved && repeats == 0 && below(2) == 0;
+        const bool answered =
+            co_await walk_.hold(switches_all ? Stride{.switching_share = 1} : some_switching(verdict.switchers));
+        is_new = answered && tried.insert(walk_.verdict().mode_labels).second;
+      }
+    }
+    co_return false;
+  }
+
+  std::mt19937 dice_;  ///< The standard fixes the engine's output, but not that of the distributions.
+  Script<bool> script_;
+  Walk walk_;
+  double tolerance_pu_;
+  std::optional<bool> solved_;
+};
+
+PerCenter<peer::Answer> answers_for(int place, const PerCenter<peer::Answer>& all) {
+  PerCenter<peer::Answer> own;
+  for (const auto& [center, answer] : all) {
+    *own[center].mutable_newton() = answer.draws().draws().at(place);
+  }
+  return own;
+}
+
+}  // namespace
+
+int affordable_draws(const Walk& walk) {
+  int halves = 0;
+  int buses = 0;
+  for (const Party& party : walk.parties()) {
+    halves += static_cast<int>(party.x_nodes.size());
+    // The others' sizes are private, so they are taken to be like the conductor's own.
+    buses += party.local_buses * static_cast<int>(walk.parties().size());
+  }
+  return affordable_buses / (buses + buses_per_half_tie * halves);
+}
+
+Task<bool> hold_lottery(Walk& walk, Lottery lottery) {
+  std::deque<Draw> draws;
+  for (int number = 0; number < lottery.draws; ++number) {
+    draws.emplace_back(walk, lottery, number);
+  }
+  const Position* best = nullptr;
+  const PerCenter<peer::Answer> none;
+  for (const PerCenter<peer::Answer>* answers = &none;;) {
+    PerCenter<peer::Question> questions;
+    for (int place = 0; place < lottery.draws; ++place) {
+      for (auto& [center, question] : draws[place].advance(answers_for(place, *answers))) {
+        peer::DrawsQuestion& all = *questions[center].mutable_draws();
+        while (all.draws_size() < lottery.draws) {
+          all.add_draws();
+        }
+        all.mutable_draws(place)->Swap(question.mutable_newton());
+      }
+      if (const Position* found = draws[place].solution();
+          found != nullptr && (best == nullptr || is_better(*found, *best))) {
+        best = found;
+      }
+    }
+    if (questions.empty() || (best != nullptr && !best->verdict.doubtful && !best->verdict.overdrawn)) {
+      break;
+    }
+    answers = co_await walk.ask(std::move(questions));
+  }
+  if (best == nullptr) {
+    co_return false;
+  }
+  // Only a question of its own gets a final answer.
+  walk.position() = *best;
+  walk.set_budget({.exchanges = 1, .moves = 1});
+  const bool held = co_await walk.hold({});
+  co_return held&& is_solved(walk.verdict(), lottery.tolerance_pu);
+}
+
+}  // namespace tieline::solver
