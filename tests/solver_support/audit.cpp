@@ -91,6 +91,7 @@ class Reported {
       require(within || !runs || !physics.q_limits || !network_.sites[unit.bus].set_point,
               "unit {} is past its own limit", element);
     }
+    state.slack = slack;
     require(std::abs(slack) < network_.headroom(slack) + power_pu, "units are past their headroom");
     require(std::abs(slack - report.slack_mw / grid.base_mva) < power_pu, "the slack is wrongly summed");
     const auto shares = network_.shares(slack);
@@ -192,7 +193,30 @@ class Reported {
   std::vector<std::pair<double, double>> flows_;
 };
 
-void compare(const CentralState* ours, std::optional<CentralState> central, double tolerance_pu, Audit& audit) {
+double distance_pu(const CentralState& ours, const CentralState& other) {
+  double distance = 0;
+  for (std::size_t bus = 0; bus < ours.vm.size(); ++bus) {
+    if (ours.energised[bus]) {
+      distance = std::max(distance,
+                          std::abs(std::polar(ours.vm[bus], ours.va[bus]) - std::polar(other.vm[bus], other.va[bus])));
+    }
+  }
+  return distance;
+}
+
+/// Near a fold, small mismatches do not show that a state is close to a solution.
+void check_exactness(const CentralState& ours, const grid::Grid& grid, Physics physics, double tolerance_pu) {
+  const std::optional<CentralState> exact = refine(grid, physics, ours);
+  require(exact.has_value(), "no exact solution is near");
+  require(distance_pu(ours, *exact) < tolerance_pu, "it is {:.1e} pu from the exact solution",
+          distance_pu(ours, *exact));
+}
+
+void compare(const CentralState* ours, std::optional<CentralState> central, const grid::Grid& grid, Physics physics,
+             double tolerance_pu, Audit& audit) {
+  if (ours != nullptr && !(central && distance_pu(*ours, *central) < tolerance_pu)) {
+    check_exactness(*ours, grid, physics, tolerance_pu);
+  }
   // An implausible root can confirm ours, but is no reason to expect it.
   if (central && !central->is_plausible() &&
       (ours == nullptr || std::abs(std::ranges::max(ours->vm) - std::ranges::max(central->vm)) > same_root_pu)) {
@@ -207,14 +231,11 @@ void compare(const CentralState* ours, std::optional<CentralState> central, doub
   ++audit.both_solved;
   double below_pu = 0;
   bool is_sunk = false;
-  double difference_pu = 0;
   for (std::size_t bus = 0; bus < ours->vm.size(); ++bus) {
     if (ours->energised[bus]) {
       const double gap_pu = central->vm[bus] - ours->vm[bus];
       below_pu = std::max(below_pu, gap_pu);
       is_sunk = is_sunk || (gap_pu >= same_root_pu && ours->vm[bus] < normal_voltage_pu);
-      difference_pu = std::max(difference_pu, std::abs(std::polar(ours->vm[bus], ours->va[bus]) -
-                                                       std::polar(central->vm[bus], central->va[bus])));
     }
   }
   // Of two legal limit states either may be reported, unless ours is the one on which a voltage has collapsed.
@@ -222,13 +243,13 @@ void compare(const CentralState* ours, std::optional<CentralState> central, doub
   require(!is_lower || (!is_sunk && ours->limit != central->limit), "it is {:.3f} pu below the central solver",
           below_pu);
   audit.lower_limit_states += is_lower ? 1 : 0;
+  const double difference_pu = distance_pu(*ours, *central);
   if (difference_pu < tolerance_pu) {
     audit.largest_difference_pu = difference_pu;
     return;
   }
-  const bool higher_root = difference_pu > same_root_pu &&
-                           std::reduce(ours->vm.begin(), ours->vm.end()) >
-                               std::inner_product(central->vm.begin(), central->vm.end(), ours->energised.begin(), 0.0);
+  const bool higher_root = std::reduce(ours->vm.begin(), ours->vm.end()) >
+                           std::inner_product(central->vm.begin(), central->vm.end(), ours->energised.begin(), 0.0);
   require(higher_root || ours->limit != central->limit, "it differs by {:.1e} pu from the central solver",
           difference_pu);
   ++audit.other_limit_states;
@@ -283,7 +304,8 @@ Audit audit(const Solve& run, const grid::Grid& whole, std::span<const grid::Out
       base.emplace(run.report(), whole, conditions.physics, nullptr);
     }
     compare(base ? &base->state : nullptr,
-            solve_centrally(with_voltages != nullptr ? *with_voltages : whole, conditions.physics), 1e-5, one);
+            solve_centrally(with_voltages != nullptr ? *with_voltages : whole, conditions.physics), whole,
+            conditions.physics, 1e-5, one);
   });
   in_parallel(base ? outages.size() : 0, conditions.threads, [&](std::size_t index) {
     const std::string& id = outages[index].id;
@@ -296,7 +318,8 @@ Audit audit(const Solve& run, const grid::Grid& whole, std::span<const grid::Out
         check_public_part(run.outage(id), report, grid);
         require(run.outage(id).islanding() == (after->state.energised != base->state.energised), "a loss is unlisted");
       }
-      compare(after ? &after->state : nullptr, solve_centrally(grid, conditions.physics, &base->state), 1e-4, one);
+      compare(after ? &after->state : nullptr, solve_centrally(grid, conditions.physics, &base->state), grid,
+              conditions.physics, 1e-4, one);
     });
   });
   return total;

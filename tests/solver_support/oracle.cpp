@@ -297,4 +297,14 @@ std::optional<CentralState> solve_centrally(const grid::Grid& grid, Physics phys
   return found && std::abs(found->slack) <= network.headroom(found->slack) + band_pu ? found : std::nullopt;
 }
 
+std::optional<CentralState> refine(const grid::Grid& grid, Physics physics, CentralState state) {
+  const WholeNetwork network(grid, physics, state.energised);
+  for (std::size_t bus = 0; bus < state.vm.size(); ++bus) {
+    state.vm[bus] = state.energised[bus] ? state.vm[bus] : 1;
+  }
+  SparseSystem system;
+  Newton newton(network, system, false);
+  return solve_with_limits(newton, state) ? std::optional(std::move(state)) : std::nullopt;
+}
+
 }  // namespace tieline::solver::testing
