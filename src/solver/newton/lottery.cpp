@@ -31,7 +31,8 @@ constexpr std::array resorts{Move::NONE,           Move::NONE,          Move::NO
 class Draw {
  public:
   Draw(const Walk& walk, const Lottery& lottery, int number)
-      : dice_(number),
+      : number_(number),
+        dice_(number),
         walk_(walk.beside(script_.channel, {number % 2 == 0, 0.3 + 0.01 * below(50), 0.15 + 0.01 * below(20)})),
         tolerance_pu_(lottery.tolerance_pu) {
     walk_.position() = number % 3 == 1 ? lottery.with_limits : lottery.released;
@@ -60,43 +61,52 @@ class Draw {
     return way;
   }
 
-  Task<bool> descend() {
-    const bool held = co_await walk_.hold({});
-    if (!held) {
-      co_return false;
-    }
-    Position fork = walk_.position();  // The last solution of the equations, or the start until there is one.
-    std::set<ModeLabels> tried{fork.verdict.mode_labels};
-    for (int failures = 0; failures < most_failures;) {
-      const bool solved = co_await converge(walk_, tolerance_pu_, tried.size() == 1 ? first_patience : patience);
-      failures += solved ? 0 : 1;
-      // Modes that have no solution may still show, by where Newton's method got to, which buses should switch.
-      if (solved || (fork.verdict.switchers.empty() && !walk_.verdict().switchers.empty())) {
-        fork = walk_.position();
-      }
-      const Verdict& verdict = fork.verdict;
-      if (solved && verdict.switchers.empty() && verdict.holds_voltage) {
+  /// Goes from `fork` to modes that have not been tried. It may take several guesses.
+  Task<bool> leave(const Position& fork) {
+    for (int repeats = 0; repeats < most_repeats; ++repeats) {
+      walk_.position() = fork;
+      const bool held = co_await walk_.hold(repeats == 0 && below(2) == 0 ? Stride{.switching_share = 1}
+                                                                          : some_switching(fork.verdict.switchers));
+      if (held && tried_.insert(walk_.verdict().mode_labels).second) {
         co_return true;
-      }
-      bool is_new = false;
-      for (int repeats = 0; !is_new; ++repeats) {
-        if (repeats == most_repeats) {
-          co_return false;
-        }
-        walk_.position() = fork;
-        const bool switches_all = solved && repeats == 0 && below(2) == 0;
-        const bool answered =
-            co_await walk_.hold(switches_all ? Stride{.switching_share = 1} : some_switching(verdict.switchers));
-        is_new = answered && tried.insert(walk_.verdict().mode_labels).second;
       }
     }
     co_return false;
   }
 
+  Task<bool> descend() {
+    bool going = co_await walk_.hold({});
+    tried_.insert(walk_.verdict().mode_labels);
+    // A hasty draw switches after one step, which helps where the first modes have no solution.
+    const bool is_hasty = going && number_ % 4 == 3;
+    if (is_hasty) {
+      going = co_await walk_.step({});
+    }
+    Position fork = walk_.position();  // The last solution of the equations, once there is one.
+    if (is_hasty && going && !fork.verdict.switchers.empty()) {
+      going = co_await leave(fork);
+    }
+    for (int failures = 0; going;) {
+      const bool solved = co_await converge(walk_, tolerance_pu_, tried_.size() == 1 ? first_patience : patience);
+      if (solved && walk_.verdict().switchers.empty() && walk_.verdict().holds_voltage) {
+        co_return true;
+      }
+      if (solved) {
+        fork = walk_.position();
+      } else if (++failures == most_failures) {
+        break;
+      }
+      going = co_await leave(fork);
+    }
+    co_return false;
+  }
+
+  int number_;
   std::mt19937 dice_;  ///< The standard fixes the engine's output, but not that of the distributions.
   Script<bool> script_;
   Walk walk_;
   double tolerance_pu_;
+  std::set<ModeLabels> tried_;
   std::optional<bool> solved_;
 };
 
@@ -116,7 +126,7 @@ int affordable_draws(const Walk& walk) {
   for (const Party& party : walk.parties()) {
     halves += static_cast<int>(party.x_nodes.size());
     // The others' sizes are private, so they are taken to be like the conductor's own.
-    buses += party.local_buses * static_cast<int>(walk.parties().size());
+    buses += static_cast<int>(party.local_base_vm.size() * walk.parties().size());
   }
   return affordable_buses / (buses + buses_per_half_tie * halves);
 }

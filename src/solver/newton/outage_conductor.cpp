@@ -83,7 +83,7 @@ class OutageConductor final : public ScriptedConductor {
       party.quiet = center != owner_ && owner_is_live && leaves_alone(party.scope, equivalent);
       if (center == owner_) {
         party.local_start = [this, scope = party.scope](Start start) { return area_.start(change_, scope, start); };
-        party.local_buses = area_.base()->network.bus_count();
+        party.local_base_vm = std::span(area_.base()->state.vm).first(area_.base()->network.bus_count());
       }
     }
     return parties;

@@ -43,7 +43,12 @@ constexpr Walk::Budget confirming_budget{.exchanges = 40, .moves = 100};
 constexpr double trust_radius_past_nose = 0.1;
 /// Limits that go round in a circle can hang on a small switch across the border.
 constexpr double trust_radius_of_circle = 0.015;
+constexpr double low_vm_pu = 0.92;
 constexpr double same_solution_pu = 0.005;
+
+bool has_low_bus(const Party& party) {
+  return std::ranges::any_of(party.local_base_vm, [](double vm) { return vm < low_vm_pu; });
+}
 
 bool is_same(const Position& one, const Position& other) {
   const auto is_close = [](double a, double b) { return std::abs(a - b) < same_solution_pu; };
@@ -59,6 +64,9 @@ class OutageLadder {
   OutageLadder(Walk& walk, const Position& base) : walk_(walk), quiet_(walk, base) {}
 
   Task<bool> solve() {
+    if (std::ranges::any_of(walk_.parties(), has_low_bus)) {
+      co_await orient_by_released_plants();
+    }
     bool done = false;
     // With another busy area each step of lockstep is an exchange, so it pays to take fewer and longer ones.
     if (std::ranges::count(walk_.parties(), false, &Party::quiet) > 1) {
@@ -83,13 +91,30 @@ class OutageLadder {
   }
 
  private:
+  /// A low base solution may itself be past a fold that a limit has made. With every plant holding its voltage it is
+  /// not.
+  Task<bool> orient_by_released_plants() {
+    walk_.set_budget({.exchanges = 1, .moves = 1});
+    const bool held = co_await quiet_.start_over(Question::RELEASED, 1);
+    if (held) {
+      note_orientation();
+    }
+    co_return held;
+  }
+
+  void note_orientation() {
+    if (first_orientation_ == 0) {
+      first_orientation_ = walk_.orientation();
+    }
+  }
+
   Task<bool> solve_each_area() {
     walk_.position() = quiet_.base();
     const bool held = co_await walk_.hold({.ramp = 1});
     if (!held) {
       co_return false;
     }
-    first_orientation_ = walk_.orientation();
+    note_orientation();
     co_return co_await solve_by_areas(walk_, tolerance_pu);
   }
 
@@ -98,7 +123,7 @@ class OutageLadder {
     if (!held) {
       co_return false;
     }
-    first_orientation_ = walk_.orientation();
+    note_orientation();
     co_return co_await solve_in_lockstep(walk_, rough);
   }
 
@@ -247,7 +272,7 @@ class OutageLadder {
   std::vector<Position> offered_;  ///< Frozen solutions that the true network has been asked about.
   std::optional<Position> best_;
   std::optional<Position> top_;  ///< The ramp's last solution, until the equivalents have been examined there.
-  int first_orientation_ = 0;    ///< At the base solution's voltages and modes, once a rung has been there.
+  int first_orientation_ = 0;    ///< At the base solution's voltages, once a rung has been there.
   /// Solutions meet in pairs at a fold, so one that is oriented the other way has a partner, most likely a higher one.
   bool best_is_past_fold_ = false;
   bool came_close_ = false;

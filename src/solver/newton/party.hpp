@@ -22,7 +22,7 @@ struct Party {
   bool quiet = false;
   /// Set for the conductor's own area, which it evaluates itself.
   std::function<Point(Start)> local_start;
-  int local_buses = 0;
+  std::span<const double> local_base_vm;  ///< Likewise, in an outage: its buses' voltages before it.
 };
 
 struct PathLink {
