@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <numbers>
 #include <numeric>
 #include <set>
@@ -53,6 +54,8 @@ class Reported {
   }
 
   CentralState state;
+  /// Like `state.limit`. Beside a link of no impedance, a plant at a limit can be at its setpoint to seven digits.
+  std::vector<int> limit_by_output;
 
  private:
   void read_buses(const AreaReport& report, const grid::Grid& grid) {
@@ -113,6 +116,8 @@ class Reported {
       require(offset > -voltage_pu || q > site.q_max - power_pu, "bus {} is low, but not at QMAX", number);
       require(offset < voltage_pu || q < site.q_min + power_pu, "bus {} is high, but not at QMIN", number);
       state.limit.push_back(int{offset < -1e-7} - int{offset > 1e-7});
+      const bool has_limits = site.set_point && physics.q_limits;
+      limit_by_output.push_back(has_limits ? int{q > site.q_max - 1e-9} - int{q < site.q_min + 1e-9} : 0);
     }
   }
 
@@ -205,17 +210,24 @@ double distance_pu(const CentralState& ours, const CentralState& other) {
 }
 
 /// Near a fold, small mismatches do not show that a state is close to a solution.
-void check_exactness(const CentralState& ours, const grid::Grid& grid, Physics physics, double tolerance_pu) {
-  const std::optional<CentralState> exact = refine(grid, physics, ours);
-  require(exact.has_value(), "no exact solution is near");
-  require(distance_pu(ours, *exact) < tolerance_pu, "it is {:.1e} pu from the exact solution",
-          distance_pu(ours, *exact));
+void check_exactness(const Reported& report, const grid::Grid& grid, Physics physics, double tolerance_pu) {
+  CentralState ours = report.state;
+  double least_pu = std::numeric_limits<double>::infinity();
+  // A plant that is at its setpoint and at its limit, within the tolerances, may be taken for either.
+  for (const std::vector<int>& limit : {report.state.limit, report.limit_by_output}) {
+    ours.limit = limit;
+    if (const std::optional<CentralState> exact = refine(grid, physics, ours)) {
+      least_pu = std::min(least_pu, distance_pu(ours, *exact));
+    }
+  }
+  require(least_pu < tolerance_pu, "it is {:.1e} pu from an exact solution", least_pu);
 }
 
-void compare(const CentralState* ours, std::optional<CentralState> central, const grid::Grid& grid, Physics physics,
-             double tolerance_pu, Audit& audit) {
+void compare(const std::optional<Reported>& report, std::optional<CentralState> central, const grid::Grid& grid,
+             Physics physics, double tolerance_pu, Audit& audit) {
+  const CentralState* ours = report ? &report->state : nullptr;
   if (ours != nullptr && !(central && distance_pu(*ours, *central) < tolerance_pu)) {
-    check_exactness(*ours, grid, physics, tolerance_pu);
+    check_exactness(*report, grid, physics, tolerance_pu);
   }
   // An implausible root can confirm ours, but is no reason to expect it.
   if (central && !central->is_plausible() &&
@@ -250,8 +262,8 @@ void compare(const CentralState* ours, std::optional<CentralState> central, cons
   }
   const bool higher_root = std::reduce(ours->vm.begin(), ours->vm.end()) >
                            std::inner_product(central->vm.begin(), central->vm.end(), ours->energised.begin(), 0.0);
-  require(higher_root || ours->limit != central->limit, "it differs by {:.1e} pu from the central solver",
-          difference_pu);
+  require(higher_root || ours->limit != central->limit || report->limit_by_output != central->limit,
+          "it differs by {:.1e} pu from the central solver", difference_pu);
   ++audit.other_limit_states;
 }
 
@@ -303,8 +315,7 @@ Audit audit(const Solve& run, const grid::Grid& whole, std::span<const grid::Out
     if (run.base().refusal() == peer::REASON_NONE) {
       base.emplace(run.report(), whole, conditions.physics, nullptr);
     }
-    compare(base ? &base->state : nullptr,
-            solve_centrally(with_voltages != nullptr ? *with_voltages : whole, conditions.physics), whole,
+    compare(base, solve_centrally(with_voltages != nullptr ? *with_voltages : whole, conditions.physics), whole,
             conditions.physics, 1e-5, one);
   });
   in_parallel(base ? outages.size() : 0, conditions.threads, [&](std::size_t index) {
@@ -318,8 +329,7 @@ Audit audit(const Solve& run, const grid::Grid& whole, std::span<const grid::Out
         check_public_part(run.outage(id), report, grid);
         require(run.outage(id).islanding() == (after->state.energised != base->state.energised), "a loss is unlisted");
       }
-      compare(after ? &after->state : nullptr, solve_centrally(grid, conditions.physics, &base->state), grid,
-              conditions.physics, 1e-4, one);
+      compare(after, solve_centrally(grid, conditions.physics, &base->state), grid, conditions.physics, 1e-4, one);
     });
   });
   return total;

@@ -302,9 +302,10 @@ std::optional<CentralState> refine(const grid::Grid& grid, Physics physics, Cent
   for (std::size_t bus = 0; bus < state.vm.size(); ++bus) {
     state.vm[bus] = state.energised[bus] ? state.vm[bus] : 1;
   }
+  state.slack *= 0.999;  // Just at the end of the headroom no unit moves, and the Jacobian is singular.
   SparseSystem system;
   Newton newton(network, system, false);
-  return solve_with_limits(newton, state) ? std::optional(std::move(state)) : std::nullopt;
+  return newton.solve(state) ? std::optional(std::move(state)) : std::nullopt;
 }
 
 }  // namespace tieline::solver::testing

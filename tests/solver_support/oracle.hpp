@@ -26,7 +26,7 @@ struct CentralState {
 std::optional<CentralState> solve_centrally(const grid::Grid& grid, Physics physics,
                                             const CentralState* base = nullptr);
 
-/// The exact solution that Newton's method reaches from `state`, which should all but be one.
+/// The exact solution that Newton's method reaches from `state`, with the same limit states.
 std::optional<CentralState> refine(const grid::Grid& grid, Physics physics, CentralState state);
 
 }  // namespace tieline::solver::testing
