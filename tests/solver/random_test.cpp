@@ -86,6 +86,9 @@ INSTANTIATE_TEST_SUITE_P(LegalStatePastAFold, RareNetwork,
                          ::testing::Values(173491, 910969, 2144735, 2284479, 2755535, 3039831));
 INSTANTIATE_TEST_SUITE_P(HigherTwinCloseToTheCentralSolvers, RareNetwork, ::testing::Values(2181504, 5023079));
 INSTANTIATE_TEST_SUITE_P(BaseSolutionPastAFold, RareNetwork, ::testing::Values(751862, 5016510));
+INSTANTIATE_TEST_SUITE_P(FoldInAnotherArea, RareNetwork, ::testing::Values(7761323));
+INSTANTIATE_TEST_SUITE_P(OvervoltageIsNoBetter, RareNetwork, ::testing::Values(7609110, 7956363));
+INSTANTIATE_TEST_SUITE_P(BaseCaseOnlyByLottery, RareNetwork, ::testing::Values(6472736, 7168779));
 INSTANTIATE_TEST_SUITE_P(SlowConvergenceNearAFold, RareNetwork, ::testing::Values(835486));
 INSTANTIATE_TEST_SUITE_P(KinkInTheSlack, RareNetwork, ::testing::Values(376, 1781, 12461));
 INSTANTIATE_TEST_SUITE_P(LoopOfStiffTies, RareNetwork, ::testing::Values(25591, 75549, 114469));

@@ -17,6 +17,7 @@ constexpr double negligible_residual_pu = 1e-8;
 /// Factors are kept until the state is this far from where they were taken.
 constexpr double renewed_tangent_distance = 3e-3;
 constexpr double lazy_tangent_distance = 0.02;
+constexpr double slow_convergence = 0.3;
 /// A bus that has moved this far, to an unusual voltage, may have gone to another root.
 constexpr double doubtful_change_pu = 0.08;
 /// The equations also have roots at which a bus is all but short-circuited. No network runs there.
@@ -84,7 +85,10 @@ double Point::anchor_turn(std::vector<Pair> side) const {
 
 void Point::update_jacobian(const peer::Move& move, const Point& parent) {
   const Tangent& tangent = interior_.tangent();
-  if (!tangent.factors ||
+  // At the nose the Jacobian is all but singular, and the least move makes old factors converge slowly.
+  const bool creeps = move.renew() && move.length() >= 1 && !interior_.is_balanced() &&
+                      interior_.residual_pu() > slow_convergence * parent.interior_.residual_pu();
+  if (!tangent.factors || (creeps && parent.balance_ == Answer::NEAR) ||
       interior_.distance_from(*tangent.state) > (move.renew() ? renewed_tangent_distance : lazy_tangent_distance)) {
     interior_.refactor();
   }
@@ -123,6 +127,7 @@ peer::NewtonAnswer Point::answer(std::uint64_t known_jacobian) const {
   answer.set_has_headroom(total(slack_slopes(network, interior_.state().slack, false)) != 0);
   answer.set_overdrawn(is_overdrawn());
   answer.set_doubtful(is_doubtful());
+  answer.set_turned(interior_.tangent().factors->sign() == -interior_.problem().base_sign);
   answer.set_holds_voltage(std::ranges::count(interior_.state().modes, Mode::holding) > 0);
   if (jacobian_->id() != known_jacobian) {
     *answer.mutable_jacobian() = *jacobian_;

@@ -160,13 +160,19 @@ std::shared_ptr<Problem> Settled::pose(const Change& change, const peer::Scope* 
 Point Settled::start(const Change& change, const peer::Scope& scope, peer::NewtonQuestion::Start how) const {
   if (change.lines.empty() && change.units.empty() && how == peer::NewtonQuestion::SEEDED &&
       leaves_alone(scope, equivalent_)) {
-    const Problem problem{layout_, {base_, &base_->network}, base_->state, scope, {}, outage_tolerance_pu};
+    Problem problem{layout_, {base_, &base_->network}, base_->state, scope, {}, outage_tolerance_pu};
+    problem.base_sign = base_->factors.sign();
     return Point(std::make_shared<const Problem>(problem), base_tangent(), jacobian_);
   }
   const std::shared_ptr<Problem> problem = pose(change, &scope);
   if (how == peer::NewtonQuestion::RELEASED) {
     release(*problem->network, problem->start);
   }
+  if (problem->anchor) {
+    problem->tolerance_pu /=
+        100;  // Near a fold, the next step of the X-nodes shows how exact a state is. Here are none.
+  }
+  problem->base_sign = base_->factors.sign();
   problem->relief = relief_for(*problem->network, problem->start);
   return Point(problem);
 }

@@ -15,6 +15,7 @@ namespace {
 using Question = peer::NewtonQuestion;
 
 constexpr double tolerance_pu = 5e-7;
+constexpr double close_ramp = 0.95;
 constexpr Goal exact{.tolerance_pu = tolerance_pu};
 
 Step refusal(peer::Reason reason, const TieSet& disputed = {}) {
@@ -86,13 +87,15 @@ class BaseConductor final : public ScriptedConductor {
     Descents descents(walk, tolerance_pu, Descents::Effort::lavish);
     std::optional<Position> found;
     bool found_from_flat = false;
-    bool shows_nose = false;
+    bool is_collapse = false;  // The ramp showed a nose, far from its end.
     for (const Rung rung : ladder()) {
-      if (rung.way == Way::lottery && shows_nose) {
+      if (rung.way == Way::lottery && is_collapse) {
         continue;
       }
       const bool solved = co_await attempt(walk, descents, rung);
-      shows_nose = shows_nose || (rung.way == Way::ramp_with_limits && !solved && has_given_way(walk.position()));
+      if (rung.way == Way::ramp_with_limits && !solved) {
+        is_collapse = has_given_way(walk.position()) && walk.position().ramp < close_ramp;
+      }
       if (!solved) {
         continue;
       }
@@ -133,7 +136,7 @@ class BaseConductor final : public ScriptedConductor {
         {Question::SEEDED, Way::by_areas, 20},   {Question::SEEDED, Way::lockstep, 60},
         {Question::STORED, Way::descent, 200},   {Question::RELEASED, Way::relaxation, 300},
         {Question::FLAT, Way::ramp, 250},        {Question::FLAT, Way::ramp_with_limits, 250},
-        {Question::RELEASED, Way::descent, 200}, {Question::RELEASED, Way::lottery, 250},
+        {Question::RELEASED, Way::descent, 200}, {Question::RELEASED, Way::lottery, 150},
     };
     if (x_nodes_.empty()) {
       rungs.erase(rungs.begin());
@@ -149,7 +152,8 @@ class BaseConductor final : public ScriptedConductor {
     }
     if (rung.way == Way::lottery) {
       const int draws = std::clamp(affordable_draws(walk), few_draws, most_draws);
-      const Lottery lottery{draws, tolerance_pu, starting_position(Question::STORED), walk.position()};
+      const Lottery lottery{
+          draws, tolerance_pu, {walk.position(), starting_position(Question::STORED), walk.position()}};
       co_return co_await hold_lottery(walk, lottery);
     }
     if (rung.way == Way::relaxation) {

@@ -33,9 +33,9 @@ class Draw {
   Draw(const Walk& walk, const Lottery& lottery, int number)
       : number_(number),
         dice_(number),
-        walk_(walk.beside(script_.channel, {number % 2 == 0, 0.3 + 0.01 * below(50), 0.15 + 0.01 * below(20)})),
+        walk_(walk.beside(script_.channel, {number % 2 == 0, 0.3 + 0.01 * below(50), 0.05 + 0.01 * below(30)})),
         tolerance_pu_(lottery.tolerance_pu) {
-    walk_.position() = number % 3 == 1 ? lottery.with_limits : lottery.released;
+    walk_.position() = lottery.starts[number % lottery.starts.size()];
   }
 
   /// Goes on until it ends or has questions, and gives them.

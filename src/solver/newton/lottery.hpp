@@ -12,8 +12,7 @@ namespace tieline::solver {
 struct Lottery {
   int draws = 0;
   double tolerance_pu = 0;
-  Position with_limits;  ///< The two starts, not yet asked about.
-  Position released;
+  std::vector<Position> starts;  ///< The draws take them in turn. They need not have been asked about.
 };
 
 /// A network of any size can afford a few, if it needs them seldom.

@@ -173,9 +173,11 @@ class OutageLadder {
     const bool is_brief = is_collapse && !came_close_;
     const int draws =
         std::clamp(affordable_draws(walk_), is_collapse ? 0 : few_draws, is_brief ? few_draws : most_draws);
-    return attempt(
-        hold_lottery(walk_, {draws, tolerance_pu, quiet_.start(Question::SEEDED), quiet_.start(Question::RELEASED)}),
-        is_brief ? drawing_briefly : drawing);
+    Lottery lottery{draws, tolerance_pu};
+    for (const Start start : {Question::RELEASED, Question::SEEDED, Question::RELEASED}) {
+      lottery.starts.push_back(quiet_.start(start));
+    }
+    return attempt(hold_lottery(walk_, std::move(lottery)), is_brief ? drawing_briefly : drawing);
   }
 
   Task<bool> descend(Descents& descents, Start start) {

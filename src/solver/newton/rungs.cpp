@@ -13,7 +13,8 @@ using Answer = peer::NewtonAnswer;
 constexpr int most_exchanges_by_areas = 14;
 constexpr int most_newton_steps = 15;
 constexpr int most_rounds = 60;
-constexpr int most_polishing_steps = 6;
+/// At the very nose, each step only halves the error.
+constexpr int most_polishing_steps = 12;
 constexpr double far_distance = 0.3;
 constexpr double near_mismatch_pu = 0.1;
 

@@ -212,7 +212,7 @@ int Walk::orientation() {
       position_.frozen ? position_.frozen->rest() : steps_.reduce(parts(true));
   int sign = rest->sign() * steps_.factor(parts(false), rest).sign();
   for (const Standing& standing : position_.standings) {
-    sign *= standing.point ? standing.point->interior().tangent().factors->sign() : 1;
+    sign *= standing.answer->turned() ? -1 : 1;
   }
   return sign;
 }

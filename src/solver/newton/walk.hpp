@@ -88,7 +88,7 @@ class Walk {
   [[nodiscard]] std::vector<double> mismatches_pu() const;
   /// The furthest that one more Newton step would move an X-node, in pu or radians.
   [[nodiscard]] double next_step_size();
-  /// The sign of the whole Jacobian's determinant, but for the interiors of other centers. It changes at a fold.
+  /// The sign of the whole Jacobian's determinant, times one that is fixed for the outage. It changes at a fold.
   [[nodiscard]] int orientation();
   /// Before anything went wrong, a step asked for more than all headroom.
   [[nodiscard]] bool ran_out_of_headroom() const { return ran_out_; }
