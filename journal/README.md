@@ -22,6 +22,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Outages with no solution](outages-with-no-solution.md) | How is `no_solution` shown cheaply, and not falsely? |
 | [Before giving up](before-giving-up.md) | What must be tried before `no_solution`, and which areas need take part? |
 | [Relaxing the limits](relaxing-the-limits.md) | What closed the false `no_solution` of tangled limits, and how is a lower branch recognised? |
+| [A lottery of descents](a-lottery-of-descents.md) | How can the ladder try thirty times as much in no more exchanges? |
 | [Closing a loose outage](closing-a-loose-outage.md) | What keeps a weak outage from getting closer, and what shows a root past a fold? |
 | [Reading an outage back](reading-an-outage-back.md) | How does a read find the very state that was checked? |
 

@@ -88,8 +88,8 @@ INSTANTIATE_TEST_SUITE_P(HigherTwinCloseToTheCentralSolvers, RareNetwork, ::test
 INSTANTIATE_TEST_SUITE_P(BaseSolutionPastAFold, RareNetwork, ::testing::Values(751862, 5016510));
 INSTANTIATE_TEST_SUITE_P(FoldInAnotherArea, RareNetwork, ::testing::Values(7761323));
 INSTANTIATE_TEST_SUITE_P(OvervoltageIsNoBetter, RareNetwork, ::testing::Values(7609110, 7956363));
-INSTANTIATE_TEST_SUITE_P(BaseCaseOnlyByLottery, RareNetwork, ::testing::Values(6472736, 7168779));
-INSTANTIATE_TEST_SUITE_P(SlowConvergenceNearAFold, RareNetwork, ::testing::Values(835486));
+INSTANTIATE_TEST_SUITE_P(BaseCaseOnlyByLottery, RareNetwork, ::testing::Values(7168779));
+INSTANTIATE_TEST_SUITE_P(SlowConvergenceNearAFold, RareNetwork, ::testing::Values(835486, 6472736, 7226135));
 INSTANTIATE_TEST_SUITE_P(KinkInTheSlack, RareNetwork, ::testing::Values(376, 1781, 12461));
 INSTANTIATE_TEST_SUITE_P(LoopOfStiffTies, RareNetwork, ::testing::Values(25591, 75549, 114469));
 INSTANTIATE_TEST_SUITE_P(TwoLegalStatesAtNormalVoltages, RareNetwork, ::testing::Values(36870, 50055, 56240, 62694));

@@ -209,8 +209,8 @@ double distance_pu(const CentralState& ours, const CentralState& other) {
   return distance;
 }
 
-/// Near a fold, small mismatches do not show that a state is close to a solution.
-void check_exactness(const Reported& report, const grid::Grid& grid, Physics physics, double tolerance_pu) {
+/// Near a fold, small mismatches do not show that a state is close to a solution. Infinite if there is none.
+double distance_from_exact_pu(const Reported& report, const grid::Grid& grid, Physics physics) {
   CentralState ours = report.state;
   double least_pu = std::numeric_limits<double>::infinity();
   // A plant that is at its setpoint and at its limit, within the tolerances, may be taken for either.
@@ -220,14 +220,17 @@ void check_exactness(const Reported& report, const grid::Grid& grid, Physics phy
       least_pu = std::min(least_pu, distance_pu(ours, *exact));
     }
   }
-  require(least_pu < tolerance_pu, "it is {:.1e} pu from an exact solution", least_pu);
+  return least_pu;
 }
 
 void compare(const std::optional<Reported>& report, std::optional<CentralState> central, const grid::Grid& grid,
              Physics physics, double tolerance_pu, Audit& audit) {
   const CentralState* ours = report ? &report->state : nullptr;
   if (ours != nullptr && !(central && distance_pu(*ours, *central) < tolerance_pu)) {
-    check_exactness(*report, grid, physics, tolerance_pu);
+    const double error_pu = distance_from_exact_pu(*report, grid, physics);
+    // A case that is past its nose by less than the mismatches allowed has no exact solution to be near.
+    require(error_pu < tolerance_pu || (std::isinf(error_pu) && !central), "it is {:.1e} pu from an exact solution",
+            error_pu);
   }
   // An implausible root can confirm ours, but is no reason to expect it.
   if (central && !central->is_plausible() &&

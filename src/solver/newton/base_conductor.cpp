@@ -16,6 +16,8 @@ using Question = peer::NewtonQuestion;
 
 constexpr double tolerance_pu = 5e-7;
 constexpr double close_ramp = 0.95;
+/// The conductor knows no area's size, and a few ties may join large ones.
+constexpr int most_base_draws = 12;
 constexpr Goal exact{.tolerance_pu = tolerance_pu};
 
 Step refusal(peer::Reason reason, const TieSet& disputed = {}) {
@@ -136,7 +138,7 @@ class BaseConductor final : public ScriptedConductor {
         {Question::SEEDED, Way::by_areas, 20},   {Question::SEEDED, Way::lockstep, 60},
         {Question::STORED, Way::descent, 200},   {Question::RELEASED, Way::relaxation, 300},
         {Question::FLAT, Way::ramp, 250},        {Question::FLAT, Way::ramp_with_limits, 250},
-        {Question::RELEASED, Way::descent, 200}, {Question::RELEASED, Way::lottery, 150},
+        {Question::RELEASED, Way::descent, 200}, {Question::RELEASED, Way::lottery, 120},
     };
     if (x_nodes_.empty()) {
       rungs.erase(rungs.begin());
@@ -151,7 +153,7 @@ class BaseConductor final : public ScriptedConductor {
       co_return co_await solve_from_flat(walk, descents, rung.way == Way::ramp_with_limits);
     }
     if (rung.way == Way::lottery) {
-      const int draws = std::clamp(affordable_draws(walk), few_draws, most_draws);
+      const int draws = std::clamp(affordable_draws(walk), few_draws, most_base_draws);
       const Lottery lottery{
           draws, tolerance_pu, {walk.position(), starting_position(Question::STORED), walk.position()}};
       co_return co_await hold_lottery(walk, lottery);

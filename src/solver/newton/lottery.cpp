@@ -164,8 +164,8 @@ Task<bool> hold_lottery(Walk& walk, Lottery lottery) {
   // Only a question of its own gets a final answer.
   walk.position() = *best;
   walk.set_budget({.exchanges = 1, .moves = 1});
-  const bool held = co_await walk.hold({});
-  co_return held&& is_solved(walk.verdict(), lottery.tolerance_pu);
+  co_await walk.hold({});
+  co_return is_solved(walk.verdict(), lottery.tolerance_pu);
 }
 
 }  // namespace tieline::solver

@@ -1,6 +1,6 @@
 // The ladder for an outage. The quick rungs solve nearly all that can be solved. An outage is given up, or left at a
 // doubtful solution, only after a central solver's procedure has been gone through with equivalents that held and,
-// unless it is a collapse, the limits have been relaxed.
+// unless it is a collapse, the limits have been relaxed. Last comes as large a lottery as the network's size allows.
 
 #include "solver/newton/outage_ladder.hpp"
 
@@ -173,11 +173,12 @@ class OutageLadder {
     const bool is_brief = is_collapse && !came_close_;
     const int draws =
         std::clamp(affordable_draws(walk_), is_collapse ? 0 : few_draws, is_brief ? few_draws : most_draws);
-    Lottery lottery{draws, tolerance_pu};
-    for (const Start start : {Question::RELEASED, Question::SEEDED, Question::RELEASED}) {
-      lottery.starts.push_back(quiet_.start(start));
+    if (draws == 0) {
+      co_return false;
     }
-    return attempt(hold_lottery(walk_, std::move(lottery)), is_brief ? drawing_briefly : drawing);
+    const Position released = quiet_.start(Question::RELEASED);
+    const Lottery lottery{draws, tolerance_pu, {released, quiet_.start(Question::SEEDED), released}};
+    co_return co_await attempt(hold_lottery(walk_, lottery), is_brief ? drawing_briefly : drawing);
   }
 
   Task<bool> descend(Descents& descents, Start start) {

@@ -1,0 +1,79 @@
+# A lottery of descents
+
+[Three passes](relaxing-the-limits.md) had left a false `no_solution` in about one of four million random cases. Each had
+cured its own seeds, and fresh ones came at much the same rate. The earlier ladder is commit 86d7e85, and all figures are
+from `solve_study`.
+
+## Too few faults to learn from
+
+Six faults in a range cannot tell a good change from a lucky one. So I made 30 variants of the oracle, with other step
+lengths and a noisy choice of the buses that switch, and gave them every case that we left unsolved in seeds 7,000,000 to
+7,999,999. Some variant solved 39 of those 1.3 million. With the 10 on record, that made a set of 49.
+
+It showed two kinds. In most, between 1 and 24 of the variants succeeded: a legal state exists, and finding it is luck.
+In the others no limit played a part, and nearly all variants succeeded. Those networks are near a series resonance, and
+our Newton steps, on equations divided by the voltage, head for another root than the textbook's.
+
+## Options
+
+| Option | Of the 49, still missed | Price |
+|---|--:|---|
+| Distrust every nose | 39 | Every collapse gets the long rungs |
+| The same, with ten times the exchanges | 23 | 7,000 exchanges in a row |
+| Replay the oracle exactly | Not built | Its damping and its worst quarter need sizes that may not cross, and it would copy one solver's luck |
+| One conductor for each random descent | Not built | 32 times the messages |
+| **Random descents that share their exchanges** | 5 | 100 exchanges, and work |
+
+A single random descent solved a typical case 10 to 50% of the time, in about 45 exchanges. Ten times the budget did so
+much worse because the search spent it near its first guesses. The lottery replaces that search. It needs one new kind of
+question, which is a list of the old kind, and the abridging of paths had to learn lists.
+
+Only two choices mattered. Over 44 outages, 16 draws were expected to miss 14.6 without sending a bus to its other limit,
+and 7.5 with; and 20.4 if the mildest breaches never went first. Seventeen other settings, each on six sets of dice, moved
+the count of misses by no more than the dice did.
+
+## What it costs
+
+| Outages with no solution | Before | 32 draws or 8,000 over the size, always | As kept |
+|---|---|---|---|
+| case300 cut 14 ways, 57: exchanges; the slowest; CPU | 9,998; 700; 2.9 s | 11,803; 594; 31 s | 10,312; 594; 8.5 s |
+| case9241pegase cut 14 ways, 18: exchanges | 164 | 164 | 165 |
+| `stitched-62k`, 12 snapshots: exchanges; CPU | 24; 1.44 s | | 24; 1.45 s |
+
+The middle column is why a collapse far from its end gets three short draws at most. It is also the weak point of this
+design: **a collapse in a large network gets no draws, and the random networks are all small.** Their rate of misses
+flatters a large one. I kept the rule since a draw there takes longer than the rest of the snapshot, and the draws solved no
+collapse in the six public cases that I tried. Twelve of the 49 were taken for collapses.
+
+## Faults of other kinds
+
+A million seeds on the first version had one false `no_solution`, and these:
+
+| Kind | Cause | Cure |
+|---|---|---|
+| The lower of two roots, at 0.50 and not 0.62 pu (7761323) | The fold lay inside another area, whose determinant nobody saw | Each area says whether its sign has changed |
+| A lower legal state (751862, 5016510) | The base solution was past a fold, so its sign was the wrong one to compare with | Where it is low, the sign is taken with every plant released |
+| A state from 0.94 to 1.10 pu replaced one from 1.00 to 1.04 (7609110) | "The higher wins" summed the voltages, so overvoltage paid for undervoltage | The more ordinary wins |
+| A base case at the very nose was refused (6472736) | Factors 0.003 pu old converged at 0.55 a step, and polishing stopped after six | Factor again when a step gains too little |
+| A base case was refused as a shortfall (4210932) | The root followed from no load was doubtful and overdrawn, and had the last word | It loses to one that has headroom |
+| 1.4e-4 pu out, in an area alone (7226135) | No X-node's next step bounded the error | Such an area is solved to 1e-8 |
+
+## What did not work
+
+Seed 7820560 has its base solution at 1.99 pu, and one outage has a root at 1.48 pu that every variant of the oracle finds.
+I tried draws from 1 pu, a first step of random length, and the ramp again after every waking. None found it, and none
+stayed. Letting a draw switch where a failed Newton solve had got to was useless too; switching after the first step cured
+the base case that it was for.
+
+## The audit
+
+It compared voltages only where the oracle had the same limit states, and it failed our higher twin root for lying within
+0.03 pu of the oracle's lower one. Now every state that differs from the oracle's, or that the oracle lacks, is refined by
+the oracle's Newton method and must move by less than the tolerance. That found 7226135.
+
+The first version raised 100 false alarms. Beside a link of no impedance a plant is at its limit and at its setpoint to seven
+digits, so its state must be read from its output too. And with every unit just at PMAX the oracle's Jacobian is singular.
+A case that is past its nose by less than the tolerance has no exact solution at all, and is judged by its mismatches alone.
+
+I left the rule that a state 0.03 pu below the oracle's is a fault, although what it still finds are
+[second solutions](../docs/validation.md#known-misses) and not low-voltage roots.
