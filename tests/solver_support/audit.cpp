@@ -226,7 +226,7 @@ double distance_from_exact_pu(const Reported& report, const grid::Grid& grid, Ph
 void compare(const std::optional<Reported>& report, std::optional<CentralState> central, const grid::Grid& grid,
              Physics physics, double tolerance_pu, Audit& audit) {
   const CentralState* ours = report ? &report->state : nullptr;
-  if (ours != nullptr && !(central && distance_pu(*ours, *central) < tolerance_pu)) {
+  if (ours != nullptr && (!central || distance_pu(*ours, *central) >= tolerance_pu)) {
     const double error_pu = distance_from_exact_pu(*report, grid, physics);
     // A case that is past its nose by less than the mismatches allowed has no exact solution to be near.
     require(error_pu < tolerance_pu || (std::isinf(error_pu) && !central), "it is {:.1e} pu from an exact solution",

@@ -128,7 +128,7 @@ int affordable_draws(const Walk& walk) {
     // The others' sizes are private, so they are taken to be like the conductor's own.
     buses += static_cast<int>(party.local_base_vm.size() * walk.parties().size());
   }
-  return affordable_buses / (buses + buses_per_half_tie * halves);
+  return affordable_buses / std::max(1, buses + buses_per_half_tie * halves);
 }
 
 Task<bool> hold_lottery(Walk& walk, Lottery lottery) {
