@@ -43,3 +43,6 @@ A read by ID of a solution that the replica lacked took 2 s for the read positio
 doubling retries noticed its patience of 10 s. A plain limit would also cut off a large blob on a slow link. So after
 100 ms the reader sends the sibling an empty request, whose reply passes any blob, and gives up at 2 s if nothing came.
 The position is raised only once there is something to show.
+
+Those doubling retries also held up a start. In seed 301829 of the store's tests a request for a blob was lost six times,
+and the next came 8 s later. They now stop doubling at a second. A long reply that is still crossing is not sent again.

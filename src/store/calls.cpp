@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration first_retry = 50ms;
 constexpr Duration longest_retry = 250ms;
+constexpr Duration longest_retry_for_a_blob = 1s;
 /// A longer reply is not repeated while it may still be on its way.
 constexpr std::int64_t long_reply_bytes = 64 << 10;
 constexpr Duration slow_byte = 5us;
@@ -189,7 +190,8 @@ void Calls::retry_after(std::uint64_t id, Duration delay) {
       return;
     }
     transmit(id, silent, false);
-    retry_after(id, found->second.call.request.has_get() ? 2 * delay : std::min(2 * delay, longest_retry));
+    retry_after(id,
+                std::min(2 * delay, found->second.call.request.has_get() ? longest_retry_for_a_blob : longest_retry));
   });
 }
 

@@ -86,6 +86,16 @@ TEST_F(Recovery, AReplicaThatWasCutOffCatchesUpPromptly) {
   EXPECT_EQ(center.holders(bundle_of(1).seal), 3);
 }
 
+TEST_F(Recovery, AStartWhoseCopiesWereLostForAWhileGoesOnPromptly) {
+  publish_on_bare_majority(1);
+  center.network.drop_if([](ReplicaId, ReplicaId, const auto& message) { return message.request().has_get(); });
+  center.world.heal();
+  center.restart_with(0, {});
+  ASSERT_FALSE(center.await_healthy(0, 8s));
+  center.network.drop_if({});
+  EXPECT_TRUE(center.await_healthy(0, 1500ms));
+}
+
 TEST_F(Recovery, DamageIsRepairedWhenReadAndWhenNotRead) {
   center.publish(1);
   center.publish(2);
