@@ -1,6 +1,7 @@
 // The ladder for a base case, from the cheapest rung to the surest.
 
 #include <algorithm>
+#include <array>
 #include <complex>
 
 #include "solver/newton/descents.hpp"
@@ -30,11 +31,7 @@ Step refusal(peer::Reason reason, const TieSet& disputed = {}) {
 /// From nothing injected to the whole case. Losses grow with the square of the ramp, so on the way every running unit
 /// takes a part of the imbalance: one reference bus could not.
 Task<bool> solve_from_flat(Walk& walk, Descents& descents, bool limits) {
-  walk.position().slack.spread(false);
-  bool solved = co_await walk.hold({.ramp = 0});
-  if (solved) {
-    solved = co_await climb(walk, {.limits = limits, .patience = 1}, {0.25, 1.0 / 256});
-  }
+  bool solved = co_await climb(walk, {.limits = limits, .patience = 1}, {0.25, 1.0 / 256});
   if (!solved) {
     co_return false;
   }
@@ -70,6 +67,12 @@ class BaseConductor final : public ScriptedConductor {
     int exchanges = 0;
   };
 
+  struct Found {
+    Position position;
+    Rung rung;
+    int orientation = 0;  ///< Only of a doubtful solution.
+  };
+
   Task<Step> script(Channel& channel) override {
     if (!ties_.disputed.empty()) {
       co_return refusal(peer::REASON_TIE_DISAGREEMENT, ties_.disputed);
@@ -86,13 +89,21 @@ class BaseConductor final : public ScriptedConductor {
     }
 
     Walk walk(channel, parties(*main), static_cast<int>(x_nodes_.size()) + 1, {});
+    const bool solved = co_await climb_ladder(walk);
+    if (!solved) {
+      co_return refusal(walk.ran_out_of_headroom() ? peer::REASON_SHORTFALL : peer::REASON_DIVERGED);
+    }
+    co_return walk.verdict().overdrawn ? refusal(peer::REASON_SHORTFALL) : result(walk);
+  }
+
+  /// Ends at the best solution.
+  Task<bool> climb_ladder(Walk& walk) {
     Descents descents(walk, tolerance_pu, Descents::Effort::lavish);
-    std::optional<Position> found;
-    bool found_from_flat = false;
+    std::optional<Found> best;
     bool is_collapse = false;  // The ramp showed a nose, far from its end.
     for (const Rung rung : ladder()) {
       if (rung.way == Way::lottery && is_collapse) {
-        continue;
+        break;
       }
       const bool solved = co_await attempt(walk, descents, rung);
       if (rung.way == Way::ramp_with_limits && !solved) {
@@ -101,24 +112,36 @@ class BaseConductor final : public ScriptedConductor {
       if (!solved) {
         continue;
       }
-      const Verdict& verdict = walk.verdict();
-      if (verdict.doubtful && verdict.overdrawn && found && !found->verdict.overdrawn) {
-        continue;  // A shortfall at a doubtful root says nothing against a solution at another.
+      Found found{walk.position(), rung, walk.verdict().doubtful ? walk.orientation() : 0};
+      if (!best || merits(found) >= merits(*best)) {
+        best = std::move(found);
       }
-      const bool trusted = !verdict.doubtful || (rung.start == Question::FLAT && verdict.holds_voltage);
-      if (trusted || !found_from_flat) {
-        found = walk.position();
-        found_from_flat = rung.start == Question::FLAT;
-      }
-      if (trusted) {
+      if (is_trusted(*best)) {
         break;
       }
     }
-    if (!found) {
-      co_return refusal(walk.ran_out_of_headroom() ? peer::REASON_SHORTFALL : peer::REASON_DIVERGED);
+    if (best) {
+      walk.position() = best->position;
     }
-    walk.position() = *found;
-    co_return walk.verdict().overdrawn ? refusal(peer::REASON_SHORTFALL) : result(walk);
+    co_return best.has_value();
+  }
+
+  [[nodiscard]] bool is_past_fold(const Found& found) const { return found.orientation * unloaded_orientation_ < 0; }
+
+  /// A doubtful solution may be a low root, and another root may need less power, unless this one was followed up
+  /// from nothing. The first rung strays too little to find a shortfall at the wrong root.
+  [[nodiscard]] bool is_trusted(const Found& found) const {
+    const Verdict& verdict = found.position.verdict;
+    if (found.rung.start == Question::FLAT && verdict.holds_voltage && !is_past_fold(found)) {
+      return true;
+    }
+    return !verdict.doubtful && (!verdict.overdrawn || found.rung.way == Way::by_areas);
+  }
+
+  /// The weightiest first.
+  [[nodiscard]] std::array<bool, 4> merits(const Found& found) const {
+    return {!found.position.verdict.overdrawn, is_trusted(found), !is_past_fold(found),
+            found.rung.start == Question::FLAT};
   }
 
   Task<MainIsland> survey(Channel& channel) {
@@ -150,6 +173,12 @@ class BaseConductor final : public ScriptedConductor {
     walk.position() = starting_position(rung.start);
     walk.set_budget({rung.exchanges, rung.exchanges});
     if (rung.start == Question::FLAT) {
+      walk.position().slack.spread(false);
+      const bool held = co_await walk.hold({.ramp = 0});
+      if (!held) {
+        co_return false;
+      }
+      unloaded_orientation_ = walk.orientation();
       co_return co_await solve_from_flat(walk, descents, rung.way == Way::ramp_with_limits);
     }
     if (rung.way == Way::lottery) {
@@ -253,6 +282,7 @@ class BaseConductor final : public ScriptedConductor {
   PerCenter<peer::Outline> outlines_;
   Physics physics_;
   TieList ties_;
+  int unloaded_orientation_ = 0;          ///< With nothing injected, once a rung has been there.
   std::map<std::uint32_t, int> x_nodes_;  ///< By the ID of a live tie.
 };
 

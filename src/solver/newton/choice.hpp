@@ -6,9 +6,8 @@
 
 namespace tieline::solver {
 
-/// Any solution beats a shortfall, and otherwise the one with the more ordinary voltages wins, so the higher of two
-/// roots near a collapse. A doubtful one also loses if the conductor sees no difference, as when the main island lies
-/// inside another area.
+/// Any solution beats a shortfall. A doubtful one loses to a higher one with other modes, and otherwise the more
+/// ordinary voltages win, so the higher of two roots near a collapse.
 bool is_better(const Position& solution, const Position& best);
 
 }  // namespace tieline::solver

@@ -37,6 +37,8 @@ constexpr Allowance descending{300, 400};
 constexpr Allowance relaxing{200, 600};
 constexpr Allowance drawing{100, 700};
 constexpr Allowance drawing_briefly{30, 700};
+/// A network that can afford this many can also afford to have every area take part in them.
+constexpr int draws_that_need_no_equivalents = 16;
 constexpr Walk::Budget confirming_budget{.exchanges = 40, .moves = 100};
 
 /// Past a nose Newton's method flails, and where its steps happen to take the X-nodes says little.
@@ -171,10 +173,14 @@ class OutageLadder {
   Task<bool> try_luck(bool is_collapse) {
     // A nose far from the end has no other limit states behind it, but near a resonance it may have another root.
     const bool is_brief = is_collapse && !came_close_;
-    const int draws =
-        std::clamp(affordable_draws(walk_), is_collapse ? 0 : few_draws, is_brief ? few_draws : most_draws);
+    const int affordable = affordable_draws(walk_);
+    const int draws = std::clamp(affordable, is_collapse ? 0 : few_draws, is_brief ? few_draws : most_draws);
     if (draws == 0) {
       co_return false;
+    }
+    if (affordable >= draws_that_need_no_equivalents) {
+      quiet_.suspect_all();
+      wake_suspects();
     }
     const Position released = quiet_.start(Question::RELEASED);
     const Lottery lottery{draws, tolerance_pu, {released, quiet_.start(Question::SEEDED), released}};
@@ -245,12 +251,11 @@ class OutageLadder {
     }
     walk_.set_budget(confirming_budget);
     solved = co_await quiet_.confirm(exact);
-    const bool is_past_fold = solved && walk_.orientation() == -first_orientation_;
+    walk_.position().verdict.past_fold = solved && walk_.orientation() == -first_orientation_;
     if (solved && (!best_ || is_better(position, *best_))) {
       best_ = position;
-      best_is_past_fold_ = is_past_fold;
     }
-    co_return solved && !position.verdict.doubtful && !is_past_fold;
+    co_return solved && !position.verdict.doubtful && !position.verdict.past_fold;
   }
 
   /// The network explains why no better solution was found, and the limits do not.
@@ -258,7 +263,7 @@ class OutageLadder {
     return shows_nose_ && !descents.is_tangled() && !(best_ && wants_better());
   }
   /// There is no solution yet, or only one that likely has a higher partner.
-  [[nodiscard]] bool wants_better() const { return !has_held_solution() || best_is_past_fold_; }
+  [[nodiscard]] bool wants_better() const { return !has_held_solution() || best_->verdict.past_fold; }
   [[nodiscard]] bool has_held_solution() const { return best_ && best_->verdict.holds_voltage; }
 
   bool wake_suspects() {
@@ -276,8 +281,6 @@ class OutageLadder {
   std::optional<Position> best_;
   std::optional<Position> top_;  ///< The ramp's last solution, until the equivalents have been examined there.
   int first_orientation_ = 0;    ///< At the base solution's voltages, once a rung has been there.
-  /// Solutions meet in pairs at a fold, so one that is oriented the other way has a partner, most likely a higher one.
-  bool best_is_past_fold_ = false;
   bool came_close_ = false;
   /// The ramp rose, and some voltage gave way as it did. Any other failure is more likely the method's own.
   bool shows_nose_ = false;

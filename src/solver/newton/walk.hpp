@@ -33,6 +33,9 @@ struct Verdict {
   bool overdrawn = false;
   bool doubtful = false;
   bool holds_voltage = false;
+  /// Set by a ladder. Solutions meet in pairs at a fold, so one that is past it has a partner, most likely a higher
+  /// one.
+  bool past_fold = false;
   bool predicted = false;  ///< The quiet parties have not been asked at this position.
   double mismatch_pu = 0;  ///< The largest at an X-node, of power or of current.
 };
