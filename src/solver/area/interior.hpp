@@ -26,7 +26,7 @@ struct Problem {
   std::vector<Complex> relief;
   /// If set, the ramp goes through these networks instead.
   std::function<Network(double ramp)> ramped;
-  int base_sign = 1;  ///< In an outage, that of the determinant at the base solution.
+  int base_sign = 0;  ///< In an outage: of the determinant at the base solution.
 };
 
 /// The Jacobian's factors, and where they were taken.

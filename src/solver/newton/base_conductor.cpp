@@ -1,9 +1,9 @@
 // The ladder for a base case, from the cheapest rung to the surest.
 
 #include <algorithm>
-#include <array>
 #include <complex>
 
+#include "solver/newton/choice.hpp"
 #include "solver/newton/descents.hpp"
 #include "solver/newton/lottery.hpp"
 #include "solver/newton/relaxation.hpp"
@@ -31,7 +31,11 @@ Step refusal(peer::Reason reason, const TieSet& disputed = {}) {
 /// From nothing injected to the whole case. Losses grow with the square of the ramp, so on the way every running unit
 /// takes a part of the imbalance: one reference bus could not.
 Task<bool> solve_from_flat(Walk& walk, Descents& descents, bool limits) {
-  bool solved = co_await climb(walk, {.limits = limits, .patience = 1}, {0.25, 1.0 / 256});
+  walk.position().slack.spread(false);
+  bool solved = co_await walk.hold({.ramp = 0});
+  if (solved) {
+    solved = co_await climb(walk, {.limits = limits, .patience = 1}, {0.25, 1.0 / 256});
+  }
   if (!solved) {
     co_return false;
   }
@@ -53,6 +57,14 @@ Task<bool> solve_from_flat(Walk& walk, Descents& descents, bool limits) {
   co_return false;
 }
 
+/// The conductor sees only the X-nodes. If they show no difference, the root that was followed up from nothing wins.
+bool replaces(const Position& solution, const Position& best, Start start) {
+  if (!solution.verdict.doubtful && !solution.verdict.overdrawn) {
+    return true;
+  }
+  return start == Question::FLAT ? !is_better(best, solution) : is_better(solution, best);
+}
+
 class BaseConductor final : public ScriptedConductor {
  public:
   BaseConductor(PerCenter<peer::Outline> outlines, Physics physics)
@@ -65,12 +77,6 @@ class BaseConductor final : public ScriptedConductor {
     Start start{};
     Way way{};
     int exchanges = 0;
-  };
-
-  struct Found {
-    Position position;
-    Rung rung;
-    int orientation = 0;  ///< Only of a doubtful solution.
   };
 
   Task<Step> script(Channel& channel) override {
@@ -99,7 +105,7 @@ class BaseConductor final : public ScriptedConductor {
   /// Ends at the best solution.
   Task<bool> climb_ladder(Walk& walk) {
     Descents descents(walk, tolerance_pu, Descents::Effort::lavish);
-    std::optional<Found> best;
+    std::optional<Position> best;
     bool is_collapse = false;  // The ramp showed a nose, far from its end.
     for (const Rung rung : ladder()) {
       if (rung.way == Way::lottery && is_collapse) {
@@ -109,39 +115,24 @@ class BaseConductor final : public ScriptedConductor {
       if (rung.way == Way::ramp_with_limits && !solved) {
         is_collapse = has_given_way(walk.position()) && walk.position().ramp < close_ramp;
       }
-      if (!solved) {
-        continue;
+      if (solved && (!best || replaces(walk.position(), *best, rung.start))) {
+        best = walk.position();
       }
-      Found found{walk.position(), rung, walk.verdict().doubtful ? walk.orientation() : 0};
-      if (!best || merits(found) >= merits(*best)) {
-        best = std::move(found);
-      }
-      if (is_trusted(*best)) {
+      if (solved && is_last_word(walk.verdict(), rung)) {
         break;
       }
     }
     if (best) {
-      walk.position() = best->position;
+      walk.position() = *best;
     }
     co_return best.has_value();
   }
 
-  [[nodiscard]] bool is_past_fold(const Found& found) const { return found.orientation * unloaded_orientation_ < 0; }
-
-  /// A doubtful solution may be a low root, and another root may need less power, unless this one was followed up
-  /// from nothing. The first rung strays too little to find a shortfall at the wrong root.
-  [[nodiscard]] bool is_trusted(const Found& found) const {
-    const Verdict& verdict = found.position.verdict;
-    if (found.rung.start == Question::FLAT && verdict.holds_voltage && !is_past_fold(found)) {
-      return true;
-    }
-    return !verdict.doubtful && (!verdict.overdrawn || found.rung.way == Way::by_areas);
-  }
-
-  /// The weightiest first.
-  [[nodiscard]] std::array<bool, 4> merits(const Found& found) const {
-    return {!found.position.verdict.overdrawn, is_trusted(found), !is_past_fold(found),
-            found.rung.start == Question::FLAT};
+  /// A doubtful solution may be a low root, and another root may need less power, unless this one was followed up from
+  /// nothing. The first rung strays too little to find a shortfall at the wrong root.
+  static bool is_last_word(const Verdict& verdict, Rung rung) {
+    return (rung.start == Question::FLAT && verdict.holds_voltage) ||
+           (!verdict.doubtful && (!verdict.overdrawn || rung.way == Way::by_areas));
   }
 
   Task<MainIsland> survey(Channel& channel) {
@@ -173,12 +164,6 @@ class BaseConductor final : public ScriptedConductor {
     walk.position() = starting_position(rung.start);
     walk.set_budget({rung.exchanges, rung.exchanges});
     if (rung.start == Question::FLAT) {
-      walk.position().slack.spread(false);
-      const bool held = co_await walk.hold({.ramp = 0});
-      if (!held) {
-        co_return false;
-      }
-      unloaded_orientation_ = walk.orientation();
       co_return co_await solve_from_flat(walk, descents, rung.way == Way::ramp_with_limits);
     }
     if (rung.way == Way::lottery) {
@@ -282,7 +267,6 @@ class BaseConductor final : public ScriptedConductor {
   PerCenter<peer::Outline> outlines_;
   Physics physics_;
   TieList ties_;
-  int unloaded_orientation_ = 0;          ///< With nothing injected, once a rung has been there.
   std::map<std::uint32_t, int> x_nodes_;  ///< By the ID of a live tie.
 };
 

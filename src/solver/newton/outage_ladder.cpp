@@ -37,8 +37,8 @@ constexpr Allowance descending{300, 400};
 constexpr Allowance relaxing{200, 600};
 constexpr Allowance drawing{100, 700};
 constexpr Allowance drawing_briefly{30, 700};
-/// A network that can afford this many can also afford to have every area take part in them.
-constexpr int draws_that_need_no_equivalents = 16;
+/// A network that can afford this many can also afford to trust neither a nose nor an equivalent.
+constexpr int draws_of_a_small_network = 16;
 constexpr Walk::Budget confirming_budget{.exchanges = 40, .moves = 100};
 
 /// Past a nose Newton's method flails, and where its steps happen to take the X-nodes says little.
@@ -171,14 +171,15 @@ class OutageLadder {
   }
 
   Task<bool> try_luck(bool is_collapse) {
-    // A nose far from the end has no other limit states behind it, but near a resonance it may have another root.
-    const bool is_brief = is_collapse && !came_close_;
     const int affordable = affordable_draws(walk_);
+    const bool is_small = affordable >= draws_of_a_small_network;
+    // A nose far from the end seldom has other limit states behind it, but near a resonance it may have another root.
+    const bool is_brief = is_collapse && !came_close_ && !is_small;
     const int draws = std::clamp(affordable, is_collapse ? 0 : few_draws, is_brief ? few_draws : most_draws);
     if (draws == 0) {
       co_return false;
     }
-    if (affordable >= draws_that_need_no_equivalents) {
+    if (is_small) {
       quiet_.suspect_all();
       wake_suspects();
     }
