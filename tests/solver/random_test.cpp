@@ -58,7 +58,7 @@ INSTANTIATE_TEST_SUITE_P(NewtonWandersFirst, RareNetwork,
 INSTANTIATE_TEST_SUITE_P(LimitsCoupledAcrossABorder, RareNetwork,
                          ::testing::Values(1423, 8956, 17561, 34624, 57280, 71200, 122062, 124367));
 INSTANTIATE_TEST_SUITE_P(DetourWithNoVoltageHeld, RareNetwork, ::testing::Values(145873, 317654, 317946, 390721));
-INSTANTIATE_TEST_SUITE_P(ShortfallOnlyAtAnotherRoot, RareNetwork, ::testing::Values(311718, 381434, 4210932));
+INSTANTIATE_TEST_SUITE_P(ShortfallOnlyAtAnotherRoot, RareNetwork, ::testing::Values(311718, 381434, 4210932, 6818944));
 INSTANTIATE_TEST_SUITE_P(ReadOfAnAreaAlone, RareNetwork, ::testing::Values(247100, 280952, 296920, 364140));
 INSTANTIATE_TEST_SUITE_P(ReadOfWhatWasChecked, RareNetwork,
                          ::testing::Values(50170, 143484, 531640, 543726, 550852, 582998, 747382, 747426));
@@ -89,6 +89,12 @@ INSTANTIATE_TEST_SUITE_P(BaseSolutionPastAFold, RareNetwork, ::testing::Values(7
 INSTANTIATE_TEST_SUITE_P(FoldInAnotherArea, RareNetwork, ::testing::Values(7761323));
 INSTANTIATE_TEST_SUITE_P(OvervoltageIsNoBetter, RareNetwork, ::testing::Values(7609110, 7956363));
 INSTANTIATE_TEST_SUITE_P(BaseCaseOnlyByLottery, RareNetwork, ::testing::Values(7168779));
+INSTANTIATE_TEST_SUITE_P(VoltagesSoarWithEveryPlantAtALimit, RareNetwork,
+                         ::testing::Values(8010177, 8018608, 8045285, 8078470));
+INSTANTIATE_TEST_SUITE_P(RampFromNothingFindsTheWorseRoot, RareNetwork, ::testing::Values(7820560, 8351366));
+INSTANTIATE_TEST_SUITE_P(LegalStateBehindAnEarlyNose, RareNetwork, ::testing::Values(8440584));
+INSTANTIATE_TEST_SUITE_P(DeepSagInTheLanes, RareNetwork, ::testing::Values(8481874));
+INSTANTIATE_TEST_SUITE_P(ReadOfAResonanceThatTheOutageMade, RareNetwork, ::testing::Values(7504394));
 INSTANTIATE_TEST_SUITE_P(SlowConvergenceNearAFold, RareNetwork, ::testing::Values(835486, 6472736, 7226135));
 INSTANTIATE_TEST_SUITE_P(KinkInTheSlack, RareNetwork, ::testing::Values(376, 1781, 12461));
 INSTANTIATE_TEST_SUITE_P(LoopOfStiffTies, RareNetwork, ::testing::Values(25591, 75549, 114469));

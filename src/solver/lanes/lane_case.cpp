@@ -94,6 +94,9 @@ void LaneCase::note(const LaneArea& area, const Excess& excess) {
   if (!is_flow && (ratio <= deepest_sag || ratio >= highest_swell || within_thresholds)) {
     residual_pu.reset();
   }
+  if (!is_flow) {
+    weakness.note_voltage(ratio);
+  }
   violations.push_back({excess.kind, is_flow ? excess.index : bus, value});
 }
 

@@ -22,6 +22,8 @@ class Weakness {
     of_steps_ = std::max(of_steps_, std::abs(weakness));
     is_repelled_ = weakness == 0 ? is_repelled_ : weakness < 0;
   }
+  /// Takes a voltage over that in the base solution. After a deep sag, the base factors understate every error.
+  void note_voltage(double ratio) { has_sagged_ = has_sagged_ || ratio < 0.9; }
   void note_in_another_area() { is_elsewhere_ = true; }
   /// Across the interconnection, a small mismatch moves the voltages far.
   void note_loose() { is_loose_ = true; }
@@ -31,7 +33,7 @@ class Weakness {
   /// root.
   [[nodiscard]] bool is_repelled() const { return is_repelled_; }
   /// This area itself is weak.
-  [[nodiscard]] bool is_here() const { return of_steps_ > 3 || magnification_ > notable_magnification; }
+  [[nodiscard]] bool is_here() const { return of_steps_ > 3 || has_sagged_ || magnification_ > notable_magnification; }
   [[nodiscard]] bool is_loose() const { return is_loose_; }
   /// The case must be solved more closely than others.
   [[nodiscard]] bool is_notable() const { return is_here() || is_elsewhere_ || is_loose_; }
@@ -42,6 +44,7 @@ class Weakness {
  private:
   double magnification_;
   double of_steps_ = 1;
+  bool has_sagged_ = false;
   bool is_elsewhere_ = false;
   bool is_loose_ = false;
   bool is_repelled_ = false;
