@@ -58,12 +58,23 @@ A million seeds on the first version had one false `no_solution`, and these:
 | A base case was refused as a shortfall (4210932) | The root followed from no load was doubtful and overdrawn, and had the last word | It loses to one that has headroom |
 | 1.4e-4 pu out, in an area alone (7226135) | No X-node's next step bounded the error | Such an area is solved to 1e-8 |
 
+The next million had 156 faults, and nearly all were my own cure's. "The more ordinary wins" had halved the cases that end in
+another state than the oracle's, which pleased me. But it also preferred 0.93 pu with a plant holding to 1.4 pu with all at
+QMIN, which hid an overvoltage that the ramp leads straight to. Against a doubtful state the higher wins again. The rest:
+
+| Kind | Cause | Cure |
+|---|---|---|
+| A base case at 0.55 pu, where two rungs had found 0.89 (8351366) | The ramp from nothing had the last word | The X-nodes' voltages decide. That also cured 7820560 |
+| A shortfall at another root, at ordinary voltages (6818944) | Any solution that was not doubtful ended the ladder | Only the first rung's shortfall is believed at once |
+| A legal state behind a nose at half the ramp (8440584) | It got three short draws, on equivalents | A small network gets the whole lottery |
+| 1.7e-4 pu out on the fast path (8481874) | A sag of 10% made the base factors understate the error | Such a sag counts as weak. `stitched-62k` takes no exchange more |
+
 ## What did not work
 
-Seed 7820560 has its base solution at 1.99 pu, and one outage has a root at 1.48 pu that every variant of the oracle finds.
-I tried draws from 1 pu, a first step of random length, and the ramp again after every waking. None found it, and none
-stayed. Letting a draw switch where a failed Newton solve had got to was useless too; switching after the first step cured
-the base case that it was for.
+- For 7820560, whose base solution was at 1.99 pu, I tried draws from 1 pu, a first step of random length, and the ramp again
+  after every waking. None found the outage's root.
+- Letting a draw switch where a failed Newton solve had got to. Switching after the first step cured the case that it was for.
+- A fold test for the base case, against the sign with nothing injected. In 8351366 it was the good root that had turned.
 
 ## The audit
 

@@ -64,7 +64,7 @@ INSTANTIATE_TEST_SUITE_P(ReadOfWhatWasChecked, RareNetwork,
                          ::testing::Values(50170, 143484, 531640, 543726, 550852, 582998, 747382, 747426));
 INSTANTIATE_TEST_SUITE_P(ReadOnlyByReplay, RareNetwork, ::testing::Values(5081384, 5138546));
 INSTANTIATE_TEST_SUITE_P(ReadOfAResonantOwner, RareNetwork, ::testing::Values(2356560, 6113906));
-INSTANTIATE_TEST_SUITE_P(ReadOfAResonanceThatTheOutageMade, RareNetwork, ::testing::Values(6856862, 6859794));
+INSTANTIATE_TEST_SUITE_P(ReadOfAResonanceThatTheOutageMade, RareNetwork, ::testing::Values(6856862, 6859794, 7504394));
 INSTANTIATE_TEST_SUITE_P(LanesPastAFold, RareNetwork, ::testing::Values(3068366, 5140814));
 INSTANTIATE_TEST_SUITE_P(NoseOfFailedEquivalents, RareNetwork, ::testing::Values(545292, 545548, 582945, 895879));
 INSTANTIATE_TEST_SUITE_P(OnlyTheLotteryFindsIt, RareNetwork,
@@ -94,7 +94,6 @@ INSTANTIATE_TEST_SUITE_P(VoltagesSoarWithEveryPlantAtALimit, RareNetwork,
 INSTANTIATE_TEST_SUITE_P(RampFromNothingFindsTheWorseRoot, RareNetwork, ::testing::Values(7820560, 8351366));
 INSTANTIATE_TEST_SUITE_P(LegalStateBehindAnEarlyNose, RareNetwork, ::testing::Values(8440584));
 INSTANTIATE_TEST_SUITE_P(DeepSagInTheLanes, RareNetwork, ::testing::Values(8481874));
-INSTANTIATE_TEST_SUITE_P(ReadOfAResonanceThatTheOutageMade, RareNetwork, ::testing::Values(7504394));
 INSTANTIATE_TEST_SUITE_P(SlowConvergenceNearAFold, RareNetwork, ::testing::Values(835486, 6472736, 7226135));
 INSTANTIATE_TEST_SUITE_P(KinkInTheSlack, RareNetwork, ::testing::Values(376, 1781, 12461));
 INSTANTIATE_TEST_SUITE_P(LoopOfStiffTies, RareNetwork, ::testing::Values(25591, 75549, 114469));
