@@ -9,12 +9,12 @@ from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from history import answers, contents, liveness, safety
+from history import answers, contents, liveness, parted, safety
 from history.equations import Equations
 from history.evidence import shows_published
 from history.record import Record, Violation, clock
 
-CHECKS = (*safety.CHECKS, *contents.CHECKS, *answers.CHECKS, *liveness.CHECKS)
+CHECKS = (*safety.CHECKS, *contents.CHECKS, *answers.CHECKS, *liveness.CHECKS, *parted.CHECKS)
 SHOWN_PER_RULE = 6
 _equations: Equations
 """Forked workers inherit it."""

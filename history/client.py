@@ -8,7 +8,7 @@ import ssl
 import tomllib
 from collections.abc import Iterator
 from contextlib import closing, suppress
-from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlencode, urlsplit
@@ -31,6 +31,8 @@ PATHS = {
 LONG_ANSWERS = ("latest", "solution", "contingencies", "area")
 EVENT_SILENCE_S = 15
 """Three of the stream's comment lines."""
+LATE_COMMENT_S = 7
+"""The promised 5 s, and two for a busy client."""
 
 
 class Node:
@@ -115,7 +117,7 @@ class Node:
             start_s, position = now_s(), 0
             connection.request("GET", "/v1/events", headers=self._headers() | {"Last-Event-ID": str(after)})
             response = connection.getresponse()
-            while response.status == 200 and (line := response.readline()).endswith(b"\n"):
+            while response.status == 200 and (line := self._next_line(recorder, response)).endswith(b"\n"):
                 if line.startswith(b"id:"):
                     position = int(line[3:])
                 elif line.startswith(b"data:"):
@@ -127,6 +129,14 @@ class Node:
                     yield call
                 elif line.startswith(b":"):
                     yield None
+
+    def _next_line(self, recorder: Recorder, stream: HTTPResponse) -> bytes:
+        start_s = now_s()
+        try:
+            return stream.readline()
+        finally:
+            if now_s() - start_s > LATE_COMMENT_S:
+                recorder.add(Call(self.center, self.replica, "silence", 0, {}, start_s, now_s()))
 
 
 def _set_apart(content: bytes) -> tuple[dict[str, Any], bytes]:

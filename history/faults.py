@@ -16,6 +16,8 @@ from history.workload import Workload
 RECOVERY_S = 90
 """Past the default grace, for which a start may wait."""
 STREAM_TIMEOUT_S = 20
+OLD_KERNELS_PAUSE_S = 2
+"""What a cut of 3 to 5 s may cost besides, before Linux 6.15."""
 DECISION_S = 4
 """How long after its deadline a refusal may take."""
 AIMED_STRIKES = 8
@@ -37,6 +39,9 @@ class Episode:
         getattr(self, self._fault.name)()
         # TCP doubles its wait while a cut lasts, so a link may stay silent as long again, until its stream is closed.
         silence_s = min(now_s() - self._cut_since_s, STREAM_TIMEOUT_S) if self._cuts else 0
+        if self._cuts and self._fault.name != "mayhem":
+            cut([])
+            self._fault.healed_s = now_s() + OLD_KERNELS_PAUSE_S * (3 < silence_s < 5)
         self._recover()
         self._fault.end_s = now_s() + max(0, silence_s - self._deadline_s / 2)
         time.sleep(silence_s)
@@ -259,7 +264,7 @@ class Episode:
         self._strike(self._draw.sample(center, len(center) // 2 + 1), Machine.kill)
         self._hold_absent()
         self._fault.alone = [each.node.name for each in center if each.node.name not in self._fault.struck]
-        self._fault.alone_s = self._fault.absent_s
+        self._fault.alone_s, self._fault.siblings_stopped = self._fault.absent_s, True
 
     def swap_minorities_at_a_deadline(self) -> None:
         """While one center is gone. The others have a majority throughout, but a different one at the deadline."""

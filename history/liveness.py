@@ -13,8 +13,6 @@ from history.record import Call, Fault, Record, Violation
 
 DOOMS = {"measured apart": ("measurements_apart",), "overloaded": ("shortfall", "diverged")}
 """Steps of the workload that must be refused, with the reasons that fit."""
-ALONE_ANSWER_S = 3
-"""The promised 2 s, and one for a busy client."""
 
 
 @dataclass
@@ -138,16 +136,6 @@ def _check_deadline(record: Record, life: Life) -> Iterator[Violation]:
             yield Violation("in time", due_s, f"{life.outcome} is {life.outcome.end_s - due_s:.1f} s too late")
 
 
-def check_lone_answers(record: Record) -> Iterator[Violation]:
-    """A replica on its own soon says so, and its client can turn to a sibling."""
-    reads = grouped((call for call in record.calls if call.what == "latest"), lambda call: call.node)
-    for fault in record.faults:
-        start_s, end_s = fault.alone_s or (0, 0)
-        for call in (call for node in fault.alone for call in reads.get(node, [])):
-            if start_s < call.start_s and call.start_s + ALONE_ANSWER_S < min(call.end_s, end_s):
-                yield Violation("in time", call.end_s, str(call))
-
-
 def check_readable(record: Record) -> Iterator[Violation]:
     """A replica with a majority of its center gives `latest` and what it has shown, whatever happens elsewhere.
 
@@ -173,6 +161,8 @@ def check_readable(record: Record) -> Iterator[Violation]:
 
 
 def _may_silence(fault: Fault, call: Call) -> bool:
+    if call.what == "latest" and fault.healed_s is not None and fault.healed_s < call.start_s:
+        return False
     return call.center not in fault.still_serving and (call.center in fault.may_miss or call.node in fault.struck)
 
 
@@ -199,4 +189,4 @@ def check_read_back(record: Record) -> Iterator[Violation]:
             yield Violation("reads back", end_s, f"{node} did not tell of the last snapshot, {last}, as published")
 
 
-CHECKS = (check_outcomes, check_lone_answers, check_readable, check_recovery, check_read_back)
+CHECKS = (check_outcomes, check_readable, check_recovery, check_read_back)

@@ -50,7 +50,7 @@ class Call:
     center: str
     replica: int
     what: str
-    """A key of `client.PATHS`, or `event`."""
+    """A key of `client.PATHS`, `event`, or `silence` for a long wait on an event stream."""
     snapshot: int
     """The ID that was asked for or, with `latest` and `event`, given. 0 for none."""
     sent: dict[str, Any]
@@ -92,6 +92,10 @@ class Fault:
     alone: list[str] = field(default_factory=list)
     alone_s: tuple[float, float] | None = None
     """A time throughout which none of `alone` could reach a majority of its center."""
+    siblings_stopped: bool = False
+    """Throughout that time their siblings had no process, on machines that were in reach."""
+    healed_s: float | None = None
+    """When its cuts, and nothing else, had been undone, and from when reads must wait for the links."""
     still_serving: list[str] = field(default_factory=list)
     """Centers whose replicas all ran and reached each other, however they were struck."""
     wrong_clocks: list[str] = field(default_factory=list)

@@ -483,6 +483,50 @@ def keeps_a_client_waiting_while_alone(record):
     record.strike(slow, struck=[call.node], alone=[call.node], alone_s=(slow.start_s - 0.001, slow.end_s))
 
 
+def _read_alone(record, call, took_s, sent, **members):
+    """That read again, a second later and from a replica that is on its own."""
+    start_s = call.end_s + 1
+    record.calls.append(lone := replace(call, sent=sent, start_s=start_s, end_s=start_s + took_s, final=False))
+    record.strike(lone, struck=[lone.node], alone=[lone.node], alone_s=(start_s - 0.001, lone.end_s + 0.001), **members)
+    return lone
+
+
+def waits_for_siblings_that_have_stopped(record):
+    record.fail(_read_alone(record, record.last("latest"), 2, {}, siblings_stopped=True), 503)
+
+
+def keeps_a_read_by_id_waiting_while_alone(record):
+    record.fail(_read_alone(record, record.last("solution"), 4, {}), 503)
+
+
+def withholds_what_it_has_while_alone(record):
+    record.fail(_read_alone(record, record.last("solution"), 0.1, {}), 503)
+
+
+def gives_less_than_its_newest_while_alone(record):
+    lone = _read_alone(record, record.last("latest"), 0.1, {"allow_stale": "true"})
+    lone.snapshot, lone.answer = record.published[-2], lone.answer | {"possibly_stale": True}
+
+
+def withholds_latest_just_after_a_cut(record):
+    record.fail(call := record.last("latest"), 503)
+    record.strike(call, struck=[call.node], healed_s=call.start_s - 0.0005)
+
+
+def stays_pending_while_cut_off(record):
+    submits = record.reads(record.published[-1], "submit")
+    call = _pending(record, {})
+    start_s = min(each.start_s for each in record.calls if each.snapshot == call.snapshot) - 0.001
+    call.start_s = submits[-1].end_s + record.run.deadline_s + 5
+    call.end_s = call.start_s + 0.1
+    record.strike(call, may_miss=[call.center], still_serving=[call.center], absent_s=(start_s, call.end_s + 1))
+
+
+def leaves_a_stream_silent(record):
+    call = record.last("event")
+    record.calls.append(replace(call, what="silence", status=0, answer={}, end_s=call.start_s + 15, final=False))
+
+
 def calls_a_dead_center_late(record):
     for event in record.refusals_during_the_absence():
         event.answer["reason"] = "late"
@@ -585,8 +629,8 @@ FORGERIES = {
     "needs a majority": [is_sure_of_latest_alone, confirms_alone],
     "never forgotten": [forgets_a_solution, lacks_what_a_sibling_has_shown, lets_fresh_detail_expire],
     "reads back": [cannot_serve_a_solution_in_the_end],
-    "latest rises": [stale_latest_at_a_sibling],
-    "events": [skips_an_event, publishes_out_of_order],
+    "latest rises": [stale_latest_at_a_sibling, gives_less_than_its_newest_while_alone],
+    "events": [skips_an_event, publishes_out_of_order, leaves_a_stream_silent],
     "age": [gives_no_age, gives_a_young_age, counts_the_age_from_a_later_center],
     "one outcome": [
         publishes_what_was_refused,
@@ -595,7 +639,13 @@ FORGERIES = {
         has_another_outcome_in_its_status,
         has_an_old_latest_in_its_status,
     ],
-    "in time": [publishes_long_after_the_deadline, keeps_a_client_waiting_while_alone],
+    "in time": [
+        publishes_long_after_the_deadline,
+        keeps_a_client_waiting_while_alone,
+        keeps_a_read_by_id_waiting_while_alone,
+        waits_for_siblings_that_have_stopped,
+        stays_pending_while_cut_off,
+    ],
     "true reason": [calls_a_dead_center_late, calls_a_late_center_unreachable, gives_an_unknown_reason],
     "pending": [does_not_wait, waits_for_nobody, is_overdue_at_once, has_heard_of_what_nobody_submitted],
     "names the absent": [
@@ -611,6 +661,8 @@ FORGERIES = {
         withholds_latest,
         withholds_latest_while_a_sibling_is_down,
         withholds_latest_while_its_center_is_cut_off,
+        withholds_latest_just_after_a_cut,
+        withholds_what_it_has_while_alone,
         withholds_a_solution_that_it_has_served,
         withholds_a_solution_that_it_has_told_of_with_no_fault,
     ],
