@@ -52,3 +52,8 @@ rounding had been hiding that fault of [the read](reading-an-outage-back.md), an
 Half of the 150 s is one outage with no solution, whose 48 exchanges each factor the boundary system anew. Seven areas
 that all touch leave it no sparsity. Iterating on older factors was not built: a pass over the factors and the equivalents
 reads about 0.5 GB, so I estimate that twenty passes would save half at best.
+
+At many of those steps only two equivalents change, so I built a reduction of the others that is kept from step to step.
+Such a step then took 0.4 s in place of 1.9 s. But every few steps a third area's equivalent changes, and the reduction
+starts again. The outage, which the ladder had lengthened to 60 exchanges by then, took 101 CPU-s in place of 117. That
+was not worth 100 lines and a threshold of size, and it was not kept.
