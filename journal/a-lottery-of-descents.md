@@ -69,6 +69,14 @@ QMIN, which hid an overvoltage that the ramp leads straight to. Against a doubtf
 | A legal state behind a nose at half the ramp (8440584) | It got three short draws, on equivalents | A small network gets the whole lottery |
 | 1.7e-4 pu out on the fast path (8481874) | A sag of 10% made the base factors understate the error | Such a sag counts as weak. `stitched-62k` takes no exchange more |
 
+A third million had 18, of which these were faults:
+
+| Kind | Cause | Cure |
+|---|---|---|
+| 0.37 pu reported, though a rung had found 1.04 (9000620) | The island lay inside another area. To keep soaring voltages there I had let the doubtful state win the tie, but it may as well have sunk | An area says which of the two it is |
+| A lower root from a base solution at 0.66 pu (9547771) | It fell by less than 0.08 pu, so nobody doubted it | Below 0.75 pu, 0.02 is enough |
+| A base case with no regulating plant was refused (9010687) | Only undivided steps solve it, and the draws wanted a voltage held | Not if no plant could |
+
 ## What did not work
 
 - For 7820560, whose base solution was at 1.99 pu, I tried draws from 1 pu, a first step of random length, and the ramp again

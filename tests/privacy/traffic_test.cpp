@@ -55,7 +55,7 @@ TEST(Traffic, HoldsNoMarkThroughFaultsAndRefusals) {
          {"BatchAnswer.corrections", "Entries.records", "Equivalent.jacobian", "Incomplete.disputed_ties",
           "Incomplete.missing_centers", "Joined.boots", "Ballot.cold", "NewtonQuestion.outage", "Scope.dead_ties",
           "OutageResult.no_solution", "PieceSurvey.load_mw", "Testimony.unreachable", "Record.model_registered",
-          "BatchAnswer.weak", "Move.droop_pu"}) {
+          "BatchAnswer.weak", "Move.droop_pu", "DrawsAnswer.draws"}) {
       EXPECT_TRUE(run.audit().seen().contains(field)) << field << " never crossed with seed " << seed;
     }
     std::cout << run.traffic().size() << " envelopes, with " << run.audit().seen().size() << " different fields\n";

@@ -94,6 +94,9 @@ INSTANTIATE_TEST_SUITE_P(VoltagesSoarWithEveryPlantAtALimit, RareNetwork,
 INSTANTIATE_TEST_SUITE_P(RampFromNothingFindsTheWorseRoot, RareNetwork, ::testing::Values(7820560, 8351366));
 INSTANTIATE_TEST_SUITE_P(LegalStateBehindAnEarlyNose, RareNetwork, ::testing::Values(8440584));
 INSTANTIATE_TEST_SUITE_P(DeepSagInTheLanes, RareNetwork, ::testing::Values(8481874));
+INSTANTIATE_TEST_SUITE_P(SunkWhereTheOwnerCannotSee, RareNetwork, ::testing::Values(9000620, 9289375, 9986230));
+INSTANTIATE_TEST_SUITE_P(BaseSolutionNearItsNose, RareNetwork, ::testing::Values(9547771, 9915666));
+INSTANTIATE_TEST_SUITE_P(NoPlantRegulates, RareNetwork, ::testing::Values(9010687));
 INSTANTIATE_TEST_SUITE_P(SlowConvergenceNearAFold, RareNetwork, ::testing::Values(835486, 6472736, 7226135));
 INSTANTIATE_TEST_SUITE_P(KinkInTheSlack, RareNetwork, ::testing::Values(376, 1781, 12461));
 INSTANTIATE_TEST_SUITE_P(LoopOfStiffTies, RareNetwork, ::testing::Values(25591, 75549, 114469));

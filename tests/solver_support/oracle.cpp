@@ -302,7 +302,7 @@ std::optional<CentralState> refine(const grid::Grid& grid, Physics physics, Cent
   for (std::size_t bus = 0; bus < state.vm.size(); ++bus) {
     state.vm[bus] = state.energised[bus] ? state.vm[bus] : 1;
   }
-  state.slack *= 0.999;  // Just at the end of the headroom no unit moves, and the Jacobian is singular.
+  state.slack *= 1 - 1e-6;  // Just at the end of the headroom no unit moves, and the Jacobian is singular.
   SparseSystem system;
   Newton newton(network, system, false);
   return newton.solve(state) ? std::optional(std::move(state)) : std::nullopt;

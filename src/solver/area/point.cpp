@@ -20,6 +20,8 @@ constexpr double lazy_tangent_distance = 0.02;
 constexpr double slow_convergence = 0.3;
 /// A bus that has moved this far, to an unusual voltage, may have gone to another root.
 constexpr double doubtful_change_pu = 0.08;
+/// A bus that starts below this is near its nose, and the two roots are close together.
+constexpr double very_low_vm_pu = 0.75;
 /// The equations also have roots at which a bus is all but short-circuited. No network runs there.
 constexpr double collapsed_vm_pu = 0.25;
 
@@ -126,7 +128,7 @@ peer::NewtonAnswer Point::answer(std::uint64_t known_jacobian) const {
   answer.set_wants_switching(wants_switching_);
   answer.set_has_headroom(total(slack_slopes(network, interior_.state().slack, false)) != 0);
   answer.set_overdrawn(is_overdrawn());
-  answer.set_doubtful(is_doubtful());
+  add_doubts(answer);
   answer.set_turned(interior_.tangent().factors->sign() == -interior_.problem().base_sign);
   answer.set_holds_voltage(std::ranges::count(interior_.state().modes, Mode::holding) > 0);
   if (jacobian_->id() != known_jacobian) {
@@ -164,17 +166,19 @@ bool Point::is_overdrawn() const {
          std::abs(excess * total(slack_slopes(interior_.network(), 0, true))) > interior_tolerance_pu / 10;
 }
 
-bool Point::is_doubtful() const {
+void Point::add_doubts(Answer& answer) const {
   const Network& network = interior_.network();
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
     const double start = interior_.problem().start.vm[bus];
     const double vm = interior_.state().vm[bus];
-    if (network.energised[bus] != 0 && (vm < std::clamp(start - doubtful_change_pu, 0.45, 0.92) ||
-                                        vm > std::clamp(start + doubtful_change_pu, 1.2, 1.5))) {
-      return true;
+    const double fall_pu = start < very_low_vm_pu ? doubtful_change_pu / 4 : doubtful_change_pu;
+    if (network.energised[bus] != 0 && vm < std::clamp(start - fall_pu, 0.45, 0.92)) {
+      answer.set_sunk(true);
+      answer.set_doubtful(true);
+    } else if (network.energised[bus] != 0 && vm > std::clamp(start + doubtful_change_pu, 1.2, 1.5)) {
+      answer.set_doubtful(true);
     }
   }
-  return false;
 }
 
 std::size_t Point::bytes_beyond(const Point& parent) const {

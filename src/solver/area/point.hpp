@@ -30,7 +30,7 @@ class Point {
   void update_jacobian(const peer::Move& move, const Point& parent);
   [[nodiscard]] double anchor_turn(std::vector<Pair> side) const;
   [[nodiscard]] bool is_overdrawn() const;
-  [[nodiscard]] bool is_doubtful() const;
+  void add_doubts(peer::NewtonAnswer& answer) const;
 
   Interior interior_;
   double stride_ = 0;  ///< Of the last step, as a distance.

@@ -1,6 +1,7 @@
 #include "solver/newton/choice.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <numeric>
 
@@ -31,7 +32,7 @@ double height_of(const Position& position) {
 }
 
 double oddness_of(const Position& position) {
-  return sum_of(position, [](double vm) { return std::max({0.0, 1 - vm, vm - high_vm_pu}); });
+  return sum_of(position, [](double vm) { return std::pow(std::max({0.0, 1 - vm, vm - high_vm_pu}), 2); });
 }
 
 }  // namespace
@@ -43,8 +44,12 @@ bool is_better(const Position& solution, const Position& best) {
   if (solution.verdict.doubtful && !best.verdict.doubtful) {
     return false;  // The partner of a solution past a fold was looked for, and not a root at which no grid runs.
   }
+  if (best.verdict.sunk && !solution.verdict.doubtful) {
+    return true;
+  }
   // Where the limits let the voltages soar, that is what an operator must hear of, although a lower state is legal too.
-  if (best.verdict.doubtful && solution.verdict.mode_labels != best.verdict.mode_labels) {
+  if (best.verdict.doubtful && !(best.verdict.sunk && solution.verdict.sunk) &&
+      solution.verdict.mode_labels != best.verdict.mode_labels) {
     // The conductor may see no difference, as when the main island lies inside another area.
     const bool wins_a_tie = !solution.verdict.doubtful && !solution.verdict.past_fold;
     return height_of(solution) + (wins_a_tie ? same_height_pu : 0) > height_of(best);

@@ -6,8 +6,8 @@
 
 namespace tieline::solver {
 
-/// Any solution beats a shortfall. A doubtful one loses to a higher one with other modes, and otherwise the more
-/// ordinary voltages win, so the higher of two roots near a collapse.
+/// Any solution beats a shortfall. After that the more ordinary voltages win, so the higher of two roots near a
+/// collapse, unless limits let them soar.
 bool is_better(const Position& solution, const Position& best);
 
 }  // namespace tieline::solver

@@ -97,6 +97,10 @@ class Draw {
         break;
       }
       going = co_await leave(fork);
+      if (!going && solved && tried_.size() == 1 && fork.verdict.switchers.empty()) {
+        walk_.position() = fork;  // No plant could hold a voltage.
+        co_return true;
+      }
     }
     co_return false;
   }

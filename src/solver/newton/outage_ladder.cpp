@@ -171,15 +171,14 @@ class OutageLadder {
   }
 
   Task<bool> try_luck(bool is_collapse) {
-    const int affordable = affordable_draws(walk_);
-    const bool is_small = affordable >= draws_of_a_small_network;
     // A nose far from the end seldom has other limit states behind it, but near a resonance it may have another root.
-    const bool is_brief = is_collapse && !came_close_ && !is_small;
-    const int draws = std::clamp(affordable, is_collapse ? 0 : few_draws, is_brief ? few_draws : most_draws);
+    const bool is_brief = is_collapse && !came_close_ && !is_small();
+    const int draws =
+        std::clamp(affordable_draws(walk_), is_collapse ? 0 : few_draws, is_brief ? few_draws : most_draws);
     if (draws == 0) {
       co_return false;
     }
-    if (is_small) {
+    if (is_small()) {
       quiet_.suspect_all();
       wake_suspects();
     }
@@ -215,7 +214,7 @@ class OutageLadder {
     if (goes_on() && !is_collapse(descents)) {
       done = co_await attempt(solve_by_relaxing(), relaxing, quiet_.trust_radius());
     }
-    if (goes_on() && (wants_better() || best_->verdict.overdrawn)) {
+    if (goes_on() && (wants_better() || best_->verdict.overdrawn || (best_->verdict.sunk && is_small()))) {
       done = co_await try_luck(is_collapse(descents));
     }
     co_return done;
@@ -265,6 +264,7 @@ class OutageLadder {
   }
   /// There is no solution yet, or only one that likely has a higher partner.
   [[nodiscard]] bool wants_better() const { return !has_held_solution() || best_->verdict.past_fold; }
+  [[nodiscard]] bool is_small() const { return affordable_draws(walk_) >= draws_of_a_small_network; }
   [[nodiscard]] bool has_held_solution() const { return best_ && best_->verdict.holds_voltage; }
 
   bool wake_suspects() {

@@ -173,6 +173,7 @@ Verdict Walk::judge() const {
       verdict.stalled = verdict.stalled || answer.stalled();
       verdict.overdrawn = verdict.overdrawn || answer.overdrawn();
       verdict.doubtful = verdict.doubtful || answer.doubtful();
+      verdict.sunk = verdict.sunk || answer.sunk();
       if (answer.wants_switching()) {
         verdict.switchers.push_back(party);
       }

@@ -32,6 +32,7 @@ struct Verdict {
   bool has_headroom = false;
   bool overdrawn = false;
   bool doubtful = false;
+  bool sunk = false;
   bool holds_voltage = false;
   /// Set by a ladder. Solutions meet in pairs at a fold, so one that is past it has a partner, most likely a higher
   /// one.
