@@ -77,6 +77,10 @@ A third million had 18, of which these were faults:
 | A lower root from a base solution at 0.66 pu (9547771) | It fell by less than 0.08 pu, so nobody doubted it | Below 0.75 pu, 0.02 is enough |
 | A base case with no regulating plant was refused (9010687) | Only undivided steps solve it, and the draws wanted a voltage held | Not if no plant could |
 
+A fourth million had 8. Four were lower roots in networks whose base solution was at 0.61 to 0.87 pu, and one was a shortfall
+in other limit states. So an outage now doubts a small fall from below 0.9 pu, the lanes leave one that ends below 0.7 pu,
+and a small network looks past a shortfall. These are thresholds again, and I expect a fifth million to find the next.
+
 ## What did not work
 
 - For 7820560, whose base solution was at 1.99 pu, I tried draws from 1 pu, a first step of random length, and the ramp again

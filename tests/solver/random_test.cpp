@@ -58,7 +58,8 @@ INSTANTIATE_TEST_SUITE_P(NewtonWandersFirst, RareNetwork,
 INSTANTIATE_TEST_SUITE_P(LimitsCoupledAcrossABorder, RareNetwork,
                          ::testing::Values(1423, 8956, 17561, 34624, 57280, 71200, 122062, 124367));
 INSTANTIATE_TEST_SUITE_P(DetourWithNoVoltageHeld, RareNetwork, ::testing::Values(145873, 317654, 317946, 390721));
-INSTANTIATE_TEST_SUITE_P(ShortfallOnlyAtAnotherRoot, RareNetwork, ::testing::Values(311718, 381434, 4210932, 6818944));
+INSTANTIATE_TEST_SUITE_P(ShortfallOnlyAtAnotherRoot, RareNetwork,
+                         ::testing::Values(311718, 381434, 4210932, 6818944, 10809079));
 INSTANTIATE_TEST_SUITE_P(ReadOfAnAreaAlone, RareNetwork, ::testing::Values(247100, 280952, 296920, 364140));
 INSTANTIATE_TEST_SUITE_P(ReadOfWhatWasChecked, RareNetwork,
                          ::testing::Values(50170, 143484, 531640, 543726, 550852, 582998, 747382, 747426));
@@ -95,7 +96,8 @@ INSTANTIATE_TEST_SUITE_P(RampFromNothingFindsTheWorseRoot, RareNetwork, ::testin
 INSTANTIATE_TEST_SUITE_P(LegalStateBehindAnEarlyNose, RareNetwork, ::testing::Values(8440584));
 INSTANTIATE_TEST_SUITE_P(DeepSagInTheLanes, RareNetwork, ::testing::Values(8481874));
 INSTANTIATE_TEST_SUITE_P(SunkWhereTheOwnerCannotSee, RareNetwork, ::testing::Values(9000620, 9289375, 9986230));
-INSTANTIATE_TEST_SUITE_P(BaseSolutionNearItsNose, RareNetwork, ::testing::Values(9547771, 9915666));
+INSTANTIATE_TEST_SUITE_P(BaseSolutionNearItsNose, RareNetwork,
+                         ::testing::Values(9547771, 9915666, 10377346, 10643297, 10946150, 10987799));
 INSTANTIATE_TEST_SUITE_P(NoPlantRegulates, RareNetwork, ::testing::Values(9010687));
 INSTANTIATE_TEST_SUITE_P(SlowConvergenceNearAFold, RareNetwork, ::testing::Values(835486, 6472736, 7226135));
 INSTANTIATE_TEST_SUITE_P(KinkInTheSlack, RareNetwork, ::testing::Values(376, 1781, 12461));

@@ -20,8 +20,10 @@ constexpr double lazy_tangent_distance = 0.02;
 constexpr double slow_convergence = 0.3;
 /// A bus that has moved this far, to an unusual voltage, may have gone to another root.
 constexpr double doubtful_change_pu = 0.08;
-/// A bus that starts below this is near its nose, and the two roots are close together.
-constexpr double very_low_vm_pu = 0.75;
+/// A bus that starts below this is near its nose, and the two roots are close together. A base case is slower to doubt,
+/// since its second opinion holds up the whole snapshot.
+constexpr double low_before_outage_pu = 0.9;
+constexpr double low_before_base_case_pu = 0.75;
 /// The equations also have roots at which a bus is all but short-circuited. No network runs there.
 constexpr double collapsed_vm_pu = 0.25;
 
@@ -167,11 +169,12 @@ bool Point::is_overdrawn() const {
 }
 
 void Point::add_doubts(Answer& answer) const {
+  const double low_pu = interior_.problem().base_sign != 0 ? low_before_outage_pu : low_before_base_case_pu;
   const Network& network = interior_.network();
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
     const double start = interior_.problem().start.vm[bus];
     const double vm = interior_.state().vm[bus];
-    const double fall_pu = start < very_low_vm_pu ? doubtful_change_pu / 4 : doubtful_change_pu;
+    const double fall_pu = start < low_pu ? doubtful_change_pu / 4 : doubtful_change_pu;
     if (network.energised[bus] != 0 && vm < std::clamp(start - fall_pu, 0.45, 0.92)) {
       answer.set_sunk(true);
       answer.set_doubtful(true);

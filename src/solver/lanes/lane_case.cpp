@@ -9,6 +9,10 @@
 namespace tieline::solver {
 namespace {
 
+/// Below this, even a slight sag may have led to the lower of two roots.
+constexpr double lowest_vm_pu = 0.7;
+constexpr double slight_sag = 0.95;
+
 constexpr unsigned mode_count = 4;
 /// A dark island drifts with the steps. Its lost line's current is added to the live end's and taken out again, which
 /// would round that bus's residual away if the drift had no bound.
@@ -91,7 +95,8 @@ void LaneCase::note(const LaneArea& area, const Excess& excess) {
   }
   const double ratio = value / base.state.vm[bus];
   const bool within_thresholds = value >= base.thresholds.vm_low[bus] && value <= base.thresholds.vm_high[bus];
-  if (!is_flow && (ratio <= deepest_sag || ratio >= highest_swell || within_thresholds)) {
+  if (!is_flow && (ratio <= deepest_sag || (value < lowest_vm_pu && ratio < slight_sag) || ratio >= highest_swell ||
+                   within_thresholds)) {
     residual_pu.reset();
   }
   if (!is_flow) {

@@ -9,6 +9,7 @@ namespace tieline::solver {
 namespace {
 
 constexpr double same_height_pu = 0.01;
+constexpr double same_oddness = 1e-3;
 constexpr double high_vm_pu = 1.05;
 
 /// Sums over the voltages that the conductor can see.
@@ -54,7 +55,8 @@ bool is_better(const Position& solution, const Position& best) {
     const bool wins_a_tie = !solution.verdict.doubtful && !solution.verdict.past_fold;
     return height_of(solution) + (wins_a_tie ? same_height_pu : 0) > height_of(best);
   }
-  return oddness_of(solution) < oddness_of(best);
+  const bool wins_a_tie = best.verdict.past_fold && !solution.verdict.past_fold;
+  return oddness_of(solution) < oddness_of(best) + (wins_a_tie ? same_oddness : 0);
 }
 
 }  // namespace tieline::solver

@@ -255,7 +255,8 @@ class OutageLadder {
     if (solved && (!best_ || is_better(position, *best_))) {
       best_ = position;
     }
-    co_return solved && !position.verdict.doubtful && !position.verdict.past_fold;
+    co_return solved && !position.verdict.doubtful && !position.verdict.past_fold &&
+        !(position.verdict.overdrawn && is_small());
   }
 
   /// The network explains why no better solution was found, and the limits do not.
