@@ -79,7 +79,18 @@ A third million had 18, of which these were faults:
 
 A fourth million had 8. Four were lower roots in networks whose base solution was at 0.61 to 0.87 pu, and one was a shortfall
 in other limit states. So an outage now doubts a small fall from below 0.9 pu, the lanes leave one that ends below 0.7 pu,
-and a small network looks past a shortfall. These are thresholds again, and I expect a fifth million to find the next.
+and a small network looks past a shortfall. These are thresholds again.
+
+The fifth million, on cc0f15f, had 12. Four were faults, all in one network whose base solution has a bus at 0.33 pu
+(11768218). The oracle begins an outage with no slack, and we with the base case's; now every third draw does as it does.
+
+| Million | 1 | 2 | 3 | 4 | 5 |
+|---|--:|--:|--:|--:|--:|
+| Networks with a false `no_solution`, shortfall or refusal | 1 | 1 | 1 | 1 | 1 |
+
+Each was cured before the next range ran. So the rate is about one network in a million, where the same 7,000,000s had
+had several, and it is not falling to zero. I leave out oracle roots that have collapsed, and one state that is legal only
+within the oracle's band.
 
 ## What did not work
 

@@ -99,6 +99,7 @@ INSTANTIATE_TEST_SUITE_P(SunkWhereTheOwnerCannotSee, RareNetwork, ::testing::Val
 INSTANTIATE_TEST_SUITE_P(BaseSolutionNearItsNose, RareNetwork,
                          ::testing::Values(9547771, 9915666, 10377346, 10643297, 10946150, 10987799));
 INSTANTIATE_TEST_SUITE_P(NoPlantRegulates, RareNetwork, ::testing::Values(9010687));
+INSTANTIATE_TEST_SUITE_P(RootFromTheScheduledPowers, RareNetwork, ::testing::Values(11768218));
 INSTANTIATE_TEST_SUITE_P(SlowConvergenceNearAFold, RareNetwork, ::testing::Values(835486, 6472736, 7226135));
 INSTANTIATE_TEST_SUITE_P(KinkInTheSlack, RareNetwork, ::testing::Values(376, 1781, 12461));
 INSTANTIATE_TEST_SUITE_P(LoopOfStiffTies, RareNetwork, ::testing::Values(25591, 75549, 114469));

@@ -183,7 +183,9 @@ class OutageLadder {
       wake_suspects();
     }
     const Position released = quiet_.start(Question::RELEASED);
-    const Lottery lottery{draws, tolerance_pu, {released, quiet_.start(Question::SEEDED), released}};
+    Position at_schedule = released;
+    at_schedule.slack = Slack();
+    const Lottery lottery{draws, tolerance_pu, {released, quiet_.start(Question::SEEDED), at_schedule}};
     co_return co_await attempt(hold_lottery(walk_, lottery), is_brief ? drawing_briefly : drawing);
   }
 
