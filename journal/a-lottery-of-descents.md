@@ -45,6 +45,9 @@ design: **a collapse in a large network gets no draws, and the random networks a
 flatters a large one. I kept the rule since a draw there takes longer than the rest of the snapshot, and the draws solved no
 collapse in the six public cases that I tried. Twelve of the 49 were taken for collapses.
 
+The number of draws was at first 4,000 over the size. Peers see it, and could have worked out the owner's count of buses to
+within a tenth. The privacy audit did not notice, and I did only on reading the code again. There are now three classes.
+
 ## Faults of other kinds
 
 A million seeds on the first version had one false `no_solution`, and these:
@@ -89,7 +92,7 @@ The fifth million, on cc0f15f, had 12. Four were faults, all in one network whos
 | Networks with a false `no_solution`, shortfall or refusal | 1 | 1 | 1 | 1 | 1 |
 
 Each was cured before the next range ran. So the rate is about one network in a million, where the same 7,000,000s had
-had several, and it is not falling to zero. I leave out oracle roots that have collapsed, and one state that is legal only
+had at least five, and it is not falling to zero. I leave out oracle roots that have collapsed, and one state that is legal only
 within the oracle's band.
 
 ## What did not work

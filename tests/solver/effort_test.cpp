@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
+#include "solver/newton/lottery.hpp"
 #include "solver_support/audit.hpp"
 #include "synth/synth.hpp"
 
@@ -63,6 +66,16 @@ TEST(Effort, AnOutagePastCollapseIsMostlyJudgedByItsOwner) {
   }
   EXPECT_GE(collapses, 5);
   EXPECT_LE(exchanges, 10 * collapses);
+}
+
+TEST(Effort, TheNumberOfDrawsGivesNoCountOfBusesAway) {
+  std::set<int> numbers;
+  for (std::size_t buses = 1; buses < 5000; ++buses) {
+    const std::vector<double> voltages(buses);
+    Channel channel;
+    numbers.insert(affordable_draws(Walk(channel, {{.x_nodes = {0}, .local_base_vm = voltages}}, 1, {})));
+  }
+  EXPECT_THAT(numbers, ::testing::SizeIs(3));
 }
 
 }  // namespace

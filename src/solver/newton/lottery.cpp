@@ -14,7 +14,9 @@ namespace {
 
 using Move = peer::Move;
 
-constexpr int affordable_buses = 4000;
+constexpr int small_size = 250;
+constexpr int middling_size = 1000;
+constexpr int middling_draws = 8;
 /// A half tie's part of the boundary system and of the messages takes as long as this many buses.
 constexpr int buses_per_half_tie = 2;
 constexpr int first_patience = 20;
@@ -132,7 +134,11 @@ int affordable_draws(const Walk& walk) {
     // The others' sizes are private, so they are taken to be like the conductor's own.
     buses += static_cast<int>(party.local_base_vm.size() * walk.parties().size());
   }
-  return affordable_buses / std::max(1, buses + buses_per_half_tie * halves);
+  const int size = buses + buses_per_half_tie * halves;
+  if (size <= small_size) {
+    return most_draws;
+  }
+  return size <= middling_size ? middling_draws : 0;
 }
 
 Task<bool> hold_lottery(Walk& walk, Lottery lottery) {

@@ -19,7 +19,8 @@ struct Lottery {
 inline constexpr int few_draws = 3;
 inline constexpr int most_draws = 32;
 
-/// As many as take a few tenths of a second of work. A large network gets none.
+/// As many as take a few tenths of a second of work. A large network gets none. Peers see the number, so it
+/// has only three values, and does not give away the count of buses.
 int affordable_draws(const Walk& walk);
 
 /// Each draw has the walk's budget. It ends at the best solution, and as soon as one is beyond doubt. The same problem

@@ -37,8 +37,6 @@ constexpr Allowance descending{300, 400};
 constexpr Allowance relaxing{200, 600};
 constexpr Allowance drawing{100, 700};
 constexpr Allowance drawing_briefly{30, 700};
-/// A network that can afford this many can also afford to trust neither a nose nor an equivalent.
-constexpr int draws_of_a_small_network = 16;
 constexpr Walk::Budget confirming_budget{.exchanges = 40, .moves = 100};
 
 /// Past a nose Newton's method flails, and where its steps happen to take the X-nodes says little.
@@ -267,7 +265,8 @@ class OutageLadder {
   }
   /// There is no solution yet, or only one that likely has a higher partner.
   [[nodiscard]] bool wants_better() const { return !has_held_solution() || best_->verdict.past_fold; }
-  [[nodiscard]] bool is_small() const { return affordable_draws(walk_) >= draws_of_a_small_network; }
+  /// It can afford to trust neither a nose nor an equivalent.
+  [[nodiscard]] bool is_small() const { return affordable_draws(walk_) == most_draws; }
   [[nodiscard]] bool has_held_solution() const { return best_ && best_->verdict.holds_voltage; }
 
   bool wake_suspects() {
