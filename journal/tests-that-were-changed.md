@@ -84,10 +84,11 @@ test was removed. The solver's audit is stricter in one way and looser in two.
 | The audit refines every state that the oracle lacks or differs from | It left those to their mismatches. | Stricter. Where neither the oracle nor the refinement finds a root, it is as before. |
 | The audit takes a higher root that lies within 0.03 pu of the oracle's | Yes. Twin roots can be that close. | **Looser:** any excess in the sum of the voltages now counts as higher. The state must be within the tolerance of an exact root, so an inexact copy of the oracle's still fails. Of the seeds in `random_test`, 2181504 needs it. |
 | The audit takes a state whose limits differ from the oracle's only when read from the outputs | Not shown | **Looser:** a lower twin, less than 0.03 pu down, passes if the two readings disagree at any one plant, and they always do where QMIN equals QMAX. No seed in `random_test` needs it, nor did 114,000 states from seed 9,000,000 on. The refinement needs that reading, but this last comparison does not. |
-| `oracle.cpp` | No | Yes. It gains `refine`, and solves as before. |
-| The privacy list gains draws and five small fields | No | More may cross: 32 Newton questions in one message, each with the old bounds. No old bound moved. Every new field crosses in the traffic test on each of its seeds, though it demands only `weak` and `droop_pu`. |
+| `oracle.cpp` | No | Yes. It gains `refine`, and solves as before. `refine` starts a millionth off our slack, which moves no tolerance. |
+| The privacy list gains draws and a few small fields | No | More may cross: 32 Newton questions in one message, each with the old bounds. No old bound moved. The traffic test now demands that draws, `weak` and `droop_pu` cross. |
 | The simulated network's `connected` and `stopped` | No | Yes. Unless a test hangs up, it answers as before. A dead machine is known at once, as it was, so no storm has a closed link to a live replica. |
 | `history/answers.py` | No | Yes. Two checks run under one name, with the same bodies. |
 | `paths_test`, `desk_test`, `server_test`, `config_test`, `test_host_names`, the planted bug `stale-latest` | No | Yes. They follow new signatures or share a helper, and assert the same. |
+| `test_changing_routes` waits for all connections first | Yes. A connection that opened late never saw the route change. | Yes. The counts and the 30 s are the same. |
 | `boundary_code_test`, `test_commands` | No | Stricter: both quanta, and a second `demo` must change nothing. |
-| `tests/store`, the rest of `tests/round`, `lanes_test`, `random_test` | | Only added to. One group of seeds has a new name. |
+| `tests/store`, the rest of `tests/round`, `effort_test`, `lanes_test`, `random_test` | | Only added to. One group of seeds has a new name. |
