@@ -45,6 +45,10 @@ design: **a collapse in a large network gets no draws, and the random networks a
 flatters a large one. I kept the rule since a draw there takes longer than the rest of the snapshot, and the draws solved no
 collapse in the six public cases that I tried. Twelve of the 49 were taken for collapses.
 
+The check on 42 machines found what I had not timed. A snapshot with 1,000 times an area's load got the base case's lottery,
+since its ramp never rose and so showed no nose. Its refusal took 215 exchanges and not 95, five times as long, and once missed
+the deadline. A ramp that ends below half now counts as a collapse.
+
 The number of draws was at first 4,000 over the size. Peers see it, and could have worked out the owner's count of buses to
 within a tenth. The privacy audit did not notice, and I did only on reading the code again. There are now three classes.
 

@@ -68,6 +68,16 @@ TEST(Effort, AnOutagePastCollapseIsMostlyJudgedByItsOwner) {
   EXPECT_LE(exchanges, 10 * collapses);
 }
 
+TEST(Effort, AHopelessBaseCaseIsRefusedWithoutALottery) {
+  synth::Study study = synth::make_study(small_study());
+  for (grid::Bus& bus : study.grid.buses) {
+    bus.pd_mw *= bus.area == 2 ? 1000 : 1;
+  }
+  const auto run = Federation(study.grid, study.outages).solve();
+  EXPECT_NE(run->base().refusal(), peer::REASON_NONE);
+  EXPECT_LE(run->base_case.exchanges, 120);
+}
+
 TEST(Effort, TheNumberOfDrawsGivesNoCountOfBusesAway) {
   std::set<int> numbers;
   for (std::size_t buses = 1; buses < 5000; ++buses) {

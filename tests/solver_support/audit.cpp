@@ -265,8 +265,8 @@ void compare(const std::optional<Reported>& report, std::optional<CentralState> 
   }
   const bool higher_root = std::reduce(ours->vm.begin(), ours->vm.end()) >
                            std::inner_product(central->vm.begin(), central->vm.end(), ours->energised.begin(), 0.0);
-  require(higher_root || ours->limit != central->limit || report->limit_by_output != central->limit,
-          "it differs by {:.1e} pu from the central solver", difference_pu);
+  require(higher_root || ours->limit != central->limit, "it differs by {:.1e} pu from the central solver",
+          difference_pu);
   ++audit.other_limit_states;
 }
 

@@ -16,6 +16,7 @@ namespace {
 using Question = peer::NewtonQuestion;
 
 constexpr double tolerance_pu = 5e-7;
+constexpr double hopeless_ramp = 0.5;
 constexpr double close_ramp = 0.95;
 /// The conductor knows no area's size, and a few ties may join large ones.
 constexpr int most_base_draws = 12;
@@ -106,15 +107,13 @@ class BaseConductor final : public ScriptedConductor {
   Task<bool> climb_ladder(Walk& walk) {
     Descents descents(walk, tolerance_pu, Descents::Effort::lavish);
     std::optional<Position> best;
-    bool is_collapse = false;  // The ramp showed a nose, far from its end.
+    bool is_collapse = false;
     for (const Rung rung : ladder()) {
       if (rung.way == Way::lottery && is_collapse) {
         break;
       }
       const bool solved = co_await attempt(walk, descents, rung);
-      if (rung.way == Way::ramp_with_limits && !solved) {
-        is_collapse = has_given_way(walk.position()) && walk.position().ramp < close_ramp;
-      }
+      is_collapse = is_collapse || (rung.start == Question::FLAT && !solved && shows_collapse(walk, rung.way));
       if (solved && (!best || replaces(walk.position(), *best, rung.start))) {
         best = walk.position();
       }
@@ -126,6 +125,15 @@ class BaseConductor final : public ScriptedConductor {
       walk.position() = *best;
     }
     co_return best.has_value();
+  }
+
+  /// After a ramp from nothing has failed. A lottery would only put the refusal off, maybe past the deadline.
+  static bool shows_collapse(Walk& walk, Way way) {
+    const Position& top = walk.position();
+    if (way == Way::ramp) {
+      return top.ramp < hopeless_ramp && top.verdict.holds_voltage;
+    }
+    return has_given_way(top) && (top.ramp < close_ramp || affordable_draws(walk) == 0);
   }
 
   /// A doubtful solution may be a low root, and another root may need less power, unless this one was followed up from
