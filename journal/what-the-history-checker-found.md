@@ -117,6 +117,10 @@ Another fresh list of the promises took the rules from 22 to 26, with 23 more do
 A power loss closes no connection, so after one of every machine each event stream waits out its 15 s of silence. I first
 took that for a stall of 10 s, but the replicas' logs had the solution published within 2 s of their start.
 
+A later run on 42 machines, on 9770968, broke `publishes`: a snapshot with 1,000 times an area's load was still being tried
+at the deadline and ended `late`, and three others were `diverged` only after 26 to 28 s. Since a22d83f such a refusal
+takes under 3 s there; [a lottery of descents](a-lottery-of-descents.md) has the cause.
+
 ## Bugs in the checker
 
 | Bug | How it showed |
