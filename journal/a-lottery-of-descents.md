@@ -99,6 +99,12 @@ Each was cured before the next range ran. So the rate is about one network in a 
 had at least five, and it is not falling to zero. I leave out oracle roots that have collapsed, and one state that is legal only
 within the oracle's band.
 
+A sixth million, on the finished code (a22d83f), had two false `no_solution` and one result 1.4e-4 pu out, which are
+[not cured](../docs/validation.md#known-misses). In both verdicts the oracle's Newton steps wander far before they converge.
+In 12536117 all our draws fail. In 12731059 they all reach one root, which is a shortfall, so their starts are too much alike.
+Built to give every network a large one's draws, the same million had five false verdicts, so most of the gain is not the
+small networks' alone.
+
 ## What did not work
 
 - For 7820560, whose base solution was at 1.99 pu, I tried draws from 1 pu, a first step of random length, and the ramp again
