@@ -3,6 +3,7 @@
 // The order in which a base case and a hard outage use the continuation and its fallback.
 
 #include <functional>
+#include <limits>
 
 #include "solver/continuation/continuation.hpp"
 
@@ -16,6 +17,16 @@ struct IslandProblem {
   std::function<Position(peer::PathStart::Kind)> start;
   bool may_search = true;  ///< Beyond a nose, if it is small.
 };
+
+/// For a state that is only the start of another path.
+inline constexpr Tolerance rough_tolerance{std::numeric_limits<double>::infinity(), 1e-3};
+
+/// Limits can allow several roots. One with headroom comes first, then one on the upper branch with a voltage held,
+/// then the one whose voltages are most ordinary. At 1 or more, it leaves nothing to be desired.
+double rank_of(const Verdict& verdict, bool is_upper);
+
+/// A replica that has taken over follows the path for itself, and may end elsewhere.
+bool has_concluded(const Verdict& verdict, Tolerance tolerance);
 
 /// A solution is concluded. A refusal names in `suspects` the areas whose data led to it.
 Task<Verdict> solve_base_case(Channel& channel, const IslandProblem& problem);

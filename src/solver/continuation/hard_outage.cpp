@@ -1,0 +1,159 @@
+#include <cmath>
+
+#include "solver/constants.hpp"
+#include "solver/continuation/last_state.hpp"
+#include "solver/continuation/method.hpp"
+#include "solver/continuation/switching.hpp"
+
+namespace tieline::solver {
+namespace {
+
+using Start = peer::PathStart;
+
+constexpr Tolerance outage_tolerance{continuation::outage_tie_tolerance_pu, continuation::last_boundary_step};
+
+class HardOutage {
+ public:
+  HardOutage(Channel& channel, const IslandProblem& problem, OutageKey key)
+      : problem_(problem),
+        budget_(problem.is_small ? continuation::small_budget : continuation::large_budget),
+        searches_(problem.is_small && problem.may_search),
+        coordinator_(channel, problem.parties, key) {}
+
+  Task<Verdict> solve() {
+    coordinator_.set_budget(budget_.continuation);
+    start_ = co_await coordinator_.begin(problem_.start(Start::LAST_SOLUTION));
+    if (!start_) {
+      co_return Verdict{};
+    }
+    Verdict verdict = co_await follow_from(start_);
+    const bool is_under_way = verdict.reason == peer::REASON_UNDETERMINED &&
+                              verdict.latest.point == verdict.furthest.point && !coordinator_.has_budget();
+    if (problem_.is_small && is_under_way) {
+      verdict = co_await follow_from(verdict.furthest);
+    }
+    // A step can pass over a bend of the curve that is narrower than itself, so an unusual end must be reached twice.
+    if (searches_ && verdict.is_root() && rank_of(verdict, true) < 1) {
+      allow_one_stage();
+      Verdict again = co_await follow_curve(coordinator_, start_, outage_tolerance, continuation::fine_step);
+      if (again.reason != peer::REASON_UNDETERMINED) {
+        past_a_bend_ = std::exchange(verdict, std::move(again));
+      }
+    }
+    // Where the voltages hardly move with the outage, a nose may be a mere switchback.
+    if (problem_.is_small ||
+        (verdict.reason == peer::REASON_COLLAPSE && verdict.furthest->length_of(1) < 2 * continuation::flat_tangent)) {
+      verdict = co_await pass_switchbacks(std::move(verdict));
+    }
+    if (verdict.reason == peer::REASON_COLLAPSE) {
+      coordinator_.set_budget(budget_.total - 1);
+      verdict.point = co_await last_state_that_holds(coordinator_, start_, verdict);
+      verdict.margin =
+          std::min(verdict.margin, std::max(verdict.point->at.parameter, 0.0) + continuation::margin_accuracy);
+    }
+    if (searches_ && has_leapt_ && verdict.reason == peer::REASON_NONE) {
+      past_a_bend_ = std::exchange(verdict, {});
+    }
+    if (verdict.reason != peer::REASON_NONE && (searches_ || verdict.reason == peer::REASON_UNDETERMINED)) {
+      verdict = co_await search_beyond(std::move(verdict));
+    }
+    if (verdict.reason != peer::REASON_NONE && verdict.reason != peer::REASON_COLLAPSE) {
+      co_return verdict;
+    }
+    if (!verdict.is_concluded()) {
+      verdict.point = co_await coordinator_.conclude(verdict.point);
+    }
+    co_return has_concluded(verdict, outage_tolerance) ? verdict : Verdict{};
+  }
+
+ private:
+  [[nodiscard]] int attempts() const { return searches_ ? budget_.switching_attempts : 1; }
+
+  void allow_one_stage() {
+    coordinator_.set_budget(
+        std::min(coordinator_.exchanges() + continuation::large_budget.total, budget_.continuation));
+  }
+
+  /// On a small network, a path that gets stuck must leave enough to pass that place and go on.
+  Task<Verdict> follow_from(CheckedPoint point) {
+    coordinator_.set_budget(
+        std::min(coordinator_.exchanges() + budget_.continuation / (problem_.is_small ? 2 : 1), budget_.continuation));
+    return follow_curve(coordinator_, std::move(point), outage_tolerance,
+                        problem_.is_small ? continuation::small_networks_step : continuation::longest_step);
+  }
+
+  /// The tracer passes the switchbacks within one area. One between areas takes the fallback, just past the nose.
+  Task<Verdict> pass_switchbacks(Verdict verdict) {
+    for (double share = 0; share < 1 && !verdict.is_root() && verdict.furthest;) {
+      const CheckedPoint from = verdict.furthest;
+      if (from->at.parameter < share - continuation::margin_resolution / 4) {
+        break;  // The last jump has led back to where it began.
+      }
+      // A longer jump could pass the next nose as well, although the margin is then out by more than its accuracy.
+      share = std::min(1.0, from->nearest_parameter() + continuation::margin_accuracy);
+      const double step = share - from->at.parameter;
+      const auto nearness_by = [&](const CheckedPoint& guide, const Verdict& each) {
+        return (guide->length_of(step) + continuation::longest_switchback) / distance_between(from->at, each.point->at);
+      };
+      const auto nearness = [&](const Verdict& each) {
+        // The equations go on past the headroom, where no network does, so a leap of the slack to there passes no nose.
+        const auto slack = [](const std::vector<double>& boundary) { return boundary.rbegin()[1]; };
+        const double by_tangent = step * slack(each.point->tangent.boundary);
+        const double leap = slack(each.point->at.boundary) - slack(from->at.boundary) - by_tangent;
+        const bool overdraws = each.reason == peer::REASON_SHORTFALL && verdict.reason == peer::REASON_COLLAPSE;
+        return overdraws && std::abs(leap) > std::abs(by_tangent) ? 0 : nearness_by(from, each);
+      };
+      // Newton's method can also leap away from there, so every other attempt starts from the base case.
+      const Search search{{from, start_},  share,    attempts(),
+                          rough_tolerance, nearness, searches_ ? Search::usual : Search::brief};
+      allow_one_stage();
+      const Verdict past = co_await switch_between_solves(coordinator_, search);
+      if (!past.point || nearness(past) < 1) {
+        break;
+      }
+      // Beside a nose the tangent is steep, and excuses a long jump that the tangent at its other end does not.
+      has_leapt_ = has_leapt_ || nearness_by(past.point, past) < 1;
+      verdict = co_await follow_from(past.point);
+    }
+    co_return verdict;
+  }
+
+  /// A solution may lie beyond a nose, where limits work against each other.
+  Task<Verdict> search_beyond(Verdict verdict) {
+    coordinator_.set_budget(budget_.total - 1);
+    const auto rank = [&](const Verdict& each) {
+      const double by_voltages = rank_of(each, true);
+      return each.point->sign == start_->sign ? by_voltages : std::min(by_voltages, 1.0) - continuation::twin_roots_pu;
+    };
+    Search search{{start_}, 1, verdict.is_root() ? (attempts() + 3) / 4 : attempts(), outage_tolerance, rank};
+    if (verdict.furthest && !verdict.is_root()) {
+      search.starts.insert(search.starts.begin(), verdict.latest);
+    }
+    Verdict found = co_await switch_between_solves(coordinator_, search);
+    if (past_a_bend_.is_root() && (!found.is_root() || rank(past_a_bend_) > rank(found))) {
+      found = past_a_bend_;
+    }
+    // On the lower branch the losses are high, so a lack of headroom there shows nothing.
+    const bool is_better =
+        found.is_root() && (found.reason == peer::REASON_NONE ||
+                            (verdict.reason == peer::REASON_UNDETERMINED && found.point->sign == start_->sign));
+    co_return is_better ? found : verdict;
+  }
+
+  const IslandProblem& problem_;
+  continuation::Budget budget_;
+  bool searches_;  ///< Only a small network can afford it.
+  Coordinator coordinator_;
+  CheckedPoint start_;
+  bool has_leapt_ = false;
+  Verdict past_a_bend_;  ///< A root that long steps or a leap led to, which may not be the connected one.
+};
+
+}  // namespace
+
+Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, OutageKey key) {
+  HardOutage outage(channel, problem, key);
+  co_return co_await outage.solve();
+}
+
+}  // namespace tieline::solver
