@@ -12,6 +12,7 @@
 #include <Eigen/Sparse>
 #include <chrono>
 #include <map>
+#include <numeric>
 
 #include "grid/split.hpp"
 #include "grid/study.hpp"
@@ -106,10 +107,13 @@ double time_bordered(const std::vector<Entry>& entries, int buses, int ties, Mat
            sum.q_by_angle + block.q_by_angle, sum.q_by_magnitude + block.q_by_magnitude};
   }
   BorderedLu factors = filled;
+  std::vector<int> border(ties);
+  std::iota(border.begin(), border.end(), 0);
   return best_ms([&] {
     factors = filled;
     factors.factor();
-    factors.schur_complement(schur.view());
+    schur = Matrix(schur.rows(), schur.columns());
+    factors.add_schur_complement(border, schur.view());
   });
 }
 

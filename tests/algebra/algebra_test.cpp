@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
+#include <numeric>
 #include <random>
 
 #include "solver/algebra/bordered_lu.hpp"
@@ -94,7 +95,9 @@ TEST(BorderedLu, SolvesTheWholeSystemThroughItsSchurComplementAndGivesSensitivit
   Matrix solution = side;
   const std::span pairs(reinterpret_cast<Pair*>(solution[0]), count);
   Matrix schur(2 * border, 2 * border);
-  factors.schur_complement(schur.view());
+  std::vector<int> all(border);
+  std::iota(all.begin(), all.end(), 0);
+  factors.add_schur_complement(all, schur.view());
   factors.forward(pairs);
   DenseLu(schur).solve(solution.view().part(2 * interior, 0, 2 * border, 1));
   factors.backward(pairs);

@@ -202,15 +202,17 @@ int BorderedLu::sign() const {
   return sign;
 }
 
-void BorderedLu::schur_complement(View<double> out) const {
-  const int border_count = pattern_->node_count() - pattern_->interior_count();
-  for (int row = 0; row < border_count; ++row) {
-    const Block* blocks = &blocks_[pattern_->lower_ends()[pattern_->interior_count() + row]];
-    for (int column = 0; column < border_count; ++column) {
-      out[2 * row][2 * column] = blocks[column].p_by_angle;
-      out[2 * row][2 * column + 1] = blocks[column].p_by_magnitude;
-      out[2 * row + 1][2 * column] = blocks[column].q_by_angle;
-      out[2 * row + 1][2 * column + 1] = blocks[column].q_by_magnitude;
+void BorderedLu::add_schur_complement(std::span<const int> border, View<double> sum) const {
+  for (int row = 0; row < std::ssize(border); ++row) {
+    const Block* blocks = &blocks_[pattern_->lower_ends()[pattern_->interior_count() + border[row]]];
+    double* p = sum[2 * row];
+    double* q = sum[2 * row + 1];
+    for (int column = 0; column < std::ssize(border); ++column) {
+      const Block block = blocks[border[column]];
+      p[2 * column] += block.p_by_angle;
+      p[2 * column + 1] += block.p_by_magnitude;
+      q[2 * column] += block.q_by_angle;
+      q[2 * column + 1] += block.q_by_magnitude;
     }
   }
 }

@@ -90,8 +90,9 @@ class BorderedLu {
   [[nodiscard]] std::span<const Block> blocks() const { return blocks_; }
   /// Of the determinant of A.
   [[nodiscard]] int sign() const;
-  /// Writes S to the top left of `out`: two rows and two columns for each border node.
-  void schur_complement(View<double> out) const;
+  /// Adds part of S to the top left of `sum`: two rows and two columns for each of `border`, which counts from the
+  /// first border node.
+  void add_schur_complement(std::span<const int> border, View<double> sum) const;
 
   /// `side` is by node. Turns (r_i, r_b) into (an intermediate, r_b - C A^-1 r_i).
   void forward(std::span<Pair> side) const;

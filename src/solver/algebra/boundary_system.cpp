@@ -213,6 +213,22 @@ void Reduction::expand(Matrix& steps) const {
   });
 }
 
+void Reduction::substitute_into(Matrix& sums) const {
+  for (const Front& front : fronts_) {
+    Matrix inner(sums.rows(), front.response.rows());
+    Matrix outer(sums.rows(), front.response.columns());
+    for (int sum = 0; sum < sums.rows(); ++sum) {
+      std::ranges::transform(front.inner_rows, inner[sum], [&](int row) { return sums[sum][row]; });
+    }
+    multiply_add(outer.view(), 1, inner.view(), front.response.view());
+    for (int sum = 0; sum < sums.rows(); ++sum) {
+      for (int place = 0; place < outer.columns(); ++place) {
+        sums[sum][front.outer_rows[place]] -= outer[sum][place];
+      }
+    }
+  }
+}
+
 int Reduction::sign() const {
   int sign = 1;
   for (const Front& front : fronts_) {

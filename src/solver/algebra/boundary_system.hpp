@@ -49,6 +49,8 @@ class Reduction {
   void reduce(Matrix& sides) const;
   /// Given those intermediates, and the steps of the kept X-nodes and the slack, fills in the other steps.
   void expand(Matrix& steps) const;
+  /// Each row of `sums` weighs the steps. Afterwards it gives the same sum from what `expand` starts with.
+  void substitute_into(Matrix& sums) const;
   /// Of the determinant of what was eliminated.
   [[nodiscard]] int sign() const;
 

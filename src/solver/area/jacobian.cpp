@@ -62,21 +62,18 @@ std::vector<float> unround(std::string_view bytes, int x_count) {
 
 }  // namespace
 
-Matrix boundary_jacobian(const BorderedLu& factors, std::span<const int> ties, std::span<const double> by_slack) {
-  const int bus_count = factors.pattern().interior_count();
-  const int border_size = 2 * (factors.pattern().node_count() - bus_count);
-  Matrix whole(border_size, border_size);
-  factors.schur_complement(whole.view());
+void add_boundary_jacobian(const BorderedLu& factors, std::span<const int> ties, std::span<const double> by_slack,
+                           View<double> sum) {
+  factors.add_schur_complement(ties, sum);
+  for (int row = 0; row < sum.rows; ++row) {
+    sum[row][sum.rows] += by_slack[row];
+  }
+}
 
+Matrix boundary_jacobian(const BorderedLu& factors, std::span<const int> ties, std::span<const double> by_slack) {
   const int size = 2 * static_cast<int>(ties.size());
   Matrix jacobian(size, size + 1);
-  for (int row = 0; row < size; ++row) {
-    const double* source = whole[2 * ties[row / 2] + row % 2];
-    for (int column = 0; column < size; ++column) {
-      jacobian[row][column] = source[2 * ties[column / 2] + column % 2];
-    }
-    jacobian[row][size] = by_slack[row];
-  }
+  add_boundary_jacobian(factors, ties, by_slack, jacobian.view());
   return jacobian;
 }
 

@@ -12,6 +12,8 @@ namespace tieline::solver {
 
 /// Over the half ties at the positions `ties`. `by_slack` is its last column.
 Matrix boundary_jacobian(const BorderedLu& factors, std::span<const int> ties, std::span<const double> by_slack);
+void add_boundary_jacobian(const BorderedLu& factors, std::span<const int> ties, std::span<const double> by_slack,
+                           View<double> sum);
 
 peer::Jacobian pack(const Matrix& jacobian);
 /// The same in about a third of the bytes. It only steers the iteration, so no result is less exact for it.

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/check.hpp"
+#include "solver/area/jacobian.hpp"
 #include "solver/constants.hpp"
 
 namespace tieline::solver {
@@ -24,11 +25,13 @@ std::vector<double> flows_at(const Equivalent& area, std::vector<double> step) {
   const peer::PathAnswer& answer = area.answer;
   const int size = area.part->jacobian.rows();
   std::ranges::transform(step, area.boundary, step.begin(), std::minus{});
+  const bool has_moved = std::any_of(step.begin(), step.begin() + size, [](double each) { return each != 0; });
   std::vector<double> flows(size);
   for (int row = 0; row < size; ++row) {
-    flows[row] = answer.balanced_flows().at(row) + answer.by_slack().at(row) * step[size] +
-                 (answer.by_share().empty() ? 0 : answer.by_share().at(row) * step.back()) +
-                 std::transform_reduce(step.begin(), step.begin() + size, area.part->jacobian[row], 0.0);
+    flows[row] =
+        answer.balanced_flows().at(row) + answer.by_slack().at(row) * step[size] +
+        (answer.by_share().empty() ? 0 : answer.by_share().at(row) * step.back()) +
+        (has_moved ? std::transform_reduce(step.begin(), step.begin() + size, area.part->jacobian[row], 0.0) : 0);
   }
   const peer::JacobianUpdate& update = answer.update();
   for (int first = 0; first < update.directions_size(); first += size) {
@@ -55,133 +58,152 @@ BoundaryStep solve_alone(const ReducedArea& own, std::size_t size) {
   return step;
 }
 
-}  // namespace
-
-Equivalents::Equivalents(std::shared_ptr<const Parties> parties, EquivalentList areas, const Equivalents* earlier)
-    : parties_(std::move(parties)), areas_(std::move(areas)) {
-  std::vector<const BoundaryPart*> parts;
-  std::vector<int> kept = parties_->own_x_nodes;
-  for (const auto& area : areas_) {
-    parts.push_back(area->part.get());
-    if (kept.empty() && area->part && !area->part->x_nodes.empty()) {
-      kept = {area->part->x_nodes.front()};
-    }
-  }
-  relief_ = earlier != nullptr ? earlier->relief_ : relief_;
-  if (kept.empty() || std::ranges::count(parts, nullptr) > 0) {
-    return;
-  }
-  const bool is_same = earlier != nullptr && earlier->reduction_ &&
-                       std::ranges::equal(areas_, earlier->areas_, {}, &Equivalent::part, &Equivalent::part);
-  reduction_ = is_same ? earlier->reduction_ : std::make_shared<const Reduction>(parts, parties_->x_count, kept);
-  gather_updates();
-}
-
-void Equivalents::gather_updates() {
-  int rank = 0;
-  for (const auto& area : areas_) {
+/// The first update is the change of the slack's column, which every answer gives whole.
+UpdatedReduction with_updates(std::shared_ptr<const Reduction> reduction, const EquivalentList& areas, int x_count) {
+  int rank = 1;
+  for (const auto& area : areas) {
     const peer::JacobianUpdate& update = area->answer.update();
     const int size = std::max(area->part->jacobian.rows(), 1);
     check(update.flows_size() == update.directions_size() && update.flows_size() % size == 0,
           "an update covers its area's live halves");
     rank += update.flows_size() / size;
   }
-  const int rows = 2 * parties_->x_count + 1;
-  update_flows_ = Matrix(rows, rank);
-  update_directions_ = Matrix(rank, rows);
-  slack_change_ = Matrix(rows, 1);
-  int column = -1;
-  for (const auto& area : areas_) {
+  Matrix flows(2 * x_count + 1, rank);
+  Matrix directions(rank, 2 * x_count + 1);
+  directions[0][2 * x_count] = 1;
+  int column = 0;
+  for (const auto& area : areas) {
     const BoundaryPart& part = *area->part;
     const peer::JacobianUpdate& update = area->answer.update();
     const int size = part.jacobian.rows();
     for (int place = 0; place < size; ++place) {
-      slack_change_[row_of(part.x_nodes, place)][0] += area->answer.by_slack().at(place) - part.jacobian[place][size];
+      flows[row_of(part.x_nodes, place)][0] += area->answer.by_slack().at(place) - part.jacobian[place][size];
     }
     for (int index = 0; index < update.flows_size(); ++index) {
       column += index % size == 0 ? 1 : 0;
-      update_flows_[row_of(part.x_nodes, index % size)][column] = update.flows(index);
-      update_directions_[column][row_of(part.x_nodes, index % size)] = update.directions(index);
+      flows[row_of(part.x_nodes, index % size)][column] = update.flows(index);
+      directions[column][row_of(part.x_nodes, index % size)] = update.directions(index);
     }
   }
-  reduction_->reduce(slack_change_);
-  if (rank > 0) {
-    reduction_->reduce(update_flows_);
+  return {std::move(reduction), std::move(flows), std::move(directions)};
+}
+
+/// Null if there is no X-node, or if some area has no Jacobian yet.
+std::shared_ptr<const Reduction> reduction_of(const Parties& parties, const EquivalentList& areas) {
+  std::vector<const BoundaryPart*> parts;
+  std::vector<int> kept = parties.own_x_nodes;
+  for (const auto& area : areas) {
+    parts.push_back(area->part.get());
+    if (kept.empty() && area->part && !area->part->x_nodes.empty()) {
+      kept = {area->part->x_nodes.front()};
+    }
+  }
+  const bool can_reduce = !kept.empty() && std::ranges::count(parts, nullptr) == 0;
+  return can_reduce ? std::make_shared<const Reduction>(parts, parties.x_count, kept) : nullptr;
+}
+
+}  // namespace
+
+Equivalents::Equivalents(std::shared_ptr<const Parties> parties, EquivalentList areas, const Equivalents* earlier)
+    : parties_(std::move(parties)), areas_(std::move(areas)) {
+  const bool is_same = earlier != nullptr && earlier->reduction_ &&
+                       std::ranges::equal(areas_, earlier->areas_, {}, &Equivalent::part, &Equivalent::part);
+  if (earlier != nullptr) {
+    relief_ = earlier->relief_;
+    earlier->closed_.reset();
+  }
+  use(is_same ? earlier->reduction_->without_updates() : reduction_of(*parties_, areas_));
+}
+
+Equivalents::Equivalents(std::shared_ptr<const Reduction> reduction, std::shared_ptr<const Parties> parties,
+                         EquivalentList areas)
+    : parties_(std::move(parties)), areas_(std::move(areas)) {
+  use(std::move(reduction));
+}
+
+void Equivalents::use(std::shared_ptr<const Reduction> reduction) {
+  if (reduction) {
+    reduction_ = with_updates(std::move(reduction), areas_, parties_->x_count);
+    reduce_flows();
   }
 }
 
-// With K the system without the updates: (K + U V^T)^-1 = K^-1 - K^-1 U (I + V^T K^-1 U)^-1 V^T K^-1.
-int Equivalents::solve_for(Matrix& sides, const ReducedArea* own) const {
-  BoundaryPart closed = reduction_->equivalent();
-  if (own != nullptr && !parties_->own_x_nodes.empty()) {
-    const Matrix jacobian = own->jacobian();
-    std::transform(jacobian[0], jacobian[jacobian.rows()], closed.jacobian[0], closed.jacobian[0], std::plus{});
+void Equivalents::reduce_flows() {
+  origin_.assign(2 * parties_->x_count + 2, 0);
+  for (const auto& area : areas_) {
+    for (int place = 0; place < area->part->jacobian.rows(); ++place) {
+      origin_[row_of(area->part->x_nodes, place)] = area->boundary[place];
+    }
+    std::copy(area->boundary.end() - 2, area->boundary.end(), origin_.end() - 2);
   }
-  Matrix inner_by_slack = slack_change_;
-  const std::vector<int> kept_rows = rows_of(closed.x_nodes);
-  for (int place = 0; place < std::ssize(kept_rows); ++place) {
-    closed.jacobian[place][kept_rows.size()] += std::exchange(inner_by_slack[kept_rows[place]][0], 0);
+  sides_ = Matrix(2 * parties_->x_count + 1, 2);
+  for (const auto& area : areas_) {
+    const std::vector<int>& x_nodes = area->part->x_nodes;
+    add_column(flows_at(*area, part_of(origin_, x_nodes)), -1, x_nodes, 0, sides_);
+    add_column(area->answer.by_share(), -1, x_nodes, 1, sides_);
   }
-  const GaugedLu factors(closed);
-
-  const int rows = sides.rows();
-  const int count = sides.columns();
-  const int rank = update_flows_.columns();
-  reduction_->reduce(sides);
-  Matrix steps(rows, count + rank);
-  for (int row = 0; row < rows; ++row) {
-    std::copy_n(update_flows_[row], rank, std::copy_n(sides[row], count, steps[row]));
+  for (int row = 0; row < std::ssize(relief_); ++row) {
+    sides_[row][0] += (1 - origin_.back()) * relief_[row];
+    sides_[row][1] -= relief_[row];
   }
-  factors.solve(steps);
-  multiply_add(steps.view().part(0, 0, rows - 1, count + rank), -1, inner_by_slack.view().part(0, 0, rows - 1, 1),
-               steps.view().part(rows - 1, 0, 1, count + rank));
-  reduction_->expand(steps);
-  for (int row = 0; row < rows; ++row) {
-    std::copy_n(steps[row], count, sides[row]);
-  }
-  if (rank == 0) {
-    return reduction_->sign() * factors.sign();
-  }
-
-  const View<const double> directions = update_directions_.view();
-  const View<const double> responses = steps.view().part(0, count, rows, rank);
-  Matrix capacitance(rank, rank);
-  Matrix weights(rank, count);
-  for (int index = 0; index < rank; ++index) {
-    capacitance[index][index] = 1;
-  }
-  multiply_add(capacitance.view(), 1, directions, responses);
-  multiply_add(weights.view(), 1, directions, sides.view());
-  const DenseLu small(std::move(capacitance));
-  small.solve(weights.view());
-  multiply_add(sides.view(), -1, responses, weights.view());
-  return reduction_->sign() * factors.sign() * small.sign();
+  reduction_->reduce(sides_);
 }
 
+const GaugedLu& Equivalents::closed_with(const ReducedArea* own) const {
+  const bool has_own = own != nullptr && !parties_->own_x_nodes.empty();
+  const auto own_factors = has_own ? own->area().tangent().factors : nullptr;
+  std::vector<double> by_slack = has_own ? own->flows(ReducedArea::by_slack) : std::vector<double>();
+  if (!closed_ || closed_->own_factors.lock() != own_factors || closed_->own_by_slack != by_slack) {
+    closed_.reset();
+    BoundaryPart whole = reduction_->equivalent();
+    if (has_own) {
+      add_boundary_jacobian(*own_factors, own->area().ties(), by_slack, whole.jacobian.view());
+    }
+    closed_.emplace(own_factors, std::move(by_slack), GaugedLu(whole));
+  }
+  return closed_->factors;
+}
+
+// The other areas are linear, so the corrector leads to the same place from wherever their X-nodes stand. It is found
+// as a step from the origin, whose sides are reduced already.
 BoundaryStep Equivalents::solve(const Position& position, const ReducedArea* own) const {
   if (!reduction_) {
     return solve_alone(*own, position.boundary.size());
   }
-  Matrix sides(2 * parties_->x_count + 1, 2);
-  BoundaryStep step;
+  const int rows = sides_.rows();
+  Matrix moved(rows, 1);
+  const auto note_moves = [&](std::span<const int> x_nodes) {
+    for (const int row : rows_of(x_nodes)) {
+      moved[row][0] = position.boundary[row] - origin_[row];
+    }
+  };
+  BoundaryStep step{.sign = reduction_->sign()};
+  note_moves(own_x_nodes());
   for (const auto& area : areas_) {
-    const std::vector<int>& x_nodes = area->part->x_nodes;
-    add_column(flows_at(*area, part_of(position.boundary, x_nodes)), -1, x_nodes, 0, sides);
-    add_column(area->answer.by_share(), -1, x_nodes, 1, sides);
+    note_moves(area->part->x_nodes);
     step.sign *= area->answer.is_negative() ? -1 : 1;
   }
+  moved[rows - 1][0] = position.boundary[rows - 1] - origin_[rows - 1];
+
+  Matrix steps = sides_;
+  for (int row = 0; row < rows; ++row) {
+    steps[row][0] += (position.boundary.back() - origin_.back()) * steps[row][1];
+  }
+  reduction_->subtract_flows(moved, steps);
   if (own != nullptr) {
-    add_column(own->flows(ReducedArea::residuals), -1, own_x_nodes(), 0, sides);
-    add_column(own->flows(ReducedArea::by_share), -1, own_x_nodes(), 1, sides);
+    add_column(own->flows(ReducedArea::residuals), -1, own_x_nodes(), 0, steps);
+    add_column(own->flows(ReducedArea::by_share), -1, own_x_nodes(), 1, steps);
   }
-  for (int row = 0; row < std::ssize(relief_); ++row) {
-    sides[row][0] += (1 - position.parameter) * relief_[row];
-    sides[row][1] -= relief_[row];
+  const GaugedLu& closed = closed_with(own);
+  closed.solve(steps);
+  step.sign *= closed.sign();
+  for (const int row : reduction_->kept_rows()) {
+    steps[row][0] += moved[row][0];
   }
-  step.sign *= solve_for(sides, own);
-  for (int row = 0; row < sides.rows(); ++row) {
-    step.corrector.push_back(sides[row][0]);
-    step.tangent.push_back(sides[row][1]);
+  reduction_->expand(steps);
+  for (int row = 0; row < rows; ++row) {
+    step.corrector.push_back(steps[row][0] - moved[row][0]);
+    step.tangent.push_back(steps[row][1]);
   }
   step.corrector.push_back(0);
   step.tangent.push_back(1);
@@ -213,7 +235,9 @@ bool Equivalents::rises_with_set_points() const {
   for (const auto& area : areas_) {
     add_column(area->answer.by_set_points(), -1, area->part->x_nodes, 0, rises);
   }
-  solve_for(rises, nullptr);
+  reduction_->reduce(rises);
+  closed_with(nullptr).solve(rises);
+  reduction_->expand(rises);
   for (int x_node = 0; x_node < parties_->x_count; ++x_node) {
     if (!(rises[2 * x_node + 1][0] > -continuation::slight_fall)) {
       return false;
@@ -228,6 +252,9 @@ void Equivalents::relieve() {
     add_column(area->answer.balanced_flows(), 1, area->part->x_nodes, 0, sums);
   }
   relief_.assign(sums[0], sums[sums.rows()]);
+  if (reduction_) {
+    reduce_flows();
+  }
 }
 
 }  // namespace tieline::solver

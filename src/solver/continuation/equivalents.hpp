@@ -4,14 +4,15 @@
 //
 //   flows = balanced flows + (J + U V^T) d(X-nodes) + by_slack d(slack) + by_share d(share)
 //
-// The Jacobians J are reduced to the conductor's own X-nodes once. The updates U V^T are added by the Woodbury
-// identity.
+// The Jacobians J are reduced to the conductor's own X-nodes once. The updates U V^T and the flows are reduced once for
+// each exchange, so a step between exchanges solves only a system of the conductor's own X-nodes.
 
 #include <memory>
+#include <optional>
 #include <vector>
 
-#include "solver/algebra/boundary_system.hpp"
 #include "solver/continuation/linearisation.hpp"
+#include "solver/continuation/updated_reduction.hpp"
 #include "solver/solver.hpp"
 
 namespace tieline::solver {
@@ -53,6 +54,8 @@ class Equivalents final : public BoundaryCondition {
   /// `areas` follows `parties->others`. The reduction of an `earlier` one is used again if it has the same Jacobians.
   /// If some area has none yet, this can only be asked from.
   Equivalents(std::shared_ptr<const Parties> parties, EquivalentList areas, const Equivalents* earlier);
+  /// With the reduction of the areas' Jacobians at hand.
+  Equivalents(std::shared_ptr<const Reduction> reduction, std::shared_ptr<const Parties> parties, EquivalentList areas);
 
   [[nodiscard]] const EquivalentList& areas() const { return areas_; }
   [[nodiscard]] std::span<const int> own_x_nodes() const override { return parties_->own_x_nodes; }
@@ -67,17 +70,24 @@ class Equivalents final : public BoundaryCondition {
   void relieve();
 
  private:
-  void gather_updates();
-  /// Replaces sides with steps, and gives the determinant's sign.
-  int solve_for(Matrix& sides, const ReducedArea* own) const;
+  /// The factors of the system of the conductor's own X-nodes, and what its own area's part in them came from.
+  struct Closed {
+    std::weak_ptr<const BorderedLu> own_factors;
+    std::vector<double> own_by_slack;
+    GaugedLu factors;
+  };
+
+  void use(std::shared_ptr<const Reduction> reduction);
+  void reduce_flows();
+  [[nodiscard]] const GaugedLu& closed_with(const ReducedArea* own) const;
 
   std::shared_ptr<const Parties> parties_;
   EquivalentList areas_;
-  std::shared_ptr<const Reduction> reduction_;  ///< Null if the conductor's own area is the whole island.
-  Matrix slack_change_;                         ///< Of the slack's column since the reduction, reduced.
-  Matrix update_flows_;                         ///< U, reduced.
-  Matrix update_directions_;                    ///< V^T.
-  std::vector<double> relief_;                  ///< By row, or empty.
+  std::optional<UpdatedReduction> reduction_;  ///< Unset if the conductor's own area is the whole island.
+  std::vector<double> relief_;                 ///< By row, or empty.
+  std::vector<double> origin_;                 ///< The boundary at which the areas answered.
+  Matrix sides_;                               ///< Reduced: the corrector's at the origin, and the tangent's.
+  mutable std::optional<Closed> closed_;       ///< The last. One thread at a time runs a conductor.
 };
 
 inline const Equivalents& equivalents_at(const Position& position) {

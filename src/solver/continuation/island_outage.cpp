@@ -129,7 +129,12 @@ Task<Step> solve_island_outage(Channel& channel, const OwnerView& view, OutageKe
     for (const Parties::Party& party : parties->others) {
       others.push_back(at_base_solution(view, party, position.boundary));
     }
-    position.condition = std::make_shared<const Equivalents>(parties, std::move(others), nullptr);
+    const std::shared_ptr<const Reduction>& shared = view.interconnection->reduction;
+    const bool can_share = shared && !parties->own_x_nodes.empty() &&
+                           shared->equivalent().x_nodes == parties->own_x_nodes &&
+                           std::ranges::all_of(others, [](const auto& other) { return other->part != nullptr; });
+    position.condition = can_share ? std::make_shared<const Equivalents>(shared, parties, std::move(others))
+                                   : std::make_shared<const Equivalents>(parties, std::move(others), nullptr);
     return position;
   };
   const bool is_small =

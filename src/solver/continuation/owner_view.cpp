@@ -48,6 +48,16 @@ std::shared_ptr<const OwnerView> view_interconnection(std::shared_ptr<const Sett
     whole->kinks[center].assign(equivalent->kink().begin(), equivalent->kink().end());
     view->equivalents[center] = without_values(*equivalent);
   }
+  if (const BaseSolution& own = *area->base(); !own.solver->keys().empty()) {
+    std::vector<const BoundaryPart*> parts;
+    for (const auto& [center, part] : whole->parts) {
+      if (center != own.solver->center()) {
+        parts.push_back(&part);
+      }
+    }
+    whole->reduction = std::make_shared<const Reduction>(parts, std::ssize(whole->x_nodes),
+                                                         whole->parts.at(own.solver->center()).x_nodes);
+  }
   whole->base_mismatch_pu = area->base_mismatch_pu();
   view->area = std::move(area);
   view->interconnection = std::move(whole);

@@ -112,7 +112,6 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
   const int x_count = static_cast<int>(halves.size());
   own_rows = rows_with_slack(own, x_count);
   reduced_kink = Matrix(row_count(), 1);
-  std::vector<const BoundaryPart*> parts;
   for (const auto& [other, part] : interconnection->parts) {
     for (const int x_node : part.x_nodes) {
       ++halves[x_node];
@@ -120,13 +119,12 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
     if (other != center) {
       const std::vector<float>& kink = interconnection->kinks.at(other);
       others.push_back({other, rows_with_slack(part, x_count), {}, {part, kink, area->base->state.slack}});
-      parts.push_back(&part);
       for (std::size_t row = 0; row < kink.size(); ++row) {
         reduced_kink[others.back().rows[row]][0] -= kink[row];
       }
     }
   }
-  reduction.emplace(parts, x_count, own.x_nodes);
+  reduction = interconnection->reduction;
   reduction->reduce(reduced_kink);
   surroundings = own.x_nodes.empty()
                      ? empty_surroundings(*area)

@@ -50,7 +50,7 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
   std::vector<Party> others;
   std::vector<int> halves;  ///< By X-node: how many live halves it has.
   /// Both are absent for an owner that is dark, whose outages all take the general path.
-  std::optional<Reduction> reduction;
+  std::shared_ptr<const Reduction> reduction;
   std::optional<Surroundings> surroundings;
   double impedance_pu = 0;  ///< The most that an X-node moves for weighted mismatches of one pu at them all.
   Matrix reduced_kink;      ///< The sides that the other areas' kinks make, after the reduction.

@@ -1,0 +1,67 @@
+#include "solver/continuation/updated_reduction.hpp"
+
+#include <utility>
+
+namespace tieline::solver {
+
+UpdatedReduction::UpdatedReduction(std::shared_ptr<const Reduction> reduction, Matrix flows, Matrix directions)
+    : reduction_(std::move(reduction)),
+      kept_rows_(rows_of(reduction_->equivalent().x_nodes)),
+      flows_(std::move(flows)),
+      by_intermediates_(std::move(directions)) {
+  kept_rows_.push_back(flows_.rows() - 1);
+  reduction_->reduce(flows_);
+  reduction_->substitute_into(by_intermediates_);
+  kept_flows_ = gather(flows_, flow_rows());
+
+  const int rank = flows_.columns();
+  by_kept_ = Matrix(rank, static_cast<int>(kept_rows_.size()));
+  Matrix coupling(rank, rank);
+  for (int index = 0; index < rank; ++index) {
+    coupling[index][index] = 1;
+    for (int place = 0; place < by_kept_.columns(); ++place) {
+      by_kept_[index][place] = std::exchange(by_intermediates_[index][kept_rows_[place]], 0);
+    }
+  }
+  multiply_add(coupling.view(), 1, by_intermediates_.view(), flows_.view());
+  coupling_ = DenseLu(std::move(coupling));
+  coupling_.solve(by_kept_.view());
+}
+
+BoundaryPart UpdatedReduction::equivalent() const {
+  BoundaryPart part = reduction_->equivalent();
+  multiply_add(part.jacobian.view(), 1, kept_flows_.view(), by_kept_.view());
+  return part;
+}
+
+Matrix UpdatedReduction::weights_of(const Matrix& kept_steps) const {
+  Matrix weights(by_kept_.rows(), kept_steps.columns());
+  multiply_add(weights.view(), 1, by_kept_.view(), kept_steps.view());
+  return weights;
+}
+
+void UpdatedReduction::subtract_flows(const Matrix& steps, Matrix& sides) const {
+  const Matrix kept_steps = gather(steps, kept_rows_);
+  Matrix kept_sides = gather(sides, flow_rows());
+  const View<double> first = kept_sides.view().part(0, 0, kept_sides.rows(), steps.columns());
+  multiply_add(first, -1, reduction_->equivalent().jacobian.view(), kept_steps.view());
+  multiply_add(first, -1, kept_flows_.view(), weights_of(kept_steps).view());
+  scatter(kept_sides, flow_rows(), sides);
+}
+
+void UpdatedReduction::reduce(Matrix& sides) const {
+  reduction_->reduce(sides);
+  Matrix weights(by_kept_.rows(), sides.columns());
+  multiply_add(weights.view(), 1, by_intermediates_.view(), sides.view());
+  coupling_.solve(weights.view());
+  multiply_add(sides.view(), -1, flows_.view(), weights.view());
+}
+
+void UpdatedReduction::expand(Matrix& steps) const {
+  const Matrix kept_steps = gather(steps, kept_rows_);
+  multiply_add(steps.view(), -1, flows_.view(), weights_of(kept_steps).view());
+  scatter(kept_steps, kept_rows_, steps);
+  reduction_->expand(steps);
+}
+
+}  // namespace tieline::solver
