@@ -148,6 +148,23 @@ inline constexpr int most_steps = 60;
 /// Newton's method needs two or three steps to correct a point. More show that the predictor went too far.
 inline constexpr int most_corrections = 8;
 
+/// A step in lockstep moves a voltage by this much at most, and the share by this much.
+inline constexpr double lockstep_step = 0.03;
+inline constexpr double lockstep_share = 0.25;
+/// A step that is this part of the longest, and turns the tangent round, has passed a nose. Without the turn it takes
+/// the square of this, since the step may have crossed to a branch that passes close by.
+inline constexpr double nose_scale = 1.0 / 16;
+inline constexpr double shortest_lockstep_scale = 1e-5;
+/// A step ends this far past the slack at which a unit reaches a limit, so that the next has the right slope.
+inline constexpr double past_a_bend = 1e-7;
+/// The last state that held lies this far before a nose, where Newton's method still converges quickly.
+inline constexpr double last_state_clearance = 0.01;
+/// Just past a nose, a switchback is looked for.
+inline constexpr double switchback_share = 0.002;
+/// The curve is followed round one while the voltages stay this near, in steps of this much of the share at most.
+inline constexpr double widest_switchback = 0.15;
+inline constexpr double switchback_share_step = 4;
+
 /// Rounds of switching inside one step, all together and then one plant at a time.
 inline constexpr int joint_switching_rounds = 10;
 inline constexpr int most_switching_rounds = 24;
@@ -222,7 +239,7 @@ struct Budget {
   int switching_attempts = 0;  ///< Side by side.
 };
 inline constexpr Budget large_budget{26, 28, 1};
-inline constexpr Budget small_budget{110, 188, 16};
+inline constexpr Budget small_budget{150, 188, 16};
 /// A base case follows up to four paths, which must leave the fallback its part.
 inline constexpr int base_path_exchanges = 28;
 /// With no series capacitor a curve hardly ever goes on past a nose, so only this many outages of a batch search there.

@@ -21,6 +21,14 @@ struct SlackRange {
   [[nodiscard]] bool is_spent_at(double slack) const {
     return slack > 0 ? slack >= most : (slack < 0 ? slack <= least : least == most);
   }
+  /// Generation bends most at zero and at the ends of the range, and Newton's method can leap back and forth over
+  /// those. This stops at the first that lies on the way.
+  [[nodiscard]] double toward(double from, double to) const {
+    for (const double bend : {least, 0.0, most}) {
+      to = (from - bend) * (to - bend) < 0 ? bend : to;
+    }
+    return to;
+  }
   [[nodiscard]] SlackRange joined(const SlackRange& other) const {
     return {std::min(least, other.least), std::max(most, other.most)};
   }

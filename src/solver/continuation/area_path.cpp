@@ -6,6 +6,7 @@
 
 #include "base/check.hpp"
 #include "solver/constants.hpp"
+#include "solver/continuation/linear_step.hpp"
 #include "solver/continuation/tracer.hpp"
 
 namespace tieline::solver {
@@ -24,18 +25,22 @@ class GivenBoundary final : public BoundaryCondition {
 
   [[nodiscard]] std::span<const int> own_x_nodes() const override { return x_nodes_; }
 
-  [[nodiscard]] BoundaryStep solve(const Position& /*position*/, const ReducedArea* /*own*/) const override {
-    BoundaryStep step{std::vector<double>(to_.size()), to_};
+  [[nodiscard]] BoundaryStep solve(const Position& position, const ReducedArea* /*own*/) const override {
+    BoundaryStep step{at(position.parameter), to_};
+    std::ranges::transform(step.corrector, position.boundary, step.corrector.begin(), std::minus{});
     std::ranges::transform(to_, from_, step.tangent.begin(), std::minus{});
     return step;
   }
 
-  void settle(Position& position) const override {
-    std::ranges::transform(from_, to_, position.boundary.begin(),
-                           [&](double from, double to) { return std::lerp(from, to, position.parameter); });
-  }
+  void settle(Position& position) const override { position.boundary = at(position.parameter); }
 
  private:
+  [[nodiscard]] std::vector<double> at(double parameter) const {
+    std::vector<double> boundary(to_.size());
+    std::ranges::transform(from_, to_, boundary.begin(), [=](double from, double to) { return std::lerp(from, to, parameter); });
+    return boundary;
+  }
+
   std::vector<double> from_;
   std::vector<double> to_;
   std::vector<int> x_nodes_;
@@ -148,6 +153,42 @@ void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
   }
 }
 
+void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
+  const peer::CurveStep& step = move.curve();
+  set_slack_range(area, move);
+  std::vector<double> from = area.boundary();
+  check(step.corrector_size() == std::ssize(from) && step.tangent_size() == std::ssize(from),
+        "a step covers the area's live halves");
+  std::ranges::transform(from, step.corrector(), from.begin(), std::plus{});
+  std::vector<double> to(from.size());
+  std::ranges::transform(from, step.tangent(), to.begin(), std::plus{});
+  const auto line = std::make_shared<const GivenBoundary>(std::move(from), to);
+  const auto point = std::make_shared<const Linearisation>(Position{area, area.boundary(), 0, line});
+  if (!(point->length_of(0) < continuation::lockstep_step)) {
+    answer.set_failed(true);
+    return;
+  }
+  std::vector<Mode> modes = area.state().modes;
+  double allowed = switch_at_limits({point, step.length()}, modes);
+  if (step.length() * point->top_speed() > 2 * step.reach()) {
+    allowed = std::min(allowed, step.reach() / point->top_speed());
+  }
+  if (allowed < step.length()) {
+    answer.set_failed(true);
+    answer.set_allowed_part(allowed);
+    return;
+  }
+  area.take(point->node_step(step.length(), 1), 1);
+  area.place(boundary_of(move));
+  area.evaluate();
+  area.set_modes(std::move(modes));
+  area.evaluate();
+  answer.set_failed(!area.is_sane());
+  if (!answer.failed()) {
+    area.refactor();
+  }
+}
+
 void describe_state(const Interior& area, Answer& answer) {
   const Network& network = area.network();
   const State& state = area.state();
@@ -188,6 +229,8 @@ PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
   PathPoint next{area, jacobian};
   if (move.has_newton()) {
     step_in_lockstep(next.area, move, next.answer);
+  } else if (move.has_curve()) {
+    step_along_curve(next.area, move, next.answer);
   } else if (move.restarts()) {
     next.area = area.restarted();
   } else {

@@ -16,8 +16,17 @@ using Answer = peer::PathAnswer;
 constexpr int moves_of_a_base_case = 6;
 
 /// One area's form of a move.
-peer::Move placed(peer::Move move, std::span<const double> boundary, bool switches) {
-  move.mutable_boundary()->Assign(boundary.begin(), boundary.end());
+peer::Move placed(peer::Move move, std::span<const double> boundary, std::span<const int> x_nodes, bool switches) {
+  const auto place = [&](std::span<const double> whole, auto* list) {
+    const std::vector<double> part = part_of(whole, x_nodes);
+    list->Assign(part.begin(), part.end());
+  };
+  place(boundary, move.mutable_boundary());
+  if (move.has_curve()) {
+    for (auto* list : {move.mutable_curve()->mutable_corrector(), move.mutable_curve()->mutable_tangent()}) {
+      place({list->data(), list->data() + list->size()}, list);
+    }
+  }
   if (!switches) {
     move.mutable_newton()->clear_switching_share();
   }
@@ -45,16 +54,24 @@ void record(const peer::Answer& given, std::span<const int> x_nodes, Equivalent&
   }
 }
 
-/// The least part of the step that a failed area allows, or 0 if one failed for another reason.
-std::optional<double> failure_among(const Answer& own, const EquivalentList& areas) {
-  std::optional<double> allowed = own.failed() ? std::optional<double>(own.allowed_length()) : std::nullopt;
-  for (const auto& area : areas) {
-    if (area->answer.failed()) {
-      const double more = area->answer.allowed_length();
-      allowed = allowed.value_or(0) == 0 || more == 0 ? std::max(allowed.value_or(0), more) : std::min(*allowed, more);
+/// No point, and the least part of the step that a failed area allows.
+std::optional<CheckedPoint> failure_among(const Answer& own, const EquivalentList& areas) {
+  std::optional<CheckedPoint> failure;
+  const auto note = [&](const Answer& answer) {
+    if (!answer.failed()) {
+      return;
     }
-  }
-  return allowed;
+    CheckedPoint& least = failure ? *failure : failure.emplace();
+    if (const double length = answer.allowed_length(); length > 0) {
+      least.allowed_length = least.allowed_length > 0 ? std::min(least.allowed_length, length) : length;
+    }
+    if (answer.has_allowed_part()) {
+      least.allowed_part = std::min(least.allowed_part.value_or(1), answer.allowed_part());
+    }
+  };
+  note(own);
+  std::ranges::for_each(areas, note, [](const auto& area) -> const Answer& { return area->answer; });
+  return failure;
 }
 
 }  // namespace
@@ -168,9 +185,31 @@ Task<CheckedPoint> Coordinator::step_in_lockstep(const CurvePoint& from, double 
   Answer own;
   if (position.area) {
     const bool switches = only_party.value_or(parties_->others.size()) == parties_->others.size();
-    solver::step_in_lockstep(*position.area, placed(move, position.own_part(position.boundary), switches), own);
+    solver::step_in_lockstep(*position.area, placed(move, position.boundary, parties_->own_x_nodes, switches), own);
   }
   return ask(std::move(position), {.move = std::move(move), .only_switcher = only_party}, std::move(own));
+}
+
+Task<CheckedPoint> Coordinator::step_along_curve(const CurvePoint& from, const CurveStep& step) {
+  const double rest = (step.until - from->nearest_parameter()) / step.share;
+  peer::Move move = plain_move();
+  peer::CurveStep& curve = *move.mutable_curve();
+  curve.set_length(std::min(step.length, rest));
+  curve.set_reach(static_cast<float>(step.reach));
+  Position position = from->at;
+  for (std::size_t row = 0; row < position.boundary.size(); ++row) {
+    curve.add_corrector(from->corrector.boundary[row] + from->nearest_step * from->tangent.boundary[row]);
+    curve.add_tangent(step.share * from->tangent.boundary[row]);
+    position.boundary[row] += *curve.corrector().rbegin() + curve.length() * *curve.tangent().rbegin();
+  }
+  position.parameter = position.boundary.back() = step.length < rest ? position.boundary.back() : step.until;
+  double& slack = position.boundary.rbegin()[1];
+  slack = step.length < std::min(rest, 1.0) && step.length != 0 ? slack : slack_range_.value().toward(from->at.boundary.rbegin()[1], slack);
+  Answer own;
+  if (position.area) {
+    solver::step_along_curve(*position.area, placed(move, position.boundary, parties_->own_x_nodes, true), own);
+  }
+  return ask(std::move(position), {.move = std::move(move)}, std::move(own));
 }
 
 Task<CheckedPoint> Coordinator::conclude(const CheckedPoint& point) {
@@ -226,7 +265,7 @@ Task<PerCenter<peer::Answer>> Coordinator::exchange(const EquivalentList& areas,
 
 Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer own) {
   if (!has_budget() || own.failed()) {
-    co_return CheckedPoint{.allowed_length = own.allowed_length()};
+    co_return failure_among(own, {}).value_or(CheckedPoint{});
   }
   const Equivalents& before = equivalents_at(position);
   EquivalentList areas = before.areas();
@@ -236,7 +275,7 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
       areas[party] = moved[party] = std::make_shared<Equivalent>(*areas[party]);
     }
     if (moved[party] && request.move) {
-      peer::Move move = placed(*request.move, part_of(position.boundary, parties_->others[party].x_nodes),
+      peer::Move move = placed(*request.move, position.boundary, parties_->others[party].x_nodes,
                                request.only_switcher.value_or(party) == party);
       moved[party]->path = extended(*moved[party], parties_->others[party].scope, std::move(move));
     }
@@ -249,8 +288,8 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
       record(answers.at(parties_->others[party].center), parties_->others[party].x_nodes, *moved[party]);
     }
   }
-  if (const std::optional<double> allowed = failure_among(own, areas)) {
-    co_return CheckedPoint{.allowed_length = *allowed};
+  if (const std::optional<CheckedPoint> failure = failure_among(own, areas)) {
+    co_return *failure;
   }
   auto after = std::make_shared<Equivalents>(parties_, std::move(areas), &before);
   if (request.relieves) {

@@ -15,6 +15,7 @@ struct CheckedPoint {
   CurvePoint point;
   peer::PathAnswer own;       ///< What the conductor's own area would have answered, without its flows.
   double allowed_length = 0;  ///< If a Newton step was too long, the part of it that is not.
+  std::optional<double> allowed_part;  ///< Likewise for a step along the curve, where that may be negative.
 
   explicit operator bool() const { return point != nullptr; }
   const Linearisation* operator->() const { return point.get(); }
@@ -31,6 +32,14 @@ struct Tolerance {
 
   /// The equations of that share hold there, and so do the limit rules.
   [[nodiscard]] bool is_met_at(const CheckedPoint& point, double share = 1) const;
+};
+
+/// From the nearest point of the linearised curve.
+struct CurveStep {
+  double share = 0;  ///< Of a full step.
+  double length = 1;
+  double reach = 0;  ///< About the most that it may move a voltage.
+  double until = 1;  ///< The share that it stops at.
 };
 
 class Coordinator {
@@ -64,6 +73,8 @@ class Coordinator {
   /// switch, and the conductor's own area counts as the last party.
   Task<CheckedPoint> step_in_lockstep(const CurvePoint& from, double share, peer::NewtonStep step,
                                       std::optional<std::size_t> only_party = {});
+  /// Has every area take its part in one step along the curve. It fails if that would pass a reactive limit.
+  Task<CheckedPoint> step_along_curve(const CurvePoint& from, const CurveStep& step);
   /// Has the areas conclude at a point where they were not asked to. It may exceed the budget.
   Task<CheckedPoint> conclude(const CheckedPoint& point);
 

@@ -2,6 +2,7 @@
 
 #include "solver/constants.hpp"
 #include "solver/continuation/last_state.hpp"
+#include "solver/continuation/lockstep.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/switching.hpp"
 
@@ -27,19 +28,6 @@ class HardOutage {
       co_return Verdict{};
     }
     Verdict verdict = co_await follow_from(start_);
-    const bool is_under_way = verdict.reason == peer::REASON_UNDETERMINED &&
-                              verdict.latest.point == verdict.furthest.point && !coordinator_.has_budget();
-    if (problem_.is_small && is_under_way) {
-      verdict = co_await follow_from(verdict.furthest);
-    }
-    // A step can pass over a bend of the curve that is narrower than itself, so an unusual end must be reached twice.
-    if (searches_ && verdict.is_root() && rank_of(verdict, true) < 1) {
-      allow_one_stage();
-      Verdict again = co_await follow_curve(coordinator_, start_, outage_tolerance, continuation::fine_step);
-      if (again.reason != peer::REASON_UNDETERMINED) {
-        past_a_bend_ = std::exchange(verdict, std::move(again));
-      }
-    }
     // Where the voltages hardly move with the outage, a nose may be a mere switchback.
     if (problem_.is_small ||
         (verdict.reason == peer::REASON_COLLAPSE && verdict.furthest->length_of(1) < 2 * continuation::flat_tangent)) {
@@ -47,12 +35,8 @@ class HardOutage {
     }
     if (verdict.reason == peer::REASON_COLLAPSE) {
       coordinator_.set_budget(budget_.total - 1);
-      verdict.point = co_await last_state_that_holds(coordinator_, start_, verdict);
-      verdict.margin =
-          std::min(verdict.margin, std::max(verdict.point->at.parameter, 0.0) + continuation::margin_accuracy);
-    }
-    if (searches_ && has_leapt_ && verdict.reason == peer::REASON_NONE) {
-      past_a_bend_ = std::exchange(verdict, {});
+      verdict.point = co_await last_state(verdict);
+      verdict.reason = verdict.point ? verdict.reason : peer::REASON_UNDETERMINED;
     }
     if (verdict.reason != peer::REASON_NONE && (searches_ || verdict.reason == peer::REASON_UNDETERMINED)) {
       verdict = co_await search_beyond(std::move(verdict));
@@ -69,17 +53,31 @@ class HardOutage {
  private:
   [[nodiscard]] int attempts() const { return searches_ ? budget_.switching_attempts : 1; }
 
-  void allow_one_stage() {
-    coordinator_.set_budget(
-        std::min(coordinator_.exchanges() + continuation::large_budget.total, budget_.continuation));
+  void allow(int exchanges) {
+    coordinator_.set_budget(std::min(coordinator_.exchanges() + exchanges, budget_.continuation));
   }
 
-  /// On a small network, a path that gets stuck must leave enough to pass that place and go on.
   Task<Verdict> follow_from(CheckedPoint point) {
-    coordinator_.set_budget(
-        std::min(coordinator_.exchanges() + budget_.continuation / (problem_.is_small ? 2 : 1), budget_.continuation));
-    return follow_curve(coordinator_, std::move(point), outage_tolerance,
-                        problem_.is_small ? continuation::small_networks_step : continuation::longest_step);
+    coordinator_.set_budget(budget_.continuation);
+    return problem_.is_small
+               ? follow_in_lockstep(coordinator_, std::move(point), outage_tolerance)
+               : follow_curve(coordinator_, std::move(point), outage_tolerance, continuation::longest_step);
+  }
+
+  /// A margin claims little more than that state shows.
+  Task<CheckedPoint> last_state(Verdict& collapse) {
+    CheckedPoint last;
+    if (problem_.is_small) {
+      const double share = std::max(collapse.point->at.parameter, collapse.margin - continuation::last_state_clearance);
+      const Verdict held = co_await follow_in_lockstep(coordinator_, collapse.point, outage_tolerance, share);
+      last = held.furthest && outage_tolerance.is_met_at(held.furthest, share) ? held.point : CheckedPoint{};
+    } else {
+      last = co_await last_state_that_holds(coordinator_, start_, collapse);
+    }
+    if (last) {
+      collapse.margin = std::min(collapse.margin, std::max(last->at.parameter, 0.0) + continuation::margin_accuracy);
+    }
+    co_return last;
   }
 
   /// The tracer passes the switchbacks within one area. One between areas takes the fallback, just past the nose.
@@ -90,10 +88,10 @@ class HardOutage {
         break;  // The last jump has led back to where it began.
       }
       // A longer jump could pass the next nose as well, although the margin is then out by more than its accuracy.
-      share = std::min(1.0, from->nearest_parameter() + continuation::margin_accuracy);
+      share = std::min(1.0, from->nearest_parameter() + (problem_.is_small ? continuation::switchback_share : continuation::margin_accuracy));
       const double step = share - from->at.parameter;
       const auto nearness_by = [&](const CheckedPoint& guide, const Verdict& each) {
-        return (guide->length_of(step) + continuation::longest_switchback) / distance_between(from->at, each.point->at);
+        return ((problem_.is_small ? 0 : guide->length_of(step)) + continuation::longest_switchback) / distance_between(from->at, each.point->at);
       };
       const auto nearness = [&](const Verdict& each) {
         // The equations go on past the headroom, where no network does, so a leap of the slack to there passes no nose.
@@ -106,13 +104,19 @@ class HardOutage {
       // Newton's method can also leap away from there, so every other attempt starts from the base case.
       const Search search{{from, start_},  share,    attempts(),
                           rough_tolerance, nearness, searches_ ? Search::usual : Search::brief};
-      allow_one_stage();
-      const Verdict past = co_await switch_between_solves(coordinator_, search);
+      Verdict past;
+      if (verdict.beyond) {
+        allow(2 * continuation::large_budget.total);
+        const CheckedPoint round = co_await follow_round_nose(coordinator_, verdict, rough_tolerance, share);
+        past = round ? verdict_at_root(round) : past;
+      }
+      if ((!past.point || nearness(past) < 1) && (searches_ || !problem_.is_small)) {
+        allow(continuation::large_budget.total);
+        past = co_await switch_between_solves(coordinator_, search);
+      }
       if (!past.point || nearness(past) < 1) {
         break;
       }
-      // Beside a nose the tangent is steep, and excuses a long jump that the tangent at its other end does not.
-      has_leapt_ = has_leapt_ || nearness_by(past.point, past) < 1;
       verdict = co_await follow_from(past.point);
     }
     co_return verdict;
@@ -130,9 +134,6 @@ class HardOutage {
       search.starts.insert(search.starts.begin(), verdict.latest);
     }
     Verdict found = co_await switch_between_solves(coordinator_, search);
-    if (past_a_bend_.is_root() && (!found.is_root() || rank(past_a_bend_) > rank(found))) {
-      found = past_a_bend_;
-    }
     // On the lower branch the losses are high, so a lack of headroom there shows nothing.
     const bool is_better =
         found.is_root() && (found.reason == peer::REASON_NONE ||
@@ -145,8 +146,6 @@ class HardOutage {
   bool searches_;  ///< Only a small network can afford it.
   Coordinator coordinator_;
   CheckedPoint start_;
-  bool has_leapt_ = false;
-  Verdict past_a_bend_;  ///< A root that long steps or a leap led to, which may not be the connected one.
 };
 
 }  // namespace

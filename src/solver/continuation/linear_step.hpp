@@ -31,6 +31,10 @@ struct LinearStep {
 /// Nothing if the controls do not settle.
 std::optional<LinearStep> step_from(const CurvePoint& from, Aim aim, const StepBounds& bounds);
 
+/// Switches in `modes` the plants that the step takes past a limit, and gives the parameter's step to the first of
+/// those. That is the step's own if there is none before its end, and no less than -1.
+double switch_at_limits(const LinearStep& step, std::vector<Mode>& modes);
+
 /// Behind a series capacitor a plant lowers its voltage by making more. Where it reaches a limit the curve turns back,
 /// runs far back in the parameter while the plant crosses its range, and then goes on with the voltages much as they
 /// were. That is no collapse, so this searches the limit states around a nose for one that carries a further step.

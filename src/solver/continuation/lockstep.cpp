@@ -1,0 +1,150 @@
+#include "solver/continuation/lockstep.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "solver/constants.hpp"
+#include "solver/continuation/area_path.hpp"
+#include "solver/continuation/tracer.hpp"
+
+namespace tieline::solver {
+namespace {
+
+using Answer = peer::PathAnswer;
+
+class Lockstep {
+ public:
+  Lockstep(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, double until)
+      : coordinator_(coordinator), tolerance_(tolerance), until_(until), sign_(start->sign), passed_{start} {}
+
+  Task<Verdict> run() {
+    while (!beyond_ && can_go_on() && !has_left_plausible_voltages()) {
+      co_await advance();
+    }
+    Verdict verdict;
+    if (beyond_) {
+      const auto is_clear = [this](const CheckedPoint& point) {
+        return point->nearest_parameter() <= nose_ - continuation::last_state_clearance;
+      };
+      verdict = {here().any(&Answer::overdrawn) ? peer::REASON_SHORTFALL : peer::REASON_COLLAPSE,
+                 *std::find_if(passed_.rbegin(), passed_.rend() - 1, is_clear), std::max(nose_, 0.0)};
+    } else if (tolerance_.is_met_at(here(), until_)) {
+      verdict = verdict_at_root(here());
+    }
+    verdict.beyond = beyond_;
+    verdict.furthest = verdict.latest = here();
+    co_return verdict;
+  }
+
+  Task<CheckedPoint> run_round(CheckedPoint before_nose) {
+    sign_ = before_nose->sign;
+    passes_noses_ = true;
+    while (can_go_on() && distance_between(here()->at, before_nose->at) < continuation::widest_switchback) {
+      co_await advance();
+    }
+    co_return tolerance_.is_met_at(here(), until_) ? here() : CheckedPoint{};
+  }
+
+ private:
+  [[nodiscard]] bool can_go_on() const {
+    return !tolerance_.is_met_at(here(), until_) && scale_ > continuation::shortest_lockstep_scale &&
+           std::isfinite(here()->distance) && coordinator_.has_budget();
+  }
+
+  [[nodiscard]] const CheckedPoint& here() const { return passed_.back(); }
+
+  [[nodiscard]] bool has_left_plausible_voltages() const {
+    return here().any(&Answer::implausible) && !passed_.front().any(&Answer::implausible);
+  }
+
+  /// Every limit is reached on the linearised curve, so the true one may lie just short of a limit that was taken.
+  [[nodiscard]] bool has_switched_early() const {
+    return here()->at.parameter == until_ && here().all(&Answer::is_balanced) && here().any(&Answer::wants_switching) &&
+           here()->length_of(0) < continuation::same_place;
+  }
+
+  Task<bool> advance() {
+    if (has_switched_early()) {
+      peer::NewtonStep back;
+      back.set_switching_share(std::numeric_limits<float>::min());
+      take(co_await coordinator_.step_in_lockstep(here().point, until_, back), -1, false);
+      co_return true;
+    }
+    const double reach = scale_ * continuation::lockstep_step;
+    CurveStep step{.share = reach / here()->top_speed(), .reach = reach, .until = until_};
+    step.share = std::min(step.share, scale_ * (passes_noses_ ? continuation::switchback_share_step : continuation::lockstep_share));
+    if (here()->sign != sign_) {
+      step.share = -step.share;
+      step.until = -std::numeric_limits<double>::infinity();
+    }
+    const bool corrects = here()->distance > continuation::on_curve_share * reach;
+    corrections_ = corrects ? corrections_ + 1 : 0;
+    step.length = corrects ? 0 : 1;
+    CheckedPoint next = co_await coordinator_.step_along_curve(here().point, step);
+    const bool is_cut_short = next.allowed_part.has_value();
+    while (next.allowed_part) {
+      step.length = *next.allowed_part;
+      next = co_await coordinator_.step_along_curve(here().point, step);
+    }
+    const double rest = (step.until - here()->nearest_parameter()) / step.share;
+    take(next, std::min<double>(step.length, rest), is_cut_short);
+    co_return true;
+  }
+
+  /// `length` is the part of a full step that led to `next`.
+  void take(const CheckedPoint& next, double length, bool is_cut_short) {
+    const double moved = scale_ * std::abs(length);
+    if (!next) {
+      shorten(0, 0.5);
+    } else if (!(next->distance < continuation::lockstep_step / 2) || corrections_ > continuation::most_corrections) {
+      shorten(length, 0.5);
+    } else if (next->sign == sign_ || passes_noses_) {
+      passed_.push_back(next);
+      scale_ = std::min(1.0, ++successes_ > 1 && corrections_ == 0 ? 2 * scale_ : scale_);
+    } else if (next->at.parameter < until_ && (length != 0 || is_cut_short) &&
+               moved < (turns_back(*here().point, *next.point) ? continuation::nose_scale
+                                                               : continuation::nose_scale * continuation::nose_scale)) {
+      beyond_ = next;
+      nose_ = is_cut_short ? next->at.parameter : here()->nearest_parameter();
+    } else {
+      shorten(length, is_cut_short ? 1 - continuation::nose_scale / 2 : 0.5);
+    }
+  }
+
+  /// A step that did not lead forward is taken again from an earlier point.
+  void shorten(double length, double factor) {
+    if (length > 0) {
+      scale_ *= length * factor;
+    } else {
+      passed_.resize(std::max<std::ptrdiff_t>(1, std::ssize(passed_) - std::max(corrections_, 1)));
+      scale_ /= 2;
+    }
+    successes_ = corrections_ = 0;
+  }
+
+  Coordinator& coordinator_;
+  Tolerance tolerance_;
+  double until_;
+  int sign_;
+  std::vector<CheckedPoint> passed_;  ///< Those that lead forward, in their order along the curve.
+  double scale_ = 1;                  ///< Of the next step, against the longest.
+  int successes_ = 0;                 ///< Steps in a row that were taken,
+  int corrections_ = 0;               ///< and that only led back to the curve.
+  bool passes_noses_ = false;
+  CheckedPoint beyond_;  ///< Just past the nose, once that is found.
+  double nose_ = 0;
+};
+
+}  // namespace
+
+Task<Verdict> follow_in_lockstep(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, double until) {
+  Lockstep lockstep(coordinator, std::move(start), tolerance, until);
+  co_return co_await lockstep.run();
+}
+
+Task<CheckedPoint> follow_round_nose(Coordinator& coordinator, Verdict nose, Tolerance tolerance, double share) {
+  Lockstep lockstep(coordinator, nose.beyond, tolerance, share);
+  co_return co_await lockstep.run_round(nose.furthest);
+}
+
+}  // namespace tieline::solver
