@@ -161,9 +161,8 @@ inline constexpr double past_a_bend = 1e-7;
 inline constexpr double last_state_clearance = 0.01;
 /// Just past a nose, a switchback is looked for.
 inline constexpr double switchback_share = 0.002;
-/// The curve is followed round one while the voltages stay this near, in steps of this much of the share at most.
-inline constexpr double widest_switchback = 0.15;
-inline constexpr double switchback_share_step = 4;
+/// It tries this many sets of limit states at most.
+inline constexpr int switchback_limit_states = 150;
 
 /// Rounds of switching inside one step, all together and then one plant at a time.
 inline constexpr int joint_switching_rounds = 10;

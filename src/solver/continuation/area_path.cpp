@@ -83,6 +83,50 @@ void switch_plants(Interior& area, const peer::NewtonStep& step) {
   area.set_modes(std::move(modes));
 }
 
+void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
+  const peer::CurveStep& step = move.curve();
+  std::vector<double> from = area.boundary();
+  check(step.corrector_size() == std::ssize(from) && step.tangent_size() == std::ssize(from),
+        "a step covers the area's live halves");
+  std::ranges::transform(from, step.corrector(), from.begin(), std::plus{});
+  std::vector<double> to(from.size());
+  std::ranges::transform(from, step.tangent(), to.begin(), std::plus{});
+  const auto line = std::make_shared<const GivenBoundary>(std::move(from), to);
+  const auto point = std::make_shared<const Linearisation>(Position{area, area.boundary(), 0, line});
+  if (step.has_switching_rank()) {
+    std::vector<Breach> breaches = breaches_after({point, step.length()});
+    answer.set_would_switch(!breaches.empty());
+    std::ranges::stable_sort(breaches, std::greater{}, &Breach::size);
+    std::vector<Mode> modes = area.state().modes;
+    if (const std::size_t rank = step.switching_rank(); rank > 0 && rank <= breaches.size()) {
+      modes[breaches[rank - 1].bus] = step.to_other_limit() ? breaches[rank - 1].other_limit : breaches[rank - 1].wanted;
+    }
+    area.set_modes(std::move(modes));
+    area.evaluate();
+    return;
+  }
+  if (!(point->length_of(0) < continuation::lockstep_step)) {
+    answer.set_failed(true);
+    return;
+  }
+  std::vector<Mode> modes = area.state().modes;
+  double allowed = switch_at_limits({point, step.length()}, modes);
+  if (step.length() * point->top_speed() > 2 * step.reach()) {
+    allowed = std::min(allowed, step.reach() / point->top_speed());
+  }
+  if (allowed < step.length()) {
+    answer.set_failed(true);
+    answer.set_allowed_part(allowed);
+    return;
+  }
+  area.take(point->node_step(step.length(), 1), 1);
+  area.place(boundary_of(move));
+  area.evaluate();
+  area.set_modes(std::move(modes));
+  area.evaluate();
+  answer.set_failed(!area.is_sane());
+}
+
 /// Held at its X-nodes, an area can have a fold that the whole network lacks, as behind a series capacitor. So it stops
 /// just past a fold, and the conductor tells by the whole determinant which kind it was.
 void follow_own_curve(Interior& area, std::span<const double> boundary, bool closely, Answer& answer) {
@@ -139,7 +183,9 @@ void assign(List* list, std::span<const double> values) {
 void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
   const peer::NewtonStep& step = move.newton();
   set_slack_range(area, move);
-  if (step.length() > 0) {
+  if (move.has_curve()) {
+    step_along_curve(area, move, answer);
+  } else if (step.length() > 0) {
     area.refactor(!step.undivided());
     take_newton_step(area, boundary_of(move), step.length(), answer);
   } else {
@@ -150,42 +196,6 @@ void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
   }
   if (!answer.failed()) {
     area.refactor(!step.undivided());
-  }
-}
-
-void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
-  const peer::CurveStep& step = move.curve();
-  set_slack_range(area, move);
-  std::vector<double> from = area.boundary();
-  check(step.corrector_size() == std::ssize(from) && step.tangent_size() == std::ssize(from),
-        "a step covers the area's live halves");
-  std::ranges::transform(from, step.corrector(), from.begin(), std::plus{});
-  std::vector<double> to(from.size());
-  std::ranges::transform(from, step.tangent(), to.begin(), std::plus{});
-  const auto line = std::make_shared<const GivenBoundary>(std::move(from), to);
-  const auto point = std::make_shared<const Linearisation>(Position{area, area.boundary(), 0, line});
-  if (!(point->length_of(0) < continuation::lockstep_step)) {
-    answer.set_failed(true);
-    return;
-  }
-  std::vector<Mode> modes = area.state().modes;
-  double allowed = switch_at_limits({point, step.length()}, modes);
-  if (step.length() * point->top_speed() > 2 * step.reach()) {
-    allowed = std::min(allowed, step.reach() / point->top_speed());
-  }
-  if (allowed < step.length()) {
-    answer.set_failed(true);
-    answer.set_allowed_part(allowed);
-    return;
-  }
-  area.take(point->node_step(step.length(), 1), 1);
-  area.place(boundary_of(move));
-  area.evaluate();
-  area.set_modes(std::move(modes));
-  area.evaluate();
-  answer.set_failed(!area.is_sane());
-  if (!answer.failed()) {
-    area.refactor();
   }
 }
 
@@ -227,10 +237,8 @@ bool is_solved(const Answer& answer) {
 
 PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
   PathPoint next{area, jacobian};
-  if (move.has_newton()) {
+  if (move.has_newton() || move.has_curve()) {
     step_in_lockstep(next.area, move, next.answer);
-  } else if (move.has_curve()) {
-    step_along_curve(next.area, move, next.answer);
   } else if (move.restarts()) {
     next.area = area.restarted();
   } else {

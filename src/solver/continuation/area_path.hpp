@@ -11,11 +11,8 @@
 
 namespace tieline::solver {
 
-/// Takes the area through a move of the fallback, and says how that went in `answer`.
+/// Takes the area through a move that all areas make together, and says how that went in `answer`.
 void step_in_lockstep(Interior& area, const peer::Move& move, peer::PathAnswer& answer);
-
-/// The same for a step along the island's curve.
-void step_along_curve(Interior& area, const peer::Move& move, peer::PathAnswer& answer);
 
 /// What a conductor needs to know of an area to judge a point, without its flows.
 void describe_state(const Interior& area, peer::PathAnswer& answer);

@@ -15,7 +15,6 @@ struct Verdict {
   double margin = 0;
   CheckedPoint furthest;         ///< The last point on the curve that leads forward.
   CheckedPoint latest;           ///< The last that was not past a nose.
-  CheckedPoint beyond;           ///< Just past the nose, if the curve was followed in lockstep.
   std::vector<CenterId> folded;  ///< The other areas that met a nose of their own on the way.
   std::vector<CenterId> suspects;
 

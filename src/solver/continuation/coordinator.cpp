@@ -27,7 +27,9 @@ peer::Move placed(peer::Move move, std::span<const double> boundary, std::span<c
       place({list->data(), list->data() + list->size()}, list);
     }
   }
-  if (!switches) {
+  if (!switches && move.has_curve()) {
+    move.mutable_curve()->set_switching_rank(0);
+  } else if (!switches) {
     move.mutable_newton()->clear_switching_share();
   }
   return move;
@@ -182,6 +184,10 @@ Task<CheckedPoint> Coordinator::step_in_lockstep(const CurvePoint& from, double 
   position.parameter = position.boundary.back() = share;
   peer::Move move = plain_move();
   *move.mutable_newton() = std::move(step);
+  return ask_in_lockstep(std::move(position), std::move(move), only_party);
+}
+
+Task<CheckedPoint> Coordinator::ask_in_lockstep(Position position, peer::Move move, std::optional<std::size_t> only_party) {
   Answer own;
   if (position.area) {
     const bool switches = only_party.value_or(parties_->others.size()) == parties_->others.size();
@@ -205,11 +211,18 @@ Task<CheckedPoint> Coordinator::step_along_curve(const CurvePoint& from, const C
   position.parameter = position.boundary.back() = step.length < rest ? position.boundary.back() : step.until;
   double& slack = position.boundary.rbegin()[1];
   slack = step.length < std::min(rest, 1.0) && step.length != 0 ? slack : slack_range_.value().toward(from->at.boundary.rbegin()[1], slack);
-  Answer own;
-  if (position.area) {
-    solver::step_along_curve(*position.area, placed(move, position.boundary, parties_->own_x_nodes, true), own);
-  }
-  return ask(std::move(position), {.move = std::move(move)}, std::move(own));
+  return ask_in_lockstep(std::move(position), std::move(move), {});
+}
+
+Task<CheckedPoint> Coordinator::predict_limits(const CurvePoint& from, double share, PlantSwitch change) {
+  peer::Move move = plain_move();
+  peer::CurveStep& curve = *move.mutable_curve();
+  curve.mutable_corrector()->Assign(from->corrector.boundary.begin(), from->corrector.boundary.end());
+  curve.mutable_tangent()->Assign(from->tangent.boundary.begin(), from->tangent.boundary.end());
+  curve.set_length(share - from->at.parameter);
+  curve.set_switching_rank(change.rank);
+  curve.set_to_other_limit(change.to_other_limit);
+  return ask_in_lockstep(from->at, std::move(move), change.party);
 }
 
 Task<CheckedPoint> Coordinator::conclude(const CheckedPoint& point) {

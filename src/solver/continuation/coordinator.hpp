@@ -42,6 +42,13 @@ struct CurveStep {
   double until = 1;  ///< The share that it stops at.
 };
 
+/// Of one party's plants that would break a limit rule. The conductor's own area counts as the last party.
+struct PlantSwitch {
+  std::size_t party = 0;
+  int rank = 0;  ///< The worst at 1, and none at 0.
+  bool to_other_limit = false;
+};
+
 class Coordinator {
  public:
   /// The key is 0 in a base case. It cannot ask until it is given a budget.
@@ -75,6 +82,8 @@ class Coordinator {
                                       std::optional<std::size_t> only_party = {});
   /// Has every area take its part in one step along the curve. It fails if that would pass a reactive limit.
   Task<CheckedPoint> step_along_curve(const CurvePoint& from, const CurveStep& step);
+  /// Nothing moves. Each area says whether Newton's step to `share` would break a limit rule, and one plant may switch.
+  Task<CheckedPoint> predict_limits(const CurvePoint& from, double share, PlantSwitch change = {});
   /// Has the areas conclude at a point where they were not asked to. It may exceed the budget.
   Task<CheckedPoint> conclude(const CheckedPoint& point);
 
@@ -89,6 +98,8 @@ class Coordinator {
   };
 
   Task<CheckedPoint> ask(Position position, Request request, peer::PathAnswer own);
+  /// The same for a move that the conductor's own area makes as the others do.
+  Task<CheckedPoint> ask_in_lockstep(Position position, peer::Move move, std::optional<std::size_t> only_party);
   Task<PerCenter<peer::Answer>> exchange(const EquivalentList& areas, const Request& request);
   [[nodiscard]] peer::PathQuestion question_for(std::size_t party, const Equivalent& area, const Request& request,
                                                 bool whole_path) const;

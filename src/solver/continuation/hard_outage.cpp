@@ -4,6 +4,7 @@
 #include "solver/continuation/last_state.hpp"
 #include "solver/continuation/lockstep.hpp"
 #include "solver/continuation/method.hpp"
+#include "solver/continuation/switchback.hpp"
 #include "solver/continuation/switching.hpp"
 
 namespace tieline::solver {
@@ -105,12 +106,10 @@ class HardOutage {
       const Search search{{from, start_},  share,    attempts(),
                           rough_tolerance, nearness, searches_ ? Search::usual : Search::brief};
       Verdict past;
-      if (verdict.beyond) {
+      if (problem_.is_small) {
         allow(2 * continuation::large_budget.total);
-        const CheckedPoint round = co_await follow_round_nose(coordinator_, verdict, rough_tolerance, share);
-        past = round ? verdict_at_root(round) : past;
-      }
-      if ((!past.point || nearness(past) < 1) && (searches_ || !problem_.is_small)) {
+        past = co_await search_near_nose(coordinator_, from, share);
+      } else {
         allow(continuation::large_budget.total);
         past = co_await switch_between_solves(coordinator_, search);
       }

@@ -110,6 +110,12 @@ std::optional<LinearStep> step_from(const CurvePoint& from, Aim aim, const StepB
   return step;
 }
 
+std::vector<Breach> breaches_after(const LinearStep& step) {
+  const Interior& area = step.point->at.area.value();
+  const PredictedState predicted = predict(step);
+  return area.breaches(area.state().modes, predicted.vm, predicted.reactive);
+}
+
 double switch_at_limits(const LinearStep& step, std::vector<Mode>& modes) {
   constexpr double endless = std::numeric_limits<double>::infinity();
   const Interior& area = step.point->at.area.value();
@@ -144,8 +150,7 @@ std::optional<LinearStep> step_past_switchback(const Linearisation& from, double
     if (!std::isfinite(step.point->distance)) {
       continue;
     }
-    const PredictedState predicted = predict(step);
-    std::vector<Breach> breaches = switched.area->breaches(regimes[tried], predicted.vm, predicted.reactive);
+    std::vector<Breach> breaches = breaches_after(step);
     if (breaches.empty() && step.point->length_of(parameter_step) < bound) {
       if (step.point->sign != from.sign) {
         switched.area->reverse_orientation();

@@ -31,6 +31,9 @@ struct LinearStep {
 /// Nothing if the controls do not settle.
 std::optional<LinearStep> step_from(const CurvePoint& from, Aim aim, const StepBounds& bounds);
 
+/// In the regime in which it starts.
+std::vector<Breach> breaches_after(const LinearStep& step);
+
 /// Switches in `modes` the plants that the step takes past a limit, and gives the parameter's step to the first of
 /// those. That is the step's own if there is none before its end, and no less than -1.
 double switch_at_limits(const LinearStep& step, std::vector<Mode>& modes);

@@ -18,31 +18,21 @@ class Lockstep {
       : coordinator_(coordinator), tolerance_(tolerance), until_(until), sign_(start->sign), passed_{start} {}
 
   Task<Verdict> run() {
-    while (!beyond_ && can_go_on() && !has_left_plausible_voltages()) {
+    while (!nose_ && can_go_on() && !has_left_plausible_voltages()) {
       co_await advance();
     }
     Verdict verdict;
-    if (beyond_) {
+    if (nose_) {
       const auto is_clear = [this](const CheckedPoint& point) {
-        return point->nearest_parameter() <= nose_ - continuation::last_state_clearance;
+        return point->nearest_parameter() <= *nose_ - continuation::last_state_clearance;
       };
       verdict = {here().any(&Answer::overdrawn) ? peer::REASON_SHORTFALL : peer::REASON_COLLAPSE,
-                 *std::find_if(passed_.rbegin(), passed_.rend() - 1, is_clear), std::max(nose_, 0.0)};
+                 *std::find_if(passed_.rbegin(), passed_.rend() - 1, is_clear), std::max(*nose_, 0.0)};
     } else if (tolerance_.is_met_at(here(), until_)) {
       verdict = verdict_at_root(here());
     }
-    verdict.beyond = beyond_;
     verdict.furthest = verdict.latest = here();
     co_return verdict;
-  }
-
-  Task<CheckedPoint> run_round(CheckedPoint before_nose) {
-    sign_ = before_nose->sign;
-    passes_noses_ = true;
-    while (can_go_on() && distance_between(here()->at, before_nose->at) < continuation::widest_switchback) {
-      co_await advance();
-    }
-    co_return tolerance_.is_met_at(here(), until_) ? here() : CheckedPoint{};
   }
 
  private:
@@ -71,12 +61,7 @@ class Lockstep {
       co_return true;
     }
     const double reach = scale_ * continuation::lockstep_step;
-    CurveStep step{.share = reach / here()->top_speed(), .reach = reach, .until = until_};
-    step.share = std::min(step.share, scale_ * (passes_noses_ ? continuation::switchback_share_step : continuation::lockstep_share));
-    if (here()->sign != sign_) {
-      step.share = -step.share;
-      step.until = -std::numeric_limits<double>::infinity();
-    }
+    CurveStep step{.share = std::min(scale_ * continuation::lockstep_share, reach / here()->top_speed()), .reach = reach, .until = until_};
     const bool corrects = here()->distance > continuation::on_curve_share * reach;
     corrections_ = corrects ? corrections_ + 1 : 0;
     step.length = corrects ? 0 : 1;
@@ -98,13 +83,12 @@ class Lockstep {
       shorten(0, 0.5);
     } else if (!(next->distance < continuation::lockstep_step / 2) || corrections_ > continuation::most_corrections) {
       shorten(length, 0.5);
-    } else if (next->sign == sign_ || passes_noses_) {
+    } else if (next->sign == sign_) {
       passed_.push_back(next);
       scale_ = std::min(1.0, ++successes_ > 1 && corrections_ == 0 ? 2 * scale_ : scale_);
     } else if (next->at.parameter < until_ && (length != 0 || is_cut_short) &&
                moved < (turns_back(*here().point, *next.point) ? continuation::nose_scale
                                                                : continuation::nose_scale * continuation::nose_scale)) {
-      beyond_ = next;
       nose_ = is_cut_short ? next->at.parameter : here()->nearest_parameter();
     } else {
       shorten(length, is_cut_short ? 1 - continuation::nose_scale / 2 : 0.5);
@@ -130,9 +114,7 @@ class Lockstep {
   double scale_ = 1;                  ///< Of the next step, against the longest.
   int successes_ = 0;                 ///< Steps in a row that were taken,
   int corrections_ = 0;               ///< and that only led back to the curve.
-  bool passes_noses_ = false;
-  CheckedPoint beyond_;  ///< Just past the nose, once that is found.
-  double nose_ = 0;
+  std::optional<double> nose_;
 };
 
 }  // namespace
@@ -140,11 +122,6 @@ class Lockstep {
 Task<Verdict> follow_in_lockstep(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, double until) {
   Lockstep lockstep(coordinator, std::move(start), tolerance, until);
   co_return co_await lockstep.run();
-}
-
-Task<CheckedPoint> follow_round_nose(Coordinator& coordinator, Verdict nose, Tolerance tolerance, double share) {
-  Lockstep lockstep(coordinator, nose.beyond, tolerance, share);
-  co_return co_await lockstep.run_round(nose.furthest);
 }
 
 }  // namespace tieline::solver

@@ -1,0 +1,124 @@
+#include "solver/continuation/switchback.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "solver/constants.hpp"
+#include "solver/continuation/method.hpp"
+#include "solver/continuation/switching.hpp"
+#include "solver/side_by_side.hpp"
+
+namespace tieline::solver {
+namespace {
+
+using Answer = peer::PathAnswer;
+
+/// Limit states stay in their areas. At one point, though, the same states give the same Newton step.
+bool has_same_limits(const CheckedPoint& one, const CheckedPoint& other) {
+  const auto is_same = [](const Linearisation::Direction& first, const Linearisation::Direction& second) {
+    const auto is_near = [](double a, double b) { return std::abs(a - b) <= 1e-9 * std::abs(a) + 1e-14; };
+    return std::ranges::equal(first.boundary, second.boundary, is_near) &&
+           std::ranges::equal(first.coordinates, second.coordinates, is_near);
+  };
+  return is_same(one->corrector, other->corrector) && is_same(one->tangent, other->tangent);
+}
+
+template <typename Value>
+using Job = std::function<Task<Value>(Coordinator&)>;
+
+template <typename Value>
+Task<Value> counted(const Job<Value>& job, Coordinator coordinator, int& exchanges) {
+  Value value = co_await job(coordinator);
+  exchanges = std::max(exchanges, coordinator.exchanges());
+  co_return value;
+}
+
+/// The jobs share their exchanges.
+template <typename Value>
+Task<std::vector<Value>> in_parallel(Coordinator& coordinator, std::vector<Job<Value>> jobs) {
+  int exchanges = coordinator.exchanges();
+  std::vector<std::function<Task<Value>(Channel&)>> scripts;
+  scripts.reserve(jobs.size());
+  for (const Job<Value>& job : jobs) {
+    scripts.emplace_back([&](Channel& channel) { return counted(job, coordinator.on(channel), exchanges); });
+  }
+  auto results = co_await side_by_side<Value>(coordinator.channel(), std::move(scripts), {});
+  coordinator.catch_up(exchanges);
+  std::vector<Value> values;
+  std::ranges::transform(results, std::back_inserter(values), [](auto& result) { return std::move(result).value(); });
+  co_return values;
+}
+
+struct Trial {
+  std::vector<CheckedPoint> next;  ///< Each with one plant switched that would break a rule.
+  Verdict found;
+};
+
+class Switchback {
+ public:
+  Switchback(Coordinator& coordinator, CheckedPoint before_nose, double share)
+      : coordinator_(coordinator), share_(share), known_{std::move(before_nose)} {}
+
+  Task<Verdict> run() {
+    Verdict nearest;
+    for (std::size_t tried = 0; !nearest.point && tried < known_.size() && coordinator_.has_budget();) {
+      std::vector<Job<Trial>> jobs;
+      for (; tried < known_.size(); ++tried) {
+        jobs.emplace_back([this, tried](Coordinator& each) { return attempt(each, known_[tried]); });
+      }
+      const std::vector<Trial> trials = co_await in_parallel(coordinator_, std::move(jobs));
+      for (const Trial& trial : trials) {
+        nearest = distance_of(trial.found) < distance_of(nearest) ? trial.found : nearest;
+        std::ranges::for_each(trial.next, [this](const CheckedPoint& point) { note(point); });
+      }
+    }
+    co_return nearest;
+  }
+
+ private:
+  [[nodiscard]] double distance_of(const Verdict& verdict) const {
+    return verdict.point ? distance_between(known_.front()->at, verdict.point->at) : continuation::longest_switchback;
+  }
+
+  void note(const CheckedPoint& point) {
+    const auto is_same = [&](const CheckedPoint& known) { return has_same_limits(known, point); };
+    if (point && std::isfinite(point->distance) && std::ssize(known_) < continuation::switchback_limit_states &&
+        std::ranges::none_of(known_, is_same)) {
+      known_.push_back(point);
+    }
+  }
+
+  Task<Trial> attempt(Coordinator& coordinator, CheckedPoint point) const {
+    Trial trial;
+    const CheckedPoint probed = co_await coordinator.predict_limits(point.point, share_);
+    if (probed && !probed.any(&Answer::would_switch)) {
+      if (point->length_of(share_ - point->at.parameter) < 2 * continuation::longest_switchback) {
+        const Search search{{point}, share_, 1, rough_tolerance, [](const Verdict&) { return 1.0; }, Search::brief};
+        trial.found = co_await switch_between_solves(coordinator, search);
+      }
+      co_return trial;
+    }
+    std::vector<Job<CheckedPoint>> jobs;
+    for (std::size_t party = 0; probed && party <= probed.others().size(); ++party) {
+      const bool would_switch = (party < probed.others().size() ? probed.others()[party]->answer : probed.own).would_switch();
+      for (int choice = 0; would_switch && choice < 4; ++choice) {
+        jobs.emplace_back([&, party, choice](Coordinator& each) { return each.predict_limits(point.point, share_, PlantSwitch{party, 1 + choice / 2, choice % 2 == 1}); });
+      }
+    }
+    trial.next = co_await in_parallel(coordinator, std::move(jobs));
+    co_return trial;
+  }
+
+  Coordinator& coordinator_;
+  double share_;
+  std::vector<CheckedPoint> known_;  ///< All at the same voltages, each in other limit states.
+};
+
+}  // namespace
+
+Task<Verdict> search_near_nose(Coordinator& coordinator, CheckedPoint before_nose, double share) {
+  Switchback switchback(coordinator, std::move(before_nose), share);
+  co_return co_await switchback.run();
+}
+
+}  // namespace tieline::solver
