@@ -161,8 +161,10 @@ inline constexpr double past_a_bend = 1e-7;
 inline constexpr double last_state_clearance = 0.01;
 /// Just past a nose, a switchback is looked for.
 inline constexpr double switchback_share = 0.002;
-/// It tries this many sets of limit states at most.
-inline constexpr int switchback_limit_states = 150;
+/// It tries this many sets of limit states at a time, the nearest first.
+inline constexpr int switchback_breadth = 8;
+inline constexpr int switchback_exchanges = 32;
+inline constexpr int brief_switchback_exchanges = 10;
 
 /// Rounds of switching inside one step, all together and then one plant at a time.
 inline constexpr int joint_switching_rounds = 10;

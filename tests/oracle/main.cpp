@@ -70,7 +70,7 @@ std::vector<Phasor> outputs_in(const CentralState& state, const WholeNetwork& ne
 
 void write_outage(const std::string& id, const grid::Grid& after, Physics physics, const CentralState& base,
                   std::span<const Phasor> outputs) {
-  const Curve curve = follow_outage(after, physics, base, outputs, 1);
+  const Curve curve = follow_outage(after, physics, base, outputs, fewest_steps);
   std::optional<CentralState> state = curve.state;
   if (!curve.is_solved()) {
     state = solve_centrally(after, physics, &base);

@@ -148,11 +148,11 @@ void judge_unsolved(peer::Reason reason, const Case& each, Audit& audit) {
 }
 
 /// The curve from the last state that held, as the centers stored it.
-Curve stored_curve(const Solve& run, const Case& each, const Reported& base) {
+Curve stored_curve(const Solve& run, const Case& each, const Reported& base, Steps steps) {
   const double margin = run.outage(each.name).margin();
   const double share = run.last_share(each.name);
   const std::optional<Curve> curve = resume_outage(each.grid, each.physics, base.state, base.outputs,
-                                                   voltages_of(run.report(each.name), each.grid), share);
+                                                   voltages_of(run.report(each.name), each.grid), share, steps);
   if (!curve) {
     throw std::runtime_error(fmt::format("a collapse at {:.3f}, but its last state is near no solution", margin));
   }
@@ -162,15 +162,20 @@ Curve stored_curve(const Solve& run, const Case& each, const Reported& base) {
 }
 
 /// The curve can turn back and then forward again, as when a plant comes off QMIN after its neighbour has reached QMAX.
-/// A margin may name the later nose, if the stored state shows that the network carries that much.
-void judge_collapse(const Solve& run, const Case& each, const Reported& base, const Curve& curve, Audit& audit) {
+/// A margin may name a later nose, if short jumps lead there and the stored state shows that the network carries as
+/// much.
+void judge_collapse(const Solve& run, const Case& each, const Reported& base, const Curve& curve, Steps steps,
+                    Audit& audit) {
   const double margin = run.outage(each.name).margin();
   require(!curve.is_complete(), "a collapse at {:.3f}, but the curve does not turn back: the units lack the headroom",
           margin);
+  const auto is_at_margin = [margin](double share) { return std::abs(margin - share) <= margin_tolerance; };
   const bool is_later = margin > curve.share + margin_tolerance;
-  require(is_later || std::abs(margin - curve.share) <= margin_tolerance,
+  const Curve further =
+      is_later ? follow_outage(each.grid, each.physics, base.state, base.outputs, with_wide_jumps) : curve;
+  require(is_at_margin(further.share) || (is_later && std::ranges::any_of(further.jumps, is_at_margin)),
           "a collapse at {:.3f}, but the curve ends at {:.3f}", margin, curve.share);
-  const Curve stored = stored_curve(run, each, base);
+  const Curve stored = stored_curve(run, each, base, steps);
   require(!stored.is_complete(), "a collapse at {:.3f}, but the curve from its last state does not turn back", margin);
   const double error = std::abs(margin - (is_later ? stored : curve).share);
   require(margin >= 0 && margin <= 1 && error <= margin_tolerance,
@@ -246,12 +251,13 @@ bool is_studied(const grid::Grid& whole, const grid::Outage& outage, const Islan
   return touches_solved && !touches_unsolved;
 }
 
-void judge_outage(const Solve& run, const std::string& id, const Reported& base, const grid::Grid& grid,
-                  Physics physics, Audit& audit) {
+Audit judge_outage(const Solve& run, const std::string& id, const Reported& base, const grid::Grid& grid,
+                   Physics physics, Steps steps) {
+  Audit audit;
   const peer::OutageResult& result = run.outage(id);
   Case each{id, grid, physics, outage_tolerance_pu, solve_centrally(grid, physics, &base.state)};
-  const auto follow = [&](double longest_step) {
-    return follow_outage(grid, physics, base.state, base.outputs, longest_step);
+  const auto follow = [&](Steps each_step) {
+    return follow_outage(grid, physics, base.state, base.outputs, each_step);
   };
   if (result.no_solution() == peer::REASON_NONE) {
     const AreaReport report = run.report(id);
@@ -260,26 +266,39 @@ void judge_outage(const Solve& run, const std::string& id, const Reported& base,
     require(result.islanding() == (after.state.energised != base.state.energised), "a loss is unlisted");
     // Fine steps are spared where both solvers agree, and the fewest steps that keep near the curve lead there too.
     if (!each.agrees(after.state) || !is_near(base.state, after.state, grid)) {
-      Curve curve = follow(1);
+      Curve curve = follow(fewest_steps);
       if (!curve.is_solved() || distance_pu(after.state, curve.state) >= each.tolerance_pu) {
-        curve = follow(fine_step);
+        curve = follow(steps);
       }
       each.prefer(curve);
       audit.solved_beyond_a_nose += curve.is_complete() ? 0 : 1;
     }
     judge_solved(after, each, audit);
-    return;
+    return audit;
   }
   require(result.no_solution() != peer::REASON_DIVERGED, "`diverged` is no verdict on an outage");
-  const Curve curve = follow(fine_step);
+  const Curve curve = follow(steps);
   each.prefer(curve);
   judge_unsolved(result.no_solution(), each, audit);
   if (result.no_solution() == peer::REASON_COLLAPSE) {
-    judge_collapse(run, each, base, curve, audit);
+    judge_collapse(run, each, base, curve, steps, audit);
   } else if (result.no_solution() == peer::REASON_SHORTFALL) {
-    require(curve.may_lack_headroom(),
+    require(curve.may_lack_headroom() || follow(with_wide_jumps).may_lack_headroom(),
             "a shortfall, but the curve turns back at {:.3f} with {:.3f} pu of headroom to spare", curve.share,
             curve.spare_pu);
+  }
+  return audit;
+}
+
+/// The finest steps overrule ordinary ones, and are spared where those confirm the result.
+Audit judge_outage(const Solve& run, const std::string& id, const Reported& base, const grid::Grid& grid,
+                   Physics physics) {
+  try {
+    return judge_outage(run, id, base, grid, physics, {});
+  } catch (const std::runtime_error&) {
+    Audit audit = judge_outage(run, id, base, grid, physics, finest_steps);
+    audit.by_finest_steps = 1;
+    return audit;
   }
 }
 
@@ -291,7 +310,7 @@ Audit& Audit::operator+=(const Audit& more) {
   }
   for (const auto count : {&Audit::both_solved, &Audit::neither_solved, &Audit::only_federation_solved,
                            &Audit::other_limit_states, &Audit::lower_limit_states, &Audit::solved_beyond_a_nose,
-                           &Audit::collapses, &Audit::later_noses, &Audit::unstudied}) {
+                           &Audit::collapses, &Audit::later_noses, &Audit::by_finest_steps, &Audit::unstudied}) {
     this->*count += more.*count;
   }
   largest_difference_pu = std::max(largest_difference_pu, more.largest_difference_pu);
@@ -353,7 +372,7 @@ Audit survey(const Solve& run, const grid::Grid& whole, std::span<const grid::Ou
     const grid::Outage& outage = outages[index];
     record(outage.id, [&](Audit& one) {
       if (is_studied(whole, outage, base->state.islands)) {
-        judge_outage(run, outage.id, *base, without(whole, outage), conditions.physics, one);
+        one = judge_outage(run, outage.id, *base, without(whole, outage), conditions.physics);
       } else {
         require(run.outage(outage.id).no_solution() == peer::REASON_UNDETERMINED,
                 "it lies in no solved island, yet has a verdict");

@@ -24,6 +24,7 @@ struct Audit {
   int solved_beyond_a_nose = 0;      ///< Ours obeys the rules, though the curve ends before it.
   int collapses = 0;                 ///< That the continuation confirms.
   int later_noses = 0;               ///< Among those: the margin is that of a second nose, beyond a turn of the curve.
+  int by_finest_steps = 0;           ///< Results that ordinary steps contradict, and the finest confirm.
   int unstudied = 0;                 ///< Outages in a part that is dark or unsolved.
   double largest_difference_pu = 0;  ///< Of a complex voltage, with the same limit states.
   double largest_margin_error = 0;

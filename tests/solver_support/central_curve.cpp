@@ -14,12 +14,11 @@ namespace tieline::solver::testing {
 namespace {
 
 constexpr double shortest_step = 1e-4;
-/// The most that one step may move a voltage, and the angle across a branch.
-constexpr double most_move_pu = 0.02;
-constexpr double most_turn_rad = 0.05;
+constexpr double rad_per_pu = 2.5;
+/// Past the end of the headroom, no step may move the slack further.
+constexpr double most_slack_move = 0.02;
 /// From so near, Newton's method needs three or four, and a few more at a kink in the slack or beside a nose.
 constexpr int most_iterations = 10;
-constexpr int most_limit_states = 30;
 /// Stored voltages may be those of the lower branch.
 constexpr double least_start_pu = 0.9;
 
@@ -67,59 +66,78 @@ class Homotopy {
 /// Behind a series capacitor a plant lowers its voltage by making more, so the curve doubles back from one of its
 /// limits to the other and then goes on. That is no collapse if the voltages hardly move. This tries each limit state
 /// of the plants that stopped the curve, and of those that their switching would upset.
-bool pass_switchback(Newton& newton, const CentralState& last, const grid::Grid& grid, CentralState& next) {
+bool pass_switchback(const WholeNetwork& network, Newton& newton, const CentralState& last, const grid::Grid& grid,
+                     Steps steps, CentralState& next) {
   std::deque<std::vector<int>> waiting{last.limit};
   std::set<std::vector<int>> seen{last.limit};
-  for (int tried = 0; tried < most_limit_states && !waiting.empty(); ++tried, waiting.pop_front()) {
+  const auto try_each_limit = [&](std::size_t bus) {
+    for (const int limit : {-1, 0, 1}) {
+      std::vector<int> other = waiting.front();
+      other[bus] = limit;
+      if (network.sites[bus].set_point && seen.insert(other).second) {
+        waiting.push_back(std::move(other));
+      }
+    }
+  };
+  for (int tried = 0; tried < steps.limit_states && !waiting.empty(); ++tried, waiting.pop_front()) {
     next = last;
     next.limit = waiting.front();
     if (!newton.solve(next)) {
+      // Past a fold nothing shows which plant should switch.
+      for (std::size_t bus = 0; steps.jump_share > 0 && bus < last.limit.size(); ++bus) {
+        try_each_limit(bus);
+      }
       continue;
     }
     const auto breaches = newton.breaches(next);
-    if (breaches.empty() && is_near(last, next, grid)) {
+    if (breaches.empty() && is_near(last, next, grid, steps.jump_pu)) {
       return true;
     }
-    for (const auto& [size, bus, right] : breaches | std::views::take(2)) {
-      for (const int limit : {-1, 0, 1}) {
-        std::vector<int> other = next.limit;
-        other[bus] = limit;
-        if (seen.insert(other).second) {
-          waiting.push_back(std::move(other));
-        }
-      }
+    for (const auto& [size, bus, right] : breaches | std::views::take(steps.jump_share > 0 ? breaches.size() : 2)) {
+      try_each_limit(bus);
     }
   }
   return false;
 }
 
-Curve follow(Homotopy homotopy, Curve curve, const grid::Grid& grid, double longest_step) {
+Curve follow(Homotopy homotopy, Curve curve, const grid::Grid& grid, Steps steps) {
   const auto spare_pu = [&](const std::vector<double>& slack) { return homotopy.network.spare(slack) + band_pu; };
 
   Newton careful(homotopy.network, {.iterations = most_iterations, .setbacks = 1});
   Newton hasty(homotopy.network, {.hasty = true, .iterations = most_iterations, .setbacks = 0, .failures = 1});
   bool may_grow = true;
-  for (double step = longest_step; !curve.is_complete() && step > shortest_step / 2;) {
-    const double share = std::min(1.0, curve.share + step);
+  for (double step = steps.share; !curve.is_complete() && step > shortest_step / 2;) {
+    double share = std::min(1.0, curve.share + step);
     homotopy.move_to(share);
     CentralState next = curve.state;
     // Only careful steps may end the curve.
     Newton& newton = next.vm.size() >= least_buses_for_haste && step > 4 * shortest_step ? hasty : careful;
-    const bool holds = (newton.solve_with_limits(next) && is_near(curve.state, next, grid)) ||
-                       (step <= shortest_step && pass_switchback(newton, curve.state, grid, next));
+    const bool is_smooth = newton.solve_with_limits(next) && is_near(curve.state, next, grid, steps.move_pu);
+    bool holds = is_smooth;
+    for (double jump = step; !holds && step <= shortest_step && jump <= std::max(step, steps.jump_share); jump *= 3) {
+      share = std::min(1.0, curve.share + jump);
+      homotopy.move_to(share);
+      holds = pass_switchback(homotopy.network, newton, curve.state, grid, steps, next);
+    }
     // At the end of the headroom the curve bends sharply in the slack, and hardly at all in the voltages.
-    const auto is_close = [](double one, double other) { return std::abs(one - other) < most_move_pu; };
+    const auto is_close = [](double one, double other) { return std::abs(one - other) < most_slack_move; };
     const bool leaps = (spare_pu(next.slack) < 0) != (spare_pu(curve.state.slack) < 0) &&
                        !std::ranges::equal(next.slack, curve.state.slack, is_close);
     if (!holds || leaps) {
-      step = (share - curve.share) / 2;
+      step = std::min(step, share - curve.share) / 2;
       may_grow = false;
       continue;
+    }
+    if (curve.state.is_plausible() && !next.is_plausible()) {
+      break;
+    }
+    if (!is_smooth) {
+      curve.jumps.push_back(curve.share);
     }
     curve.lacks_headroom = spare_pu(next.slack) < 0;
     curve.share = share;
     curve.state = std::move(next);
-    step = std::exchange(may_grow, true) ? std::min(longest_step, 2 * step) : step;
+    step = std::exchange(may_grow, true) ? std::min(steps.share, 2 * step) : step;
   }
   curve.spare_pu = spare_pu(homotopy.final_slack(curve.state.slack, curve.share));
   return curve;
@@ -140,7 +158,7 @@ std::pair<Homotopy, CentralState> outage_homotopy(WholeNetwork network, const gr
 
 }  // namespace
 
-bool is_near(const CentralState& before, const CentralState& after, const grid::Grid& grid) {
+bool is_near(const CentralState& before, const CentralState& after, const grid::Grid& grid, double most_move_pu) {
   for (std::size_t bus = 0; bus < after.vm.size(); ++bus) {
     if (after.energised[bus] && std::abs(after.vm[bus] - before.vm[bus]) > most_move_pu) {
       return false;
@@ -149,22 +167,23 @@ bool is_near(const CentralState& before, const CentralState& after, const grid::
   return std::ranges::none_of(grid.branches, [&](const grid::Branch& branch) {
     const double turn = after.va[branch.from] - after.va[branch.to] - before.va[branch.from] + before.va[branch.to];
     return branch.circuit.in_service && after.energised[branch.from] && after.energised[branch.to] &&
-           std::abs(std::remainder(turn, 2 * std::numbers::pi)) > most_turn_rad;
+           std::abs(std::remainder(turn, 2 * std::numbers::pi)) > rad_per_pu * most_move_pu;
   });
 }
 
 Curve follow_outage(const grid::Grid& after, Physics physics, const CentralState& base, std::span<const Phasor> outputs,
-                    double longest_step) {
+                    Steps steps) {
   WholeNetwork network(after, physics, surviving_islands(after, base.islands));
   if (!network.is_balanced()) {
     return {.state = base, .lacks_headroom = true, .spare_pu = -1};
   }
   auto [homotopy, start] = outage_homotopy(std::move(network), after, base, outputs);
-  return follow(std::move(homotopy), {.state = std::move(start)}, after, longest_step);
+  return follow(std::move(homotopy), {.state = std::move(start)}, after, steps);
 }
 
 std::optional<Curve> resume_outage(const grid::Grid& after, Physics physics, const CentralState& base,
-                                   std::span<const Phasor> outputs, const std::vector<Phasor>& voltages, double share) {
+                                   std::span<const Phasor> outputs, const std::vector<Phasor>& voltages, double share,
+                                   Steps steps) {
   auto [homotopy, claimed] =
       outage_homotopy(WholeNetwork(after, physics, surviving_islands(after, base.islands)), after, base, outputs);
   const WholeNetwork& network = homotopy.network;
@@ -190,10 +209,11 @@ std::optional<Curve> resume_outage(const grid::Grid& after, Physics physics, con
     }
     Curve curve{.share = std::max(0.0, share - back), .state = claimed};
     // A state that held has headroom. One without it can have much the same voltages, on another part of the curve.
-    if ((newton.solve_with_limits(curve.state) || pass_switchback(newton, claimed, after, curve.state)) &&
+    if ((newton.solve_with_limits(curve.state) ||
+         pass_switchback(network, newton, claimed, after, steps, curve.state)) &&
         network.spare(curve.state.slack) >= -band_pu) {
       const bool starts_near = is_near(claimed, curve.state, after);
-      curve = follow(homotopy, std::move(curve), after, fine_step);
+      curve = follow(homotopy, std::move(curve), after, steps);
       if (starts_near || is_near(claimed, curve.state, after)) {
         return curve;
       }
@@ -229,7 +249,7 @@ std::optional<Curve> follow_loading(const grid::Grid& grid, Physics physics, con
   }
   std::ranges::fill(start->slack, 0);
   return follow(Homotopy(std::move(network), *start, made), {.state = *start}, grid,
-                fine_step / (1 - light_loading) / 2);
+                {.share = Steps().share / (1 - light_loading) / 2});
 }
 
 }  // namespace tieline::solver::testing

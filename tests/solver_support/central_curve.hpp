@@ -11,13 +11,29 @@
 
 namespace tieline::solver::testing {
 
-constexpr double fine_step = 0.05;
+struct Steps {
+  double share = 0.05;    ///< The longest.
+  double move_pu = 0.02;  ///< The most that one may move a voltage. An angle may turn 2.5 times as far.
+  /// Where the curve turns back, it goes on from any legal state that is this near, and up to this much further on.
+  double jump_pu = 0.02;
+  double jump_share = 0;
+  int limit_states = 30;  ///< That are tried there.
+};
+
+constexpr Steps fewest_steps{.share = 1};
+/// An ordinary step can land on a branch that passes close by.
+constexpr Steps finest_steps{.share = 0.002, .move_pu = 0.002};
+/// How small a jump is no collapse is a matter of definition. The product's bound lies between this and the above.
+constexpr Steps with_wide_jumps{
+    .share = 0.01, .move_pu = 0.005, .jump_pu = 0.06, .jump_share = 0.2, .limit_states = 1000};
 
 /// Past the end of their headroom the units all move on, so that a nose can be told from a shortfall.
 struct Curve {
-  double share = 0;             ///< 1, or else where it turns back.
+  double share = 0;             ///< 1, or else where it turns back, or leaves the voltages at which a grid can run.
   CentralState state;           ///< At `share`.
   bool lacks_headroom = false;  ///< At `share`.
+
+  std::vector<double> jumps;  ///< The shares at which it turned back, and went on.
 
   /// The headroom that would be left at share 1, were the losses to stay as at `share`.
   double spare_pu = 0;
@@ -33,16 +49,18 @@ struct Curve {
 /// and darkened equipment exchanged with the surviving buses. A plant whose first unit is lost moves evenly to the
 /// setpoint of its next.
 Curve follow_outage(const grid::Grid& after, Physics physics, const CentralState& base, std::span<const Phasor> outputs,
-                    double longest_step = fine_step);
+                    Steps steps = {});
 
 /// The same curve or another, from about `share` on, which passes within a step of `voltages`. Nothing if none does.
 std::optional<Curve> resume_outage(const grid::Grid& after, Physics physics, const CentralState& base,
-                                   std::span<const Phasor> outputs, const std::vector<Phasor>& voltages, double share);
+                                   std::span<const Phasor> outputs, const std::vector<Phasor>& voltages, double share,
+                                   Steps steps = {});
 
 /// The upper branch of a base case: from lighter loads and outputs to its own. Nothing if those are not solved.
 std::optional<Curve> follow_loading(const grid::Grid& grid, Physics physics, const Islands& islands);
 
 /// Whether one step of a curve might lead from the one to the other.
-bool is_near(const CentralState& before, const CentralState& after, const grid::Grid& grid);
+bool is_near(const CentralState& before, const CentralState& after, const grid::Grid& grid,
+             double most_move_pu = Steps().move_pu);
 
 }  // namespace tieline::solver::testing

@@ -70,10 +70,10 @@ std::size_t print(const Audit& found) {
       "  collapses {} (margins within {:.3f}, at a later nose {}, a root beyond {}), solved beyond a nose {}, "
       "undetermined {} (of them "
       "solved "
-      "centrally {}), unstudied {}\n",
+      "centrally {}), unstudied {}, by the finest steps {}\n",
       found.collapses, found.largest_margin_error, found.later_noses, found.roots_beyond_a_nose.size(),
-      found.solved_beyond_a_nose, found.undetermined.size() + found.missed.size(), found.missed.size(),
-      found.unstudied);
+      found.solved_beyond_a_nose, found.undetermined.size() + found.missed.size(), found.missed.size(), found.unstudied,
+      found.by_finest_steps);
   const auto list = [](std::string_view label, std::vector<std::string> cases) {
     std::ranges::sort(cases);
     for (const std::string& each : cases) {

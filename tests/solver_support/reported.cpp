@@ -149,7 +149,8 @@ class Check : public Reported {
 
       require(offset > -voltage_pu || q > site.q_max - power_pu, "bus {} is low, but not at QMAX", number);
       require(offset < voltage_pu || q < site.q_min + power_pu, "bus {} is high, but not at QMIN", number);
-      state.limit.push_back(int{offset < -1e-7} - int{offset > 1e-7});
+      state.limit.push_back(int{offset < -1e-7 && q > site.q_max - power_pu} -
+                            int{offset > 1e-7 && q < site.q_min + power_pu});
       const bool has_limits = site.set_point && physics.q_limits;
       limit_by_output.push_back(has_limits ? int{q > site.q_max - 1e-9} - int{q < site.q_min + 1e-9} : 0);
     }

@@ -201,7 +201,11 @@ std::vector<double> Interior::tie_flows() const {
 }
 
 bool Interior::is_sane() const {
-  return std::isfinite(residual_pu_) && std::ranges::all_of(state_.vm, [](double vm) { return vm > least_vm_pu; });
+  const auto buses_end = state_.vm.begin() + network_->bus_count();
+  // The middle of a tie whose ends stand in opposition has next to no voltage.
+  return std::isfinite(residual_pu_) &&
+         std::all_of(state_.vm.begin(), buses_end, [](double vm) { return vm > least_vm_pu; }) &&
+         std::all_of(buses_end, state_.vm.end(), [](double vm) { return vm > 0; });
 }
 
 std::vector<Breach> Interior::breaches() const {

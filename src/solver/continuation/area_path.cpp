@@ -37,7 +37,8 @@ class GivenBoundary final : public BoundaryCondition {
  private:
   [[nodiscard]] std::vector<double> at(double parameter) const {
     std::vector<double> boundary(to_.size());
-    std::ranges::transform(from_, to_, boundary.begin(), [=](double from, double to) { return std::lerp(from, to, parameter); });
+    std::ranges::transform(from_, to_, boundary.begin(),
+                           [=](double from, double to) { return std::lerp(from, to, parameter); });
     return boundary;
   }
 
@@ -99,7 +100,8 @@ void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
     std::ranges::stable_sort(breaches, std::greater{}, &Breach::size);
     std::vector<Mode> modes = area.state().modes;
     if (const std::size_t rank = step.switching_rank(); rank > 0 && rank <= breaches.size()) {
-      modes[breaches[rank - 1].bus] = step.to_other_limit() ? breaches[rank - 1].other_limit : breaches[rank - 1].wanted;
+      modes[breaches[rank - 1].bus] =
+          step.to_other_limit() ? breaches[rank - 1].other_limit : breaches[rank - 1].wanted;
     }
     area.set_modes(std::move(modes));
     area.evaluate();

@@ -187,7 +187,8 @@ Task<CheckedPoint> Coordinator::step_in_lockstep(const CurvePoint& from, double 
   return ask_in_lockstep(std::move(position), std::move(move), only_party);
 }
 
-Task<CheckedPoint> Coordinator::ask_in_lockstep(Position position, peer::Move move, std::optional<std::size_t> only_party) {
+Task<CheckedPoint> Coordinator::ask_in_lockstep(Position position, peer::Move move,
+                                                std::optional<std::size_t> only_party) {
   Answer own;
   if (position.area) {
     const bool switches = only_party.value_or(parties_->others.size()) == parties_->others.size();
@@ -210,7 +211,9 @@ Task<CheckedPoint> Coordinator::step_along_curve(const CurvePoint& from, const C
   }
   position.parameter = position.boundary.back() = step.length < rest ? position.boundary.back() : step.until;
   double& slack = position.boundary.rbegin()[1];
-  slack = step.length < std::min(rest, 1.0) && step.length != 0 ? slack : slack_range_.value().toward(from->at.boundary.rbegin()[1], slack);
+  slack = step.length < std::min(rest, 1.0) && step.length != 0
+              ? slack
+              : slack_range_.value().toward(from->at.boundary.rbegin()[1], slack);
   return ask_in_lockstep(std::move(position), std::move(move), {});
 }
 

@@ -13,8 +13,8 @@ namespace tieline::solver {
 /// A point at which every area has answered. It is null if one has failed, or the budget is spent.
 struct CheckedPoint {
   CurvePoint point;
-  peer::PathAnswer own;       ///< What the conductor's own area would have answered, without its flows.
-  double allowed_length = 0;  ///< If a Newton step was too long, the part of it that is not.
+  peer::PathAnswer own;                ///< What the conductor's own area would have answered, without its flows.
+  double allowed_length = 0;           ///< If a Newton step was too long, the part of it that is not.
   std::optional<double> allowed_part;  ///< Likewise for a step along the curve, where that may be negative.
 
   explicit operator bool() const { return point != nullptr; }

@@ -89,10 +89,12 @@ class HardOutage {
         break;  // The last jump has led back to where it began.
       }
       // A longer jump could pass the next nose as well, although the margin is then out by more than its accuracy.
-      share = std::min(1.0, from->nearest_parameter() + (problem_.is_small ? continuation::switchback_share : continuation::margin_accuracy));
+      share = std::min(1.0, from->nearest_parameter() +
+                                (problem_.is_small ? continuation::switchback_share : continuation::margin_accuracy));
       const double step = share - from->at.parameter;
       const auto nearness_by = [&](const CheckedPoint& guide, const Verdict& each) {
-        return ((problem_.is_small ? 0 : guide->length_of(step)) + continuation::longest_switchback) / distance_between(from->at, each.point->at);
+        return ((problem_.is_small ? 0 : guide->length_of(step)) + continuation::longest_switchback) /
+               distance_between(from->at, each.point->at);
       };
       const auto nearness = [&](const Verdict& each) {
         // The equations go on past the headroom, where no network does, so a leap of the slack to there passes no nose.
@@ -107,7 +109,7 @@ class HardOutage {
                           rough_tolerance, nearness, searches_ ? Search::usual : Search::brief};
       Verdict past;
       if (problem_.is_small) {
-        allow(2 * continuation::large_budget.total);
+        allow(searches_ ? continuation::switchback_exchanges : continuation::brief_switchback_exchanges);
         past = co_await search_near_nose(coordinator_, from, share);
       } else {
         allow(continuation::large_budget.total);
@@ -116,6 +118,7 @@ class HardOutage {
       if (!past.point || nearness(past) < 1) {
         break;
       }
+      has_passed_nose_ = true;
       verdict = co_await follow_from(past.point);
     }
     co_return verdict;
@@ -128,7 +131,11 @@ class HardOutage {
       const double by_voltages = rank_of(each, true);
       return each.point->sign == start_->sign ? by_voltages : std::min(by_voltages, 1.0) - continuation::twin_roots_pu;
     };
-    Search search{{start_}, 1, verdict.is_root() ? (attempts() + 3) / 4 : attempts(), outage_tolerance, rank};
+    Search search{{start_},
+                  1,
+                  verdict.is_root() && !has_passed_nose_ ? (attempts() + 3) / 4 : attempts(),
+                  outage_tolerance,
+                  rank};
     if (verdict.furthest && !verdict.is_root()) {
       search.starts.insert(search.starts.begin(), verdict.latest);
     }
@@ -145,6 +152,7 @@ class HardOutage {
   bool searches_;  ///< Only a small network can afford it.
   Coordinator coordinator_;
   CheckedPoint start_;
+  bool has_passed_nose_ = false;
 };
 
 }  // namespace

@@ -56,14 +56,16 @@ Regime regime_after(const LinearStep& step, Switching switching, Regime regime) 
   return regime;
 }
 
-/// Just past where the first unit reaches or leaves PMIN or PMAX, if the slack passes such a place on its way to `slack`.
-/// It also stops just short of the island's last headroom, since a nose before that is not seen from beyond it.
+/// Just past where the first unit reaches or leaves PMIN or PMAX, if the slack passes such a place on its way to
+/// `slack`. It also stops just short of the island's last headroom, since a nose before that is not seen from beyond
+/// it.
 std::optional<double> first_bend(const Interior& area, double slack) {
   const double from = area.state().slack;
   const double past = std::copysign(continuation::past_a_bend, slack - from);
   std::optional<double> first;
   const auto note = [&](double bend) {
-    first = (bend - from) * (first.value_or(slack) - bend - 2 * past) > 0 && (bend - from) * past > 0 ? bend + past : first;
+    first =
+        (bend - from) * (first.value_or(slack) - bend - 2 * past) > 0 && (bend - from) * past > 0 ? bend + past : first;
   };
   for (const Unit& unit : area.network().units) {
     if (unit.running && unit.weight > 0) {
@@ -126,14 +128,16 @@ double switch_at_limits(const LinearStep& step, std::vector<Mode>& modes) {
     const Plant& plant = area.network().buses[bus].plant;
     const double growth = size - wish_of(modes[bus], earlier.vm[bus] - plant.set_point, earlier.reactive[bus],
                                          wanted == Mode::at_q_max ? -endless : plant.q_min,
-                                         wanted == Mode::at_q_min ? endless : plant.q_max).size;
+                                         wanted == Mode::at_q_min ? endless : plant.q_max)
+                                     .size;
     // A breach that is shrinking comes from a switch that was a little early, and the step will mend it.
     if (growth > 0) {
       first = std::min(first, std::max(-1.0, step.parameter - (size - set_point_tolerance_pu) / growth));
       modes[bus] = wanted;
     }
   }
-  if (const std::optional<double> bend = first_bend(area, end.slack); bend && (end.slack - earlier.slack) * (end.slack - *bend) > 0) {
+  if (const std::optional<double> bend = first_bend(area, end.slack);
+      bend && (end.slack - earlier.slack) * (end.slack - *bend) > 0) {
     first = std::min(first, std::max(-1.0, step.parameter - (end.slack - *bend) / (end.slack - earlier.slack)));
   }
   // The step that was cut to fit comes back with its rounding.

@@ -24,14 +24,16 @@ class Lockstep {
     Verdict verdict;
     if (nose_) {
       const auto is_clear = [this](const CheckedPoint& point) {
-        return point->nearest_parameter() <= *nose_ - continuation::last_state_clearance;
+        return point->nearest_parameter() <= nose_->nearest_parameter() - continuation::last_state_clearance;
       };
       verdict = {here().any(&Answer::overdrawn) ? peer::REASON_SHORTFALL : peer::REASON_COLLAPSE,
-                 *std::find_if(passed_.rbegin(), passed_.rend() - 1, is_clear), std::max(*nose_, 0.0)};
+                 *std::find_if(passed_.rbegin(), passed_.rend() - 1, is_clear),
+                 std::max(nose_->nearest_parameter(), 0.0)};
     } else if (tolerance_.is_met_at(here(), until_)) {
       verdict = verdict_at_root(here());
     }
-    verdict.furthest = verdict.latest = here();
+    verdict.furthest = nose_ ? nose_ : here();
+    verdict.latest = here();
     co_return verdict;
   }
 
@@ -44,7 +46,8 @@ class Lockstep {
   [[nodiscard]] const CheckedPoint& here() const { return passed_.back(); }
 
   [[nodiscard]] bool has_left_plausible_voltages() const {
-    return here().any(&Answer::implausible) && !passed_.front().any(&Answer::implausible);
+    // The areas have said nothing of their voltages at the start.
+    return here().any(&Answer::implausible) && passed_.size() > 1 && !passed_[1].any(&Answer::implausible);
   }
 
   /// Every limit is reached on the linearised curve, so the true one may lie just short of a limit that was taken.
@@ -61,7 +64,9 @@ class Lockstep {
       co_return true;
     }
     const double reach = scale_ * continuation::lockstep_step;
-    CurveStep step{.share = std::min(scale_ * continuation::lockstep_share, reach / here()->top_speed()), .reach = reach, .until = until_};
+    CurveStep step{.share = std::min(scale_ * continuation::lockstep_share, reach / here()->top_speed()),
+                   .reach = reach,
+                   .until = until_};
     const bool corrects = here()->distance > continuation::on_curve_share * reach;
     corrections_ = corrects ? corrections_ + 1 : 0;
     step.length = corrects ? 0 : 1;
@@ -89,7 +94,7 @@ class Lockstep {
     } else if (next->at.parameter < until_ && (length != 0 || is_cut_short) &&
                moved < (turns_back(*here().point, *next.point) ? continuation::nose_scale
                                                                : continuation::nose_scale * continuation::nose_scale)) {
-      nose_ = is_cut_short ? next->at.parameter : here()->nearest_parameter();
+      nose_ = is_cut_short ? next : here();
     } else {
       shorten(length, is_cut_short ? 1 - continuation::nose_scale / 2 : 0.5);
     }
@@ -114,7 +119,7 @@ class Lockstep {
   double scale_ = 1;                  ///< Of the next step, against the longest.
   int successes_ = 0;                 ///< Steps in a row that were taken,
   int corrections_ = 0;               ///< and that only led back to the curve.
-  std::optional<double> nose_;
+  CheckedPoint nose_;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "solver/constants.hpp"
 #include "solver/continuation/method.hpp"
@@ -63,7 +64,9 @@ class Switchback {
     Verdict nearest;
     for (std::size_t tried = 0; !nearest.point && tried < known_.size() && coordinator_.has_budget();) {
       std::vector<Job<Trial>> jobs;
-      for (; tried < known_.size(); ++tried) {
+      std::ranges::stable_sort(known_ | std::views::drop(tried), {},
+                               [this](const CheckedPoint& point) { return step_from(point); });
+      for (; tried < known_.size() && std::ssize(jobs) < continuation::switchback_breadth; ++tried) {
         jobs.emplace_back([this, tried](Coordinator& each) { return attempt(each, known_[tried]); });
       }
       const std::vector<Trial> trials = co_await in_parallel(coordinator_, std::move(jobs));
@@ -80,10 +83,13 @@ class Switchback {
     return verdict.point ? distance_between(known_.front()->at, verdict.point->at) : continuation::longest_switchback;
   }
 
+  [[nodiscard]] double step_from(const CheckedPoint& point) const {
+    return point->length_of(share_ - point->at.parameter);
+  }
+
   void note(const CheckedPoint& point) {
     const auto is_same = [&](const CheckedPoint& known) { return has_same_limits(known, point); };
-    if (point && std::isfinite(point->distance) && std::ssize(known_) < continuation::switchback_limit_states &&
-        std::ranges::none_of(known_, is_same)) {
+    if (point && std::isfinite(point->distance) && std::ranges::none_of(known_, is_same)) {
       known_.push_back(point);
     }
   }
@@ -92,7 +98,7 @@ class Switchback {
     Trial trial;
     const CheckedPoint probed = co_await coordinator.predict_limits(point.point, share_);
     if (probed && !probed.any(&Answer::would_switch)) {
-      if (point->length_of(share_ - point->at.parameter) < 2 * continuation::longest_switchback) {
+      if (step_from(point) < 2 * continuation::longest_switchback) {
         const Search search{{point}, share_, 1, rough_tolerance, [](const Verdict&) { return 1.0; }, Search::brief};
         trial.found = co_await switch_between_solves(coordinator, search);
       }
@@ -100,9 +106,12 @@ class Switchback {
     }
     std::vector<Job<CheckedPoint>> jobs;
     for (std::size_t party = 0; probed && party <= probed.others().size(); ++party) {
-      const bool would_switch = (party < probed.others().size() ? probed.others()[party]->answer : probed.own).would_switch();
+      const bool would_switch =
+          (party < probed.others().size() ? probed.others()[party]->answer : probed.own).would_switch();
       for (int choice = 0; would_switch && choice < 4; ++choice) {
-        jobs.emplace_back([&, party, choice](Coordinator& each) { return each.predict_limits(point.point, share_, PlantSwitch{party, 1 + choice / 2, choice % 2 == 1}); });
+        jobs.emplace_back([&, party, choice](Coordinator& each) {
+          return each.predict_limits(point.point, share_, PlantSwitch{party, 1 + choice / 2, choice % 2 == 1});
+        });
       }
     }
     trial.next = co_await in_parallel(coordinator, std::move(jobs));

@@ -8,7 +8,7 @@
 namespace tieline::solver {
 
 /// A solution at `share` that is within `longest_switchback` of the point before a nose, not concluded. It searches the
-/// limit states breadth first, in the linear model at that point.
+/// limit states one switch at a time, in the linear model at that point.
 Task<Verdict> search_near_nose(Coordinator& coordinator, CheckedPoint before_nose, double share);
 
 }  // namespace tieline::solver

@@ -124,7 +124,9 @@ IslandMap::Reach IslandMap::reach_of(int outage) const {
     found.note(area_->island_at(grid.generators[unit].bus), grid.generators[unit].in_service);
   }
   for (const int tie : lost.ties) {
-    found.note(area_->island_at(grid.ties[tie].bus), grid.ties[tie].circuit.in_service);
+    const OwnIsland* island = area_->island_at(grid.ties[tie].bus);
+    found.note(island, island != nullptr && island->base ? grid.ties[tie].circuit.in_service
+                                                         : area_->is_live_in_unsolved_island(grid.ties[tie].id));
     if (const auto far = island_of(grid.ties[tie].id)) {
       found.islands.insert(*far);
     }

@@ -26,6 +26,11 @@ SettledArea::SettledArea(std::shared_ptr<const Division> division, const peer::B
           *model.solver);
     }
   }
+  for (const peer::Island& island : base.islands()) {
+    if (island.no_solution() != peer::REASON_NONE) {
+      unsolved_ties_.insert(island.ties().begin(), island.ties().end());
+    }
+  }
   describe_islands();
   describe_idle_ends();
   sow(base);

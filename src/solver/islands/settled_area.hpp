@@ -36,6 +36,7 @@ class SettledArea final : public AreaBase, public std::enable_shared_from_this<S
   [[nodiscard]] const OwnIsland* find(std::uint32_t number) const;
   /// Null for a dark bus.
   [[nodiscard]] const OwnIsland* island_at(Node bus) const;
+  [[nodiscard]] bool is_live_in_unsolved_island(TieId tie) const { return unsolved_ties_.contains(raw(tie)); }
   [[nodiscard]] double base_mismatch_pu() const { return base_mismatch_pu_; }
 
  private:
@@ -48,6 +49,7 @@ class SettledArea final : public AreaBase, public std::enable_shared_from_this<S
   std::vector<OwnIsland> islands_;
   std::map<std::uint32_t, int> positions_;  ///< In `islands_`, by number.
   std::vector<int> island_of_bus_;
+  TieSet unsolved_ties_;
   peer::Equivalent equivalent_;
   double base_mismatch_pu_;
 };

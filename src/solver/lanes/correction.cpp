@@ -78,7 +78,10 @@ bool Correction::loses_all_control() const {
   const auto held = [this](int plant) { return tables_.regulators[plant].mode == Mode::holding; };
   const auto before = tables_.holding_count;
   const auto left = std::ranges::count_if(switches_, held, &Switch::plant) + std::ranges::count_if(ignored_, held);
-  return before > 0 && before == left && std::ranges::count(switches_, Mode::holding, &Switch::mode) == 0;
+  // A plant that comes off its limit does not count, since the curve from the base case may lead away from its
+  // setpoint.
+  const auto still_holds = [&](const Switch& change) { return change.mode == Mode::holding && held(change.plant); };
+  return before > 0 && before == left && std::ranges::none_of(switches_, still_holds);
 }
 
 double Correction::lost_support() const {
