@@ -151,6 +151,8 @@ inline constexpr int most_corrections = 8;
 /// A step in lockstep moves a voltage by this much at most, and the share by this much.
 inline constexpr double lockstep_step = 0.03;
 inline constexpr double lockstep_share = 0.25;
+/// It must end nearer to the curve than this part of its length.
+inline constexpr double lockstep_bend = 0.1;
 /// A step that is this part of the longest, and turns the tangent round, has passed a nose. Without the turn it takes
 /// the square of this, since the step may have crossed to a branch that passes close by.
 inline constexpr double nose_scale = 1.0 / 16;
@@ -162,9 +164,8 @@ inline constexpr double last_state_clearance = 0.01;
 /// Just past a nose, a switchback is looked for.
 inline constexpr double switchback_share = 0.002;
 /// It tries this many sets of limit states at a time, the nearest first.
-inline constexpr int switchback_breadth = 8;
+inline constexpr int switchback_breadth = 12;
 inline constexpr int switchback_exchanges = 32;
-inline constexpr int brief_switchback_exchanges = 10;
 
 /// Rounds of switching inside one step, all together and then one plant at a time.
 inline constexpr int joint_switching_rounds = 10;

@@ -167,24 +167,25 @@ Curve stored_curve(const Solve& run, const Case& each, const Reported& base, Ste
 void judge_collapse(const Solve& run, const Case& each, const Reported& base, const Curve& curve, Steps steps,
                     Audit& audit) {
   const double margin = run.outage(each.name).margin();
-  require(!curve.is_complete(), "a collapse at {:.3f}, but the curve does not turn back: the units lack the headroom",
-          margin);
-  const auto is_at_margin = [margin](double share) { return std::abs(margin - share) <= margin_tolerance; };
-  const bool is_later = margin > curve.share + margin_tolerance;
-  const Curve further =
-      is_later ? follow_outage(each.grid, each.physics, base.state, base.outputs, with_wide_jumps) : curve;
-  require(is_at_margin(further.share) || (is_later && std::ranges::any_of(further.jumps, is_at_margin)),
-          "a collapse at {:.3f}, but the curve ends at {:.3f}", margin, curve.share);
+  const bool is_later = curve.gap_to_nose(margin) > margin_tolerance;
+  Steps wide = with_wide_jumps;
+  wide.far_enough = margin - margin_tolerance;
+  require(!is_later || !curve.is_complete(),
+          "a collapse at {:.3f}, but the curve does not turn back: the units lack the headroom", margin);
+  require(
+      !is_later || (margin > curve.share &&
+                    follow_outage(each.grid, each.physics, base.state, base.outputs, wide).share >= wide.far_enough),
+      "a collapse at {:.3f}, but the curve ends at {:.3f}", margin, curve.share);
   const Curve stored = stored_curve(run, each, base, steps);
-  require(!stored.is_complete(), "a collapse at {:.3f}, but the curve from its last state does not turn back", margin);
-  const double error = std::abs(margin - (is_later ? stored : curve).share);
-  require(margin >= 0 && margin <= 1 && error <= margin_tolerance,
-          "a collapse at {:.3f}, but the curve ends at {:.3f}, and that from its last state at {:.3f}", margin,
-          curve.share, stored.share);
+  require(
+      margin >= 0 && margin <= 1 &&
+          (is_later ? stored.gap_to_nose(margin) <= margin_tolerance : !stored.is_complete() || !stored.jumps.empty()),
+      "a collapse at {:.3f}, but the curve ends at {:.3f}, and that from its last state at {:.3f}", margin, curve.share,
+      stored.share);
   const double share = run.last_share(each.name);
   require(share < 1 && std::abs(margin - share) <= last_state_tolerance,
           "a collapse at {:.3f}, but its last state is at {:.3f}", margin, share);
-  audit.largest_margin_error = error;
+  audit.largest_margin_error = (is_later ? stored : curve).gap_to_nose(margin);
   audit.later_noses += is_later ? 1 : 0;
   ++audit.collapses;
 }
@@ -279,6 +280,10 @@ Audit judge_outage(const Solve& run, const std::string& id, const Reported& base
   require(result.no_solution() != peer::REASON_DIVERGED, "`diverged` is no verdict on an outage");
   const Curve curve = follow(steps);
   each.prefer(curve);
+  // A solution that only a jump leads to lies beyond a nose.
+  const bool is_at_a_nose =
+      result.no_solution() == peer::REASON_COLLAPSE && curve.gap_to_nose(result.margin()) <= margin_tolerance;
+  each.is_connected = each.is_connected && !is_at_a_nose;
   judge_unsolved(result.no_solution(), each, audit);
   if (result.no_solution() == peer::REASON_COLLAPSE) {
     judge_collapse(run, each, base, curve, steps, audit);
@@ -296,7 +301,12 @@ Audit judge_outage(const Solve& run, const std::string& id, const Reported& base
   try {
     return judge_outage(run, id, base, grid, physics, {});
   } catch (const std::runtime_error&) {
-    Audit audit = judge_outage(run, id, base, grid, physics, finest_steps);
+    // From a plant that is at its setpoint and at its limit, two curves can lead forward. This takes the other.
+    Reported start = base;
+    for (std::size_t bus = 0; bus < base.limit_by_output.size(); ++bus) {
+      start.state.limit[bus] = base.state.limit[bus] != 0 ? base.state.limit[bus] : base.limit_by_output[bus];
+    }
+    Audit audit = judge_outage(run, id, start, grid, physics, finest_steps);
     audit.by_finest_steps = 1;
     return audit;
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <deque>
+#include <limits>
 #include <numbers>
 #include <ranges>
 #include <set>
@@ -15,8 +16,6 @@ namespace {
 
 constexpr double shortest_step = 1e-4;
 constexpr double rad_per_pu = 2.5;
-/// Past the end of the headroom, no step may move the slack further.
-constexpr double most_slack_move = 0.02;
 /// From so near, Newton's method needs three or four, and a few more at a kink in the slack or beside a nose.
 constexpr int most_iterations = 10;
 /// Stored voltages may be those of the lower branch.
@@ -67,7 +66,7 @@ class Homotopy {
 /// limits to the other and then goes on. That is no collapse if the voltages hardly move. This tries each limit state
 /// of the plants that stopped the curve, and of those that their switching would upset.
 bool pass_switchback(const WholeNetwork& network, Newton& newton, const CentralState& last, const grid::Grid& grid,
-                     Steps steps, CentralState& next) {
+                     Steps steps, CentralState& next, bool tries_all_plants = false) {
   std::deque<std::vector<int>> waiting{last.limit};
   std::set<std::vector<int>> seen{last.limit};
   const auto try_each_limit = [&](std::size_t bus) {
@@ -82,18 +81,15 @@ bool pass_switchback(const WholeNetwork& network, Newton& newton, const CentralS
   for (int tried = 0; tried < steps.limit_states && !waiting.empty(); ++tried, waiting.pop_front()) {
     next = last;
     next.limit = waiting.front();
-    if (!newton.solve(next)) {
-      // Past a fold nothing shows which plant should switch.
-      for (std::size_t bus = 0; steps.jump_share > 0 && bus < last.limit.size(); ++bus) {
-        try_each_limit(bus);
-      }
-      continue;
-    }
-    const auto breaches = newton.breaches(next);
-    if (breaches.empty() && is_near(last, next, grid, steps.jump_pu)) {
+    const bool is_solved = newton.solve(next);
+    const auto breaches = is_solved ? newton.breaches(next) : decltype(newton.breaches(next))();
+    if (is_solved && breaches.empty() && is_near(last, next, grid, steps.jump_pu)) {
       return true;
     }
-    for (const auto& [size, bus, right] : breaches | std::views::take(steps.jump_share > 0 ? breaches.size() : 2)) {
+    for (const auto& [size, bus, right] : breaches | std::views::take(2)) {
+      try_each_limit(bus);
+    }
+    for (std::size_t bus = 0; tries_all_plants && bus < last.limit.size(); ++bus) {
       try_each_limit(bus);
     }
   }
@@ -114,13 +110,19 @@ Curve follow(Homotopy homotopy, Curve curve, const grid::Grid& grid, Steps steps
     Newton& newton = next.vm.size() >= least_buses_for_haste && step > 4 * shortest_step ? hasty : careful;
     const bool is_smooth = newton.solve_with_limits(next) && is_near(curve.state, next, grid, steps.move_pu);
     bool holds = is_smooth;
-    for (double jump = step; !holds && step <= shortest_step && jump <= std::max(step, steps.jump_share); jump *= 3) {
-      share = std::min(1.0, curve.share + jump);
-      homotopy.move_to(share);
-      holds = pass_switchback(homotopy.network, newton, curve.state, grid, steps, next);
+    const bool is_wide = steps.jump_share > 0;
+    const bool may_jump = step <= shortest_step && curve.share < steps.far_enough && !(is_wide && curve.lacks_headroom);
+    for (const bool tries_all_plants : {false, true}) {
+      for (double jump = step;
+           !holds && may_jump && (is_wide || !tries_all_plants) && jump <= std::max(step, steps.jump_share);
+           jump *= 5) {
+        share = std::min(1.0, curve.share + jump);
+        homotopy.move_to(share);
+        holds = pass_switchback(homotopy.network, newton, curve.state, grid, steps, next, tries_all_plants);
+      }
     }
     // At the end of the headroom the curve bends sharply in the slack, and hardly at all in the voltages.
-    const auto is_close = [](double one, double other) { return std::abs(one - other) < most_slack_move; };
+    const auto is_close = [&](double one, double other) { return std::abs(one - other) < steps.jump_pu; };
     const bool leaps = (spare_pu(next.slack) < 0) != (spare_pu(curve.state.slack) < 0) &&
                        !std::ranges::equal(next.slack, curve.state.slack, is_close);
     if (!holds || leaps) {
@@ -157,6 +159,14 @@ std::pair<Homotopy, CentralState> outage_homotopy(WholeNetwork network, const gr
 }
 
 }  // namespace
+
+double Curve::gap_to_nose(double from) const {
+  double gap = is_complete() ? std::numeric_limits<double>::infinity() : std::abs(from - share);
+  for (const double nose : jumps) {
+    gap = std::min(gap, std::abs(from - nose));
+  }
+  return gap;
+}
 
 bool is_near(const CentralState& before, const CentralState& after, const grid::Grid& grid, double most_move_pu) {
   for (std::size_t bus = 0; bus < after.vm.size(); ++bus) {

@@ -18,6 +18,7 @@ struct Steps {
   double jump_pu = 0.02;
   double jump_share = 0;
   int limit_states = 30;  ///< That are tried there.
+  double far_enough = 1;  ///< No jump is made from this share on, nor any wide one from past the headroom.
 };
 
 constexpr Steps fewest_steps{.share = 1};
@@ -25,7 +26,7 @@ constexpr Steps fewest_steps{.share = 1};
 constexpr Steps finest_steps{.share = 0.002, .move_pu = 0.002};
 /// How small a jump is no collapse is a matter of definition. The product's bound lies between this and the above.
 constexpr Steps with_wide_jumps{
-    .share = 0.01, .move_pu = 0.005, .jump_pu = 0.06, .jump_share = 0.2, .limit_states = 1000};
+    .share = 0.01, .move_pu = 0.005, .jump_pu = 0.06, .jump_share = 0.2, .limit_states = 3000};
 
 /// Past the end of their headroom the units all move on, so that a nose can be told from a shortfall.
 struct Curve {
@@ -41,6 +42,8 @@ struct Curve {
   /// Also by share 1. The losses rise steeply over the last step to a nose, which is not taken, so 0.01 pu is too
   /// little.
   [[nodiscard]] bool may_lack_headroom() const { return lacks_headroom || (!is_complete() && spare_pu < 0.01); }
+  /// From the nearest place at which it turned back, whether or not it went on after a jump. Infinite if there is none.
+  [[nodiscard]] double gap_to_nose(double from) const;
   [[nodiscard]] bool is_complete() const { return share == 1; }
   [[nodiscard]] bool is_solved() const { return is_complete() && !lacks_headroom; }
 };

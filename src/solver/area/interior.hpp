@@ -60,6 +60,9 @@ class Interior {
   [[nodiscard]] const SlackRange& slack_range() const { return slack_range_; }
   [[nodiscard]] std::vector<double> boundary() const;
   [[nodiscard]] double distance_from(const State& earlier) const;
+  void mark() { mark_ = std::make_shared<const State>(state_); }
+  /// From the start, if there is no mark.
+  [[nodiscard]] double distance_from_mark() const { return distance_from(mark_ ? *mark_ : problem_->start); }
 
   /// Moves the boundary, and no bus.
   void place(std::span<const double> boundary);
@@ -131,6 +134,7 @@ class Interior {
   double stiffness_pu_ = 0;
   double tolerance_pu_ = 0;
   State state_;
+  std::shared_ptr<const State> mark_;
   SlackRange slack_range_;
   double ramp_ = 1;
   int orientation_ = 1;

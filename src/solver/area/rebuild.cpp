@@ -132,10 +132,13 @@ class Reading {
     // As much as if every tie flow were out by the whole tolerance, and all the same way.
     const double allowed_pu = tie_tolerance_pu * (10 + 2 * base_.network.tie_count());
     const auto is_allowed = [allowed_pu](const Gap& gap) { return std::abs(gap.size) < allowed_pu; };
+    double last = reading::same_distance;
     for (int step = 0; step < reading::most_steps && interior.is_sane(); ++step) {
       const double distance =
           problem_.anchor ? step_sharing_imbalance(interior) : step_toward(interior, gaps_of(interior));
-      if (distance < reading::settled_distance && interior.residual_pu() < tie_tolerance_pu) {
+      // Rounding beside a stiff line can keep the steps from shrinking further.
+      const bool has_stalled = distance >= std::exchange(last, distance) && distance < reading::same_distance / 10;
+      if ((distance < reading::settled_distance || has_stalled) && interior.residual_pu() < tie_tolerance_pu) {
         return std::ranges::all_of(gaps_of(interior), is_allowed);
       }
     }

@@ -126,6 +126,9 @@ void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
   area.evaluate();
   area.set_modes(std::move(modes));
   area.evaluate();
+  if (step.marks()) {
+    area.mark();
+  }
   answer.set_failed(!area.is_sane());
 }
 
@@ -220,6 +223,7 @@ void describe_state(const Interior& area, Answer& answer) {
   answer.set_implausible(lowest_pu < continuation::lowest_plausible_vm_pu ||
                          highest_pu > continuation::highest_plausible_vm_pu ||
                          std::ranges::any_of(network.lines, is_past_right_angle));
+  answer.set_has_jumped(is_small(network) && area.distance_from_mark() > 2 * continuation::longest_switchback);
   answer.set_is_balanced(area.is_balanced());
   answer.set_wants_switching(!area.breaches().empty());
 

@@ -202,6 +202,7 @@ Task<CheckedPoint> Coordinator::step_along_curve(const CurvePoint& from, const C
   peer::Move move = plain_move();
   peer::CurveStep& curve = *move.mutable_curve();
   curve.set_length(std::min(step.length, rest));
+  curve.set_marks(step.marks);
   curve.set_reach(static_cast<float>(step.reach));
   Position position = from->at;
   for (std::size_t row = 0; row < position.boundary.size(); ++row) {

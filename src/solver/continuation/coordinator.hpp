@@ -38,8 +38,9 @@ struct Tolerance {
 struct CurveStep {
   double share = 0;  ///< Of a full step.
   double length = 1;
-  double reach = 0;  ///< About the most that it may move a voltage.
-  double until = 1;  ///< The share that it stops at.
+  double reach = 0;    ///< About the most that it may move a voltage.
+  double until = 1;    ///< The share that it stops at.
+  bool marks = false;  ///< The areas measure jumps from where it ends.
 };
 
 /// Of one party's plants that would break a limit rule. The conductor's own area counts as the last party.

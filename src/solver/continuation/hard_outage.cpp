@@ -109,8 +109,14 @@ class HardOutage {
                           rough_tolerance, nearness, searches_ ? Search::usual : Search::brief};
       Verdict past;
       if (problem_.is_small) {
-        allow(searches_ ? continuation::switchback_exchanges : continuation::brief_switchback_exchanges);
-        past = co_await search_near_nose(coordinator_, from, share);
+        allow(continuation::switchback_exchanges);
+        if (verdict.reason != peer::REASON_UNDETERMINED) {
+          past = co_await follow_round_nose(coordinator_, verdict, rough_tolerance, share);
+        }
+        if (!past.point && searches_) {
+          allow(continuation::switchback_exchanges);
+          past = co_await search_near_nose(coordinator_, from, share);
+        }
       } else {
         allow(continuation::large_budget.total);
         past = co_await switch_between_solves(coordinator_, search);

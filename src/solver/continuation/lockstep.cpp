@@ -37,6 +37,19 @@ class Lockstep {
     co_return verdict;
   }
 
+  Task<Verdict> run_round(int forward_sign) {
+    const CheckedPoint nose = here();
+    sign_ = forward_sign;
+    passes_noses_ = true;
+    longest_scale_ = scale_ = 0.5;
+    while (can_go_on() && !here().any(&Answer::has_jumped) &&
+           here()->at.parameter > nose->at.parameter - continuation::lockstep_share) {
+      co_await advance();
+    }
+    co_return tolerance_.is_met_at(here(), until_) && !here().any(&Answer::has_jumped) ? verdict_at_root(here())
+                                                                                       : Verdict{};
+  }
+
  private:
   [[nodiscard]] bool can_go_on() const {
     return !tolerance_.is_met_at(here(), until_) && scale_ > continuation::shortest_lockstep_scale &&
@@ -66,7 +79,12 @@ class Lockstep {
     const double reach = scale_ * continuation::lockstep_step;
     CurveStep step{.share = std::min(scale_ * continuation::lockstep_share, reach / here()->top_speed()),
                    .reach = reach,
-                   .until = until_};
+                   .until = until_,
+                   .marks = !passes_noses_};
+    if (here()->sign != sign_) {
+      step.share = -step.share;
+      step.until = -std::numeric_limits<double>::infinity();
+    }
     const bool corrects = here()->distance > continuation::on_curve_share * reach;
     corrections_ = corrects ? corrections_ + 1 : 0;
     step.length = corrects ? 0 : 1;
@@ -84,13 +102,16 @@ class Lockstep {
   /// `length` is the part of a full step that led to `next`.
   void take(const CheckedPoint& next, double length, bool is_cut_short) {
     const double moved = scale_ * std::abs(length);
+    // A step that ends far from the curve may have passed two folds.
+    const double allowed_distance = std::max({continuation::lockstep_bend * continuation::lockstep_step * moved,
+                                              here()->distance, continuation::same_place});
     if (!next) {
       shorten(0, 0.5);
-    } else if (!(next->distance < continuation::lockstep_step / 2) || corrections_ > continuation::most_corrections) {
+    } else if (!(next->distance < allowed_distance) || corrections_ > continuation::most_corrections) {
       shorten(length, 0.5);
-    } else if (next->sign == sign_) {
+    } else if (next->sign == sign_ || passes_noses_) {
       passed_.push_back(next);
-      scale_ = std::min(1.0, ++successes_ > 1 && corrections_ == 0 ? 2 * scale_ : scale_);
+      scale_ = std::min(longest_scale_, ++successes_ > 1 && corrections_ == 0 ? 2 * scale_ : scale_);
     } else if (next->at.parameter < until_ && (length != 0 || is_cut_short) &&
                moved < (turns_back(*here().point, *next.point) ? continuation::nose_scale
                                                                : continuation::nose_scale * continuation::nose_scale)) {
@@ -119,6 +140,8 @@ class Lockstep {
   double scale_ = 1;                  ///< Of the next step, against the longest.
   int successes_ = 0;                 ///< Steps in a row that were taken,
   int corrections_ = 0;               ///< and that only led back to the curve.
+  double longest_scale_ = 1;
+  bool passes_noses_ = false;
   CheckedPoint nose_;
 };
 
@@ -127,6 +150,11 @@ class Lockstep {
 Task<Verdict> follow_in_lockstep(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, double until) {
   Lockstep lockstep(coordinator, std::move(start), tolerance, until);
   co_return co_await lockstep.run();
+}
+
+Task<Verdict> follow_round_nose(Coordinator& coordinator, Verdict nose, Tolerance tolerance, double share) {
+  Lockstep lockstep(coordinator, nose.furthest, tolerance, share);
+  co_return co_await lockstep.run_round(nose.latest->sign);
 }
 
 }  // namespace tieline::solver

@@ -80,7 +80,9 @@ class Switchback {
 
  private:
   [[nodiscard]] double distance_of(const Verdict& verdict) const {
-    return verdict.point ? distance_between(known_.front()->at, verdict.point->at) : continuation::longest_switchback;
+    return verdict.point && !verdict.point.any(&Answer::has_jumped)
+               ? distance_between(known_.front()->at, verdict.point->at)
+               : std::numeric_limits<double>::infinity();
   }
 
   [[nodiscard]] double step_from(const CheckedPoint& point) const {

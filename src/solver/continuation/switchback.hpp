@@ -7,7 +7,7 @@
 
 namespace tieline::solver {
 
-/// A solution at `share` that is within `longest_switchback` of the point before a nose, not concluded. It searches the
+/// A solution at `share` to which no area has jumped from the point at a nose, not concluded. It searches the
 /// limit states one switch at a time, in the linear model at that point.
 Task<Verdict> search_near_nose(Coordinator& coordinator, CheckedPoint before_nose, double share);
 
