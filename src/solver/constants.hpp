@@ -117,14 +117,10 @@ namespace tieline::solver::continuation {
 inline constexpr double longest_step = 0.1;
 /// A small network can afford shorter ones.
 inline constexpr double small_networks_step = 0.04;
-/// Those with which it checks a curve that has led to unusual voltages, or past the headroom.
-inline constexpr double fine_step = 0.01;
 /// An angle across a line bends the equations a third as much as a magnitude does.
 inline constexpr double angle_weight = 1.0 / 3;
 /// A point counts as on the curve when its corrector is shorter than this part of the step that reached it.
 inline constexpr double on_curve_share = 0.2;
-/// Where that part is below this, the curve is so straight that a small network may take a large one's steps.
-inline constexpr double straight_share = 0.02;
 /// The whole path counts as this far, so that a point is not near the curve if it is near only at another share.
 inline constexpr double parameter_weight = 0.1;
 /// A start from which the tangent moves a voltage further than this is no guide to a base case.

@@ -99,7 +99,7 @@ class BaseCase {
     const bool is_guide = restarts || tolerance.step != base_tolerance.step ||
                           (start && start->length_of(1 - start->at.parameter) < continuation::farthest_start);
     if (start && is_guide) {
-      last_ = co_await follow_curve(coordinator_, start, tolerance, continuation::longest_step);
+      last_ = co_await follow_curve(coordinator_, start, tolerance);
     }
     if (folded_.empty() && starts_.empty()) {
       folded_ = last_.folded;

@@ -23,12 +23,8 @@ std::vector<double> step_between(const Linearisation& from, const Linearisation&
 
 class Continuation {
  public:
-  Continuation(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, double longest_step)
-      : coordinator_(coordinator),
-        tolerance_(tolerance),
-        sign_(start->sign),
-        here_(std::move(start)),
-        longest_step_(longest_step) {
+  Continuation(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance)
+      : coordinator_(coordinator), tolerance_(tolerance), sign_(start->sign), here_(std::move(start)) {
     if (here_->at.parameter < 1) {
       held_ = here_;
     }
@@ -192,7 +188,7 @@ class Continuation {
     if (checked->sign != sign_ && held_ && fold) {
       return take_fold(share, *fold);
     }
-    if (!(checked->distance < std::max(radius_, continuation::on_curve_share * longest_step_))) {
+    if (!(checked->distance < std::max(radius_, continuation::on_curve_share * continuation::longest_step))) {
       return back_off(share);
     }
     if (checked->sign == sign_ && is_on_another_branch(*checked.point)) {
@@ -231,12 +227,9 @@ class Continuation {
   }
 
   void hold(const CheckedPoint& checked) {
-    // Where the curve is all but straight, the steps may grow past the usual bound, unless they are to be fine.
-    const bool is_straight =
-        longest_step_ > continuation::fine_step && checked->distance < continuation::straight_share * radius_;
     if (!held_ || checked->nearest_parameter() >
                       held_->nearest_parameter() + std::min(resolution_at(checked->at.parameter), longest_share_) / 8) {
-      radius_ = std::min(2 * radius_, std::max(radius_, is_straight ? continuation::longest_step : longest_step_));
+      radius_ = std::min(2 * radius_, continuation::longest_step);
       longest_share_ *= 2;
     } else if (suspected_nose_) {
       longest_share_ = std::min(longest_share_, continuation::margin_resolution) / 2;
@@ -340,8 +333,7 @@ class Continuation {
   bool may_retreat_ = true;  ///< Until a retreat ends past the nose, which then is not in the conductor's area alone.
   double folds_before_ = std::numeric_limits<double>::infinity();
   std::optional<double> suspected_nose_;
-  double longest_step_;
-  double radius_ = longest_step_;
+  double radius_ = continuation::longest_step;
   double longest_share_ = 1;
   std::vector<CenterId> folded_;
 };
@@ -356,8 +348,8 @@ Verdict verdict_at_root(CheckedPoint point) {
   return {point.any(&Answer::overdrawn) ? peer::REASON_SHORTFALL : peer::REASON_NONE, std::move(point)};
 }
 
-Task<Verdict> follow_curve(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, double longest_step) {
-  Continuation continuation(coordinator, std::move(start), tolerance, longest_step);
+Task<Verdict> follow_curve(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
+  Continuation continuation(coordinator, std::move(start), tolerance);
   co_return co_await continuation.run();
 }
 

@@ -28,6 +28,6 @@ struct Verdict {
 Verdict verdict_at_root(CheckedPoint point);
 
 /// The curve goes forward from `start`, which is on it or, at a share of 1, near it.
-Task<Verdict> follow_curve(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, double longest_step);
+Task<Verdict> follow_curve(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance);
 
 }  // namespace tieline::solver

@@ -62,6 +62,7 @@ class Coordinator {
   [[nodiscard]] const std::shared_ptr<const Parties>& parties() const { return parties_; }
   [[nodiscard]] int exchanges() const { return exchanges_; }
   /// The count of exchanges at which it stops.
+  [[nodiscard]] int budget() const { return budget_; }
   void set_budget(int exchanges) { budget_ = exchanges; }
   /// Counts the exchanges of others that ran beside each other on its channel.
   void catch_up(int exchanges) { exchanges_ = exchanges; }

@@ -54,15 +54,10 @@ class HardOutage {
  private:
   [[nodiscard]] int attempts() const { return searches_ ? budget_.switching_attempts : 1; }
 
-  void allow(int exchanges) {
-    coordinator_.set_budget(std::min(coordinator_.exchanges() + exchanges, budget_.continuation));
-  }
-
   Task<Verdict> follow_from(CheckedPoint point) {
     coordinator_.set_budget(budget_.continuation);
-    return problem_.is_small
-               ? follow_in_lockstep(coordinator_, std::move(point), outage_tolerance)
-               : follow_curve(coordinator_, std::move(point), outage_tolerance, continuation::longest_step);
+    return problem_.is_small ? follow_in_lockstep(coordinator_, std::move(point), outage_tolerance)
+                             : follow_curve(coordinator_, std::move(point), outage_tolerance);
   }
 
   /// A margin claims little more than that state shows.
@@ -81,51 +76,24 @@ class HardOutage {
     co_return last;
   }
 
-  /// The tracer passes the switchbacks within one area. One between areas takes the fallback, just past the nose.
   Task<Verdict> pass_switchbacks(Verdict verdict) {
     for (double share = 0; share < 1 && !verdict.is_root() && verdict.furthest;) {
-      const CheckedPoint from = verdict.furthest;
-      if (from->at.parameter < share - continuation::margin_resolution / 4) {
+      if (verdict.furthest->at.parameter < share - continuation::margin_resolution / 4) {
         break;  // The last jump has led back to where it began.
       }
-      // A longer jump could pass the next nose as well, although the margin is then out by more than its accuracy.
-      share = std::min(1.0, from->nearest_parameter() +
-                                (problem_.is_small ? continuation::switchback_share : continuation::margin_accuracy));
-      const double step = share - from->at.parameter;
-      const auto nearness_by = [&](const CheckedPoint& guide, const Verdict& each) {
-        return ((problem_.is_small ? 0 : guide->length_of(step)) + continuation::longest_switchback) /
-               distance_between(from->at, each.point->at);
-      };
-      const auto nearness = [&](const Verdict& each) {
-        // The equations go on past the headroom, where no network does, so a leap of the slack to there passes no nose.
-        const auto slack = [](const std::vector<double>& boundary) { return boundary.rbegin()[1]; };
-        const double by_tangent = step * slack(each.point->tangent.boundary);
-        const double leap = slack(each.point->at.boundary) - slack(from->at.boundary) - by_tangent;
-        const bool overdraws = each.reason == peer::REASON_SHORTFALL && verdict.reason == peer::REASON_COLLAPSE;
-        return overdraws && std::abs(leap) > std::abs(by_tangent) ? 0 : nearness_by(from, each);
-      };
-      // Newton's method can also leap away from there, so every other attempt starts from the base case.
-      const Search search{{from, start_},  share,    attempts(),
-                          rough_tolerance, nearness, searches_ ? Search::usual : Search::brief};
-      Verdict past;
+      coordinator_.set_budget(budget_.continuation);
+      CheckedPoint past;
       if (problem_.is_small) {
-        allow(continuation::switchback_exchanges);
-        if (verdict.reason != peer::REASON_UNDETERMINED) {
-          past = co_await follow_round_nose(coordinator_, verdict, rough_tolerance, share);
-        }
-        if (!past.point && searches_) {
-          allow(continuation::switchback_exchanges);
-          past = co_await search_near_nose(coordinator_, from, share);
-        }
+        past = co_await pass_in_lockstep(coordinator_, verdict, searches_);
       } else {
-        allow(continuation::large_budget.total);
-        past = co_await switch_between_solves(coordinator_, search);
+        past = co_await leap_past_nose(coordinator_, verdict);
       }
-      if (!past.point || nearness(past) < 1) {
+      if (!past) {
         break;
       }
+      share = past->at.parameter;
       has_passed_nose_ = true;
-      verdict = co_await follow_from(past.point);
+      verdict = co_await follow_from(past);
     }
     co_return verdict;
   }

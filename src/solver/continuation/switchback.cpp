@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "solver/constants.hpp"
+#include "solver/continuation/lockstep.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/switching.hpp"
 #include "solver/side_by_side.hpp"
@@ -48,6 +49,11 @@ Task<std::vector<Value>> in_parallel(Coordinator& coordinator, std::vector<Job<V
   std::vector<Value> values;
   std::ranges::transform(results, std::back_inserter(values), [](auto& result) { return std::move(result).value(); });
   co_return values;
+}
+
+Task<Verdict> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share) {
+  const Search search{{std::move(from)}, share, 1, rough_tolerance, [](const Verdict&) { return 1.0; }, Search::brief};
+  co_return co_await switch_between_solves(coordinator, search);
 }
 
 struct Trial {
@@ -101,8 +107,7 @@ class Switchback {
     const CheckedPoint probed = co_await coordinator.predict_limits(point.point, share_);
     if (probed && !probed.any(&Answer::would_switch)) {
       if (step_from(point) < 2 * continuation::longest_switchback) {
-        const Search search{{point}, share_, 1, rough_tolerance, [](const Verdict&) { return 1.0; }, Search::brief};
-        trial.found = co_await switch_between_solves(coordinator, search);
+        trial.found = co_await solve_briefly(coordinator, point, share_);
       }
       co_return trial;
     }
@@ -125,11 +130,52 @@ class Switchback {
   std::vector<CheckedPoint> known_;  ///< All at the same voltages, each in other limit states.
 };
 
+double slack_of(const std::vector<double>& boundary) {
+  return boundary.rbegin()[1];
+}
+
+/// The equations go on past the headroom, where no network does, so a leap of the slack to there passes no nose.
+bool leaps_past_headroom(const Verdict& nose, const Verdict& past, double by_tangent, double allowed) {
+  const double leap = slack_of(past.point->at.boundary) - slack_of(nose.furthest->at.boundary) - by_tangent;
+  return past.reason == peer::REASON_SHORTFALL && nose.reason == peer::REASON_COLLAPSE && std::abs(leap) > allowed;
+}
+
 }  // namespace
 
-Task<Verdict> search_near_nose(Coordinator& coordinator, CheckedPoint before_nose, double share) {
-  Switchback switchback(coordinator, std::move(before_nose), share);
-  co_return co_await switchback.run();
+Task<CheckedPoint> pass_in_lockstep(Coordinator& coordinator, Verdict verdict, bool searches) {
+  const double share = std::min(1.0, verdict.furthest->nearest_parameter() + continuation::switchback_share);
+  const int budget = coordinator.budget();
+  const auto allow_one_stage = [&] {
+    coordinator.set_budget(std::min(coordinator.exchanges() + continuation::switchback_exchanges, budget));
+  };
+  Verdict past;
+  if (verdict.reason != peer::REASON_UNDETERMINED) {
+    allow_one_stage();
+    past = co_await follow_round_nose(coordinator, verdict, rough_tolerance, share);
+  }
+  if (!past.point && searches) {
+    allow_one_stage();
+    Switchback switchback(coordinator, verdict.furthest, share);
+    past = co_await switchback.run();
+  }
+  co_return past.point && !leaps_past_headroom(verdict, past, 0, continuation::longest_switchback) ? past.point
+                                                                                                   : CheckedPoint{};
+}
+
+Task<CheckedPoint> leap_past_nose(Coordinator& coordinator, Verdict verdict) {
+  const CheckedPoint& from = verdict.furthest;
+  // A longer jump could pass the next nose as well, although the margin is then out by more than its accuracy.
+  const double share = std::min(1.0, from->nearest_parameter() + continuation::margin_accuracy);
+  const double step = share - from->at.parameter;
+  const Verdict past = co_await solve_briefly(coordinator, from, share);
+  if (!past.point) {
+    co_return CheckedPoint{};
+  }
+  const double by_tangent = step * slack_of(past.point->tangent.boundary);
+  const bool is_near =
+      distance_between(from->at, past.point->at) <= from->length_of(step) + continuation::longest_switchback;
+  co_return is_near && !leaps_past_headroom(verdict, past, by_tangent, std::abs(by_tangent)) ? past.point
+                                                                                             : CheckedPoint{};
 }
 
 }  // namespace tieline::solver

@@ -7,8 +7,11 @@
 
 namespace tieline::solver {
 
-/// A solution at `share` to which no area has jumped from the point at a nose, not concluded. It searches the
-/// limit states one switch at a time, in the linear model at that point.
-Task<Verdict> search_near_nose(Coordinator& coordinator, CheckedPoint before_nose, double share);
+/// A solution just past the nose of `verdict`, at much the same voltages, or nothing. It follows the curve round the
+/// nose and, if that fails and it `searches`, tries other limit states in the linear model there.
+Task<CheckedPoint> pass_in_lockstep(Coordinator& coordinator, Verdict verdict, bool searches);
+
+/// The same for a large network, which can afford only one brief attempt of the fallback.
+Task<CheckedPoint> leap_past_nose(Coordinator& coordinator, Verdict verdict);
 
 }  // namespace tieline::solver
