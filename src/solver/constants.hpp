@@ -85,6 +85,33 @@ inline constexpr double bus_tolerance_pu = 2.5e-5;
 
 }  // namespace tieline::solver::lanes
 
+// ---- The bound that spares a distant area its evaluation. docs/linear-bound.md shows how these add up. ----
+
+namespace tieline::solver::bound {
+
+/// The form keeps every bus's |a| within the first, and every line's |d| within the second.
+inline constexpr double most_rise = 0.01;
+inline constexpr double most_across = 0.03;
+/// At least exp(2 most_rise + most_across), by which the whole remainder can exceed its second-order part.
+inline constexpr double higher_orders = 1.06;
+/// A bus with less margin is checked by itself, since its weight would rule the form.
+inline constexpr double least_rise = 0.003;
+/// Units that reach or leave PMAX or PMIN may add this to a mismatch or a pending flow.
+inline constexpr double bent_slack_pu = 5e-7;
+/// To first order, a plant may pass a limit by this, as it may in the base solution.
+inline constexpr double past_limit_pu = 5e-7;
+/// What the remainder may take of the tolerances. The base solution's own mismatches are under 5e-7 pu.
+inline constexpr double mismatch_pu = interior_tolerance_pu - bent_slack_pu - past_limit_pu - 5e-7;
+inline constexpr double pending_flow_pu = lanes::pending_flow_pu - bent_slack_pu;
+/// No X-node's magnitude, or angle against the others, may move further.
+inline constexpr double most_input = 0.01;
+/// The responses are in single precision. A step is allowed an error of this, which is three roundings at the largest
+/// input, and the form's diagonal is raised by this part.
+inline constexpr double step_rounding = 2e-9;
+inline constexpr double form_rounding = 3e-5;
+
+}  // namespace tieline::solver::bound
+
 // ---- Reading an outage back ----
 
 namespace tieline::solver::reading {

@@ -53,6 +53,35 @@ inline Matrix gather(const Matrix& from, std::span<const int> rows) {
   return taken;
 }
 
+/// The columns of `matrix` at `places`.
+inline Matrix columns_of(const Matrix& matrix, std::span<const int> places) {
+  Matrix taken(matrix.rows(), static_cast<int>(places.size()));
+  for (int row = 0; row < matrix.rows(); ++row) {
+    std::ranges::transform(places, taken[row], [&](int column) { return matrix[row][column]; });
+  }
+  return taken;
+}
+
+/// The other way.
+inline void set_columns(const Matrix& from, std::span<const int> places, Matrix& to) {
+  for (int row = 0; row < from.rows(); ++row) {
+    for (int column = 0; column < from.columns(); ++column) {
+      to[row][places[column]] = from[row][column];
+    }
+  }
+}
+
+/// The products of like columns.
+inline std::vector<double> column_products(const Matrix& a, const Matrix& b) {
+  std::vector<double> sums(a.columns());
+  for (int row = 0; row < a.rows(); ++row) {
+    for (int column = 0; column < a.columns(); ++column) {
+      sums[column] += a[row][column] * b[row][column];
+    }
+  }
+  return sums;
+}
+
 inline void scatter(const Matrix& from, std::span<const int> rows, Matrix& to) {
   for (int row = 0; row < from.rows(); ++row) {
     std::copy_n(from[row], from.columns(), to[rows[row]]);

@@ -7,6 +7,7 @@
 
 #include "solver/area/base_solution.hpp"
 #include "solver/continuation/area_path.hpp"
+#include "solver/continuation/jacobian_update.hpp"
 
 namespace tieline::solver {
 
@@ -31,6 +32,8 @@ class Settled {
 
   [[nodiscard]] const std::shared_ptr<const BaseSolution>& base() const { return base_; }
   [[nodiscard]] const peer::Equivalent& equivalent() const { return equivalent_; }
+  /// The equivalent's, before it was rounded.
+  [[nodiscard]] const Matrix& exact_jacobian() const { return jacobian_->exact; }
   [[nodiscard]] double base_mismatch_pu() const { return base_mismatch_pu_; }
   [[nodiscard]] const grid::Grid& model_grid() const { return base_->solver->model().grid; }
 

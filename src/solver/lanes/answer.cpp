@@ -11,101 +11,169 @@
 namespace tieline::solver {
 namespace {
 
-std::vector<LaneCase> cases_of(const LaneArea& area, const BoundaryGrid& grid, const peer::BatchQuestion& question) {
-  check(question.boundaries_size() == question.keys_size(), "each outage has a boundary");
-  std::vector<std::vector<std::uint32_t>> opened(question.keys_size());
-  for (const peer::TieInOutage& each : question.opened()) {
-    opened.at(each.outage()).push_back(each.tie());
+/// Matrices have a column for each of the question's keys. A key's position is its *place*.
+class BatchAnswerer {
+ public:
+  BatchAnswerer(const LaneArea& area, const peer::BatchQuestion& question)
+      : area_(area),
+        question_(question),
+        count_(question.keys_size()),
+        grid_(question.exponents(), question.flow_bits()),
+        boundaries_(grid_.unpack_each(question.boundaries())),
+        predictions_(boundaries_.rows() - 1, count_),
+        flow_changes_(predictions_.rows(), count_),
+        opened_(count_),
+        is_loose_(count_) {
+    check(boundaries_.columns() == count_, "each outage has a boundary");
+    area.prediction.add_to(predictions_, boundaries_);
+    for (const peer::TieInOutage& each : question.opened()) {
+      opened_.at(each.outage()).push_back(each.tie());
+    }
+    for (const std::uint32_t place : question.loose()) {
+      is_loose_.at(place) = true;
+    }
+    answer_.set_without_prediction(question.equivalent() != area.prediction.fingerprint());
+    answer_.set_reference_turn_by_slack(area.turn_by_slack);
+    answer_.mutable_reference_turns_rad()->Resize(area.base->reference ? count_ : 0, 0);
+    detail_.mutable_states()->Reserve(count_);
   }
 
-  std::vector<LaneCase> cases;
-  cases.reserve(opened.size());
-  for (int index = 0; index < question.keys_size(); ++index) {
-    const std::optional<Change> found = area.pieces.without(opened[index]);
-    Change change = found.value_or(Change{});
-    std::vector<int> dead_ties(change.lines.size());
-    std::ranges::transform(change.lines, dead_ties.begin(),
-                           [&](int line) { return line - area.base->network.branch_count; });
-    cases.emplace_back(area, area.held, OutageKey{question.keys(index)}, std::move(change), dead_ties);
-    cases.back().boundary = grid.unpack(question.boundaries(index));
-    cases.back().is_declined = !found;
+  Reply reply(AnswerId id) {
+    std::vector<int> places(count_);
+    std::iota(places.begin(), places.end(), 0);
+    const std::vector<int> proved = prove(places);
+    std::erase_if(places, [&](int place) { return std::ranges::binary_search(proved, place); });
+    evaluate(places);
+    write_corrections();
+    Reply reply{{}, std::move(detail_)};
+    reply.answer.set_id(raw(id));
+    *reply.answer.mutable_batch() = std::move(answer_);
+    return reply;
   }
-  for (const std::uint32_t index : question.loose()) {
-    cases.at(index).weakness.note_loose();
-  }
-  return cases;
-}
 
-/// The flow changes that the equivalent predicts, a column for each case.
-Matrix predictions_for(const LaneArea& area, std::span<const LaneCase> cases) {
-  const Matrix& jacobian = area.base->part.jacobian;
-  const Matrix boundaries =
-      from_columns(jacobian.columns(), static_cast<int>(cases.size()), cases, &LaneCase::boundary);
-  Matrix flows(jacobian.rows(), boundaries.columns());
-  area.prediction.add_to(flows, boundaries);
-  return flows;
-}
-
-/// A group runs until its slowest case ends, and a larger disturbance takes longer.
-std::vector<LaneCase*> by_disturbance(std::span<LaneCase> cases, const Matrix& predictions) {
-  std::vector<double> sizes(cases.size());
-  std::vector<LaneCase*> order;
-  for (int row = 0; row < predictions.rows(); ++row) {
-    std::transform(sizes.begin(), sizes.end(), predictions[row], sizes.begin(),
-                   [](double size, double flow) { return size + flow * flow; });
-  }
-  for (int index = 0; index < std::ssize(cases); ++index) {
-    sizes[index] += static_cast<double>(cases[index].cut_lines.size());
-    if (!cases[index].is_declined) {
-      order.push_back(&cases[index]);
+ private:
+  void set_reference_turn(int place, double turn_rad) {
+    if (area_.base->reference) {
+      answer_.set_reference_turns_rad(place, turn_rad);
     }
   }
-  std::ranges::stable_sort(order, std::greater{}, [&](const LaneCase* each) { return sizes[each - cases.data()]; });
-  return order;
-}
+
+  /// Answers those that the linear bound covers, and gives their places.
+  std::vector<int> prove(std::vector<int> places) {
+    std::erase_if(places, [this](int place) { return is_loose_[place] || !opened_[place].empty(); });
+    if (places.empty() || !area_.gains_from_bound()) {
+      return {};
+    }
+    LinearBound::Proved proved =
+        area_.linear_bound().prove(boundaries_, predictions_, std::move(places), grid_.largest_weight());
+    const std::vector<FlowSketch> sketches = sketches_of(proved.flow_changes_pu);
+    set_columns(proved.flow_changes_pu, proved.places, flow_changes_);
+    for (std::size_t index = 0; index < proved.places.size(); ++index) {
+      const int place = proved.places[index];
+      add_batch_state(detail_, OutageKey{question_.keys(place)}, grid_, question_.boundaries(place), sketches[index]);
+      set_reference_turn(place, proved.reference_turns_rad[index]);
+    }
+    return std::move(proved.places);
+  }
+
+  [[nodiscard]] std::vector<LaneCase> cases_at(std::span<const int> places) const {
+    std::vector<LaneCase> cases;
+    cases.reserve(places.size());
+    for (const int place : places) {
+      const std::optional<Change> found = area_.pieces.without(opened_[place]);
+      Change change = found.value_or(Change{});
+      std::vector<int> dead_ties(change.lines.size());
+      std::ranges::transform(change.lines, dead_ties.begin(),
+                             [&](int line) { return line - area_.base->network.branch_count; });
+      cases.emplace_back(area_, area_.held, OutageKey{question_.keys(place)}, std::move(change), dead_ties);
+      cases.back().is_declined = !found;
+      if (is_loose_[place]) {
+        cases.back().weakness.note_loose();
+      }
+    }
+    to_columns(columns_of(boundaries_, places), cases, &LaneCase::boundary);
+    return cases;
+  }
+
+  /// A group runs until its slowest case ends, and a larger disturbance takes longer.
+  [[nodiscard]] std::vector<LaneCase*> by_disturbance(std::span<LaneCase> cases, std::span<const int> places) const {
+    const Matrix predictions = columns_of(predictions_, places);
+    std::vector<double> sizes = column_products(predictions, predictions);
+    std::vector<LaneCase*> order;
+    for (int index = 0; index < std::ssize(cases); ++index) {
+      sizes[index] += static_cast<double>(cases[index].cut_lines.size());
+      if (!cases[index].is_declined) {
+        order.push_back(&cases[index]);
+      }
+    }
+    std::ranges::stable_sort(order, std::greater{}, [&](const LaneCase* each) { return sizes[each - cases.data()]; });
+    return order;
+  }
+
+  void evaluate(std::span<const int> places) {
+    std::vector<LaneCase> cases = cases_at(places);
+    solve_in_lanes(area_, area_.held, grid_, by_disturbance(cases, places));
+    for (std::size_t index = 0; index < cases.size(); ++index) {
+      LaneCase& each = cases[index];
+      const int place = places[index];
+      if (each.residual_pu) {
+        each.record(area_, grid_, question_.boundaries(place), detail_);
+      } else {
+        answer_.add_failed(place);
+        std::ranges::fill(each.flow_changes_pu, 0);
+      }
+      if (each.weakness.is_here()) {
+        answer_.add_weak(place);
+      }
+      for (const TieId tie : overloaded_ties(each.violations, area_.settled->model_grid())) {
+        peer::TieInOutage& overloaded = *answer_.add_overloaded();
+        overloaded.set_outage(place);
+        overloaded.set_tie(raw(tie));
+      }
+      set_reference_turn(place, each.reference_turn_rad);
+    }
+    set_columns(from_columns(flow_changes_.rows(), static_cast<int>(cases.size()), cases, &LaneCase::flow_changes_pu),
+                places, flow_changes_);
+  }
+
+  void write_corrections() {
+    const double predicted = answer_.without_prediction() ? 0 : 1;
+    BitWriter corrections;
+    std::vector<double> flows(flow_changes_.rows());
+    for (int place = 0; place < count_; ++place) {
+      for (int row = 0; row < flow_changes_.rows(); ++row) {
+        flows[row] = flow_changes_[row][place] - predicted * predictions_[row][place];
+      }
+      const bool has_failed = std::ranges::count(answer_.failed(), place) > 0;
+      if (has_failed || !encodable(flows)) {
+        std::ranges::fill(flows, 0);
+        if (!has_failed) {
+          answer_.add_failed(place);
+        }
+      }
+      grid_.put_flows(corrections, flows, is_loose_[place]);
+    }
+    answer_.set_corrections(corrections.finish());
+  }
+
+  const LaneArea& area_;
+  const peer::BatchQuestion& question_;
+  int count_;
+  BoundaryGrid grid_;
+  Matrix boundaries_;
+  Matrix predictions_;  ///< The changes of the flows by the equivalent.
+  Matrix flow_changes_;
+  std::vector<std::vector<std::uint32_t>> opened_;
+  std::vector<bool> is_loose_;
+  peer::BatchAnswer answer_;
+  center::Detail detail_;
+};
 
 }  // namespace
 
 Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, AnswerId id) {
   check(question.exponents().size() == area.live_ties.size(), "the question covers the area's X-nodes");
-  const BoundaryGrid grid(question.exponents(), question.flow_bits());
-  std::vector<LaneCase> cases = cases_of(area, grid, question);
-  const Matrix predictions = predictions_for(area, cases);
-  solve_in_lanes(area, area.held, grid, by_disturbance(cases, predictions));
-
-  Reply reply{{}, center::Detail{}};
-  reply.answer.set_id(raw(id));
-  peer::BatchAnswer& answer = *reply.answer.mutable_batch();
-  answer.set_without_prediction(question.equivalent() != area.prediction.fingerprint());
-  if (!answer.without_prediction()) {
-    zip_columns(predictions.view(), cases, &LaneCase::flow_changes_pu,
-                [](double predicted, double& flow) { flow -= predicted; });
-  }
-  answer.set_reference_turn_by_slack(area.turn_by_slack);
-  BitWriter corrections;
-  for (int index = 0; index < std::ssize(cases); ++index) {
-    LaneCase& each = cases[index];
-    if (each.residual_pu && encodable(each.flow_changes_pu)) {
-      each.record(area, grid, question.boundaries(index), *reply.detail);
-    } else {
-      answer.add_failed(index);
-      std::ranges::fill(each.flow_changes_pu, 0);
-    }
-    if (each.weakness.is_here()) {
-      answer.add_weak(index);
-    }
-    grid.put_flows(corrections, each.flow_changes_pu, each.weakness.is_loose());
-    for (const TieId tie : overloaded_ties(each.violations, area.settled->model_grid())) {
-      peer::TieInOutage& overloaded = *answer.add_overloaded();
-      overloaded.set_outage(index);
-      overloaded.set_tie(raw(tie));
-    }
-    if (area.base->reference) {
-      answer.add_reference_turns_rad(each.reference_turn_rad);
-    }
-  }
-  answer.set_corrections(corrections.finish());
-  return reply;
+  return BatchAnswerer(area, question).reply(id);
 }
 
 }  // namespace tieline::solver

@@ -120,6 +120,14 @@ std::vector<double> BoundaryGrid::unpack(std::string_view bytes) const {
   return boundary;
 }
 
+Matrix BoundaryGrid::unpack_each(const google::protobuf::RepeatedPtrField<std::string>& packed) const {
+  std::vector<std::vector<double>> each;
+  for (const std::string& bytes : packed) {
+    each.push_back(unpack(bytes));
+  }
+  return from_columns(2 * static_cast<int>(quanta_.size()) + 1, packed.size(), each, std::identity{});
+}
+
 bool encodable(std::span<const double> values) {
   constexpr double largest = 1e3;
   return std::ranges::all_of(values, [](double value) { return std::abs(value) < largest; });

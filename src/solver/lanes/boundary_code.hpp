@@ -5,11 +5,14 @@
 // A boundary is one case's differences from the base solution: angle and magnitude for each X-node of an area, then
 // the slack. The rounded voltage is the question, so its rounding moves the solution a little but hides no mismatch.
 
+#include <google/protobuf/repeated_ptr_field.h>
+
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "solver/algebra/matrix.hpp"
 #include "solver/lanes/bit_stream.hpp"
 
 namespace tieline::solver {
@@ -45,6 +48,8 @@ class BoundaryGrid {
   /// `unpack` gives back the rounded boundary exactly.
   [[nodiscard]] std::string pack(std::span<const double> boundary) const;
   [[nodiscard]] std::vector<double> unpack(std::string_view bytes) const;
+  /// A column for each.
+  [[nodiscard]] Matrix unpack_each(const google::protobuf::RepeatedPtrField<std::string>& packed) const;
   void put_flows(BitWriter& writer, std::span<const double> flows_pu, bool is_loose) const;
   void get_flows(BitReader& reader, std::span<double> flows_pu, bool is_loose) const;
 

@@ -159,15 +159,6 @@ std::vector<double> worst_of(const Interconnection& whole, const Matrix& mismatc
   return worst;
 }
 
-/// The columns of `matrix` at `places`.
-Matrix columns_of(const Matrix& matrix, std::span<const int> places) {
-  Matrix taken(matrix.rows(), static_cast<int>(places.size()));
-  for (int row = 0; row < matrix.rows(); ++row) {
-    std::ranges::transform(places, taken[row], [&](int column) { return matrix[row][column]; });
-  }
-  return taken;
-}
-
 void mark_closed(const Owner& owner, const LinearModel& model, std::span<Attempt* const> attempts,
                  double turn_by_slack) {
   const Matrix boundaries =

@@ -93,6 +93,21 @@ struct History {
   LaneArray<float, 2> taken;
 };
 
+/// A weighted sum of the squares of the steps across lines, and of the steps of the magnitudes.
+struct StepWeights {
+  /// Across it, the magnitudes' steps count relative to the base solution.
+  struct Line {
+    int from = 0;  ///< Positions.
+    int to = 0;
+    float from_inverse_vm = 1;
+    float to_inverse_vm = 1;
+    float weight = 0;
+  };
+
+  std::vector<Line> lines;
+  std::vector<float> by_magnitude;  ///< By position.
+};
+
 /// A value past its threshold.
 struct Excess {
   int lane = 0;
@@ -117,8 +132,11 @@ struct Kernels {
   void (*place)(const Tables&, std::span<const int> ties, const double* boundary, EquationLanes&);
   /// Solves forward, in `halfway`.
   void (*forward)(const Tables&, LinearLanes&);
-  /// The most that the forward solve makes of a unit residual at any bus, in the side of any X-node.
-  float (*largest_gain)(const Tables&);
+  /// By position: the most that the forward solve makes of a residual of size 1 at that bus, in any X-node's side.
+  std::vector<float> (*tie_gains)(const Tables&);
+  /// Fills the rows of the X-nodes and the slack in `slopes` with half the derivatives of the weighted sum by their
+  /// `steps`, which the buses follow.
+  void (*weigh)(const Tables&, const StepWeights&, const LinearLanes&, LaneArray<float, 2>& slopes);
   /// Adds the forward solve of `sides` to `halfway`. It visits only their ancestors.
   void (*spread)(const Tables&, std::span<const Side> sides, LinearLanes&);
   /// Solves backward for the `steps` from `first` up to `end`, given those of their ancestors.

@@ -34,7 +34,8 @@ LaneArea::LaneArea(const Schedule& schedule, std::shared_ptr<const Settled> area
       tables(schedule, *base),
       live_ties(solver::live_ties(base->network)),
       prediction(base->part, base->kink.flows, base->state.slack),
-      largest_gain(kernels_for(most_lanes).largest_gain(tables)),
+      tie_gains(kernels_for(most_lanes).tie_gains(tables)),
+      largest_gain(std::ranges::max(tie_gains)),
       turn_by_slack(turn_by_slack_of(*base)),
       held(tables, live_ties, nullptr, ends_of(half_ties_of(base->network))),
       pieces(*base) {
@@ -52,6 +53,15 @@ std::vector<int> LaneArea::ends_of(std::span<const int> lines) const {
     positions.insert(positions.end(), {position_of(line.from), position_of(line.to)});
   }
   return positions;
+}
+
+bool LaneArea::gains_from_bound() const {
+  return !live_ties.empty();
+}
+
+const LinearBound& LaneArea::linear_bound() const {
+  std::call_once(bound_once_, [this] { bound_.emplace(*this); });
+  return bound_.value();
 }
 
 std::shared_ptr<const LaneArea> prepare_lanes(const Schedule& schedule, std::shared_ptr<const Settled> area) {

@@ -1,9 +1,12 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <vector>
 
 #include "solver/area/bridges.hpp"
+#include "solver/lanes/linear_bound.hpp"
 #include "solver/lanes/linear_model.hpp"
 #include "solver/lanes/prediction.hpp"
 #include "solver/lanes/tables.hpp"
@@ -18,6 +21,10 @@ class LaneArea {
   [[nodiscard]] int position_of(Node node) const { return tables.solves.position_of[node]; }
   /// The positions at both ends of `lines`.
   [[nodiscard]] std::vector<int> ends_of(std::span<const int> lines) const;
+  /// Whether a proof costs less than an evaluation.
+  [[nodiscard]] bool gains_from_bound() const;
+  /// Made when it is first needed.
+  [[nodiscard]] const LinearBound& linear_bound() const;
 
   const std::shared_ptr<const Settled> settled;
   const std::shared_ptr<const BaseSolution> base;
@@ -25,10 +32,15 @@ class LaneArea {
   const std::vector<int> live_ties;   ///< A boundary has these half ties' X-nodes, in this order.
   std::vector<double> base_flows_pu;  ///< P and Q into each, at its X-node.
   const Prediction prediction;
-  const float largest_gain;   ///< The most by which one pu of residual at a bus moves a tie flow.
-  const float turn_by_slack;  ///< Of the reference bus while the X-nodes stand still; 0 if it is not here.
-  const LinearModel held;     ///< For other centers' outages, as is the next.
+  const std::vector<float> tie_gains;  ///< See Kernels::tie_gains.
+  const float largest_gain;            ///< The most by which one pu of residual at a bus moves a tie flow.
+  const float turn_by_slack;           ///< Of the reference bus while the X-nodes stand still; 0 if it is not here.
+  const LinearModel held;              ///< For other centers' outages, as is the next.
   const TiedPieces pieces;
+
+ private:
+  mutable std::once_flag bound_once_;
+  mutable std::optional<LinearBound> bound_;
 };
 
 }  // namespace tieline::solver

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "solver/lanes/kernels.hpp"
 #include "solver/lanes/pack-inl.hpp"
@@ -35,9 +36,10 @@ class Solves {
   }
 
   // The forward solve's transpose, for one X-node's equation in each lane.
-  static float largest_gain(const Tables& tables) {
+  static std::vector<float> tie_gains(const Tables& tables) {
     LaneArray<float, 2> gains(tables.node_count, Width);
-    Single largest = Single::all(0);
+    LaneArray<float, 1> squares(tables.bus_count, Width);
+    squares.fill(0);
     for (int first = 0; first < 2 * tables.tie_count(); first += Width) {
       gains.clear_from(tables.bus_count);
       for (int row = first; row < std::min(first + Width, 2 * tables.tie_count()); ++row) {
@@ -51,10 +53,46 @@ class Solves {
         }
         const Step gain = times(transposed(tables.inverse_pivots[bus]), sum);
         gain.store(gains.data(), bus);
-        largest = largest.max(gain.x.abs()).max(gain.y.abs() * tables.q_side_of_unit(bus));
+        float* square = &squares(bus, 0, 0);
+        Single::load(square).max(Step{gain.x, gain.y * tables.q_side_of_unit(bus)}.norm()).store(square);
       }
     }
-    return std::ranges::max(lanes_of(largest));
+    std::vector<float> largest(tables.bus_count);
+    for (int bus = 0; bus < tables.bus_count; ++bus) {
+      largest[bus] = std::sqrt(*std::max_element(squares.row(bus), squares.row(bus + 1)));
+    }
+    return largest;
+  }
+
+  static void weigh(const Tables& tables, const StepWeights& weights, const LinearLanes& linear,
+                    LaneArray<float, 2>& slopes) {
+    const Solves solves(tables);
+    const float* steps = linear.steps.data();
+    float* sums = slopes.data();
+    for (int node = 0; node < tables.node_count; ++node) {
+      Step{Single::all(0), Step::load(steps, node).y * weights.by_magnitude[node]}.store(sums, node);
+    }
+    for (const StepWeights::Line line : weights.lines) {
+      const Step from = Step::load(steps, line.from);
+      const Step to = Step::load(steps, line.to);
+      const Step across =
+          Step{from.x - to.x, from.y * line.from_inverse_vm - to.y * line.to_inverse_vm} * Single::all(line.weight);
+      (Step::load(sums, line.from) + Step{across.x, across.y * line.from_inverse_vm}).store(sums, line.from);
+      (Step::load(sums, line.to) - Step{across.x, across.y * line.to_inverse_vm}).store(sums, line.to);
+    }
+    // The backward solve's transpose.
+    Step by_slack{Single::all(0), Single::all(0)};
+    for (int bus = 0, end = tables.bus_count; bus < end; ++bus) {
+      const Step own = Step::load(sums, bus);
+      for (std::ptrdiff_t index = solves.starts_[bus], last = solves.starts_[bus + 1]; index < last; ++index) {
+        const int node = solves.above_[index];
+        less(Step::load(sums, node), transposed(solves.uppers_[index]), own).store(sums, node);
+      }
+      if (bus >= solves.trunk_start_) {
+        by_slack = less(by_slack, transposed(solves.by_slack_[bus]), own);
+      }
+    }
+    by_slack.store(sums, tables.node_count);
   }
 
   static void spread(const Tables& tables, std::span<const Side> sides, LinearLanes& linear) {

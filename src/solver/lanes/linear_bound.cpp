@@ -1,0 +1,222 @@
+#include "solver/lanes/linear_bound.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "solver/constants.hpp"
+#include "solver/lanes/lane_area.hpp"
+
+namespace tieline::solver {
+namespace {
+
+Matrix product(View<const double> a, const Matrix& b) {
+  Matrix result(a.rows, b.columns());
+  multiply_add(result.view(), 1, a, b.view());
+  return result;
+}
+
+/// ln(1 + x), to the last bit that matters for |x| up to bound::most_input.
+double small_log(double x) {
+  return x * (1 - x * (1.0 / 2 - x * (1.0 / 3 - x * (1.0 / 4 - x * (1.0 / 5)))));
+}
+
+}  // namespace
+
+LinearBound::LinearBound(const LaneArea& area) : area_(area) {
+  const BaseSolution& base = *area.base;
+  for (const int tie : area.live_ties) {
+    const Line& line = base.network.lines[base.network.branch_count + tie];
+    const Terminal x_node = area.tables.terminal(line.to);
+    const Terminal bus = area.tables.terminal(line.from);
+    const Complex mutual = end_flow(0, line.y_tf, x_node, bus).power;
+    halves_.push_back({1 / x_node.vm, end_flow(line.y_tt, line.y_tf, x_node, bus).power, 1.0 / mutual,
+                       1 / (2 * std::abs(mutual) * bound::mismatch_pu)});
+  }
+  const Matrix& exact = area.settled->exact_jacobian();
+  flows_ = Matrix(exact.rows(), exact.columns() + 1);
+  for (int row = 0; row < exact.rows(); ++row) {
+    *std::copy_n(exact[row], exact.columns(), flows_[row]) = base.kink.flows.empty() ? 0 : base.kink.flows[row];
+  }
+  const RemainderForm form(area.tables, area.tie_gains);
+  slack_ = form.slack;
+  sort_close_limits(form, find_responses(form));
+}
+
+// Takes the inputs one to a lane. Gives the close limits' rows, transposed.
+Matrix LinearBound::find_responses(const RemainderForm& form) {
+  const Tables& tables = area_.tables;
+  const int count = flows_.columns();
+  const auto at = [&](LaneArray<float, 2>& array, int input, int lane) -> float& {
+    return array(area_.held.position_of(input), input % 2, lane);
+  };
+  form_ = Matrix(count, count);
+  reference_ = Matrix(1, count);
+  Matrix rows(count, static_cast<int>(form.bounds.size()));
+  const Kernels& kernels = kernels_for(most_lanes);
+  LinearLanes linear(tables, most_lanes);
+  LaneArray<float, 2> slopes(tables.node_count + 1, most_lanes);
+  linear.halfway.clear_from(0);
+  for (int first = 0; first < count; first += most_lanes) {
+    const int width = std::min(most_lanes, count - first);
+    linear.steps.clear_from(tables.bus_count);
+    for (int lane = 0; lane < width; ++lane) {
+      at(linear.steps, first + lane, lane) = 1;
+    }
+    kernels.backward(tables, 0, tables.bus_count, linear);
+    kernels.weigh(tables, form.weights, linear, slopes);
+    for (int input = 0; input < count; ++input) {
+      std::copy_n(&at(slopes, input, 0), width, form_[input] + first);
+    }
+    for (int limit = 0; limit < rows.columns(); ++limit) {
+      for (const Tables::Sensitivity& term : form.close[limit]) {
+        for (int lane = 0; lane < width; ++lane) {
+          rows[first + lane][limit] += double{term.by_angle} * linear.steps(term.position, 0, lane) +
+                                       double{term.by_magnitude} * linear.steps(term.position, 1, lane);
+        }
+      }
+    }
+    if (const auto bus = area_.base->reference) {
+      std::copy_n(linear.steps.row(area_.position_of(*bus)), width, reference_[0] + first);
+    }
+  }
+  form_[count - 2][count - 2] += form.slack_weight;
+  for (int row = 0; row < count; ++row) {
+    for (int column = 0; column < row; ++column) {
+      form_[row][column] = form_[column][row] = std::midpoint(form_[row][column], form_[column][row]);
+    }
+    // An input that moves nothing must not leave the matrix singular.
+    form_[row][row] = std::abs(form_[row][row]) * (1 + bound::form_rounding) + 1;
+  }
+  return rows;
+}
+
+// By Cauchy and Schwarz, (g w)^2 <= (g M^-1 g) (w M w).
+void LinearBound::sort_close_limits(const RemainderForm& form, const Matrix& rows) {
+  if (rows.columns() == 0) {
+    close_ = Matrix(0, rows.rows());
+    return;
+  }
+  Matrix solved = rows;
+  DenseLu(form_).solve(solved.view());
+  const std::vector<double> norms = column_products(rows, solved);
+  std::vector<std::pair<double, int>> reachable;
+  for (int limit = 0; limit < rows.columns(); ++limit) {
+    const double margin = std::min(-form.bounds[limit].lowest, form.bounds[limit].highest);
+    if (const double least = margin > 0 && norms[limit] >= 0 ? margin * margin / norms[limit] : 0; !(least > 1)) {
+      reachable.emplace_back(least > 0 ? least : 0, limit);
+    }
+  }
+  std::ranges::sort(reachable);
+  close_ = Matrix(static_cast<int>(reachable.size()), rows.rows());
+  for (int place = 0; const auto& [least, limit] : reachable) {
+    for (int input = 0; input < rows.rows(); ++input) {
+      close_[place][input] = rows[input][limit];
+    }
+    ++place;
+    bounds_.push_back(form.bounds[limit]);
+    least_forms_.push_back(least);
+  }
+}
+
+void LinearBound::drop_the_hopeless(const Matrix& predictions, std::vector<int>& places) const {
+  std::vector<double> forms(predictions.columns());
+  for (int row = 0; row < predictions.rows(); ++row) {
+    std::transform(
+        forms.begin(), forms.end(), predictions[row], forms.begin(),
+        [weight = halves_[row / 2].by_flow](double form, double flow) { return form + weight * flow * flow; });
+  }
+  std::erase_if(places, [&](int place) { return !(forms[place] < 1); });
+}
+
+LinearBound::Inputs LinearBound::inputs_of(const Matrix& boundaries) const {
+  const int slack_row = boundaries.rows() - 1;
+  const int count = boundaries.columns();
+  Inputs inputs{Matrix(slack_row + 2, count), std::vector<double>(count)};
+  const double share = 1.0 / static_cast<double>(halves_.size());
+  for (int row = 0; row < slack_row; row += 2) {
+    std::transform(inputs.turns_rad.begin(), inputs.turns_rad.end(), boundaries[row], inputs.turns_rad.begin(),
+                   [share](double turn, double angle) { return turn + share * angle; });
+  }
+  for (int row = 0; row < slack_row; row += 2) {
+    std::transform(boundaries[row], boundaries[row] + count, inputs.turns_rad.begin(), inputs.values[row],
+                   std::minus{});
+    const double inverse_vm = halves_[row / 2].inverse_vm;
+    std::transform(boundaries[row + 1], boundaries[row + 1] + count, inputs.values[row + 1],
+                   [inverse_vm, vm = 1 / inverse_vm](double change) { return vm * small_log(change * inverse_vm); });
+  }
+  std::copy_n(boundaries[slack_row], count, inputs.values[slack_row]);
+  std::transform(boundaries[slack_row], boundaries[slack_row] + count, inputs.values[slack_row + 1],
+                 [base = area_.base->state.slack](double change) { return past_zero(base + change, base); });
+  return inputs;
+}
+
+std::vector<int> LinearBound::within_bounds(const Matrix& inputs, double tie_weight) const {
+  std::vector<double> forms = column_products(inputs, product(form_.view(), inputs));
+  const int count = inputs.columns();
+  // The form of a question that has failed is infinite.
+  const auto demand = [&](const double* values, RemainderForm::Bounds bounds) {
+    std::transform(forms.begin(), forms.end(), values, forms.begin(), [bounds](double form, double value) {
+      return value >= bounds.lowest && value <= bounds.highest ? form : std::numeric_limits<double>::infinity();
+    });
+  };
+  const int slack_row = inputs.rows() - 2;
+  for (int row = 0; row < slack_row; ++row) {
+    demand(inputs[row], {-bound::most_input, bound::most_input});
+  }
+  demand(inputs[slack_row], slack_);
+  const auto holds = [tie_weight](double form) { return form * tie_weight <= 1; };
+  double largest = 0;
+  for (const double form : forms) {
+    largest = holds(form) ? std::max(largest, form) : largest;
+  }
+  const int reached = static_cast<int>(std::ranges::upper_bound(least_forms_, largest) - least_forms_.begin());
+  const Matrix values = product(close_.view().part(0, 0, reached, inputs.rows()), inputs);
+  for (int limit = 0; limit < reached; ++limit) {
+    demand(values[limit], bounds_[limit]);
+  }
+  std::vector<int> places;
+  for (int place = 0; place < count; ++place) {
+    if (holds(forms[place])) {
+      places.push_back(place);
+    }
+  }
+  return places;
+}
+
+// At an X-node the first-order change of the flow S is 2 a S + b d. That gives d, and with it the true flow.
+Matrix LinearBound::flow_changes(const Matrix& boundaries, const Matrix& inputs) const {
+  Matrix flows = product(flows_.view(), inputs);
+  for (int row = 0; row < flows.rows(); row += 2) {
+    const Half& half = halves_[row / 2];
+    for (int place = 0; place < flows.columns(); ++place) {
+      const Complex first_order =
+          Complex(flows[row][place], flows[row + 1][place]) - 2 * inputs[row + 1][place] * half.inverse_vm * half.flow;
+      const Complex across = first_order * half.inverse_mutual;
+      const Complex mutual = first_order * (1.0 + across * (1.0 / 2 + across * (1.0 / 6)));
+      const double rise = boundaries[row + 1][place] * half.inverse_vm;
+      const Complex change = mutual + rise * (2 + rise) * (half.flow + mutual);
+      flows[row][place] = change.real();
+      flows[row + 1][place] = change.imag();
+    }
+  }
+  return flows;
+}
+
+LinearBound::Proved LinearBound::prove(const Matrix& boundaries, const Matrix& predictions, std::vector<int> places,
+                                       double tie_weight) const {
+  drop_the_hopeless(predictions, places);
+  const Matrix tried = columns_of(boundaries, places);
+  const Inputs inputs = inputs_of(tried);
+  const std::vector<int> passed = within_bounds(inputs.values, tie_weight);
+  const Matrix values = columns_of(inputs.values, passed);
+  const Matrix turns = product(reference_.view(), values);
+  Proved proved{.flow_changes_pu = flow_changes(columns_of(tried, passed), values)};
+  for (int column = 0; const int place : passed) {
+    proved.places.push_back(places[place]);
+    proved.reference_turns_rad.push_back(inputs.turns_rad[place] + turns[0][column++]);
+  }
+  return proved;
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,184 @@
+// The bound is held against the plain equations in double precision, at the very edge of what it accepts.
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "solver/area/flow_sketch.hpp"
+#include "solver/area/violations.hpp"
+#include "solver/constants.hpp"
+#include "solver/islands/settled_area.hpp"
+#include "solver/lanes/lane_area.hpp"
+#include "solver_support/random_grids.hpp"
+
+namespace tieline::solver::testing {
+namespace {
+
+using ::testing::DoubleNear;
+using ::testing::Pointwise;
+
+enum class Limit : std::uint8_t { none, flow, low_voltage, high_voltage, reactive, headroom };
+
+/// Puts some limits of one kind just beyond the base solution.
+void tighten(grid::Grid& grid, const AreaReport& base, Limit limit, std::mt19937& random) {
+  const auto margin = [&](double least, double most) {
+    return std::exp(std::uniform_real_distribution(std::log(least), std::log(most))(random));
+  };
+  const auto is_picked = [&](Limit kind) { return limit == kind && random() % 4 == 0; };
+  for (const BusReport& row : base.buses) {
+    grid::Bus& bus = *std::ranges::find(grid.buses, row.bus, &grid::Bus::number);
+    bus.vmin_pu = is_picked(Limit::low_voltage) ? row.vm_pu - margin(1e-5, 1e-2) : bus.vmin_pu;
+    bus.vmax_pu = is_picked(Limit::high_voltage) ? row.vm_pu + margin(1e-5, 1e-2) : bus.vmax_pu;
+  }
+  for (const BranchReport& row : base.branches) {
+    if (is_picked(Limit::flow)) {
+      std::ranges::find(grid.branches, row.element, &grid::Branch::element)->circuit.ratings = {
+          std::max(std::abs(row.from_mva), std::abs(row.to_mva)) + margin(1e-2, 10)};
+    }
+  }
+  for (const GeneratorReport& row : base.generators) {
+    grid::Generator& unit = *std::ranges::find(grid.generators, row.element, &grid::Generator::element);
+    if (is_picked(Limit::reactive)) {
+      // On the near side of its output, the limit puts the plant just off its setpoint.
+      unit.qmax_mvar = std::max(unit.qmin_mvar, row.power_mva.imag() + (random() % 2 == 0 ? 1 : -1) * margin(1e-2, 3));
+    }
+    if (is_picked(Limit::headroom)) {
+      unit.pmin_mw = std::min(unit.pg_mw, row.power_mva.real()) - margin(1e-3, 0.3);
+    }
+  }
+}
+
+std::optional<LinearBound::Proved> prove(const LaneArea& area, const std::vector<double>& boundary) {
+  const int rows = static_cast<int>(boundary.size());
+  LinearBound::Proved proved = area.linear_bound().prove(from_columns(rows, 1, std::array{boundary}, std::identity{}),
+                                                         Matrix(rows - 1, 1), {0}, 1);
+  return proved.places.empty() ? std::nullopt : std::optional(std::move(proved));
+}
+
+/// The largest multiple of `direction` that is proved.
+std::vector<double> edge_along(const LaneArea& area, const std::vector<double>& direction) {
+  std::vector<double> edge(direction.size());
+  for (double size = 0, step = 0.5; step > 1e-9; step /= 2) {
+    std::vector<double> boundary = direction;
+    std::ranges::for_each(boundary, [&](double& value) { value *= size + step; });
+    if (prove(area, boundary)) {
+      size += step;
+      edge = std::move(boundary);
+    }
+  }
+  return edge;
+}
+
+/// The state of which the bound speaks.
+State linear_state(const LaneArea& area, std::span<const double> boundary) {
+  const BaseSolution& base = *area.base;
+  State state = base.state;
+  state.slack += boundary.back();
+  std::vector<Pair> step(base.network.node_count());
+  for (Node bus = 0; bus < base.network.bus_count(); ++bus) {
+    step[bus].p = -base.p_by_slack[bus] * boundary.back();
+  }
+  base.factors.forward(step);
+  const double past = past_zero(state.slack, base.state.slack);
+  std::ranges::transform(step, base.kink.halfway, step.begin(),
+                         [past](Pair side, Pair kink) { return Pair{side.p - past * kink.p, side.q - past * kink.q}; });
+  std::fill(step.begin() + base.network.bus_count(), step.end(), Pair{});
+  for (std::size_t place = 0; place < area.live_ties.size(); ++place) {
+    const Node node = base.network.bus_count() + area.live_ties[place];
+    step[node] = {boundary[2 * place], state.vm[node] * std::log1p(boundary[2 * place + 1] / state.vm[node])};
+  }
+  base.factors.backward(step);
+  for (Node node = 0; node < base.network.node_count(); ++node) {
+    if (base.network.energised[node] != 0) {
+      state.va[node] += step[node].p;
+      state.vm[node] *= std::exp(step[node].q / state.vm[node]);
+    }
+  }
+  return state;
+}
+
+/// Gives the largest mismatch.
+double expect_solved(const LaneArea& area, const std::vector<double>& boundary, const LinearBound::Proved& proved) {
+  const BaseSolution& base = *area.base;
+  const auto problem = area.settled->pose({}, nullptr);
+  problem->start = linear_state(area, boundary);
+  problem->tolerance_pu = 1e-8;
+  Interior interior(problem);
+  interior.evaluate();
+  double mismatch_pu = 0;
+  for (const Pair& residual : std::span(interior.residuals()).first(base.network.bus_count())) {
+    mismatch_pu = std::max(mismatch_pu, std::hypot(residual.p, residual.q));
+  }
+  EXPECT_LT(mismatch_pu, interior_tolerance_pu);
+  EXPECT_EQ(find_violations(base.network, interior.state(), interior.voltages(), base.thresholds).violations_size(), 0);
+  for (Node bus = 0; bus < base.network.bus_count(); ++bus) {
+    const Plant& plant = base.network.buses[bus].plant;
+    const double above_pu = interior.state().vm[bus] - plant.set_point;
+    if (const Mode mode = base.state.modes[bus]; mode == Mode::holding) {
+      EXPECT_GT(interior.reactive(bus), plant.q_min - interior_tolerance_pu);
+      EXPECT_LT(interior.reactive(bus), plant.q_max + interior_tolerance_pu);
+    } else if (mode != Mode::scheduled && plant.q_min < plant.q_max) {
+      EXPECT_LT(mode == Mode::at_q_max ? above_pu : -above_pu, set_point_tolerance_pu);
+    }
+  }
+  const std::span flows(proved.flow_changes_pu[0], proved.flow_changes_pu.rows());
+  EXPECT_THAT(flow_changes_of(base.network, interior.state(), base), Pointwise(DoubleNear(2e-7), flows));
+  if (base.reference) {
+    EXPECT_NEAR(proved.reference_turns_rad[0], interior.state().va[*base.reference] - base.state.va[*base.reference],
+                1e-7);
+  }
+  EXPECT_TRUE(interior.converge());
+  EXPECT_THAT(flow_changes_of(base.network, interior.state(), base),
+              Pointwise(DoubleNear(lanes::pending_flow_pu), flows));
+  return mismatch_pu;
+}
+
+/// Some inputs or all, of sizes that differ widely, and a common turn.
+std::vector<double> random_direction(const LaneArea& area, std::mt19937& random) {
+  std::normal_distribution<double> normal;
+  std::vector<double> direction(2 * area.live_ties.size() + 1);
+  const double turn = normal(random);
+  const auto one_in = 1 + random() % direction.size();
+  for (std::size_t row = 0; row < direction.size(); ++row) {
+    direction[row] = (random() % one_in == 0 ? 0.02 * normal(random) * std::exp(normal(random)) : 0) +
+                     (row % 2 == 0 && row + 1 < direction.size() ? turn : 0);
+  }
+  return direction;
+}
+
+class LinearBounds : public ::testing::TestWithParam<Limit> {};
+
+TEST_P(LinearBounds, WhatIsProvedHoldsInTheTrueEquations) {
+  int edges = 0;
+  double worst_pu = 0;
+  for (int seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    grid::Grid grid = random_grid(20 + 3 * seed, seed);
+    cut_at_random(grid, 2 + seed % 4, seed);
+    if (const auto loose = Federation(grid, {}).solve(); loose->base().refusal() == peer::REASON_NONE) {
+      tighten(grid, loose->report(), GetParam(), random);
+    }
+    const auto solve = Federation(grid, {}).solve_base();
+    for (const auto& [id, center] : solve->centers()) {
+      const auto* island = center.bases.empty() ? nullptr : dynamic_cast<const SettledArea&>(*center.bases[0]).find(0);
+      for (int draw = 0; draw < 12 && island != nullptr && !island->base->lanes()->live_ties.empty(); ++draw) {
+        const LaneArea& area = *island->base->lanes();
+        const std::vector<double> edge = edge_along(area, random_direction(area, random));
+        if (const auto proved = prove(area, edge)) {
+          worst_pu = std::max(worst_pu, expect_solved(area, edge, *proved));
+          ++edges;
+        }
+      }
+    }
+  }
+  EXPECT_GT(edges, 750);
+  EXPECT_GT(worst_pu, interior_tolerance_pu / 2) << "the bound is not far too cautious";
+}
+
+INSTANTIATE_TEST_SUITE_P(Close, LinearBounds,
+                         ::testing::Values(Limit::none, Limit::flow, Limit::low_voltage, Limit::high_voltage,
+                                           Limit::reactive, Limit::headroom));
+
+}  // namespace
+}  // namespace tieline::solver::testing
