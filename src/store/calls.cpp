@@ -117,7 +117,11 @@ void Calls::take_reply(std::uint32_t from, const center::VaultMessage& message) 
   }
   Open& open = found->second;
   const bool fenced = is_acknowledged(open.call.request) && message.transmission() <= fences_[from];
-  if (fenced || context_.runtime.now() >= open.deadline) {
+  if (context_.runtime.now() >= open.deadline) {
+    return;
+  }
+  if (fenced) {
+    transmit(message.call(), {from}, false);
     return;
   }
   hear(from, message);
@@ -184,12 +188,14 @@ void Calls::hear(std::uint32_t from, const center::VaultMessage& message) {
 }
 
 /// A starting sibling may have lost what it acknowledged. From its first poll on, only new replies count. So any
-/// write that counted an old one has finished before the sibling's second poll, which finds it.
+/// write that counted an old one has finished before the sibling's second poll, which finds it. A reply that
+/// does not count is asked for again at once, since a seal may wait for it.
 void Calls::fence(std::uint32_t sibling) {
   fences_[sibling] = transmissions_;
   for (auto& [id, open] : open_) {
     if (is_acknowledged(open.call.request) && open.replies.erase(sibling) > 0) {
       context_.count("reply_fenced");
+      transmit(id, {sibling}, false);
     }
   }
 }
