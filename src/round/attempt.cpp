@@ -15,7 +15,12 @@ Attempt::Attempt(Solve solve, const Attempt* earlier) : solve_(std::move(solve))
   }
   if (!owner_.get()) {
     equivalents_.gather([this](Equivalents::All others) {
-      settled_.when([this, others = std::move(others)](const auto& settled) { own(settled, others); });
+      solve_.reached("equivalents");
+      // The link is idle for the moment.
+      if (solve_.lead_of(solve_.site.self.center) == solve_.site.self.index || solve_.site.liveness.siblings_far()) {
+        whole_.fetch([](const auto&) {});
+      }
+      others_.set(share(std::move(others)));
     });
   }
 }
@@ -38,17 +43,20 @@ void Attempt::settle(std::shared_ptr<const solver::AreaCase> area_case) {
                         [lost = solve_.lost](const auto&) { lost(); });
 }
 
-void Attempt::own(std::shared_ptr<const solver::AreaBase> settled, Equivalents::All others) {
-  solve_.reached("equivalents");
-  // The link is idle for the moment.
-  if (solve_.lead_of(solve_.site.self.center) == solve_.site.self.index || solve_.site.liveness.siblings_far()) {
-    whole_.fetch([](const auto&) {});
+// The reduction takes more time and memory than all else that a replica without a batch does.
+void Attempt::own_when_ready() {
+  if (owner_.claim()) {
+    others_.when(
+        [this](const auto& others) { settled_.when([this, others](const auto& settled) { own(settled, others); }); });
   }
+}
+
+void Attempt::own(std::shared_ptr<const solver::AreaBase> settled, std::shared_ptr<const Equivalents::All> others) {
   solve_.scope.compute(
       Urgency::critical,
       [settled = std::move(settled), others = std::move(others)] {
         solver::PerCenter<peer::Equivalent> equivalents;
-        for (const auto& [center, equivalent] : others) {
+        for (const auto& [center, equivalent] : *others) {
           equivalents[center] = *equivalent;
         }
         return settled->own(equivalents);
@@ -62,6 +70,9 @@ void Attempt::own(std::shared_ptr<const solver::AreaBase> settled, Equivalents::
 void Attempt::serve(const Duty& duty) {
   const peer::Request& common = duty->common();
   if (duty->has_batch()) {
+    if (!batches_.finished(duty->batch())) {
+      own_when_ready();
+    }
     batches_.serve(duty);
   } else if (duty->has_equivalent_of()) {
     equivalents_.serve(duty);

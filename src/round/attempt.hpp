@@ -27,11 +27,13 @@ class Attempt {
 
  private:
   void settle(std::shared_ptr<const solver::AreaCase> area_case);
-  void own(std::shared_ptr<const solver::AreaBase> settled, Equivalents::All others);
+  void own_when_ready();
+  void own(std::shared_ptr<const solver::AreaBase> settled, std::shared_ptr<const Equivalents::All> others);
   void serve_equivalent(const Duty& duty);
 
   Solve solve_;
   Later<solver::AreaBase> settled_;
+  Later<Equivalents::All> others_;
   Later<solver::OutageOwner> owner_;
   Equivalents equivalents_{solve_};
   Batches batches_{solve_, owner_};
