@@ -55,6 +55,19 @@ void ThreadedRuntime::compute(Urgency urgency, Task work, Task done) {
   wake_.notify_one();
 }
 
+void ThreadedRuntime::lend(int most, const Task& help) {
+  std::unique_lock lock(mutex_);
+  auto& queue = waiting_.at(raw(Urgency::critical));
+  const int lent = std::min(most, idle_ - static_cast<int>(queue.size()));
+  for (int count = 0; count < lent; ++count) {
+    queue.push_back({Urgency::critical, help, nullptr});
+  }
+  lock.unlock();
+  for (int count = 0; count < lent; ++count) {
+    wake_.notify_one();
+  }
+}
+
 void ThreadedRuntime::post(Task task) {
   boost::asio::post(context_, std::move(task));
 }
@@ -76,7 +89,9 @@ std::optional<ThreadedRuntime::Job> ThreadedRuntime::next_job() {
         return job;
       }
     }
+    ++idle_;
     wake_.wait(lock);
+    --idle_;
   }
   return std::nullopt;
 }
@@ -84,6 +99,7 @@ std::optional<ThreadedRuntime::Job> ThreadedRuntime::next_job() {
 void ThreadedRuntime::work() {
   pthread_setname_np(pthread_self(), "worker");
   schedule_for_arithmetic();
+  serve_this_thread();
   while (std::optional<Job> job = next_job()) {
     job->work();
     job->work = nullptr;  // Frees its inputs here, off the protocol thread.

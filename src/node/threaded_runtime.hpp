@@ -11,12 +11,13 @@
 #include <vector>
 
 #include "base/ports.hpp"
+#include "base/spare_threads.hpp"
 #include "node/agreed_clock.hpp"
 
 namespace tieline::node {
 
 /// The real Runtime: the thread that calls `run` is the protocol thread, and a fixed pool does the computing.
-class ThreadedRuntime final : public Runtime {
+class ThreadedRuntime final : public Runtime, private SpareThreads {
  public:
   explicit ThreadedRuntime(unsigned workers);
   ~ThreadedRuntime() override { join_workers(); }
@@ -46,6 +47,7 @@ class ThreadedRuntime final : public Runtime {
     Task done;
   };
 
+  void lend(int most, const Task& help) override;
   void work();
   std::optional<Job> next_job();
   void join_workers();
@@ -57,6 +59,7 @@ class ThreadedRuntime final : public Runtime {
   std::mutex mutex_;
   std::condition_variable wake_;
   std::array<std::deque<Job>, 5> waiting_;  ///< By urgency.
+  int idle_ = 0;                            ///< Workers that wait for a job.
   unsigned reading_ = 0;                    ///< Workers that have a read or background work.
   /// While fewer have, a read goes before the batches: a long list of outages leaves no gap for seconds on end.
   unsigned reading_first_;

@@ -1,7 +1,10 @@
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <array>
+#include <atomic>
 #include <future>
+#include <set>
 
 #include "node/threaded_runtime.hpp"
 
@@ -30,6 +33,30 @@ TEST(ThreadedRuntime, WaitingWorkStartsInOrderOfUrgencyAndEndsOnTheProtocolThrea
   all_queued.set_value();
   runtime.run();
   EXPECT_THAT(order, ElementsAre(Urgency::critical, Urgency::batch, Urgency::read, Urgency::background));
+}
+
+TEST(ThreadedRuntime, IdleWorkersShareALoopAndBusyOnesAreNotWaitedFor) {
+  ThreadedRuntime runtime(3);
+  std::promise<void> finished;
+  runtime.compute(Urgency::critical, [&] { finished.get_future().wait(); }, [] {});
+  std::set<std::thread::id> helpers;
+  const auto loop_until_helped = [&] {
+    while (helpers.size() < 2) {
+      std::array<std::atomic<int>, 20> calls{};
+      std::array<std::thread::id, 20> threads;
+      for_each_index(calls.size(), [&](int index) {
+        for_each_index(3, [&](int) { ++calls.at(index); });
+        threads.at(index) = std::this_thread::get_id();
+        std::this_thread::yield();
+      });
+      EXPECT_EQ(std::ranges::count_if(calls, [](int count) { return count == 3; }), calls.size());
+      helpers.insert(threads.begin(), threads.end());
+    }
+    finished.set_value();
+  };
+  runtime.compute(Urgency::batch, loop_until_helped, [&] { runtime.stop(); });
+  runtime.run();
+  EXPECT_EQ(helpers.size(), 2);
 }
 
 TEST(ThreadedRuntime, AThirdOfTheWorkersTakeReadsBeforeBatches) {

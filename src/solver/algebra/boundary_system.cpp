@@ -3,12 +3,11 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <deque>
-#include <limits>
 #include <numeric>
-#include <optional>
 
 #include "base/check.hpp"
+#include "base/spare_threads.hpp"
+#include "solver/algebra/elimination_tree.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -16,19 +15,31 @@ namespace {
 /// Adds those blocks of `part` whose X-nodes have a place among `rows` and `columns`, which hold -1 for the others.
 /// A matrix with an odd number of columns takes the slack's as well.
 void add_part(const BoundaryPart& part, std::span<const int> rows, std::span<const int> columns, Matrix& to) {
-  std::vector<std::pair<int, int>> moves;
-  for (int column = 0; column < std::ssize(part.x_nodes); ++column) {
-    if (const int place = columns[part.x_nodes[column]]; place >= 0) {
-      moves.emplace_back(2 * column, 2 * place);
+  struct Run {
+    int from = 0;
+    int into = 0;
+    int size = 0;
+  };
+  std::vector<Run> runs;
+  for (int from = 0; from < part.jacobian.rows(); from += 2) {
+    if (const int into = 2 * columns[part.x_nodes[from / 2]]; into >= 0) {
+      if (runs.empty() || runs.back().from + runs.back().size != from || runs.back().into + runs.back().size != into) {
+        runs.push_back({from, into});
+      }
+      runs.back().size += 2;
     }
   }
   for (int row = 0; row < part.jacobian.rows(); ++row) {
     if (const int place = rows[part.x_nodes[row / 2]]; place >= 0) {
       const double* source = part.jacobian[row];
       double* target = to[2 * place + row % 2];
-      for (const auto& [from, into] : moves) {
-        target[into] += source[from];
-        target[into + 1] += source[from + 1];
+      for (const auto& [from, into, size] : runs) {
+        for (int step = 0; step < size; step += 2) {
+          const std::array sums{target[into + step] + source[from + step],
+                                target[into + step + 1] + source[from + step + 1]};
+          target[into + step] = sums[0];
+          target[into + step + 1] = sums[1];
+        }
       }
       if (to.columns() % 2 == 1) {
         target[to.columns() - 1] += source[part.jacobian.columns() - 1];
@@ -37,37 +48,12 @@ void add_part(const BoundaryPart& part, std::span<const int> rows, std::span<con
   }
 }
 
-std::vector<int> places_of(std::span<const int> x_nodes, std::size_t x_count) {
+std::vector<int> places_of(std::span<const int> x_nodes, int x_count) {
   std::vector<int> places(x_count, -1);
   for (int place = 0; place < std::ssize(x_nodes); ++place) {
     places[x_nodes[place]] = place;
   }
   return places;
-}
-
-/// The two parts whose merger eliminates something and leaves the smallest part.
-std::optional<std::pair<int, int>> best_pair(std::span<const BoundaryPart* const> parts, std::span<const int> holders) {
-  const int count = static_cast<int>(parts.size());
-  std::vector<int> first_holder(holders.size(), -1);
-  std::vector<int> shared(static_cast<std::size_t>(count) * count);
-  for (int part = 0; part < count; ++part) {
-    for (const int x_node : parts[part]->x_nodes) {
-      if (first_holder[x_node] >= 0 && holders[x_node] == 2) {
-        ++shared[first_holder[x_node] * count + part];
-      }
-      first_holder[x_node] = part;
-    }
-  }
-  std::optional<std::pair<int, int>> best;
-  auto smallest = std::numeric_limits<std::size_t>::max();
-  for (int pair = 0; pair < count * count; ++pair) {
-    const auto size = parts[pair / count]->x_nodes.size() + parts[pair % count]->x_nodes.size() - 2 * shared[pair];
-    if (shared[pair] > 0 && size < smallest) {
-      smallest = size;
-      best = {pair / count, pair % count};
-    }
-  }
-  return best;
 }
 
 int first_x_node(std::span<const BoundaryPart* const> parts) {
@@ -125,71 +111,77 @@ void BoundaryPart::raise_to_stiffness(std::span<double> by_x_node) const {
   }
 }
 
-Reduction::Reduction(std::span<const BoundaryPart* const> parts, int x_count, std::vector<int> kept) {
-  // An X-node is eliminated once one front has all its holders. A kept one has a holder that never comes.
-  std::vector<int> holders(x_count);
-  for (const int x_node : kept) {
-    ++holders[x_node];
-  }
-  for (const BoundaryPart* part : parts) {
-    for (const int x_node : part->x_nodes) {
-      ++holders[x_node];
-    }
-  }
+struct Reduction::Plan {
+  std::span<const BoundaryPart* const> parts;
+  int x_count;
+  EliminationTree tree;
+};
 
-  std::vector<const BoundaryPart*> open(parts.begin(), parts.end());
-  std::deque<BoundaryPart> merged;
-  while (const auto pair = best_pair(open, holders)) {
-    merged.push_back(merge(std::array{open[pair->first], open[pair->second]}, holders));
-    open[pair->first] = &merged.back();
-    open.erase(open.begin() + pair->second);
-  }
+Reduction::Reduction(std::span<const BoundaryPart* const> parts, int x_count, std::vector<int> kept) {
+  std::vector<std::vector<int>> x_nodes(parts.size());
+  std::ranges::transform(parts, x_nodes.begin(), &BoundaryPart::x_nodes);
+  const Plan plan{parts, x_count, {std::move(x_nodes), x_count, kept}};
+  fronts_.resize(plan.tree.mergers.size());
+  const auto roots = parts_at(plan, plan.tree.roots);
 
   const std::vector<int> places = places_of(kept, x_count);
   const int size = 2 * static_cast<int>(kept.size());
   equivalent_ = {std::move(kept), Matrix(size, size + 1)};
-  for (const BoundaryPart* part : open) {
-    if (std::ranges::any_of(part->x_nodes, [&](int x_node) { return places[x_node] < 0; })) {
-      part = &merged.emplace_back(merge(std::array{part}, holders));
-    }
-    add_part(*part, places, places, equivalent_.jacobian);
+  for (const auto& root : roots) {
+    add_part(*root, places, places, equivalent_.jacobian);
   }
 }
 
-BoundaryPart Reduction::merge(std::span<const BoundaryPart* const> parts, std::vector<int>& holders) {
-  std::vector<int> here(holders.size());
-  for (const BoundaryPart* part : parts) {
-    for (const int x_node : part->x_nodes) {
-      ++here[x_node];
+std::vector<std::shared_ptr<const BoundaryPart>> Reduction::parts_at(const Plan& plan, std::span<const int> nodes) {
+  std::vector<std::shared_ptr<const BoundaryPart>> parts(nodes.size());
+  std::vector<int> merged;
+  for (int place = 0; place < std::ssize(nodes); ++place) {
+    if (nodes[place] < std::ssize(plan.parts)) {
+      parts[place] = {std::shared_ptr<void>(), plan.parts[nodes[place]]};
+    } else {
+      merged.push_back(place);
     }
   }
-  std::vector<int> inner;
-  std::vector<int> outer;
-  for (int x_node = 0; x_node < std::ssize(here); ++x_node) {
-    if (here[x_node] > 0) {
-      holders[x_node] -= here[x_node] - 1;
-      (holders[x_node] == 1 ? inner : outer).push_back(x_node);
-    }
-  }
+  for_each_index(
+      static_cast<int>(merged.size()),
+      [&](int index) {
+        parts[merged[index]] = std::make_shared<BoundaryPart>(merge(plan, nodes[merged[index]] - plan.parts.size()));
+      },
+      plan.x_count >= least_shared_rows);
+  return parts;
+}
 
-  const int inner_size = 2 * static_cast<int>(inner.size());
-  const int outer_size = 2 * static_cast<int>(outer.size());
-  const std::vector<int> inner_places = places_of(inner, holders.size());
-  const std::vector<int> outer_places = places_of(outer, holders.size());
-  Matrix pivots(inner_size, inner_size);
-  Front front{rows_of(inner), rows_of(outer), {}, Matrix(outer_size, inner_size), Matrix(inner_size, outer_size + 1)};
-  BoundaryPart rest{std::move(outer), Matrix(outer_size, outer_size + 1)};
-  for (const BoundaryPart* part : parts) {
-    add_part(*part, inner_places, inner_places, pivots);
-    add_part(*part, inner_places, outer_places, front.response);
-    add_part(*part, outer_places, inner_places, front.outer_by_inner);
-    add_part(*part, outer_places, outer_places, rest.jacobian);
-  }
-  front.outer_rows.push_back(2 * static_cast<int>(holders.size()));
-  front.inner = DenseLu(std::move(pivots));
+BoundaryPart Reduction::merge(const Plan& plan, std::size_t merger) {
+  const auto& [children, inner, outer] = plan.tree.mergers[merger];
+  const auto parts = parts_at(plan, children);
+  const std::vector<int> inner_places = places_of(inner, plan.x_count);
+  const std::vector<int> outer_places = places_of(outer, plan.x_count);
+  Front& front = fronts_[merger] = {rows_of(inner), rows_of(outer)};
+  const int inner_size = static_cast<int>(front.inner_rows.size());
+  const int outer_size = static_cast<int>(front.outer_rows.size());
+  front.outer_rows.push_back(2 * plan.x_count);
+
+  const auto assembled = [&](int rows, int columns, std::span<const int> row_places,
+                             std::span<const int> column_places) {
+    Matrix sum(rows, columns);
+    for (const auto& part : parts) {
+      add_part(*part, row_places, column_places, sum);
+    }
+    return sum;
+  };
+  BoundaryPart rest{outer};
+  const auto prepare = [&](int half) {
+    if (half == 0) {
+      front.inner = DenseLu(assembled(inner_size, inner_size, inner_places, inner_places));
+    } else {
+      front.response = assembled(inner_size, outer_size + 1, inner_places, outer_places);
+      front.outer_by_inner = assembled(outer_size, inner_size, outer_places, inner_places);
+      rest.jacobian = assembled(outer_size, outer_size + 1, outer_places, outer_places);
+    }
+  };
+  for_each_index(2, prepare, inner_size >= least_shared_rows);
   front.inner.solve(front.response.view());
   multiply_add(rest.jacobian.view(), -1, front.outer_by_inner.view(), front.response.view());
-  fronts_.push_back(std::move(front));
   return rest;
 }
 

@@ -7,6 +7,7 @@
 // X-nodes are numbered from 0 over the whole interconnection. In a matrix of sides or steps, X-node x has rows 2x and
 // 2x + 1 (P and Q, or angle and magnitude), the last row is the slack's step, and each column is a case.
 
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -36,8 +37,7 @@ struct BoundaryPart {
   void raise_to_stiffness(std::span<double> by_x_node) const;
 };
 
-/// Eliminates every X-node but the kept ones, by merging neighbouring parts, cheapest first. Two areas that do not
-/// touch meet only in a late, small front, so the work follows the sparsity of the interconnection.
+/// Eliminates every X-node but the kept ones, up an EliminationTree. Spare threads take its branches.
 class Reduction {
  public:
   /// An X-node that is in no part is ignored, and its rows are left alone.
@@ -63,7 +63,10 @@ class Reduction {
     Matrix response;  ///< inner^-1 * inner_by_outer.
   };
 
-  BoundaryPart merge(std::span<const BoundaryPart* const> parts, std::vector<int>& holders);
+  struct Plan;
+
+  std::vector<std::shared_ptr<const BoundaryPart>> parts_at(const Plan& plan, std::span<const int> nodes);
+  BoundaryPart merge(const Plan& plan, std::size_t merger);
 
   std::vector<Front> fronts_;
   BoundaryPart equivalent_;

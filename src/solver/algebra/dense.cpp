@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "base/check.hpp"
+#include "base/spare_threads.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -60,19 +61,41 @@ void swap_rows(View<double> matrix, int first, int second) {
   }
 }
 
-/// Pivots on one column, and updates the others before `end`.
-void eliminate(View<double> matrix, int column, int end, std::vector<int>& pivots) {
-  int best = column;
-  for (int row = column + 1; row < matrix.rows; ++row) {
-    best = std::abs(matrix[row][column]) > std::abs(matrix[best][column]) ? row : best;
+/// A few columns are factored in a copy that has each in one piece, since the matrix would miss the cache in every row.
+void factor_panel(View<double> matrix, int first, int count, std::vector<int>& pivots) {
+  const int height = matrix.rows - first;
+  Matrix columns(count, height);
+  for (int row = 0; row < height; ++row) {
+    for (int column = 0; column < count; ++column) {
+      columns[column][row] = matrix[first + row][first + column];
+    }
   }
-  pivots[column] = best;
-  swap_rows(matrix, column, best);
-  const double scale = 1 / matrix[column][column];
-  for (int row = column + 1; row < matrix.rows; ++row) {
-    const double multiplier = matrix[row][column] *= scale;
-    for (int later = column + 1; later < end; ++later) {
-      matrix[row][later] -= multiplier * matrix[column][later];
+  for (int column = 0; column < count; ++column) {
+    double* entries = columns[column];
+    int best = column;
+    double largest = std::abs(entries[column]);
+    for (int row = column + 1; row < height; ++row) {
+      if (std::abs(entries[row]) > largest) {
+        largest = std::abs(entries[row]);
+        best = row;
+      }
+    }
+    pivots[first + column] = first + best;
+    swap_rows(matrix, first + column, first + best);
+    for (int each = 0; each < count; ++each) {
+      std::swap(columns[each][column], columns[each][best]);
+    }
+    const std::span below(entries + column + 1, entries + height);
+    std::ranges::transform(below, below.begin(), [scale = 1 / entries[column]](double entry) { return entry * scale; });
+    for (int later = column + 1; later < count; ++later) {
+      double* rest = columns[later] + column + 1;
+      std::transform(below.begin(), below.end(), rest, rest,
+                     [top = rest[-1]](double multiplier, double entry) { return entry - multiplier * top; });
+    }
+  }
+  for (int row = 0; row < height; ++row) {
+    for (int column = 0; column < count; ++column) {
+      matrix[first + row][first + column] = columns[column][row];
     }
   }
 }
@@ -80,9 +103,7 @@ void eliminate(View<double> matrix, int column, int end, std::vector<int>& pivot
 /// Factors `count` columns from `first` on, which have had the updates of all earlier columns.
 void factor_columns(View<double> matrix, int first, int count, std::vector<int>& pivots) {
   if (count <= small) {
-    for (int column = first; column < first + count; ++column) {
-      eliminate(matrix, column, first + count, pivots);
-    }
+    factor_panel(matrix, first, count, pivots);
     return;
   }
   const int head = half_of(count);
@@ -118,8 +139,12 @@ void DenseLu::solve(View<double> sides) const {
     swap_rows(sides, row, pivots_[row]);
   }
   if (sides.stride > 1) {
-    solve_lower(factors_.view(), sides);
-    solve_upper(factors_.view(), sides);
+    constexpr int shared_columns = 128;
+    for_each_block(sides.columns, sides.rows < least_shared_rows ? static_cast<int>(sides.stride) : shared_columns,
+                   [&](int first, int columns) {
+                     solve_lower(factors_.view(), sides.part(0, first, sides.rows, columns));
+                     solve_upper(factors_.view(), sides.part(0, first, sides.rows, columns));
+                   });
     return;
   }
   for (int row = 1; row < sides.rows; ++row) {

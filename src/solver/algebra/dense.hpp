@@ -6,6 +6,9 @@
 
 namespace tieline::solver {
 
+/// Work on a smaller matrix is over before a spare thread would wake.
+inline constexpr int least_shared_rows = 128;
+
 /// c += scale * a * b.
 void multiply_add(View<double> c, double scale, View<const double> a, View<const double> b);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/spare_threads.hpp"
 #include "solver/algebra/bordered_lu.hpp"
 #include "solver/algebra/dense.hpp"
 
@@ -163,7 +164,16 @@ void eliminate_row(const Pattern& pattern, int row, std::span<const int> slot_of
 }
 
 void multiply_add(View<double> c, double scale, View<const double> a, View<const double> b) {
-  HWY_DYNAMIC_DISPATCH(multiply_add)(c, scale, a, b);
+  // A block of rows stays in the second-level cache while the strips pass.
+  constexpr int block_rows = 192;
+  constexpr double least_shared_products = 2e6;
+  if (c.rows <= block_rows || double{block_rows} * a.columns * std::max(c.columns, 8) < least_shared_products) {
+    HWY_DYNAMIC_DISPATCH(multiply_add)(c, scale, a, b);
+    return;
+  }
+  for_each_block(c.rows, block_rows, [&](int first, int rows) {
+    HWY_DYNAMIC_DISPATCH(multiply_add)(c.part(first, 0, rows, c.columns), scale, a.part(first, 0, rows, a.columns), b);
+  });
 }
 
 }  // namespace tieline::solver

@@ -39,25 +39,16 @@ float step_for(std::span<float> sizes) {
   return std::ldexp(1.0F, std::ilogb(step));
 }
 
-std::vector<float> unround(std::string_view bytes, int x_count) {
-  const int size = 2 * x_count;
-  std::vector<float> values(static_cast<std::size_t>(size) * (size + 1));
-  std::vector<std::int64_t> counts(x_count);
-  BitReader reader(bytes);
-  for (int row = 0; row < size; ++row) {
-    float* target = &values[static_cast<std::size_t>(row) * (size + 1)];
-    const float step = get_float(reader);
-    for (const int part : {0, 1}) {
-      reader.get_run(counts);
-      for (int x_node = 0; x_node < x_count; ++x_node) {
-        target[2 * x_node + part] = static_cast<float>(counts[x_node]) * step;
-      }
+void read_rounded_row(BitReader& reader, int row, std::span<std::int64_t> counts, double* target) {
+  const float step = get_float(reader);
+  for (const int part : {0, 1}) {
+    reader.get_run(counts);
+    for (std::size_t x_node = 0; x_node < counts.size(); ++x_node) {
+      target[2 * x_node + part] = static_cast<float>(counts[x_node]) * step;
     }
-    target[row / 2 * 2 + 1] = get_float(reader);
-    target[size] = get_float(reader);
   }
-  check(reader.at_end(), "a rounded Jacobian covers its area's live halves");
-  return values;
+  target[row / 2 * 2 + 1] = get_float(reader);
+  target[2 * counts.size()] = get_float(reader);
 }
 
 }  // namespace
@@ -140,17 +131,20 @@ peer::Jacobian rounded(const peer::Jacobian& packed, int x_count) {
 
 Matrix unpack(const peer::Jacobian& packed, int x_count) {
   const int size = 2 * x_count;
-  const std::vector<float> unrounded =
-      packed.rounded().empty() ? std::vector<float>() : unround(packed.rounded(), x_count);
-  const std::span<const float> values =
-      unrounded.empty() ? std::span(packed.values().data(), packed.values_size()) : std::span(unrounded);
-  check(std::ssize(values) == size * (size + 1) &&
-            (packed.remainders().empty() || packed.remainders_size() == std::ssize(values)),
+  const bool is_rounded = !packed.rounded().empty();
+  check((is_rounded || packed.values_size() == size * (size + 1)) &&
+            (packed.remainders().empty() || packed.remainders_size() == size * (size + 1)),
         "a Jacobian covers its area's live halves");
   Matrix jacobian(size, size + 1);
+  BitReader reader(packed.rounded());
+  std::vector<std::int64_t> counts(x_count);
   for (int row = 0; row < size; ++row) {
     double* target = jacobian[row];
-    std::copy_n(values.data() + row * (size + 1), size + 1, target);
+    if (is_rounded) {
+      read_rounded_row(reader, row, counts, target);
+    } else {
+      std::copy_n(packed.values().data() + row * (size + 1), size + 1, target);
+    }
     if (!packed.remainders().empty()) {
       std::transform(target, target + size + 1, packed.remainders().data() + row * (size + 1), target, std::plus{});
     }
@@ -165,6 +159,7 @@ Matrix unpack(const peer::Jacobian& packed, int x_count) {
     target[own] -= others.p;
     target[own + 1] -= others.q;
   }
+  check(reader.at_end(), "a rounded Jacobian covers its area's live halves");
   return jacobian;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/spare_threads.hpp"
 #include "solver/area/jacobian.hpp"
 
 namespace tieline::solver {
@@ -44,10 +45,17 @@ std::shared_ptr<const OwnerView> view_interconnection(std::shared_ptr<const Sett
       const auto found = std::ranges::lower_bound(whole->x_nodes, TieId{half.id()}, {}, &Interconnection::XNode::id);
       part.x_nodes.push_back(static_cast<int>(found - whole->x_nodes.begin()));
     }
-    part.jacobian = unpack(equivalent->jacobian(), static_cast<int>(part.x_nodes.size()));
     whole->kinks[center].assign(equivalent->kink().begin(), equivalent->kink().end());
     view->equivalents[center] = without_values(*equivalent);
   }
+  for_each_index(
+      static_cast<int>(all.size()),
+      [&](int place) {
+        const auto& [center, equivalent] = *std::next(all.begin(), place);
+        BoundaryPart& part = whole->parts.at(center);
+        part.jacobian = unpack(equivalent->jacobian(), static_cast<int>(part.x_nodes.size()));
+      },
+      std::ssize(x_nodes) >= least_shared_rows);
   if (const BaseSolution& own = *area->base(); !own.solver->keys().empty()) {
     std::vector<const BoundaryPart*> parts;
     for (const auto& [center, part] : whole->parts) {
