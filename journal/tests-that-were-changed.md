@@ -249,3 +249,10 @@ Branch-13 of 4782, a new kept case, is listed under `may_collapse` after that re
 0.985, from the base case and from the stored state alike, and the margin is 0.981. So the verdict is right by its definition.
 But the root beyond is only 0.01 pu from the nose, with no bus under 1.01 pu and two plants in other limit states. `solved`
 would be the more useful answer.
+
+## Dropped details, by luck
+
+`BackPressure.DetailsThatNoManifestNamesAreDroppedAndNoOthers` failed after a change that only shifted the simulator's draws. Its
+small network left one conductor with unused answers, and word of them travels only with a later question. Over 24 seeds it counted 8
+dropped details in 14 and none in 10. It now has the same 700 hard outages and the same seed on the `busy` network, where all 24 seeds
+count 828 to 976, and it asks for over 100 in place of over 0.

@@ -64,11 +64,11 @@ TEST(BackPressure, WaitingHardOutagesOutlastTheLossOfTheirReplica) {
 }
 
 TEST(BackPressure, DetailsThatNoManifestNamesAreDroppedAndNoOthers) {
-  Federation federation(1, {.deadline = 60s});
+  Federation federation(1, {.buses = busy.buses, .outages = busy.outages, .deadline = 60s});
   list_hard_outages(federation);
   federation.submit_everywhere(1);
   ASSERT_TRUE(federation.outcome(1).has_published());
-  EXPECT_GT(federation.counted("detail_dropped"), 0);
+  EXPECT_GT(federation.counted("detail_dropped"), 100);
   EXPECT_EQ(federation.counted("batches_reopened"), 0);
 }
 
