@@ -70,6 +70,16 @@ inline constexpr int most_exchanges = 12;
 inline constexpr double best_gain = 3;
 /// Limits in other areas give the gap about as many slow directions.
 inline constexpr int anderson_depth = 8;
+/// The owner asks for proposals after a first gap of this size, which curvature alone seldom leaves, or after a later
+/// one that has gained less than `best_gain` and is still above the second.
+inline constexpr double slow_first_gap_pu = 0.02;
+inline constexpr double slow_gap_pu = 2e-3;
+/// It asks the areas that have this much of the gap.
+inline constexpr double asked_share_of_gap = 0.02;
+/// A proposal is no better than the tolerance of its solve, so below this the area's answer stands.
+inline constexpr double least_proposal_pu = 2 * interior_tolerance_pu;
+/// A stiff plant magnifies their rounding, so they are finer than answers.
+inline constexpr double proposal_quantum_pu = 1e-6;
 /// An outage that takes this many exchanges is weak in the other areas, where the owner's steps cannot show it.
 inline constexpr int slow_exchanges = 4;
 /// The flows of an X-node with a higher impedance are rounded and solved more finely, in proportion.

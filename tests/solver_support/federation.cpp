@@ -161,8 +161,10 @@ std::vector<std::shared_ptr<Conductor>> Solve::first_conductors() {
         others[other_id] = other.bases.front()->equivalent();
       }
     }
-    std::shared_ptr<const OutageOwner> owner;
-    add_beside(owning, [&, &base = center.bases.back()] { owner = base->own(others); });
+    for (const auto& base : center.bases) {
+      add_beside(owning, [&] { owners_.push_back(base->own(others)); });
+    }
+    const std::shared_ptr<const OutageOwner>& owner = owners_.back();
     for (std::size_t batch = 0; conditions_.lanes && batch < center.solver->batch_count(); ++batch) {
       conductors.push_back(owner->conduct(batch));
     }
@@ -193,6 +195,7 @@ void Solve::solve_outages() {
       std::ranges::copy(group != nullptr ? group->members() : std::vector{offshoot}, std::back_inserter(conductors));
     }
   }
+  owners_.clear();
   check(manifest_.outages_size() == std::ssize(keys_), "every outage ends, once");
   for (const peer::OutageResult& result : manifest_.outages()) {
     results_[OutageKey{result.key()}] = result;

@@ -82,6 +82,7 @@ class Solve {
 
   Conditions conditions_;
   PerCenter<Center> centers_;
+  std::vector<std::shared_ptr<const OutageOwner>> owners_;  ///< Of every replica, while outages are being solved.
   std::map<std::string, OutageKey> keys_;
   std::map<OutageKey, std::string> ids_;
   peer::BaseResult base_;

@@ -7,6 +7,7 @@
 #include "base/check.hpp"
 #include "solver/lanes/batches.hpp"
 #include "solver/lanes/group.hpp"
+#include "solver/lanes/proposal.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -61,6 +62,9 @@ class BatchAnswerer {
   /// Answers those that the linear bound covers, and gives their places.
   std::vector<int> prove(std::vector<int> places) {
     std::erase_if(places, [this](int place) { return is_loose_[place] || !opened_[place].empty(); });
+    for (const peer::Corrections& assumed : question_.assumed()) {
+      std::erase(places, static_cast<int>(assumed.outage()));
+    }
     if (places.empty() || !area_.gains_from_bound()) {
       return {};
     }
@@ -113,6 +117,7 @@ class BatchAnswerer {
   void evaluate(std::span<const int> places) {
     std::vector<LaneCase> cases = cases_at(places);
     solve_in_lanes(area_, area_.held, grid_, by_disturbance(cases, places));
+    propose(area_, grid_, question_, {places, cases, predictions_}, answer_);
     for (std::size_t index = 0; index < cases.size(); ++index) {
       LaneCase& each = cases[index];
       const int place = places[index];

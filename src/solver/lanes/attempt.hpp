@@ -6,6 +6,7 @@
 #include "solver/lanes/anderson.hpp"
 #include "solver/lanes/lane_case.hpp"
 #include "solver/lanes/looseness.hpp"
+#include "solver/lanes/proposal.hpp"
 
 namespace tieline::solver {
 
@@ -25,8 +26,10 @@ struct Attempt {
   std::vector<double> corrections;  ///< The sum of the c_a, by row of the interconnection, as are the next two.
   std::vector<double> boundary;     ///< z, rounded.
   std::vector<double> answered;     ///< The sum of the c_a at z.
+  AreaCorrections by_area;
   bool starts_from_memory = false;
   Trial last_trial;
+  double gap_before_pu = 0;  ///< In the trial before that, if there was one.
   Looseness looseness;
   Anderson mixer;
   bool failed = false;

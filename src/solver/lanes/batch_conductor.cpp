@@ -14,7 +14,8 @@ namespace {
 /// The snapshot waits for its longest chain of exchanges, and the general path takes only a few.
 bool is_too_slow(const Attempt& attempt, int exchanges) {
   const int left = lanes::most_exchanges - exchanges;
-  return left == 0 || attempt.last_trial.gap_pu > tie_tolerance_pu * std::pow(lanes::best_gain, left);
+  const double gap_pu = attempt.by_area.has_proposals() ? attempt.by_area.gap_pu() : attempt.last_trial.gap_pu;
+  return left == 0 || gap_pu > tie_tolerance_pu * std::pow(lanes::best_gain, left);
 }
 
 class BatchConductor : public Conductor, public std::enable_shared_from_this<BatchConductor> {
@@ -45,6 +46,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
       }
       mark_loose(*owner_, attempts_);
       step.questions = questions_for(*owner_, attempts_);
+      ask_for_proposals(*owner_, attempts_, step.questions);
       ++exchanges_;
       if (owner_->others.empty()) {
         judge({}, own_id, step);
@@ -185,7 +187,13 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
   }
 
   void judge(const PerCenter<peer::Answer>& answers, AnswerId own_id, Step& step) {
+    for (const auto& attempt : attempts_) {
+      attempt->gap_before_pu = attempt->last_trial.gap_pu;
+      const bool may_be_slow = exchanges_ > 1 || attempt->own.is_far_reaching();
+      attempt->by_area.answered.assign(may_be_slow ? owner_->others_rows : 0, 0);
+    }
     judge_answers(*owner_, *model_, answers, exchanges_, attempts_);
+    read_proposals(*owner_, answers, attempts_);
     std::vector<std::uint32_t> finished;
     for (auto& attempt : attempts_) {
       if (attempt->closed_within_pu) {
@@ -200,7 +208,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
         attempt.reset();
       } else {
         attempt->failed |= is_too_slow(*attempt, exchanges_);
-        attempt->mixer.advance(attempt->corrections, std::move(attempt->answered));
+        choose_corrections(*owner_, *attempt);
       }
     }
     std::erase(attempts_, nullptr);

@@ -65,6 +65,7 @@ void read_flows(const Owner& owner, const Owner::Party& party, const peer::Batch
     for (std::size_t row = 0; row < flows.size(); ++row) {
       attempt->answered[party.rows[row]] += flows[row];
     }
+    attempt->by_area.note(party.first, flows, answer.without_prediction());
   }
   check(reader.at_end(), "an answer covers its question");
   if (answer.without_prediction()) {

@@ -11,11 +11,6 @@
 namespace tieline::solver {
 namespace {
 
-bool may_need_another_exchange(const LaneCase* each) {
-  return std::ranges::any_of(each->flow_changes_pu,
-                             [](double change) { return std::abs(change) > lanes::far_reaching_pu; });
-}
-
 bool must_give_up(const LaneCase& each) {
   return each.weakness.is_too_much() || each.correction.is_exhausted();
 }
@@ -170,7 +165,7 @@ class Group {
   /// A lane that has stopped keeps its voltages, so the last evaluation holds for all.
   void conclude() {
     border_.conclude();
-    const bool worth_keeping = is_owner() && std::ranges::any_of(cases_, may_need_another_exchange);
+    const bool worth_keeping = is_owner() && std::ranges::any_of(cases_, &LaneCase::is_far_reaching);
     for (int lane = 0; lane < count(); ++lane) {
       LaneCase& each = *cases_[lane];
       each.violations.Clear();

@@ -64,6 +64,16 @@ const LinearBound& LaneArea::linear_bound() const {
   return bound_.value();
 }
 
+std::shared_ptr<const Owner> LaneArea::owner() const {
+  const std::scoped_lock lock(mutex_);
+  return owner_.lock();
+}
+
+void LaneArea::set_owner(std::weak_ptr<const Owner> owner) const {
+  const std::scoped_lock lock(mutex_);
+  owner_ = std::move(owner);
+}
+
 std::shared_ptr<const LaneArea> prepare_lanes(const Schedule& schedule, std::shared_ptr<const Settled> area) {
   return std::make_shared<LaneArea>(schedule, std::move(area));
 }

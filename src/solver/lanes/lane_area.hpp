@@ -13,6 +13,8 @@
 
 namespace tieline::solver {
 
+class Owner;
+
 /// What all batches at one area and base solution share.
 class LaneArea {
  public:
@@ -25,6 +27,9 @@ class LaneArea {
   [[nodiscard]] bool gains_from_bound() const;
   /// Made when it is first needed.
   [[nodiscard]] const LinearBound& linear_bound() const;
+  /// Null until this replica has the other areas' equivalents. Other centers' questions do not wait for that.
+  [[nodiscard]] std::shared_ptr<const Owner> owner() const;
+  void set_owner(std::weak_ptr<const Owner> owner) const;
 
   const std::shared_ptr<const Settled> settled;
   const std::shared_ptr<const BaseSolution> base;
@@ -41,6 +46,8 @@ class LaneArea {
  private:
   mutable std::once_flag bound_once_;
   mutable std::optional<LinearBound> bound_;
+  mutable std::mutex mutex_;
+  mutable std::weak_ptr<const Owner> owner_;
 };
 
 }  // namespace tieline::solver

@@ -66,6 +66,10 @@ LaneCase::LaneCase(const LaneArea& area, const LinearModel& model, OutageKey out
   alter_plants(area, *this);
 }
 
+bool LaneCase::is_far_reaching() const {
+  return std::ranges::any_of(flow_changes_pu, [](double change) { return std::abs(change) > lanes::far_reaching_pu; });
+}
+
 void LaneCase::return_to_base() {
   correction.return_to_base();
   std::ranges::fill(flow_changes_pu, 0);

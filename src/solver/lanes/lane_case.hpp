@@ -21,6 +21,8 @@ struct LaneCase {
 
   [[nodiscard]] bool is_dark(int position) const { return !dark.empty() && std::ranges::binary_search(dark, position); }
 
+  /// For an owner: it has moved a tie flow so far that it may need another exchange.
+  [[nodiscard]] bool is_far_reaching() const;
   /// For an owner that has not kept where its last solve ended.
   void return_to_base();
   /// Lists a violation, unless it is on a dark bus or a lost line. A voltage that has moved too far fails the case.

@@ -118,7 +118,8 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
     }
     if (other != center) {
       const std::vector<float>& kink = interconnection->kinks.at(other);
-      others.push_back({other, rows_with_slack(part, x_count), {}, {part, kink, area->base->state.slack}});
+      others.push_back({other, rows_with_slack(part, x_count), {}, {part, kink, area->base->state.slack}, others_rows});
+      others_rows += part.jacobian.rows();
       for (std::size_t row = 0; row < kink.size(); ++row) {
         reduced_kink[others.back().rows[row]][0] -= kink[row];
       }
@@ -158,8 +159,10 @@ std::shared_ptr<const OutageOwner> own_outages(std::shared_ptr<const LaneArea> a
                                                std::shared_ptr<const Interconnection> interconnection,
                                                std::vector<std::vector<int>> batches, GeneralPath general,
                                                OutageMemory& memory) {
-  return std::make_shared<Owner>(std::move(area), std::move(interconnection), std::move(batches), std::move(general),
-                                 memory);
+  auto owner = std::make_shared<const Owner>(std::move(area), std::move(interconnection), std::move(batches),
+                                             std::move(general), memory);
+  owner->area->set_owner(owner);
+  return owner;
 }
 
 }  // namespace tieline::solver

@@ -28,6 +28,12 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
     std::vector<int> rows;  ///< Where its boundary stands among the interconnection's rows.
     BoundaryGrid grid;
     Prediction prediction;
+    int first = 0;  ///< Where its flows start among those of all `others`.
+
+    template <typename Value>
+    [[nodiscard]] std::span<Value> part_of(std::span<Value> all_flows) const {
+      return all_flows.subspan(first, rows.size() - 1);
+    }
   };
 
   Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Interconnection> whole,
@@ -48,6 +54,7 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
   std::vector<int> own_rows;
   BoundaryGrid own_grid;
   std::vector<Party> others;
+  int others_rows = 0;      ///< Of their flows, in all.
   std::vector<int> halves;  ///< By X-node: how many live halves it has.
   /// Both are absent for an owner that is dark, whose outages all take the general path.
   std::shared_ptr<const Reduction> reduction;
