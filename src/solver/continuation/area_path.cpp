@@ -209,11 +209,11 @@ void describe_state(const Interior& area, Answer& answer) {
   const State& state = area.state();
   double lowest_pu = 1;
   double highest_pu = 1;
-  for (Node node = 0; node < network.node_count(); ++node) {
+  for (Node node = 0; node < network.bus_count(); ++node) {
     if (network.energised[node] != 0) {
       lowest_pu = std::min(lowest_pu, state.vm[node]);
       highest_pu = std::max(highest_pu, state.vm[node]);
-      answer.set_holds_voltage(answer.holds_voltage() || (node < network.bus_count() && is_held(state, node)));
+      answer.set_holds_voltage(answer.holds_voltage() || is_held(state, node));
     }
   }
   const auto is_past_right_angle = [&](const Line& line) {

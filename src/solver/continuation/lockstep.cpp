@@ -59,8 +59,10 @@ class Lockstep {
   [[nodiscard]] const CheckedPoint& here() const { return passed_.back(); }
 
   [[nodiscard]] bool has_left_plausible_voltages() const {
-    // The areas have said nothing of their voltages at the start.
-    return here().any(&Answer::implausible) && passed_.size() > 1 && !passed_[1].any(&Answer::implausible);
+    // The areas have said nothing of their voltages at the start, and one step can overshoot.
+    const auto is_implausible = [](const CheckedPoint& point) { return point.any(&Answer::implausible); };
+    return passed_.size() > 3 && std::all_of(passed_.end() - 2, passed_.end(), is_implausible) &&
+           !is_implausible(passed_[1]);
   }
 
   /// Every limit is reached on the linearised curve, so the true one may lie just short of a limit that was taken.
