@@ -271,7 +271,10 @@ Audit judge_outage(const Solve& run, const std::string& id, const Reported& base
       if (!curve.is_solved() || distance_pu(after.state, curve.state) >= each.tolerance_pu) {
         curve = follow(steps);
       }
-      each.prefer(curve);
+      // A curve can run away to voltages that no grid has. A plausible state is then the better answer.
+      if (curve.state.is_plausible() || !after.state.is_plausible()) {
+        each.prefer(curve);
+      }
       audit.solved_beyond_a_nose += curve.is_complete() ? 0 : 1;
     }
     judge_solved(after, each, audit);

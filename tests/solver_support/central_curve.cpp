@@ -16,6 +16,8 @@ namespace {
 
 constexpr double shortest_step = 1e-4;
 constexpr double rad_per_pu = 2.5;
+/// At the end of the headroom, no step may move the slack further.
+constexpr double most_slack_move = 0.02;
 /// From so near, Newton's method needs three or four, and a few more at a kink in the slack or beside a nose.
 constexpr int most_iterations = 10;
 /// Stored voltages may be those of the lower branch.
@@ -96,6 +98,30 @@ bool pass_switchback(const WholeNetwork& network, Newton& newton, const CentralS
   return false;
 }
 
+/// Gives the share at which it lands, in `next`. A wide jump tries the narrow ones first.
+std::optional<double> jump(Homotopy& homotopy, Newton& newton, const Curve& curve, const grid::Grid& grid, Steps steps,
+                           CentralState& next) {
+  struct Attempt {
+    double jump_pu = 0;
+    bool tries_all_plants = false;
+  };
+  std::vector<Attempt> attempts{{Steps().jump_pu}};
+  if (steps.jump_share > 0 && !curve.lacks_headroom) {
+    attempts.insert(attempts.end(), {{Steps().jump_pu, true}, {steps.jump_pu}, {steps.jump_pu, true}});
+  }
+  for (const auto& [jump_pu, tries_all_plants] : attempts) {
+    steps.jump_pu = jump_pu;
+    for (double length = shortest_step; length <= std::max(shortest_step, steps.jump_share); length *= 5) {
+      const double share = std::min(1.0, curve.share + length);
+      homotopy.move_to(share);
+      if (pass_switchback(homotopy.network, newton, curve.state, grid, steps, next, tries_all_plants)) {
+        return share;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 Curve follow(Homotopy homotopy, Curve curve, const grid::Grid& grid, Steps steps) {
   const auto spare_pu = [&](const std::vector<double>& slack) { return homotopy.network.spare(slack) + band_pu; };
 
@@ -110,28 +136,19 @@ Curve follow(Homotopy homotopy, Curve curve, const grid::Grid& grid, Steps steps
     Newton& newton = next.vm.size() >= least_buses_for_haste && step > 4 * shortest_step ? hasty : careful;
     const bool is_smooth = newton.solve_with_limits(next) && is_near(curve.state, next, grid, steps.move_pu);
     bool holds = is_smooth;
-    const bool is_wide = steps.jump_share > 0;
-    const bool may_jump = step <= shortest_step && curve.share < steps.far_enough && !(is_wide && curve.lacks_headroom);
-    for (const bool tries_all_plants : {false, true}) {
-      for (double jump = step;
-           !holds && may_jump && (is_wide || !tries_all_plants) && jump <= std::max(step, steps.jump_share);
-           jump *= 5) {
-        share = std::min(1.0, curve.share + jump);
-        homotopy.move_to(share);
-        holds = pass_switchback(homotopy.network, newton, curve.state, grid, steps, next, tries_all_plants);
-      }
+    if (!holds && step <= shortest_step && curve.share < steps.far_enough) {
+      const std::optional<double> landing = jump(homotopy, newton, curve, grid, steps, next);
+      holds = landing.has_value();
+      share = landing.value_or(share);
     }
     // At the end of the headroom the curve bends sharply in the slack, and hardly at all in the voltages.
-    const auto is_close = [&](double one, double other) { return std::abs(one - other) < steps.jump_pu; };
+    const auto is_close = [](double one, double other) { return std::abs(one - other) < most_slack_move; };
     const bool leaps = (spare_pu(next.slack) < 0) != (spare_pu(curve.state.slack) < 0) &&
                        !std::ranges::equal(next.slack, curve.state.slack, is_close);
     if (!holds || leaps) {
       step = std::min(step, share - curve.share) / 2;
       may_grow = false;
       continue;
-    }
-    if (curve.state.is_plausible() && !next.is_plausible()) {
-      break;
     }
     if (!is_smooth) {
       curve.jumps.push_back(curve.share);

@@ -30,7 +30,7 @@ constexpr Steps with_wide_jumps{
 
 /// Past the end of their headroom the units all move on, so that a nose can be told from a shortfall.
 struct Curve {
-  double share = 0;             ///< 1, or else where it turns back, or leaves the voltages at which a grid can run.
+  double share = 0;             ///< 1, or else where it turns back.
   CentralState state;           ///< At `share`.
   bool lacks_headroom = false;  ///< At `share`.
 

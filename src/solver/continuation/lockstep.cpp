@@ -18,7 +18,7 @@ class Lockstep {
       : coordinator_(coordinator), tolerance_(tolerance), until_(until), sign_(start->sign), passed_{start} {}
 
   Task<Verdict> run() {
-    while (!nose_ && can_go_on() && !has_left_plausible_voltages()) {
+    while (!nose_ && can_go_on()) {
       co_await advance();
     }
     Verdict verdict;
@@ -32,6 +32,9 @@ class Lockstep {
     } else if (tolerance_.is_met_at(here(), until_)) {
       verdict = verdict_at_root(here());
     }
+    // The areas have said nothing of their voltages at the start.
+    verdict.has_run_away =
+        passed_.size() > 1 && here().any(&Answer::implausible) && !passed_[1].any(&Answer::implausible);
     verdict.furthest = nose_ ? nose_ : here();
     verdict.latest = here();
     co_return verdict;
@@ -44,7 +47,12 @@ class Lockstep {
     longest_scale_ = scale_ = 0.5;
     while (can_go_on() && !here().any(&Answer::has_jumped) &&
            here()->at.parameter > nose->at.parameter - continuation::lockstep_share) {
+      const bool was_backward = here()->sign != sign_;
       co_await advance();
+      // The equations go on past the headroom, where no network does.
+      if (was_backward && coordinator_.is_headroom_spent(here()) && !coordinator_.is_headroom_spent(nose)) {
+        co_return Verdict{};
+      }
     }
     co_return tolerance_.is_met_at(here(), until_) && !here().any(&Answer::has_jumped) ? verdict_at_root(here())
                                                                                        : Verdict{};
@@ -57,13 +65,6 @@ class Lockstep {
   }
 
   [[nodiscard]] const CheckedPoint& here() const { return passed_.back(); }
-
-  [[nodiscard]] bool has_left_plausible_voltages() const {
-    // The areas have said nothing of their voltages at the start, and one step can overshoot.
-    const auto is_implausible = [](const CheckedPoint& point) { return point.any(&Answer::implausible); };
-    return passed_.size() > 3 && std::all_of(passed_.end() - 2, passed_.end(), is_implausible) &&
-           !is_implausible(passed_[1]);
-  }
 
   /// Every limit is reached on the linearised curve, so the true one may lie just short of a limit that was taken.
   [[nodiscard]] bool has_switched_early() const {
