@@ -240,12 +240,15 @@ inline constexpr double ordinary_deviation_pu = 0.12;
 inline constexpr double twin_roots_pu = 0.03;
 
 /// An area sends the directions in which its Jacobian has changed the boundary step by more than this part.
-inline constexpr double negligible_update = 0.03;
-inline constexpr double negligible_fine_update = 0.01;
+inline constexpr double negligible_update = 0.1;
+/// It adds the directions of this many of its last steps, so that the iteration gains as a Krylov method does.
+inline constexpr int remembered_steps = 8;
+/// A whole Jacobian has the conductor reduce the boundary system again, which costs more than an update of this rank.
+inline constexpr int affordable_rank = 32;
 /// It judges that as if the rest of the interconnection were this weak at each X-node, which errs toward sending more.
 inline constexpr double weak_surroundings_pu = 2;
-/// With fewer X-nodes, a whole Jacobian is no larger than an update.
-inline constexpr int fewest_x_nodes_for_updates = 12;
+/// With fewer X-nodes, a base case sends a new Jacobian however little it has moved.
+inline constexpr int fewest_x_nodes_to_keep = 12;
 
 /// A bus gave way if it moves at least this part as fast as the fastest one at the nose, and has moved this far.
 inline constexpr double giving_way_share = 0.5;

@@ -242,7 +242,7 @@ bool is_solved(const Answer& answer) {
 }
 
 PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
-  PathPoint next{area, jacobian};
+  PathPoint next{area, jacobian, {}, history};
   if (move.has_newton() || move.has_curve()) {
     step_in_lockstep(next.area, move, next.answer);
   } else if (move.restarts()) {
@@ -272,12 +272,11 @@ PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
   if (!area.problem().relief.empty() || area.problem().ramped) {
     assign(next.answer.mutable_by_share(), reduced.flows(ReducedArea::by_share));
   }
-  const Precision precision =
-      is_small(area.network())
-          ? Precision::exact
-          : (is_base_case ? Precision::close
-                          : (move.stops_at_set_points() || move.has_newton() ? Precision::fine : Precision::rough));
-  next.jacobian = tell_jacobian(reduced, jacobian, area.boundary(), precision, next.answer);
+  const Precision precision = is_small(area.network()) && !move.wants_updates()
+                                  ? Precision::exact
+                                  : (is_base_case ? Precision::close : Precision::rough);
+  next.history.note_step(area.boundary(), next.area.boundary());
+  next.jacobian = tell_jacobian(reduced, jacobian, next.history, precision, next.answer);
   return next;
 }
 

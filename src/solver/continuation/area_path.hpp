@@ -25,6 +25,7 @@ struct PathPoint {
   /// What the conductor holds of the area's Jacobian. Null before the first move, unless that is the equivalent's.
   std::shared_ptr<const KnownJacobian> jacobian;
   peer::PathAnswer answer;  ///< Without the whole Jacobian, or what concludes a solve.
+  UpdateHistory history;
 
   /// A base case converges further than an outage, and so sends whole Jacobians in place of updates.
   [[nodiscard]] PathPoint after(const peer::Move& move, bool is_base_case) const;

@@ -115,6 +115,7 @@ Coordinator Coordinator::on(Channel& channel) const {
 peer::Move Coordinator::plain_move() const {
   peer::Move move;
   move.set_stops_at_set_points(stops_at_set_points_);
+  move.set_wants_updates(parties_->send_updates);
   if (slack_range_) {
     move.mutable_slack_range()->set_least(slack_range_->least);
     move.mutable_slack_range()->set_most(slack_range_->most);

@@ -28,6 +28,7 @@ struct Parties {
   std::vector<Party> others;
   std::vector<int> own_x_nodes;
   int x_count = 0;
+  bool send_updates = false;  ///< A whole Jacobian would have all of a large island reduced again.
 };
 
 /// The moves that an area has made, from the last one back.

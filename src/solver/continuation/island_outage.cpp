@@ -27,9 +27,15 @@ std::shared_ptr<const Equivalent> at_base_solution(const OwnerView& view, const 
   return std::make_shared<const Equivalent>(std::move(area));
 }
 
+bool is_small(const OwnerView& view) {
+  return std::ssize(view.interconnection->x_nodes) <= continuation::small_network_ties &&
+         std::ranges::all_of(view.equivalents, [](const auto& each) { return each.second.outline().is_small(); });
+}
+
 std::shared_ptr<const Parties> parties_of(const OwnerView& view, const Island& main) {
   const Interconnection& whole = *view.interconnection;
-  auto parties = std::make_shared<Parties>(Parties{.x_count = static_cast<int>(whole.x_nodes.size())});
+  auto parties = std::make_shared<Parties>(
+      Parties{.x_count = static_cast<int>(whole.x_nodes.size()), .send_updates = !is_small(view)});
   for (const auto& [center, part] : whole.parts) {
     std::vector<int> x_nodes = part.x_nodes;
     std::erase_if(x_nodes, [&](int x_node) { return !main.live_ties.contains(raw(whole.x_nodes[x_node].id)); });
@@ -137,12 +143,9 @@ Task<Step> solve_island_outage(Channel& channel, const OwnerView& view, OutageKe
                                    : std::make_shared<const Equivalents>(parties, std::move(others), nullptr);
     return position;
   };
-  const bool is_small =
-      parties->x_count <= continuation::small_network_ties &&
-      std::ranges::all_of(view.equivalents, [](const auto& each) { return each.second.outline().is_small(); });
   const bool has_capacitor = std::ranges::any_of(
       view.equivalents, [](const auto& each) { return each.second.outline().has_series_capacitor(); });
-  const IslandProblem problem{parties, is_small, start,
+  const IslandProblem problem{parties, is_small(view), start,
                               has_capacitor || hard_outages <= continuation::most_searched_outages};
   const Verdict verdict = co_await solve_outage(channel, problem, key);
 

@@ -10,16 +10,19 @@
 namespace tieline::solver {
 namespace {
 
-using Vectors = std::vector<std::vector<double>>;
+using Vectors = UpdateHistory::Vectors;
+
+double length_of(std::span<const double> vector) {
+  return std::sqrt(std::transform_reduce(vector.begin(), vector.end(), vector.begin(), 0.0));
+}
 
 /// Finds the dominant invariant subspace of Z E by subspace iteration, a block of directions at a time.
 class Directions {
  public:
-  Directions(const Matrix& jacobian, const KnownJacobian& known)
-      : size_(jacobian.rows()), closed_(known.closed()), change_(size_, size_) {
-    for (int row = 0; row < size_; ++row) {
-      std::transform(jacobian[row], jacobian[row] + size_, known.exact[row], change_[row], std::minus{});
-    }
+  Directions(const ReducedArea& area, const KnownJacobian& known)
+      : size_(known.exact.rows()), known_(known), change_(size_, size_ + 1) {
+    std::transform(known.exact[0], known.exact[size_], change_[0], std::negate{});
+    area.area().tangent().factors->add_schur_complement(area.area().ties(), change_.view());
     // A common turn of the X-nodes changes no flow, and must not do so through an update.
     std::vector<double> turn(size_);
     for (int row = 0; row < size_; row += 2) {
@@ -30,10 +33,18 @@ class Directions {
 
   [[nodiscard]] int count() const { return static_cast<int>(found_.size()) - 1; }
 
-  void add(std::vector<double> direction) { extend(found_, {std::move(direction)}, 1e-12); }
+  [[nodiscard]] Vectors found() const { return {found_.begin() + 1, found_.end()}; }
+
+  /// Leaves out those that the others all but span.
+  void add(Vectors directions) {
+    for (std::vector<double>& direction : directions) {
+      const double length = length_of(direction);
+      extend(found_, {std::move(direction)}, 1e-6 * length);
+    }
+  }
 
   /// False once a block has a direction to spare.
-  bool add_block(double negligible) {
+  bool add_block() {
     constexpr int block_size = 8;
     constexpr int iterations = 3;
     Vectors block(block_size, std::vector<double>(size_));
@@ -43,17 +54,17 @@ class Directions {
     const std::size_t known = found_.size();
     for (int iteration = 1; iteration <= iterations && !block.empty(); ++iteration) {
       Matrix steps = flows_along(block);
-      closed_.solve(steps.view());
+      known_.closed().solve(steps.view());
       to_columns(steps, block, std::identity{});
       found_.resize(known);
-      extend(found_, std::move(block), iteration == 1 ? 1e-12 : negligible);
+      extend(found_, std::move(block), iteration == 1 ? 1e-12 : continuation::negligible_update);
       block.assign(found_.begin() + static_cast<std::ptrdiff_t>(known), found_.end());
     }
     return block.size() == block_size;
   }
 
   void write(peer::JacobianUpdate& update) const {
-    const Vectors directions(found_.begin() + 1, found_.end());
+    const Vectors directions = found();
     Vectors flows = directions;
     if (!flows.empty()) {
       to_columns(flows_along(directions), flows, std::identity{});
@@ -72,7 +83,7 @@ class Directions {
         const double along = std::transform_reduce(unit.begin(), unit.end(), vector.begin(), 0.0);
         std::ranges::transform(vector, unit, vector.begin(), [along](double a, double b) { return a - along * b; });
       }
-      const double length = std::sqrt(std::transform_reduce(vector.begin(), vector.end(), vector.begin(), 0.0));
+      const double length = length_of(vector);
       if (length > least) {
         std::ranges::transform(vector, vector.begin(), [length](double value) { return value / length; });
         basis.push_back(std::move(vector));
@@ -83,35 +94,52 @@ class Directions {
   [[nodiscard]] Matrix flows_along(const Vectors& directions) const {
     const int count = static_cast<int>(directions.size());
     Matrix flows(size_, count);
-    multiply_add(flows.view(), 1, change_.view(), from_columns(size_, count, directions, std::identity{}).view());
+    multiply_add(flows.view(), 1, change_.view().part(0, 0, size_, size_),
+                 from_columns(size_, count, directions, std::identity{}).view());
     return flows;
   }
 
   int size_;
-  const DenseLu& closed_;
+  const KnownJacobian& known_;
   Matrix change_;            ///< E.
   Vectors found_;            ///< Orthonormal, after the common turn.
   std::minstd_rand random_;  // NOLINT(cert-msc32-c,cert-msc51-cpp): replicas draw the same.
 };
 
-/// False if it would be no smaller than the whole matrix, rounded.
-bool find_update(const Matrix& jacobian, const KnownJacobian& known, std::span<const double> from,
-                 std::vector<double> to, double negligible, peer::JacobianUpdate& update) {
-  Directions directions(jacobian, known);
-  // The next step and the tangent are likely to go much the same way as the last step.
-  std::ranges::transform(to, from, to.begin(), std::minus{});
-  to.resize(jacobian.rows());
-  directions.add(std::move(to));
-  while (directions.add_block(negligible)) {
-    if (directions.count() > jacobian.rows() / 6) {
-      return false;
+/// False if it would cost more than the whole matrix.
+bool find_update(const ReducedArea& area, const KnownJacobian& known, UpdateHistory& history,
+                 peer::JacobianUpdate& update) {
+  Directions directions(area, known);
+  const std::shared_ptr<const BorderedLu>& factors = area.area().tangent().factors;
+  if (history.searched.lock() == factors) {
+    directions.add(history.directions);
+    directions.add({history.steps.front()});
+  } else {
+    directions.add(history.steps);
+    while (directions.add_block()) {
+      if (directions.count() > std::max(continuation::affordable_rank, known.exact.rows() / 6)) {
+        return false;
+      }
     }
   }
+  history.searched = factors;
+  history.directions = directions.found();
   directions.write(update);
   return true;
 }
 
 }  // namespace
+
+void UpdateHistory::note_step(std::span<const double> from, std::vector<double> to) {
+  std::ranges::transform(to, from, to.begin(), std::minus{});
+  to.resize(to.size() - 2);
+  steps.insert(steps.begin(), std::move(to));
+  steps.resize(std::min<std::size_t>(steps.size(), continuation::remembered_steps));
+}
+
+std::size_t UpdateHistory::bytes() const {
+  return steps.empty() ? 0 : sizeof(double) * steps.front().size() * (steps.size() + directions.size());
+}
 
 const DenseLu& KnownJacobian::closed() const {
   std::call_once(once_, [this] {
@@ -127,28 +155,24 @@ const DenseLu& KnownJacobian::closed() const {
 }
 
 std::shared_ptr<const KnownJacobian> tell_jacobian(const ReducedArea& area, std::shared_ptr<const KnownJacobian> known,
-                                                   std::span<const double> last_boundary, Precision precision,
+                                                   UpdateHistory& history, Precision precision,
                                                    peer::PathAnswer& answer) {
   const std::shared_ptr<const BorderedLu>& factors = area.area().tangent().factors;
   if (known && known->factors.lock() == factors) {
     return known;
   }
-  Matrix jacobian = area.jacobian();
-  const int x_count = jacobian.rows() / 2;
-  const bool is_large = x_count >= continuation::fewest_x_nodes_for_updates;
-  if (known && is_large && (precision == Precision::rough || precision == Precision::fine) &&
-      known->sent.remainders().empty() &&
-      find_update(
-          jacobian, *known, last_boundary, area.area().boundary(),
-          precision == Precision::rough ? continuation::negligible_update : continuation::negligible_fine_update,
-          *answer.mutable_update())) {
+  if (known && precision == Precision::rough && known->sent.remainders().empty() &&
+      find_update(area, *known, history, *answer.mutable_update())) {
     return known;
   }
   answer.clear_update();
-  const peer::Jacobian packed = pack(jacobian);
-  if (known && is_large && precision == Precision::close && !has_moved(known->exact, jacobian)) {
+  Matrix jacobian = area.jacobian();
+  const int x_count = jacobian.rows() / 2;
+  if (known && x_count >= continuation::fewest_x_nodes_to_keep && precision == Precision::close &&
+      !has_moved(known->exact, jacobian)) {
     return known;
   }
+  const peer::Jacobian packed = pack(jacobian);
   return std::make_shared<const KnownJacobian>(
       std::move(jacobian), precision == Precision::exact ? packed : rounded(packed, x_count), factors);
 }

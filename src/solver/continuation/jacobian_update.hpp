@@ -1,8 +1,8 @@
 #pragma once
 
-// An outage changes an area's Jacobian J in a few directions that matter: those in which Z (J - J_known) is large,
-// where Z turns mismatches at its X-nodes into steps. So the area sends these directions V and their products (J -
-// J_known) V, in place of the whole matrix.
+// An outage changes an area's Jacobian J in a few directions that matter: those of the last steps, along which the next
+// ones mostly go, and those in which Z (J - J_known) is large, where Z turns mismatches at its X-nodes into steps. So
+// the area sends these directions V and their products (J - J_known) V, in place of the whole matrix.
 
 #include <memory>
 #include <mutex>
@@ -34,15 +34,25 @@ class KnownJacobian {
 
 enum class Precision : std::uint8_t {
   rough,  ///< An update will do.
-  fine,   ///< One with more directions, for a solve that converges slowly.
   close,  ///< Whole and rounded, once it has moved.
   exact   ///< Whole.
 };
 
-/// Gives what the conductor is to hold whole, and adds any update of that to `answer`. The area has come from
-/// `last_boundary`.
+/// What the next update along a path is built on.
+struct UpdateHistory {
+  using Vectors = std::vector<std::vector<double>>;
+
+  Vectors steps;                             ///< Of the X-nodes, the last one first.
+  std::weak_ptr<const BorderedLu> searched;  ///< The factors whose large directions were last searched for.
+  Vectors directions;                        ///< Of the last update.
+
+  void note_step(std::span<const double> from, std::vector<double> to);
+  [[nodiscard]] std::size_t bytes() const;
+};
+
+/// Gives what the conductor is to hold whole, and adds any update of that to `answer`.
 std::shared_ptr<const KnownJacobian> tell_jacobian(const ReducedArea& area, std::shared_ptr<const KnownJacobian> known,
-                                                   std::span<const double> last_boundary, Precision precision,
+                                                   UpdateHistory& history, Precision precision,
                                                    peer::PathAnswer& answer);
 
 }  // namespace tieline::solver

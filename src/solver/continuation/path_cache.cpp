@@ -42,7 +42,7 @@ void PathCache::keep(std::uint64_t id, PathPoint point) {
   point.area.shrink();
   const long sharers = point.jacobian.use_count();
   const std::size_t state_bytes = 2 * sizeof(double) * point.area.state().vm.size() + point.answer.SpaceUsedLong() +
-                                  (sharers > 0 ? point.jacobian->bytes() / sharers : 0);
+                                  point.history.bytes() + (sharers > 0 ? point.jacobian->bytes() / sharers : 0);
   const auto& factors = point.area.tangent().factors;
   // The base solution's factors are not the cache's to count.
   const bool has_own_factors = factors && point.area.tangent().state->vm != point.area.problem().start.vm;
