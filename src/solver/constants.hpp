@@ -218,6 +218,8 @@ inline constexpr double negligible_generation_pu = 1e-4;
 /// verdicts, and in an area that answers.
 inline constexpr double conductor_refactor_distance = 3e-3;
 inline constexpr double answerer_refactor_distance = 0.02;
+/// An answering area of a large island that moves less than this follows no curve.
+inline constexpr double short_move = 0.03;
 /// Kept factors must shrink the corrector to this part with each step.
 inline constexpr double least_contraction = 0.2;
 

@@ -157,6 +157,8 @@ Pattern::Pattern(int node_count, int interior_count, std::span<const std::pair<N
     }
   }
   row_starts_.push_back(slot_count());
+  column_nodes_.resize(columns_.size());
+  std::ranges::transform(columns_, column_nodes_.begin(), [this](int column) { return node_at_[column]; });
 }
 
 int Pattern::slot(Node row, Node column) const {
@@ -218,25 +220,11 @@ void BorderedLu::add_schur_complement(std::span<const int> border, View<double> 
 }
 
 void BorderedLu::forward(std::span<Pair> side) const {
-  const Pattern& pattern = *pattern_;
-  for (int row = 0; row < pattern.node_count(); ++row) {
-    Pair rest = side[pattern.node_at(row)];
-    for (int slot = pattern.row_starts()[row]; slot < pattern.lower_ends()[row]; ++slot) {
-      rest -= blocks_[slot] * side[pattern.node_at(pattern.columns()[slot])];
-    }
-    side[pattern.node_at(row)] = row < pattern.interior_count() ? blocks_[pattern.lower_ends()[row]] * rest : rest;
-  }
+  solve(Triangle::lower, std::array{side.data()});
 }
 
 void BorderedLu::backward(std::span<Pair> side) const {
-  const Pattern& pattern = *pattern_;
-  for (int row = pattern.interior_count() - 1; row >= 0; --row) {
-    Pair rest = side[pattern.node_at(row)];
-    for (int slot = pattern.lower_ends()[row] + 1; slot < pattern.row_starts()[row + 1]; ++slot) {
-      rest -= blocks_[slot] * side[pattern.node_at(pattern.columns()[slot])];
-    }
-    side[pattern.node_at(row)] = rest;
-  }
+  solve(Triangle::upper, std::array{side.data()});
 }
 
 // The steps of `backward` and `forward`, transposed and in reverse.

@@ -15,6 +15,7 @@
 #include <utility>
 #include <vector>
 
+#include "solver/algebra/dense.hpp"
 #include "solver/algebra/matrix.hpp"
 
 namespace tieline::solver {
@@ -59,6 +60,7 @@ class Pattern {
   [[nodiscard]] std::span<const int> lower_ends() const { return lower_ends_; }
   /// By slot, the position of its column.
   [[nodiscard]] std::span<const int> columns() const { return columns_; }
+  [[nodiscard]] std::span<const Node> column_nodes() const { return column_nodes_; }
 
  private:
   int interior_count_;
@@ -68,6 +70,7 @@ class Pattern {
   std::vector<int> lower_ends_;
   std::vector<int> diagonals_;
   std::vector<int> columns_;
+  std::vector<Node> column_nodes_;
 };
 
 /// The inner loop of BorderedLu::factor: takes the rows above out of `row`, whose slots `slot_of` gives by column.
@@ -98,6 +101,8 @@ class BorderedLu {
   void forward(std::span<Pair> side) const;
   /// Turns (that intermediate, x_b) into (A^-1 (r_i - B x_b), x_b). It is linear in both, like `forward`.
   void backward(std::span<Pair> side) const;
+  /// `forward` for the lower triangle, or `backward` for the upper, on up to three sides in one pass.
+  void solve(Triangle triangle, std::span<Pair* const> sides) const;
   /// Turns the weights (w_i, w_b) of a sum w_i x_i + w_b C x_i, where x_i = A^-1 r_i, into its derivatives by r_i.
   void sensitivities(std::span<Pair> side) const;
 

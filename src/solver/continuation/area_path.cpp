@@ -7,6 +7,7 @@
 #include "base/check.hpp"
 #include "solver/constants.hpp"
 #include "solver/continuation/linear_step.hpp"
+#include "solver/continuation/short_move.hpp"
 #include "solver/continuation/tracer.hpp"
 
 namespace tieline::solver {
@@ -158,6 +159,20 @@ void follow_own_curve(Interior& area, std::span<const double> boundary, bool clo
   }
 }
 
+/// False if the area must follow its curve instead.
+bool take_short_move(Interior& area, const peer::Move& move) {
+  std::optional<Interior> moved;
+  if (area.problem().relief.empty() && area.tangent().factors) {
+    moved = after_short_move(area, boundary_of(move),
+                             move.stops_at_set_points() ? continuation::conductor_refactor_distance
+                                                        : continuation::answerer_refactor_distance);
+  }
+  if (moved) {
+    area = std::move(*moved);
+  }
+  return moved.has_value();
+}
+
 /// On the upper branch of the curve every voltage rises with the setpoints, and on the lower one some voltage falls.
 /// This tests the area with its X-nodes rising too, and lets the conductor test the X-nodes.
 void test_branch(const Interior& area, Answer& answer) {
@@ -250,7 +265,9 @@ PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
   } else {
     set_slack_range(next.area, move);
     next.area.stop_at_set_points(move.stops_at_set_points());
-    follow_own_curve(next.area, boundary_of(move), move.stops_at_set_points(), next.answer);
+    if (!move.wants_updates() || !take_short_move(next.area, move)) {
+      follow_own_curve(next.area, boundary_of(move), move.stops_at_set_points(), next.answer);
+    }
     next.area.stop_at_set_points(false);
   }
   if (next.answer.failed()) {

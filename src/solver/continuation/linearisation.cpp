@@ -3,6 +3,7 @@
 #include <cmath>
 #include <limits>
 #include <numeric>
+#include <tuple>
 
 #include "solver/algebra/boundary_system.hpp"
 #include "solver/area/jacobian.hpp"
@@ -49,11 +50,8 @@ ReducedArea::ReducedArea(const Interior& area, double slack)
       columns_[by_slack][unit.bus].p -= slope;
     }
   }
-  for (std::vector<Pair>& column : columns_) {
-    if (!column.empty()) {
-      area.tangent().factors->forward(column);
-    }
-  }
+  const std::array sides{columns_[residuals].data(), columns_[by_slack].data(), columns_[by_share].data()};
+  area.tangent().factors->solve(Triangle::lower, std::span(sides).first(columns_[by_share].empty() ? 2 : 3));
 }
 
 std::vector<double> ReducedArea::flows(Column column) const {
@@ -70,6 +68,19 @@ Matrix ReducedArea::jacobian() const {
 }
 
 std::vector<Pair> ReducedArea::expand(std::span<const double> boundary_step, bool corrects) const {
+  std::vector<Pair> step = halfway(boundary_step, corrects);
+  area_.tangent().factors->backward(step);
+  return step;
+}
+
+std::pair<std::vector<Pair>, std::vector<Pair>> ReducedArea::expand(std::span<const double> corrector,
+                                                                    std::span<const double> tangent) const {
+  std::pair steps{halfway(corrector, true), halfway(tangent, false)};
+  area_.tangent().factors->solve(Triangle::upper, std::array{steps.first.data(), steps.second.data()});
+  return steps;
+}
+
+std::vector<Pair> ReducedArea::halfway(std::span<const double> boundary_step, bool corrects) const {
   const int bus_count = area_.network().bus_count();
   const std::array weights{corrects ? 1.0 : 0.0, boundary_step[boundary_step.size() - 2], boundary_step.back()};
   std::vector<Pair> step(area_.network().node_count());
@@ -82,7 +93,6 @@ std::vector<Pair> ReducedArea::expand(std::span<const double> boundary_step, boo
   for (std::size_t place = 0; place < area_.ties().size(); ++place) {
     step[bus_count + area_.ties()[place]] = {boundary_step[2 * place], boundary_step[2 * place + 1]};
   }
-  area_.tangent().factors->backward(step);
   return step;
 }
 
@@ -109,11 +119,12 @@ Linearisation::Linearisation(Position position, std::optional<double> slack) : a
   sign *= step.sign;
   corrector.boundary = std::move(step.corrector);
   tangent.boundary = std::move(step.tangent);
+  if (own) {
+    std::tie(corrector.nodes, tangent.nodes) =
+        own->expand(at.own_part(corrector.boundary), at.own_part(tangent.boundary));
+  }
   for (Direction* direction : {&corrector, &tangent}) {
-    std::vector<Pair>& nodes = direction->nodes;
-    if (own) {
-      nodes = own->expand(at.own_part(direction->boundary), direction == &corrector);
-    }
+    const std::vector<Pair>& nodes = direction->nodes;
     direction->coordinates = coordinates_of(
         at, direction->boundary, [&](Node node) { return nodes[node].p; }, [&](Node node) { return nodes[node].q; });
   }

@@ -32,8 +32,13 @@ class ReducedArea {
   [[nodiscard]] Matrix jacobian() const;
   /// By node: the step that goes with one of the boundary, and that removes the residuals if it `corrects`.
   [[nodiscard]] std::vector<Pair> expand(std::span<const double> boundary_step, bool corrects) const;
+  /// Both in one pass.
+  [[nodiscard]] std::pair<std::vector<Pair>, std::vector<Pair>> expand(std::span<const double> corrector,
+                                                                       std::span<const double> tangent) const;
 
  private:
+  [[nodiscard]] std::vector<Pair> halfway(std::span<const double> boundary_step, bool corrects) const;
+
   const Interior& area_;
   std::array<std::vector<Pair>, 3> columns_;  ///< After the forward solve.
 };

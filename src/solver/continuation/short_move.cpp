@@ -1,0 +1,47 @@
+#include "solver/continuation/short_move.hpp"
+
+#include "solver/constants.hpp"
+
+namespace tieline::solver {
+
+std::optional<Interior> after_short_move(Interior area, std::span<const double> boundary, double refactor_distance) {
+  const int sign = area.sign();
+  double moved = 0;
+  double last_stride = 0;
+  for (int step = 0; step < continuation::most_corrections; ++step) {
+    const double residual_pu = area.residual_pu();
+    const double stride = area.follow(boundary);
+    if (!((moved += stride) < continuation::short_move)) {
+      return std::nullopt;
+    }
+    area.place(boundary);
+    area.evaluate();
+    const std::vector<Breach> breaches = area.breaches();
+    // The first step's residuals come from curvature, and each later step shrinks them as it does the next step.
+    const double next_stride = stride * (step == 0 ? 1 : area.residual_pu() / residual_pu);
+    const bool is_solved = breaches.empty() && area.is_balanced() && !(next_stride >= continuation::last_interior_step);
+    const bool is_slow = step > 1 && stride > continuation::least_contraction * last_stride;
+    last_stride = stride;
+    if (!breaches.empty()) {
+      std::vector<Mode> modes = area.state().modes;
+      for (const Breach& breach : breaches) {
+        modes[breach.bus] = breach.wanted;
+      }
+      area.set_modes(std::move(modes));
+    }
+    if (!area.tangent().factors || (is_slow && !is_solved) ||
+        area.distance_from(*area.tangent().state) > refactor_distance) {
+      area.refactor();
+      last_stride = continuation::short_move;
+      if (area.sign() != sign) {
+        return std::nullopt;
+      }
+    }
+    if (is_solved) {
+      return area;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace tieline::solver
