@@ -100,18 +100,20 @@ double time_bordered(const std::vector<Entry>& entries, int buses, int ties, Mat
   for (const Entry& entry : entries) {
     edges.emplace_back(entry.row, entry.column);
   }
-  BorderedLu filled(std::make_shared<Pattern>(buses + ties, buses, edges));
+  const auto pattern = std::make_shared<Pattern>(buses + ties, buses, edges);
+  std::vector<Block> filled(pattern->slot_count());
   for (const auto& [row, column, block] : entries) {
-    Block& sum = filled.at(filled.pattern().slot(row, column));
+    Block& sum = filled[pattern->slot(row, column)];
     sum = {sum.p_by_angle + block.p_by_angle, sum.p_by_magnitude + block.p_by_magnitude,
            sum.q_by_angle + block.q_by_angle, sum.q_by_magnitude + block.q_by_magnitude};
   }
-  BorderedLu factors = filled;
   std::vector<int> border(ties);
   std::iota(border.begin(), border.end(), 0);
   return best_ms([&] {
-    factors = filled;
-    factors.factor();
+    const BorderedLu factors(pattern, [&](int position, std::span<Block> blocks) {
+      const auto starts = pattern->row_starts().subspan(position);
+      std::copy(filled.begin() + starts[0], filled.begin() + starts[1], blocks.begin() + starts[0]);
+    });
     schur = Matrix(schur.rows(), schur.columns());
     factors.add_schur_complement(border, schur.view());
   });

@@ -71,10 +71,10 @@ TEST(BorderedLu, SolvesTheWholeSystemThroughItsSchurComplementAndGivesSensitivit
     edges.emplace_back(node, random() % std::min(node, interior));
   }
   const auto pattern = std::make_shared<Pattern>(count, interior, edges);
-  BorderedLu factors(pattern);
+  std::vector<Block> entries(pattern->slot_count());
   Matrix dense(2 * count, 2 * count);
   const auto add = [&](Node row, Node column, double diagonal) {
-    Block& block = factors.at(pattern->slot(row, column));
+    Block& block = entries[pattern->slot(row, column)];
     double* values[] = {&block.p_by_angle, &block.p_by_magnitude, &block.q_by_angle, &block.q_by_magnitude};
     for (int i = 0; i < 4; ++i) {
       const double value = draw(random) + (i % 3 == 0 ? diagonal : 0);
@@ -89,7 +89,22 @@ TEST(BorderedLu, SolvesTheWholeSystemThroughItsSchurComplementAndGivesSensitivit
     add(from, to, 0);
     add(to, from, 0);
   }
-  factors.factor();
+  int filled = 0;
+  const auto fill = [&](int position, std::span<Block> blocks) {
+    const auto starts = pattern->row_starts().subspan(position);
+    std::copy(entries.begin() + starts[0], entries.begin() + starts[1], blocks.begin() + starts[0]);
+    ++filled;
+  };
+  const BorderedLu earlier(pattern, fill);
+  // One row turns the determinant's sign, and the factors are mended for it.
+  constexpr Node changed = interior - 1;
+  add(changed, changed, 0);
+  entries[pattern->diagonal_slot(changed)].q_by_magnitude -= 40;
+  dense[2 * changed + 1][2 * changed + 1] -= 40;
+  filled = 0;
+  const BorderedLu factors(earlier, std::array{changed}, fill);
+  EXPECT_LT(filled, count * 2 / 3);
+  EXPECT_EQ(factors.sign(), -earlier.sign());
 
   const Matrix side = random_matrix(2 * count, 1, random);
   Matrix solution = side;

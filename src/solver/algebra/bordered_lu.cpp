@@ -104,6 +104,11 @@ void operator-=(Pair& a, const Pair& b) {
   a.q -= b.q;
 }
 
+/// Of the determinant.
+int sign_of(const Block& a) {
+  return a.p_by_angle * a.q_by_magnitude < a.p_by_magnitude * a.q_by_angle ? -1 : 1;
+}
+
 Block inverse_of(Block a) {
   constexpr double nudge = 1e-7;
   const auto determinant = [&a] { return a.p_by_angle * a.q_by_magnitude - a.p_by_magnitude * a.q_by_angle; };
@@ -157,6 +162,13 @@ Pattern::Pattern(int node_count, int interior_count, std::span<const std::pair<N
     }
   }
   row_starts_.push_back(slot_count());
+  supernode_ends_.resize(interior_count);
+  for (int position = interior_count - 1; position >= 0; --position) {
+    const int next = position + 1;
+    const bool goes_on =
+        next < interior_count && upper[position].size() == upper[next].size() + 1 && upper[position].front() == next;
+    supernode_ends_[position] = goes_on ? supernode_ends_[next] : next;
+  }
   column_nodes_.resize(columns_.size());
   std::ranges::transform(columns_, column_nodes_.begin(), [this](int column) { return node_at_[column]; });
 }
@@ -169,39 +181,56 @@ int Pattern::slot(Node row, Node column) const {
   return static_cast<int>(found - columns_.begin());
 }
 
-BorderedLu::BorderedLu(std::shared_ptr<const Pattern> pattern)
-    : pattern_(std::move(pattern)), blocks_(pattern_->slot_count()) {}
-
-void BorderedLu::clear() {
-  std::ranges::fill(blocks_, Block{});
-}
-
-void BorderedLu::factor() {
-  const auto starts = pattern_->row_starts();
-  const auto lower_ends = pattern_->lower_ends();
-  const auto columns = pattern_->columns();
+BorderedLu::BorderedLu(std::shared_ptr<const Pattern> pattern, const RowFiller& fill) : pattern_(std::move(pattern)) {
+  blocks_.reserve(pattern_->slot_count());
   std::vector<int> slot_of(pattern_->node_count());
   for (int row = 0; row < pattern_->node_count(); ++row) {
-    for (int slot = starts[row]; slot < starts[row + 1]; ++slot) {
-      slot_of[columns[slot]] = slot;
+    factor_row(row, fill, slot_of);
+  }
+}
+
+BorderedLu::BorderedLu(const BorderedLu& earlier, std::span<const Node> changed, const RowFiller& fill)
+    : pattern_(earlier.pattern_), sign_(earlier.sign_) {
+  const Pattern& pattern = *pattern_;
+  std::vector<std::uint8_t> is_stale(pattern.node_count());
+  for (const Node node : changed) {
+    is_stale[pattern.position_of(node)] = 1;
+  }
+  blocks_.reserve(pattern.slot_count());
+  const auto copy_until = [&](int slot) {
+    blocks_.insert(blocks_.end(), earlier.blocks_.begin() + std::ssize(blocks_), earlier.blocks_.begin() + slot);
+  };
+  std::vector<int> slot_of(pattern.node_count());
+  for (int row = 0; row < pattern.node_count(); ++row) {
+    if (is_stale[row] != 0) {
+      copy_until(pattern.row_starts()[row]);
+      factor_row(row, fill, slot_of);
     }
-    eliminate_row(*pattern_, row, slot_of, blocks_);
-    if (row < pattern_->interior_count()) {
-      const Block inverse = blocks_[lower_ends[row]] = inverse_of(blocks_[lower_ends[row]]);
-      for (int slot = lower_ends[row] + 1; slot < starts[row + 1]; ++slot) {
-        blocks_[slot] = inverse * blocks_[slot];
+    if (is_stale[row] != 0 && row < pattern.interior_count()) {
+      sign_ *= sign_of(earlier.blocks_[pattern.lower_ends()[row]]);
+      for (int slot = pattern.lower_ends()[row] + 1; slot < pattern.row_starts()[row + 1]; ++slot) {
+        is_stale[pattern.columns()[slot]] = 1;
       }
     }
   }
+  copy_until(pattern.slot_count());
 }
 
-int BorderedLu::sign() const {
-  int sign = 1;
-  for (const int slot : pattern_->lower_ends().first(pattern_->interior_count())) {
-    const Block& pivot = blocks_[slot];
-    sign *= pivot.p_by_angle * pivot.q_by_magnitude < pivot.p_by_magnitude * pivot.q_by_angle ? -1 : 1;
+void BorderedLu::factor_row(int row, const RowFiller& fill, std::span<int> slot_of) {
+  const int end = pattern_->row_starts()[row + 1];
+  blocks_.resize(end);
+  fill(row, blocks_);
+  const int pivot = pattern_->lower_ends()[row];
+  if (pivot > pattern_->row_starts()[row]) {
+    eliminate_row(row, slot_of);
   }
-  return sign;
+  if (row < pattern_->interior_count()) {
+    const Block inverse = blocks_[pivot] = inverse_of(blocks_[pivot]);
+    sign_ *= sign_of(inverse);
+    for (int slot = pivot + 1; slot < end; ++slot) {
+      blocks_[slot] = inverse * blocks_[slot];
+    }
+  }
 }
 
 void BorderedLu::add_schur_complement(std::span<const int> border, View<double> sum) const {

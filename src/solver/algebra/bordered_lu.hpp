@@ -10,6 +10,7 @@
 // outages and limit states: those only change values.
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <utility>
@@ -58,9 +59,13 @@ class Pattern {
   /// By position: a row's slots run from its start to the next row's, and its multipliers end at `lower_ends`.
   [[nodiscard]] std::span<const int> row_starts() const { return row_starts_; }
   [[nodiscard]] std::span<const int> lower_ends() const { return lower_ends_; }
+  [[nodiscard]] std::span<const int> diagonal_slots() const { return diagonals_; }
   /// By slot, the position of its column.
   [[nodiscard]] std::span<const int> columns() const { return columns_; }
   [[nodiscard]] std::span<const Node> column_nodes() const { return column_nodes_; }
+  /// By interior position: the end of the run of rows from there on, of which each has the next as its first column
+  /// and shares all the others with it.
+  [[nodiscard]] std::span<const int> supernode_ends() const { return supernode_ends_; }
 
  private:
   int interior_count_;
@@ -71,28 +76,30 @@ class Pattern {
   std::vector<int> diagonals_;
   std::vector<int> columns_;
   std::vector<Node> column_nodes_;
+  std::vector<int> supernode_ends_;
 };
-
-/// The inner loop of BorderedLu::factor: takes the rows above out of `row`, whose slots `slot_of` gives by column.
-void eliminate_row(const Pattern& pattern, int row, std::span<const int> slot_of, std::span<Block> blocks);
 
 class BorderedLu {
  public:
-  explicit BorderedLu(std::shared_ptr<const Pattern> pattern);
+  /// Adds the matrix's row at a position to `blocks`, by slot.
+  using RowFiller = std::function<void(int position, std::span<Block> blocks)>;
+
+  /// With no values.
+  explicit BorderedLu(std::shared_ptr<const Pattern> pattern) : pattern_(std::move(pattern)) {}
+  /// Each row is filled just before it is factored, while it is in the cache. A vanishing pivot is nudged, so the
+  /// solution for a singular interior is huge, not undefined.
+  BorderedLu(std::shared_ptr<const Pattern> pattern, const RowFiller& fill);
+  /// For a matrix that differs from an `earlier` one in the rows of a few nodes. It fills and factors only those and
+  /// the rows that depend on them, and copies the others.
+  BorderedLu(const BorderedLu& earlier, std::span<const Node> changed, const RowFiller& fill);
 
   [[nodiscard]] const Pattern& pattern() const { return *pattern_; }
 
-  /// Fill the matrix by clearing it and adding to its blocks, then factor it.
-  void clear();
-  Block& at(int slot) { return blocks_[slot]; }
-  /// A vanishing pivot is nudged, so the solution for a singular interior is huge, not undefined.
-  void factor();
-
-  /// After `factor`: multipliers left of the diagonal, the pivots' inverses on it, and U and W, divided by their
+  /// Multipliers left of the diagonal, the pivots' inverses on it, and U and W, divided by their
   /// row's pivot, to its right.
   [[nodiscard]] std::span<const Block> blocks() const { return blocks_; }
   /// Of the determinant of A.
-  [[nodiscard]] int sign() const;
+  [[nodiscard]] int sign() const { return sign_; }
   /// Adds part of S to the top left of `sum`: two rows and two columns for each of `border`, which counts from the
   /// first border node.
   void add_schur_complement(std::span<const int> border, View<double> sum) const;
@@ -107,8 +114,13 @@ class BorderedLu {
   void sensitivities(std::span<Pair> side) const;
 
  private:
+  /// Appends the next row. `slot_of` is room for its slots, by column.
+  void factor_row(int row, const RowFiller& fill, std::span<int> slot_of);
+  void eliminate_row(int row, std::span<int> slot_of);
+
   std::shared_ptr<const Pattern> pattern_;
   std::vector<Block> blocks_;
+  int sign_ = 1;
 };
 
 }  // namespace tieline::solver

@@ -1,9 +1,8 @@
-// The innermost loops of the dense and the sparse solves, compiled for each instruction set and chosen at run time.
+// The innermost loops of the dense solves, compiled for each instruction set and chosen at run time.
 
 #include <algorithm>
 
 #include "base/spare_threads.hpp"
-#include "solver/algebra/bordered_lu.hpp"
 #include "solver/algebra/dense.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -127,24 +126,6 @@ void substitute(Triangle triangle, View<const double> factors, View<double> side
   substitute_strips<1>(substitute_strips<lanes>(0, triangle, factors, sides), triangle, factors, sides);
 }
 
-void eliminate_row(const Pattern& pattern, int row, std::span<const int> slot_of, std::span<Block> blocks) {
-  // A whole block is one vector, by rows. The compiler splits it where the processor's vectors are shorter.
-  using Quad = double __attribute__((vector_size(sizeof(Block)), aligned(alignof(Block)), may_alias));
-  const int* starts = pattern.row_starts().data();
-  const int* lower_ends = pattern.lower_ends().data();
-  const int* columns = pattern.columns().data();
-  for (int slot = starts[row]; slot < lower_ends[row]; ++slot) {
-    const Block& left = blocks[slot];
-    const Quad straight{left.p_by_angle, left.p_by_angle, left.q_by_magnitude, left.q_by_magnitude};
-    const Quad crossed{left.p_by_magnitude, left.p_by_magnitude, left.q_by_angle, left.q_by_angle};
-    for (int above = lower_ends[columns[slot]] + 1, end = starts[columns[slot] + 1]; above < end; ++above) {
-      const Quad right = reinterpret_cast<const Quad&>(blocks[above]);
-      Quad& target = reinterpret_cast<Quad&>(blocks[slot_of[columns[above]]]);
-      target = target - straight * right - crossed * Quad{right[2], right[3], right[0], right[1]};
-    }
-  }
-}
-
 }  // namespace tieline::solver::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -153,14 +134,9 @@ namespace tieline::solver {
 
 HWY_EXPORT(multiply_add);
 HWY_EXPORT(substitute);
-HWY_EXPORT(eliminate_row);
 
 void substitute(Triangle triangle, View<const double> factors, View<double> sides) {
   HWY_DYNAMIC_DISPATCH(substitute)(triangle, factors, sides);
-}
-
-void eliminate_row(const Pattern& pattern, int row, std::span<const int> slot_of, std::span<Block> blocks) {
-  HWY_DYNAMIC_DISPATCH(eliminate_row)(pattern, row, slot_of, blocks);
 }
 
 void multiply_add(View<double> c, double scale, View<const double> a, View<const double> b) {

@@ -5,6 +5,8 @@
 namespace tieline::solver {
 namespace {
 
+constexpr int rows_ahead = 8;
+
 /// A bus that is `holding` its voltage has no equation for Q.
 void add(Block& block, const Block& more, bool holding) {
   block.p_by_angle += more.p_by_angle;
@@ -31,8 +33,16 @@ Layout::Layout(const grid::Grid& grid) {
     edges.emplace_back(tie.bus, node_count++);
   }
   pattern = std::make_shared<const Pattern>(node_count, bus_count, edges);
-  for (const auto& [from, to] : edges) {
-    slots.emplace_back(pattern->slot(from, to), pattern->slot(to, from));
+  std::vector<std::vector<End>> by_node(node_count);
+  for (int line = 0; const auto& [from, to] : edges) {
+    by_node[from].push_back({line, to, pattern->slot(from, to), true});
+    by_node[to].push_back({line++, from, pattern->slot(to, from), false});
+  }
+  first_ends.push_back(0);
+  for (int position = 0; position < node_count; ++position) {
+    const std::vector<End>& here = by_node[pattern->node_at(position)];
+    ends.insert(ends.end(), here.begin(), here.end());
+    first_ends.push_back(static_cast<int>(ends.size()));
   }
 }
 
@@ -103,42 +113,50 @@ std::vector<double> slack_slopes(const Network& network, double slack) {
   return slopes;
 }
 
-BorderedLu factor_jacobian(const Layout& layout, const Network& network, const State& state,
-                           std::span<const Complex> voltages, std::optional<Node> anchor,
-                           std::span<const Pair> residuals) {
-  BorderedLu factors(layout.pattern);
-  const Pattern& pattern = *layout.pattern;
-  const auto add_end = [&](Node here, Node there, Complex own_admittance, Complex mutual_admittance, int slot) {
-    const EndFlow flow = end_flow(own_admittance, mutual_admittance, {voltages[here], state.vm[here]},
-                                  {voltages[there], state.vm[there]});
-    const bool holding = here < network.bus_count() && is_held(state, here);
-    add(factors.at(slot), flow.by_far, holding);
-    add(factors.at(pattern.diagonal_slot(here)), flow.by_near, holding);
+BorderedLu::RowFiller jacobian_rows(const Layout& layout, const Network& network, const State& state,
+                                    std::span<const Complex> voltages, std::optional<Node> anchor,
+                                    std::span<const Pair> residuals) {
+  return [&layout, &network, &state, voltages, anchor, residuals](int position, std::span<Block> blocks) {
+    const Pattern& pattern = *layout.pattern;
+    // The pivots' order is not the model's, so the processor cannot see these coming.
+    if (const int later = position + rows_ahead; later < network.bus_count()) {
+      __builtin_prefetch(&network.buses[pattern.node_at(later)].shunt);
+      for (const Layout::End& end : layout.ends_of_row(later)) {
+        __builtin_prefetch(&network.lines[end.line].y_ff);
+        __builtin_prefetch(&network.lines[end.line].live);
+        __builtin_prefetch(&voltages[end.far]);
+        __builtin_prefetch(&state.vm[end.far]);
+      }
+    }
+    const Node node = pattern.node_at(position);
+    const bool is_bus = node < network.bus_count();
+    const bool holding = is_bus && is_held(state, node);
+    const Terminal near{voltages[node], state.vm[node]};
+    Block own;
+    for (const Layout::End& end : layout.ends_of_row(position)) {
+      if (const Line& line = network.lines[end.line]; line.live) {
+        const EndFlow flow = end_flow(line, end, near, {voltages[end.far], state.vm[end.far]});
+        add(blocks[end.slot], flow.by_far, holding);
+        add(own, flow.by_near, holding);
+      }
+    }
+    Block& block = blocks[pattern.diagonal_slots()[position]];
+    add(block, own, false);
+    if (is_bus) {
+      add_by_magnitude(block, 2 * near.vm * std::conj(network.buses[node].shunt));
+      if (!residuals.empty()) {
+        add_by_magnitude(block, -Complex(residuals[node].p, residuals[node].q) / near.vm);
+      }
+      if (network.energised[node] == 0) {
+        block = {1, 0, 0, 1};
+      } else if (holding) {
+        block.q_by_magnitude = 1;
+      }
+    }
+    if (node == anchor) {
+      block.p_by_angle += 1 + 2 * std::abs(block.p_by_angle);
+    }
   };
-  for (std::size_t index = 0; index < network.lines.size(); ++index) {
-    if (const Line& line = network.lines[index]; line.live) {
-      add_end(line.from, line.to, line.y_ff, line.y_ft, layout.slots[index].first);
-      add_end(line.to, line.from, line.y_tt, line.y_tf, layout.slots[index].second);
-    }
-  }
-  for (Node bus = 0; bus < network.bus_count(); ++bus) {
-    Block& block = factors.at(pattern.diagonal_slot(bus));
-    add_by_magnitude(block, 2 * state.vm[bus] * std::conj(network.buses[bus].shunt));
-    if (!residuals.empty()) {
-      add_by_magnitude(block, -Complex(residuals[bus].p, residuals[bus].q) / state.vm[bus]);
-    }
-    if (network.energised[bus] == 0) {
-      block = {1, 0, 0, 1};
-    } else if (is_held(state, bus)) {
-      block.q_by_magnitude = 1;
-    }
-  }
-  if (anchor) {
-    double& stiffness = factors.at(pattern.diagonal_slot(*anchor)).p_by_angle;
-    stiffness += 1 + 2 * std::abs(stiffness);
-  }
-  factors.factor();
-  return factors;
 }
 
 }  // namespace tieline::solver

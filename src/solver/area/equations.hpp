@@ -21,11 +21,24 @@ namespace tieline::solver {
 
 /// Where a model's lines stand in its Jacobian.
 struct Layout {
+  /// A line, seen from one of its ends.
+  struct End {
+    int line = 0;
+    Node far = 0;
+    int slot = 0;  ///< Of the far end, in the near one's row.
+    bool is_from = false;
+  };
+
   explicit Layout(const grid::Grid& grid);
+
+  [[nodiscard]] std::span<const End> ends_of_row(int position) const {
+    return {ends.data() + first_ends[position], ends.data() + first_ends[position + 1]};
+  }
 
   std::vector<std::pair<Node, Node>> edges;  ///< By line.
   std::shared_ptr<const Pattern> pattern;
-  std::vector<std::pair<int, int>> slots;  ///< By line: of (from, to) and of (to, from).
+  std::vector<End> ends;        ///< In the order of the pivots.
+  std::vector<int> first_ends;  ///< By position.
 };
 
 std::vector<Complex> phasors(const State& state);
@@ -53,6 +66,10 @@ inline EndFlow end_flow(Complex y_near, Complex y_far, const Terminal& near, con
           {mutual.imag(), by_far.real(), -mutual.real(), by_far.imag()}};
 }
 
+inline EndFlow end_flow(const Line& line, const Layout::End& end, const Terminal& near, const Terminal& far) {
+  return end_flow(end.is_from ? line.y_ff : line.y_tt, end.is_from ? line.y_ft : line.y_tf, near, far);
+}
+
 /// Into the line at its from end and at its to end.
 std::pair<Complex, Complex> line_flows(const Line& line, std::span<const Complex> voltages);
 
@@ -74,13 +91,13 @@ std::vector<Complex> relief_at(const Network& network, const State& state, std::
 /// By bus: dF_P by the slack.
 std::vector<double> slack_slopes(const Network& network, double slack);
 
-/// Factors dF/d(va, vm). An area that is the whole island has no X-node to hold its angles, so a spring holds those of
-/// the `anchor` bus.
+/// The rows of dF/d(va, vm), for as long as the arguments last. An area that is the whole island has no X-node to hold
+/// its angles, so a spring holds those of the `anchor` bus.
 ///
 /// Given `residuals`, it is vm times the Jacobian of F / vm, which is the same at a solution. Elsewhere it gives better
 /// steps: those equations are linear in the magnitudes, however much reactive power circulates through a short line.
-BorderedLu factor_jacobian(const Layout& layout, const Network& network, const State& state,
-                           std::span<const Complex> voltages, std::optional<Node> anchor,
-                           std::span<const Pair> residuals = {});
+BorderedLu::RowFiller jacobian_rows(const Layout& layout, const Network& network, const State& state,
+                                    std::span<const Complex> voltages, std::optional<Node> anchor,
+                                    std::span<const Pair> residuals = {});
 
 }  // namespace tieline::solver

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/check.hpp"
+#include "solver/constants.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -211,7 +212,7 @@ bool Interior::is_sane() const {
 std::vector<Breach> Interior::breaches() const {
   std::vector<double> drawn(network_->bus_count());
   for (Node bus = 0; bus < network_->bus_count(); ++bus) {
-    drawn[bus] = reactive(bus);
+    drawn[bus] = state_.modes[bus] == Mode::scheduled ? 0 : reactive(bus);
   }
   return breaches(state_.modes, regulated_after({}, 0), drawn);
 }
@@ -267,30 +268,24 @@ std::vector<Pair> Interior::residuals_by_share() const {
 
 std::vector<double> Interior::reactive_after(std::span<const Pair> step, double share_step) const {
   const Network& network = *network_;
-  const auto regulates = [&](Node node) { return node < network.bus_count() && state_.modes[node] != Mode::scheduled; };
+  const Layout& layout = *problem_->layout;
   const std::vector<Pair>& divided = evaluated_ ? *evaluated_ : residuals_;
   std::vector<double> drawn(network.bus_count());
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
-    if (regulates(bus)) {
-      const double by_magnitude =
-          -2 * state_.vm[bus] * network.buses[bus].shunt.imag() - divided[bus].q / state_.vm[bus];
-      const double by_relief = problem_->relief.empty() ? 0 : problem_->relief[bus].imag();
-      const double by_share = ahead_ ? (ahead_->reactive(bus) - reactive(bus)) / share_difference : by_relief;
-      drawn[bus] = reactive(bus) + by_magnitude * step[bus].q + by_share * share_step;
+    if (state_.modes[bus] == Mode::scheduled) {
+      continue;
     }
-  }
-  const auto add_end = [&](Node here, Node there, Complex own_admittance, Complex mutual_admittance) {
-    if (regulates(here)) {
-      const EndFlow flow = end_flow(own_admittance, mutual_admittance, {voltages_[here], state_.vm[here]},
-                                    {voltages_[there], state_.vm[there]});
-      drawn[here] += flow.by_near.q_by_angle * (step[here].p - step[there].p) +
-                     flow.by_near.q_by_magnitude * step[here].q + flow.by_far.q_by_magnitude * step[there].q;
-    }
-  };
-  for (const Line& line : network.lines) {
-    if (line.live) {
-      add_end(line.from, line.to, line.y_ff, line.y_ft);
-      add_end(line.to, line.from, line.y_tt, line.y_tf);
+    const double by_magnitude = -2 * state_.vm[bus] * network.buses[bus].shunt.imag() - divided[bus].q / state_.vm[bus];
+    const double by_relief = problem_->relief.empty() ? 0 : problem_->relief[bus].imag();
+    const double by_share = ahead_ ? (ahead_->reactive(bus) - reactive(bus)) / share_difference : by_relief;
+    drawn[bus] = reactive(bus) + by_magnitude * step[bus].q + by_share * share_step;
+    for (const Layout::End& end : layout.ends_of_row(layout.pattern->position_of(bus))) {
+      if (const Line& line = network.lines[end.line]; line.live) {
+        const EndFlow flow =
+            end_flow(line, end, {voltages_[bus], state_.vm[bus]}, {voltages_[end.far], state_.vm[end.far]});
+        drawn[bus] += flow.by_near.q_by_angle * (step[bus].p - step[end.far].p) +
+                      flow.by_near.q_by_magnitude * step[bus].q + flow.by_far.q_by_magnitude * step[end.far].q;
+      }
     }
   }
   return drawn;
@@ -320,12 +315,36 @@ Interior Interior::restarted() const {
   return start;
 }
 
-void Interior::refactor(bool divided) {
+BorderedLu::RowFiller Interior::jacobian_rows(bool divided) const {
   const std::span<const Pair> residuals = evaluated_ ? *evaluated_ : residuals_;
-  tangent_ = {std::make_shared<const BorderedLu>(factor_jacobian(*problem_->layout, *network_, state_, voltages_,
-                                                                 problem_->anchor,
-                                                                 residuals.first(divided ? residuals.size() : 0))),
+  return solver::jacobian_rows(*problem_->layout, *network_, state_, voltages_, problem_->anchor,
+                               residuals.first(divided ? residuals.size() : 0));
+}
+
+void Interior::refactor(bool divided) {
+  tangent_ = {std::make_shared<const BorderedLu>(problem_->layout->pattern, jacobian_rows(divided)),
               std::make_shared<const State>(state_)};
+}
+
+void Interior::switch_and_refactor(std::vector<Mode> modes) {
+  std::vector<Node> changed;
+  for (Node bus = 0; bus < network_->bus_count(); ++bus) {
+    if ((modes[bus] == Mode::holding) != is_held(state_, bus)) {
+      changed.push_back(bus);
+    }
+  }
+  Tangent before = tangent_;
+  set_modes(std::move(modes));
+  if (tangent_.factors) {
+    return;
+  }
+  // Rows of different ages are a price that only a large area has reason to pay.
+  if (!before.factors || network_->bus_count() <= continuation::small_area_buses) {
+    refactor();
+    return;
+  }
+  tangent_ = {std::make_shared<const BorderedLu>(*before.factors, changed, jacobian_rows(true)),
+              std::move(before.state)};
 }
 
 std::vector<Pair> Interior::response(std::vector<Pair> side) const {

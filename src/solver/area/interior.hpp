@@ -109,6 +109,8 @@ class Interior {
   [[nodiscard]] const Tangent& tangent() const { return tangent_; }
   /// The plain equations, not `divided` by the magnitudes, lead Newton's method to other roots from afar.
   void refactor(bool divided = true);
+  /// `set_modes`, after which only the rows that the switches reach are factored again.
+  void switch_and_refactor(std::vector<Mode> modes);
   /// Of the factors' determinant, against that behind the area's equivalent.
   [[nodiscard]] int sign() const { return tangent_.factors->sign() * problem_->base_sign * orientation_; }
   /// After a jump to a part of the curve that leads forward with the other sign.
@@ -120,6 +122,7 @@ class Interior {
   void shrink();
 
  private:
+  [[nodiscard]] BorderedLu::RowFiller jacobian_rows(bool divided) const;
   [[nodiscard]] std::vector<Pair> newton_side(double length) const;
   [[nodiscard]] double stride_of(std::span<const Pair> step) const;
   [[nodiscard]] double set_point_relief(Node bus) const {

@@ -79,7 +79,7 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
     return;
   }
   const std::vector<Complex> voltages = phasors(state);
-  BorderedLu factors = factor_jacobian(*layout_, network, state, voltages, anchor_of(network, scope));
+  BorderedLu factors(layout_->pattern, jacobian_rows(*layout_, network, state, voltages, anchor_of(network, scope)));
   auto base = std::make_shared<BaseSolution>(
       BaseSolution{std::move(solver), std::move(network), std::move(state), std::move(factors)});
   base->p_by_slack = slack_slopes(base->network, base->state.slack);

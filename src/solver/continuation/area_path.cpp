@@ -163,9 +163,7 @@ void follow_own_curve(Interior& area, std::span<const double> boundary, bool clo
 bool take_short_move(Interior& area, const peer::Move& move) {
   std::optional<Interior> moved;
   if (area.problem().relief.empty() && area.tangent().factors) {
-    moved = after_short_move(area, boundary_of(move),
-                             move.stops_at_set_points() ? continuation::conductor_refactor_distance
-                                                        : continuation::answerer_refactor_distance);
+    moved = after_short_move(area, boundary_of(move));
   }
   if (moved) {
     area = std::move(*moved);
@@ -266,7 +264,7 @@ PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
     set_slack_range(next.area, move);
     next.area.stop_at_set_points(move.stops_at_set_points());
     if (!move.wants_updates() || !take_short_move(next.area, move)) {
-      follow_own_curve(next.area, boundary_of(move), move.stops_at_set_points(), next.answer);
+      follow_own_curve(next.area, boundary_of(move), move.stops_at_set_points() || move.wants_updates(), next.answer);
     }
     next.area.stop_at_set_points(false);
   }

@@ -102,7 +102,7 @@ std::optional<LinearStep> step_from(const CurvePoint& from, Aim aim, const StepB
       return std::nullopt;
     }
     Position switched = step.point->at;
-    switched.area->set_modes(regime.modes);
+    switched.area->switch_and_refactor(regime.modes);
     step = longest_step(std::make_shared<const Linearisation>(std::move(switched), regime.slack), aim, bounds);
     if (!std::isfinite(step.point->distance)) {
       return std::nullopt;
@@ -149,7 +149,7 @@ std::optional<LinearStep> step_past_switchback(const Linearisation& from, double
   std::vector<std::vector<Mode>> regimes{from.at.area.value().state().modes};
   for (int tried = 0; tried < std::min<int>(most_regimes, std::ssize(regimes)); ++tried) {
     Position switched = from.at;
-    switched.area->set_modes(regimes[tried]);
+    switched.area->switch_and_refactor(regimes[tried]);
     LinearStep step{std::make_shared<const Linearisation>(switched), parameter_step};
     if (!std::isfinite(step.point->distance)) {
       continue;

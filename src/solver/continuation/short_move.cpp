@@ -4,7 +4,7 @@
 
 namespace tieline::solver {
 
-std::optional<Interior> after_short_move(Interior area, std::span<const double> boundary, double refactor_distance) {
+std::optional<Interior> after_short_move(Interior area, std::span<const double> boundary) {
   const int sign = area.sign();
   double moved = 0;
   double last_stride = 0;
@@ -27,15 +27,16 @@ std::optional<Interior> after_short_move(Interior area, std::span<const double> 
       for (const Breach& breach : breaches) {
         modes[breach.bus] = breach.wanted;
       }
-      area.set_modes(std::move(modes));
+      area.switch_and_refactor(std::move(modes));
+      last_stride = continuation::short_move;
     }
-    if (!area.tangent().factors || (is_slow && !is_solved) ||
-        area.distance_from(*area.tangent().state) > refactor_distance) {
+    if ((is_slow && !is_solved && breaches.empty()) ||
+        area.distance_from(*area.tangent().state) > continuation::conductor_refactor_distance) {
       area.refactor();
       last_stride = continuation::short_move;
-      if (area.sign() != sign) {
-        return std::nullopt;
-      }
+    }
+    if (area.sign() != sign) {
+      return std::nullopt;
     }
     if (is_solved) {
       return area;

@@ -10,9 +10,8 @@
 
 namespace tieline::solver {
 
-/// `area` is evaluated and has factors, which are renewed once they are `refactor_distance` away. Gives it in balance
-/// at `boundary`, within the limit rules. Nothing if the move is long, or if anything on the way is out of the
-/// ordinary.
-std::optional<Interior> after_short_move(Interior area, std::span<const double> boundary, double refactor_distance);
+/// `area` is evaluated and has factors. Gives it in balance at `boundary`, within the limit rules. Nothing if the move
+/// is long, or if anything on the way is out of the ordinary.
+std::optional<Interior> after_short_move(Interior area, std::span<const double> boundary);
 
 }  // namespace tieline::solver
