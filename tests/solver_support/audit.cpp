@@ -35,6 +35,12 @@ double lowest_pu(const CentralState& state) {
   return lowest;
 }
 
+/// A reported state has no voltage at its dark buses.
+bool is_plausible(CentralState state) {
+  std::ranges::replace(state.vm, 0, 1);
+  return state.is_plausible();
+}
+
 double distance_pu(const CentralState& ours, const CentralState& other) {
   double distance = 0;
   for (std::size_t bus = 0; bus < ours.vm.size(); ++bus) {
@@ -272,7 +278,7 @@ Audit judge_outage(const Solve& run, const std::string& id, const Reported& base
         curve = follow(steps);
       }
       // A curve can run away to voltages that no grid has. A plausible state is then the better answer.
-      if (curve.state.is_plausible() || !after.state.is_plausible()) {
+      if (curve.state.is_plausible() || !is_plausible(after.state)) {
         each.prefer(curve);
       }
       audit.solved_beyond_a_nose += curve.is_complete() ? 0 : 1;

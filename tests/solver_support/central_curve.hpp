@@ -26,7 +26,7 @@ constexpr Steps fewest_steps{.share = 1};
 constexpr Steps finest_steps{.share = 0.002, .move_pu = 0.002};
 /// How small a jump is no collapse is a matter of definition. The product's bound lies between this and the above.
 constexpr Steps with_wide_jumps{
-    .share = 0.01, .move_pu = 0.005, .jump_pu = 0.06, .jump_share = 0.2, .limit_states = 3000};
+    .share = 0.01, .move_pu = 0.005, .jump_pu = 0.06, .jump_share = 0.2, .limit_states = 30000};
 
 /// Past the end of their headroom the units all move on, so that a nose can be told from a shortfall.
 struct Curve {

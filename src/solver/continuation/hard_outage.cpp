@@ -39,7 +39,8 @@ class HardOutage {
       verdict.point = co_await last_state(verdict);
       verdict.reason = verdict.point ? verdict.reason : peer::REASON_UNDETERMINED;
     }
-    if (verdict.reason != peer::REASON_NONE && (searches_ || verdict.reason == peer::REASON_UNDETERMINED)) {
+    if (verdict.has_run_away ||
+        (verdict.reason != peer::REASON_NONE && (searches_ || verdict.reason == peer::REASON_UNDETERMINED))) {
       verdict = co_await search_beyond(std::move(verdict));
     }
     if (verdict.reason != peer::REASON_NONE && verdict.reason != peer::REASON_COLLAPSE) {
@@ -84,7 +85,7 @@ class HardOutage {
       coordinator_.set_budget(budget_.continuation);
       CheckedPoint past;
       if (problem_.is_small) {
-        past = co_await pass_in_lockstep(coordinator_, verdict, searches_);
+        past = co_await pass_in_lockstep(coordinator_, verdict, problem_.has_series_capacitor);
       } else {
         past = co_await leap_past_nose(coordinator_, verdict);
       }

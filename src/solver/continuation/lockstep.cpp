@@ -47,10 +47,10 @@ class Lockstep {
     longest_scale_ = scale_ = 0.5;
     while (can_go_on() && !here().any(&Answer::has_jumped) &&
            here()->at.parameter > nose->at.parameter - continuation::lockstep_share) {
-      const bool was_backward = here()->sign != sign_;
       co_await advance();
       // The equations go on past the headroom, where no network does.
-      if (was_backward && coordinator_.is_headroom_spent(here()) && !coordinator_.is_headroom_spent(nose)) {
+      if (here()->at.parameter <= nose->at.parameter && coordinator_.is_headroom_spent(here()) &&
+          !coordinator_.is_headroom_spent(nose)) {
         co_return Verdict{};
       }
     }

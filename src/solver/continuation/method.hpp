@@ -15,7 +15,8 @@ struct IslandProblem {
   bool is_small = false;  ///< Too small for its work to matter.
   /// At a share of 0. An outage has only the first kind of start.
   std::function<Position(peer::PathStart::Kind)> start;
-  bool may_search = true;  ///< Beyond a nose, if it is small.
+  bool may_search = true;            ///< Beyond a nose, if it is small.
+  bool has_series_capacitor = true;  ///< Or may have.
 };
 
 /// For a state that is only the start of another path.

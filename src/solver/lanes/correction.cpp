@@ -192,6 +192,7 @@ void Correction::factor() {
   }
   factors_.emplace(std::move(matrix));
   is_past_fold_ = factors_->sign() < 0;
+  began_past_fold_ = began_past_fold_.value_or(is_past_fold_);
 }
 
 bool Correction::solve(Workspace& workspace) {

@@ -60,8 +60,8 @@ class Correction {
   [[nodiscard]] bool loses_all_control() const;
   /// The sum of Regulator::support over the plants that no longer hold their voltages.
   [[nodiscard]] double lost_support() const;
-  /// Whether the last step's Jacobian had a determinant of the other sign than the base case's.
-  [[nodiscard]] bool is_past_fold() const { return is_past_fold_; }
+  /// Whether the first or the last step's Jacobian had a determinant of the other sign than the base case's.
+  [[nodiscard]] bool is_past_fold() const { return is_past_fold_ || began_past_fold_.value_or(false); }
   /// So many plants have switched that it has given up, and corrects no more.
   [[nodiscard]] bool is_exhausted() const { return dense_work_ > lanes::most_dense_work; }
   /// Writes this lane of `in_base_mode`, for the regulators that it answers for.
@@ -121,6 +121,7 @@ class Correction {
   const float* start_ = nullptr;  ///< The outputs after d0.
   bool from_base_ = true;
   bool is_past_fold_ = false;
+  std::optional<bool> began_past_fold_;
   int rounds_ = 0;
   double dense_work_ = 0;
 };

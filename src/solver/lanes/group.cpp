@@ -183,7 +183,8 @@ class Group {
         each.reference_turn_rad = border_.turn_rad(lane) + std::arg(voltage / tables_.arrivals[bus].voltage);
       }
       each.needs_trial_read = each.weakness.of_steps() > lanes::weak_steps ||
-                              (area_.base->resonates && (is_owner() || each.iterations > reading::few_iterations));
+                              (area_.base->resonates && (is_owner() || each.iterations > reading::few_iterations)) ||
+                              (is_owner() && area_.base->network.bus_count() <= continuation::small_area_buses);
       each.last_group = worth_keeping || each.needs_trial_read ? voltages_ : nullptr;
       each.last_lane = lane;
       each.last_turn_rad = border_.turn_rad(lane);
