@@ -102,19 +102,29 @@ bool pass_switchback(const WholeNetwork& network, Newton& newton, const CentralS
 std::optional<double> jump(Homotopy& homotopy, Newton& newton, const Curve& curve, const grid::Grid& grid, Steps steps,
                            CentralState& next) {
   struct Attempt {
-    double jump_pu = 0;
+    double jump_pu = Steps().jump_pu;
+    double slack_lead_pu = 0;  ///< Beside a fold in the slack, Newton's method must start beyond it.
     bool tries_all_plants = false;
   };
-  std::vector<Attempt> attempts{{Steps().jump_pu}};
+  std::vector<Attempt> attempts(1);
   if (steps.jump_share > 0 && !curve.lacks_headroom) {
-    attempts.insert(attempts.end(), {{Steps().jump_pu, true}, {steps.jump_pu}, {steps.jump_pu, true}});
+    for (const double jump_pu : {Steps().jump_pu, steps.jump_pu}) {
+      for (const double lead_pu : {0.0, 0.03, 0.1, 0.3, -0.03, -0.1, -0.3}) {
+        attempts.push_back({jump_pu, lead_pu});
+      }
+      attempts.push_back({jump_pu, 0, true});
+    }
   }
-  for (const auto& [jump_pu, tries_all_plants] : attempts) {
-    steps.jump_pu = jump_pu;
+  for (const auto& [jump_pu, slack_lead_pu, tries_all_plants] : attempts) {
+    const Steps each{.jump_pu = jump_pu, .limit_states = tries_all_plants ? steps.limit_states : Steps().limit_states};
+    CentralState start = curve.state;
+    for (double& slack : start.slack) {
+      slack += slack_lead_pu;
+    }
     for (double length = shortest_step; length <= std::max(shortest_step, steps.jump_share); length *= 5) {
       const double share = std::min(1.0, curve.share + length);
       homotopy.move_to(share);
-      if (pass_switchback(homotopy.network, newton, curve.state, grid, steps, next, tries_all_plants)) {
+      if (pass_switchback(homotopy.network, newton, start, grid, each, next, tries_all_plants)) {
         return share;
       }
     }
@@ -143,7 +153,8 @@ Curve follow(Homotopy homotopy, Curve curve, const grid::Grid& grid, Steps steps
     }
     // At the end of the headroom the curve bends sharply in the slack, and hardly at all in the voltages.
     const auto is_close = [](double one, double other) { return std::abs(one - other) < most_slack_move; };
-    const bool leaps = (spare_pu(next.slack) < 0) != (spare_pu(curve.state.slack) < 0) &&
+    const bool leaps = (is_smooth || steps.jump_share == 0) &&
+                       (spare_pu(next.slack) < 0) != (spare_pu(curve.state.slack) < 0) &&
                        !std::ranges::equal(next.slack, curve.state.slack, is_close);
     if (!holds || leaps) {
       step = std::min(step, share - curve.share) / 2;
