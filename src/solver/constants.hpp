@@ -237,6 +237,10 @@ inline constexpr double highest_plausible_vm_pu = 1.5;
 
 /// Among several roots, one with all voltages this close to 1 pu ends the search.
 inline constexpr double ordinary_deviation_pu = 0.12;
+/// A small network's base case also looks for another root if a bus has fallen below this, and prefers the root that
+/// is least far below. The areas tell that in steps of the second.
+inline constexpr double lowest_usual_vm_pu = 0.95;
+inline constexpr double sag_step_pu = 0.02;
 /// Across limit states the determinant's sign says little, so it decides only between roots whose voltages are this
 /// near.
 inline constexpr double twin_roots_pu = 0.03;
@@ -261,12 +265,22 @@ inline constexpr int most_weak_buses = 10;
 /// may wander before it converges, and after a switch.
 inline constexpr int first_patience = 12;
 inline constexpr int patience = 3;
-/// An attempt ends after this many solves that fail, or that find nothing new.
-inline constexpr int most_failures = 8;
-/// Enough to use up a small network's budget.
-inline constexpr int utmost_failures = 48;
-/// About as many as there are different switches from one set of limit states.
-inline constexpr int most_switches_of_a_fork = 24;
+/// It gives switching up after this many solves in a row that fail, or that find nothing new.
+inline constexpr int most_failures = 3;
+/// Most drawn starts that lead to no root fail within a few exchanges, and one that meets a true collapse takes about
+/// fifty. So an attempt draws anew until it has used this many: if there is no verdict without a root, and if there is.
+inline constexpr int drawing_exchanges = 64;
+inline constexpr int brief_drawing_exchanges = 24;
+/// A brief search for a root beyond a nose takes no more than this.
+inline constexpr int brief_search_exchanges = 40;
+/// An area draws a share of its plants to start at a limit, from this to all. With all holding their voltages, a series
+/// capacitor between two would send every curve the same wrong way.
+inline constexpr double least_share_at_limits = 0.2;
+/// Such a plant starts up to this far from its setpoint.
+inline constexpr double widest_clearance_pu = 0.1;
+/// Only the end of a curve from a drawn start counts, so its steps are long. It is given up after this many.
+inline constexpr double pivoting_step = 0.05;
+inline constexpr int most_pivoting_steps = 60;
 /// Two points from which Newton's step ends this near are taken for the same.
 inline constexpr double same_place = 1e-4;
 /// No path gets anywhere in steps that are shorter than this.
@@ -283,7 +297,7 @@ inline constexpr Budget small_budget{150, 188, 16};
 /// A base case follows up to four paths, which must leave the fallback its part.
 inline constexpr int base_path_exchanges = 28;
 /// With no series capacitor a curve hardly ever goes on past a nose, so only this many outages of a batch search there.
-/// The others make one brief attempt to pass it.
+/// The others make one brief attempt.
 inline constexpr int most_searched_outages = 4;
 /// The hard outages that leave a batch together form this many groups, of which each takes one thread. A group has this
 /// many under way at a time, since each holds a few factorisations of its owner's area.

@@ -47,13 +47,14 @@ TEST_P(RareNetwork, SatisfiesTheRulesAndMatchesTheCentralSolver) {
   const auto [study, may_collapse] = read_kept_case(GetParam());
   const Audit found = audit_study(study, may_collapse);
   const std::string seed = GetParam().stem().string();
-  // Two known misses, which docs/validation.md describes. Each must stay exactly as it is, until it is cured.
+  // A known miss, which docs/validation.md describes. It must stay exactly as it is, until it is cured.
   if (seed == "7820560") {
     EXPECT_THAT(found.faults, ::testing::ElementsAre("branch-26: undetermined, but a central solver solves it"));
   } else {
     EXPECT_THAT(found.faults, ::testing::IsEmpty());
   }
-  EXPECT_EQ(found.both_solved + found.only_federation_solved == 0, seed == "53946");
+  EXPECT_EQ(found.both_solved + found.only_federation_solved == 0,
+            GetParam().parent_path().filename() == "no-plausible-root");
 }
 
 /// A case's folder says what it once showed, and its name is the seed that drew it.

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/check.hpp"
+#include "solver/area/drawn_start.hpp"
 #include "solver/constants.hpp"
 
 namespace tieline::solver {
@@ -303,12 +304,12 @@ std::vector<double> Interior::regulated_after(std::span<const Pair> step, double
   return vm;
 }
 
-Interior Interior::restarted() const {
+Interior Interior::restarted(std::uint64_t draw) const {
   auto problem = std::make_shared<Problem>(*problem_);
   problem->ramped = {};
   problem->start = state_;
   problem->start.slack = 0;
-  relieve(*problem);
+  draw == 0 ? relieve(*problem) : relieve_in_drawn_states(*problem, draw);
   Interior start(std::move(problem));
   start.set_ramp(0);
   start.evaluate();

@@ -30,7 +30,8 @@ struct Problem {
   std::vector<double> set_point_relief;  ///< Likewise, what is added to the setpoints.
   /// If set, the share goes through these networks instead.
   std::function<Network(double share)> ramped;
-  int base_sign = 1;  ///< Of the determinant behind the area's equivalent, while that stands in for it.
+  int base_sign = 1;            ///< Of the determinant behind the area's equivalent, while that stands in for it.
+  std::vector<double> last_vm;  ///< In a small area's base case: of the last solution, or else of the model.
 };
 
 /// Gives `problem` the reliefs with which its start is a solution. `reactive` is as for `relief_at`.
@@ -100,8 +101,8 @@ class Interior {
   [[nodiscard]] std::vector<double> reactive_after(std::span<const Pair> step, double share_step) const;
   /// By bus: the voltage that its regulator sees, after a `step` by node, if any, and one of the share.
   [[nodiscard]] std::vector<double> regulated_after(std::span<const Pair> step, double share_step) const;
-  /// The start of a path from here to the true equations, evaluated.
-  [[nodiscard]] Interior restarted() const;
+  /// The start of a path from here to the true equations, evaluated. A `draw` other than 0 decides the limit states.
+  [[nodiscard]] Interior restarted(std::uint64_t draw = 0) const;
 
   bool converge();
 

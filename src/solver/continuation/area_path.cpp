@@ -70,17 +70,14 @@ void take_newton_step(Interior& area, std::span<const double> boundary, double l
 
 void switch_plants(Interior& area, const peer::NewtonStep& step) {
   std::vector<Mode> modes = area.state().modes;
-  if ((step.release() & peer::NewtonStep::AT_QMIN) != 0) {
-    std::ranges::replace(modes, Mode::at_q_min, Mode::holding);
-  }
-  if ((step.release() & peer::NewtonStep::AT_QMAX) != 0) {
-    std::ranges::replace(modes, Mode::at_q_max, Mode::holding);
+  if (step.releases()) {
+    std::ranges::replace_if(modes, [](Mode mode) { return mode != Mode::scheduled; }, Mode::holding);
   }
   std::vector<Breach> breaches = area.breaches();
   std::ranges::stable_sort(breaches, std::greater{}, &Breach::size);
   breaches.resize(static_cast<std::size_t>(std::ceil(step.switching_share() * static_cast<double>(breaches.size()))));
   for (const Breach& breach : breaches) {
-    modes[breach.bus] = step.to_other_limit() ? breach.other_limit : breach.wanted;
+    modes[breach.bus] = breach.wanted;
   }
   area.set_modes(std::move(modes));
 }
@@ -191,6 +188,19 @@ void test_branch(const Interior& area, Answer& answer) {
   }
 }
 
+/// Rounded up. A bus that was as low in the last snapshot does not count, so in most this is 0 and tells nothing.
+float sag_of(const Interior& area) {
+  const std::vector<double>& last_vm = area.problem().last_vm;
+  double sag = 0;
+  for (Node bus = 0; bus < area.network().bus_count() && !last_vm.empty(); ++bus) {
+    const double vm = area.state().vm[bus];
+    if (area.network().energised[bus] != 0 && vm < last_vm[bus] - continuation::twin_roots_pu) {
+      sag = std::max(sag, continuation::lowest_usual_vm_pu - vm);
+    }
+  }
+  return static_cast<float>(std::ceil(sag / continuation::sag_step_pu) * continuation::sag_step_pu);
+}
+
 template <typename List>
 void assign(List* list, std::span<const double> values) {
   list->Assign(values.begin(), values.end());
@@ -237,6 +247,7 @@ void describe_state(const Interior& area, Answer& answer) {
                          highest_pu > continuation::highest_plausible_vm_pu ||
                          std::ranges::any_of(network.lines, is_past_right_angle));
   answer.set_has_jumped(is_small(network) && area.distance_from_mark() > 2 * continuation::longest_switchback);
+  answer.set_sag(sag_of(area));
   answer.set_is_balanced(area.is_balanced());
   answer.set_wants_switching(!area.breaches().empty());
 
@@ -259,7 +270,7 @@ PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
   if (move.has_newton() || move.has_curve()) {
     step_in_lockstep(next.area, move, next.answer);
   } else if (move.restarts()) {
-    next.area = area.restarted();
+    next.area = area.restarted(move.draw());
   } else {
     set_slack_range(next.area, move);
     next.area.stop_at_set_points(move.stops_at_set_points());

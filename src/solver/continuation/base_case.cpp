@@ -17,8 +17,14 @@ bool is_on_upper_branch(const CheckedPoint& root) {
   return !root.any(&Answer::falls_with_set_points) && equivalents_at(root->at).rises_with_set_points();
 }
 
+/// The conductor sees only the X-nodes, and the lower of two roots may show at none of them.
 double rank_as_base_case(const Verdict& verdict) {
-  return rank_of(verdict, is_on_upper_branch(verdict.point));
+  float sag = verdict.point.own.sag();
+  for (const auto& area : verdict.point.others()) {
+    sag = std::max(sag, area->answer.sag());
+  }
+  const double rank = rank_of(verdict, is_on_upper_branch(verdict.point));
+  return sag > 0 ? std::min(rank, 1.0) - sag : rank;
 }
 
 /// The areas whose ties the snapshot moves most, against the state that the path starts from: in active power alone for
@@ -128,10 +134,11 @@ class BaseCase {
     starts.insert(starts.end(), starts_.rbegin(), starts_.rend());
     std::erase_if(starts, [](const CheckedPoint& start) { return !start; });
     if (!starts.empty()) {
-      const bool has_answer = best_.is_root() && !best_.point.any(&Answer::implausible);
-      const Search search{std::move(starts),          1,
-                          budget_.switching_attempts, base_tolerance,
-                          rank_as_base_case,          has_answer ? Search::usual : Search::utmost};
+      const Search search{.starts = std::move(starts),
+                          .attempts = budget_.switching_attempts,
+                          .tolerance = base_tolerance,
+                          .rank = rank_as_base_case,
+                          .drawing_exchanges = problem_.is_small ? continuation::drawing_exchanges : 0};
       consider(co_await switch_between_solves(coordinator_, search));
     }
     co_return true;

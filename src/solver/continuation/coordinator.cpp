@@ -27,10 +27,8 @@ peer::Move placed(peer::Move move, std::span<const double> boundary, std::span<c
       place({list->data(), list->data() + list->size()}, list);
     }
   }
-  if (!switches && move.has_curve()) {
+  if (!switches) {
     move.mutable_curve()->set_switching_rank(0);
-  } else if (!switches) {
-    move.mutable_newton()->clear_switching_share();
   }
   return move;
 }
@@ -123,7 +121,7 @@ peer::Move Coordinator::plain_move() const {
   return move;
 }
 
-Task<CheckedPoint> Coordinator::begin(Position position, bool restarts) {
+Task<CheckedPoint> Coordinator::begin(Position position, bool restarts, std::uint64_t draw) {
   slack_range_.reset();
   stops_at_set_points_ = false;
   Request request{.move = plain_move(), .only_unknown = !restarts};
@@ -132,10 +130,11 @@ Task<CheckedPoint> Coordinator::begin(Position position, bool restarts) {
   }
   if (restarts) {
     request.move->set_restarts(true);
+    request.move->set_draw(draw);
     position.parameter = position.boundary.back() = position.boundary.rbegin()[1] = 0;
-    position.area = position.area ? std::optional(position.area->restarted()) : std::nullopt;
+    position.area = position.area ? std::optional(position.area->restarted(draw)) : std::nullopt;
   }
-  request.relieves = outage_ == OutageKey{} && position.parameter == 0;
+  request.relieves = (restarts || outage_ == OutageKey{}) && position.parameter == 0;
   request.concludes = position.parameter == 1;
   CheckedPoint first = co_await ask(std::move(position), request, {});
   if (!first) {
@@ -176,8 +175,7 @@ Task<CheckedPoint> Coordinator::check_before_nose(const CurvePoint& point) {
   return ask(point->at, {.move = plain_move(), .concludes = true, .nose = point}, {});
 }
 
-Task<CheckedPoint> Coordinator::step_in_lockstep(const CurvePoint& from, double share, peer::NewtonStep step,
-                                                 std::optional<std::size_t> only_party) {
+Task<CheckedPoint> Coordinator::step_in_lockstep(const CurvePoint& from, double share, peer::NewtonStep step) {
   Position position = from->at;
   for (std::size_t row = 0; row < position.boundary.size(); ++row) {
     position.boundary[row] += step.length() > 0 ? step.length() * from->corrector.boundary[row] : 0;
@@ -185,7 +183,7 @@ Task<CheckedPoint> Coordinator::step_in_lockstep(const CurvePoint& from, double 
   position.parameter = position.boundary.back() = share;
   peer::Move move = plain_move();
   *move.mutable_newton() = std::move(step);
-  return ask_in_lockstep(std::move(position), std::move(move), only_party);
+  return ask_in_lockstep(std::move(position), std::move(move), {});
 }
 
 Task<CheckedPoint> Coordinator::ask_in_lockstep(Position position, peer::Move move,
@@ -295,6 +293,8 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
     if (moved[party] && request.move) {
       peer::Move move = placed(*request.move, position.boundary, parties_->others[party].x_nodes,
                                request.only_switcher.value_or(party) == party);
+      // With one seed, the first plants of all areas would draw the same.
+      move.set_draw(move.draw() == 0 ? 0 : move.draw() + ((party + 1) << 32));
       moved[party]->path = extended(*moved[party], parties_->others[party].scope, std::move(move));
     }
   }

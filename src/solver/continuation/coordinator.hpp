@@ -76,16 +76,14 @@ class Coordinator {
   void stop_at_set_points() { stops_at_set_points_ = true; }
 
   /// Asks the areas of which nothing is known yet, and learns the island's range of slack. `restarts` takes all areas
-  /// to the start of a path to their true equations.
-  Task<CheckedPoint> begin(Position position, bool restarts = false);
+  /// to the start of a path to their true equations, in drawn limit states unless `draw` is 0.
+  Task<CheckedPoint> begin(Position position, bool restarts = false, std::uint64_t draw = 0);
   /// Has every area follow its own curve to the position. At a share of 1, each concludes if it is solved.
   Task<CheckedPoint> check(Position position);
   /// The same short of 1, where the areas keep their states as the last that held before a nose, along `tangent`.
   Task<CheckedPoint> check_before_nose(const CurvePoint& point);
-  /// Has every area take its part in one Newton step of the whole island. If `only_party` is set, only its plants
-  /// switch, and the conductor's own area counts as the last party.
-  Task<CheckedPoint> step_in_lockstep(const CurvePoint& from, double share, peer::NewtonStep step,
-                                      std::optional<std::size_t> only_party = {});
+  /// Has every area take its part in one Newton step of the whole island.
+  Task<CheckedPoint> step_in_lockstep(const CurvePoint& from, double share, peer::NewtonStep step);
   /// Has every area take its part in one step along the curve. It fails if that would pass a reactive limit.
   Task<CheckedPoint> step_along_curve(const CurvePoint& from, const CurveStep& step);
   /// Nothing moves. Each area says whether Newton's step to `share` would break a limit rule, and one plant may switch.

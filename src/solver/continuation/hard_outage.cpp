@@ -40,7 +40,7 @@ class HardOutage {
       verdict.reason = verdict.point ? verdict.reason : peer::REASON_UNDETERMINED;
     }
     if (verdict.has_run_away ||
-        (verdict.reason != peer::REASON_NONE && (searches_ || verdict.reason == peer::REASON_UNDETERMINED))) {
+        (verdict.reason != peer::REASON_NONE && (problem_.is_small || verdict.reason == peer::REASON_UNDETERMINED))) {
       verdict = co_await search_beyond(std::move(verdict));
     }
     if (verdict.reason != peer::REASON_NONE && verdict.reason != peer::REASON_COLLAPSE) {
@@ -101,20 +101,39 @@ class HardOutage {
 
   /// A solution may lie beyond a nose, where limits work against each other.
   Task<Verdict> search_beyond(Verdict verdict) {
-    coordinator_.set_budget(budget_.total - 1);
     const auto rank = [&](const Verdict& each) {
       const double by_voltages = rank_of(each, true);
       return each.point->sign == start_->sign ? by_voltages : std::min(by_voltages, 1.0) - continuation::twin_roots_pu;
     };
-    Search search{{start_},
-                  1,
-                  verdict.is_root() && !has_passed_nose_ ? (attempts() + 3) / 4 : attempts(),
-                  outage_tolerance,
-                  rank};
-    if (verdict.furthest && !verdict.is_root()) {
-      search.starts.insert(search.starts.begin(), verdict.latest);
+    Search search{.starts = {start_},
+                  .tolerance = outage_tolerance,
+                  .rank = rank,
+                  .effort = Search::brief,
+                  .drawing_exchanges = continuation::brief_drawing_exchanges};
+    Verdict found;
+    if (!searches_ && verdict.reason != peer::REASON_UNDETERMINED) {
+      coordinator_.set_budget(
+          std::min(coordinator_.exchanges() + continuation::brief_search_exchanges, budget_.total - 1));
+      found = co_await switch_between_solves(coordinator_, search);
+      if (found.reason != peer::REASON_NONE) {
+        co_return verdict;
+      }
     }
-    Verdict found = co_await switch_between_solves(coordinator_, search);
+    // A brief attempt may have found the lower of two roots.
+    if (!found.is_root() || rank(found) < 1) {
+      coordinator_.set_budget(budget_.total - 1);
+      search.effort = Search::usual;
+      search.attempts =
+          verdict.is_root() && !has_passed_nose_ ? (budget_.switching_attempts + 3) / 4 : budget_.switching_attempts;
+      if (verdict.reason == peer::REASON_UNDETERMINED) {
+        search.drawing_exchanges = problem_.is_small ? continuation::drawing_exchanges : 0;
+      }
+      if (verdict.furthest && !verdict.is_root()) {
+        search.starts.insert(search.starts.begin(), verdict.latest);
+      }
+      Verdict other = co_await switch_between_solves(coordinator_, search);
+      found = other.is_root() && (!found.is_root() || rank(other) > rank(found)) ? std::move(other) : std::move(found);
+    }
     // On the lower branch the losses are high, so a lack of headroom there shows nothing.
     const bool is_better =
         found.is_root() && (found.reason == peer::REASON_NONE ||

@@ -1,8 +1,8 @@
 #pragma once
 
 // The fallback is a central solver's procedure: Newton's method on the whole case at once, with PV/PQ switching between
-// solves. All areas step in lockstep, so where the borders run plays no part. Which root it finds, if any, depends on
-// its path, so a small network makes several attempts that differ in their start and in which plants switch.
+// solves. All areas step in lockstep, so where the borders run plays no part. Where plants work against each other,
+// that can circle round a legal state without reaching it, so a small network also pivots from drawn limit states.
 
 #include "solver/continuation/continuation.hpp"
 
@@ -11,8 +11,7 @@ namespace tieline::solver {
 struct Search {
   enum Effort : std::uint8_t {
     brief,  ///< An attempt ends as soon as Newton's method falters.
-    usual,
-    utmost  ///< For when there is no answer to give without it.
+    usual
   };
 
   std::vector<CheckedPoint> starts;  ///< The attempts take them in turn.
@@ -22,6 +21,8 @@ struct Search {
   /// Of two verdicts, the one that ranks higher is kept. At 1 or more, the search ends.
   std::function<double(const Verdict&)> rank;
   Effort effort = usual;
+  /// For this long, an attempt that has no root starts anew in drawn limit states. Only for a share of 1.
+  int drawing_exchanges = 0;
 };
 
 /// How far the X-nodes, and the conductor's own buses, are from 1 pu.

@@ -5,6 +5,9 @@ function mpc = tieline_case
 % threads: 2
 % lanes: 1
 % outages: branch-1 branch-2 branch-3 generator-1 generator-2 busbar-1 busbar-11
+% One plant runs, with -15.5 to 8.0 Mvar, against 14.2 Mvar of load and 5.4 Mvar of charging at 1 pu. At or below its
+% setpoint the charging gives at most 6.1 Mvar, so it needs more than QMAX. Above it, the plant is at QMIN, and only
+% charging at over 2.3 pu could supply that and the load.
 mpc.version = '2';
 mpc.baseMVA = 100;
 mpc.bus = [
