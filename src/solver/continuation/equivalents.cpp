@@ -7,6 +7,7 @@
 #include "base/check.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/constants.hpp"
+#include "solver/continuation/jacobian_update.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -33,11 +34,10 @@ std::vector<double> flows_at(const Equivalent& area, std::vector<double> step) {
         (answer.by_share().empty() ? 0 : answer.by_share().at(row) * step.back()) +
         (has_moved ? std::transform_reduce(step.begin(), step.begin() + size, area.part->jacobian[row], 0.0) : 0);
   }
-  const peer::JacobianUpdate& update = answer.update();
-  for (int first = 0; first < update.directions_size(); first += size) {
-    const double along =
-        std::transform_reduce(step.begin(), step.begin() + size, update.directions().begin() + first, 0.0);
-    std::transform(flows.begin(), flows.end(), update.flows().begin() + first, flows.begin(),
+  const LowRank update = has_moved ? unpack(answer.update(), size) : LowRank{};
+  for (int index = 0; index < update.flows.rows(); ++index) {
+    const double along = std::transform_reduce(step.begin(), step.begin() + size, update.directions[index], 0.0);
+    std::transform(flows.begin(), flows.end(), update.flows[index], flows.begin(),
                    [along](double flow, double change) { return flow + along * change; });
   }
   return flows;
@@ -62,28 +62,27 @@ BoundaryStep solve_alone(const ReducedArea& own, std::size_t size) {
 UpdatedReduction with_updates(std::shared_ptr<const Reduction> reduction, const EquivalentList& areas, int x_count) {
   int rank = 1;
   for (const auto& area : areas) {
-    const peer::JacobianUpdate& update = area->answer.update();
-    const int size = std::max(area->part->jacobian.rows(), 1);
-    check(update.flows_size() == update.directions_size() && update.flows_size() % size == 0,
-          "an update covers its area's live halves");
-    rank += update.flows_size() / size;
+    rank += area->answer.update().scales_size();
   }
   Matrix flows(2 * x_count + 1, rank);
   Matrix directions(rank, 2 * x_count + 1);
   directions[0][2 * x_count] = 1;
-  int column = 0;
+  int column = 1;
   for (const auto& area : areas) {
     const BoundaryPart& part = *area->part;
-    const peer::JacobianUpdate& update = area->answer.update();
     const int size = part.jacobian.rows();
     for (int place = 0; place < size; ++place) {
       flows[row_of(part.x_nodes, place)][0] += area->answer.by_slack().at(place) - part.jacobian[place][size];
     }
-    for (int index = 0; index < update.flows_size(); ++index) {
-      column += index % size == 0 ? 1 : 0;
-      flows[row_of(part.x_nodes, index % size)][column] = update.flows(index);
-      directions[column][row_of(part.x_nodes, index % size)] = update.directions(index);
+    const LowRank update = unpack(area->answer.update(), size);
+    for (int place = 0; place < size; ++place) {
+      const int row = row_of(part.x_nodes, place);
+      for (int index = 0; index < update.flows.rows(); ++index) {
+        flows[row][column + index] = update.flows[index][place];
+        directions[column + index][row] = update.directions[index][place];
+      }
     }
+    column += update.flows.rows();
   }
   return {std::move(reduction), std::move(flows), std::move(directions)};
 }

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <random>
 
+#include "base/check.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/constants.hpp"
 
@@ -16,6 +17,43 @@ double length_of(std::span<const double> vector) {
   return std::sqrt(std::transform_reduce(vector.begin(), vector.end(), vector.begin(), 0.0));
 }
 
+using Counts = google::protobuf::RepeatedField<std::int32_t>;
+
+/// The largest counts that take one byte and two on the wire. Rounded directions are as good as any, but an error in
+/// the flows is a false injection.
+constexpr int most_direction_count = 63;
+constexpr int most_flow_count = 8191;
+
+/// Gives the unit of the counts.
+double add_rounded(std::span<const double> values, int most_count, Counts& counts) {
+  const auto size = [](double value) { return std::abs(value); };
+  const double unit = size(std::ranges::max(values, {}, size)) / most_count;
+  for (const double value : values) {
+    counts.Add(std::isnormal(unit) ? static_cast<std::int32_t>(std::lrint(value / unit)) : 0);
+  }
+  return unit;
+}
+
+Matrix as_rows(const Counts& counts, int size) {
+  Matrix rows(counts.size() / size, size);
+  std::ranges::copy(counts, rows[0]);
+  return rows;
+}
+
+/// A common turn of the X-nodes changes no flow, and must not do so through an update.
+Matrix without_turns(Matrix directions) {
+  for (int index = 0; index < directions.rows(); ++index) {
+    double sum = 0;
+    for (int row = 0; row < directions.columns(); row += 2) {
+      sum += directions[index][row];
+    }
+    for (int row = 0; row < directions.columns(); row += 2) {
+      directions[index][row] -= 2 * sum / directions.columns();
+    }
+  }
+  return directions;
+}
+
 /// Finds the dominant invariant subspace of Z E by subspace iteration, a block of directions at a time.
 class Directions {
  public:
@@ -23,7 +61,6 @@ class Directions {
       : size_(known.exact.rows()), known_(known), change_(size_, size_ + 1) {
     std::transform(known.exact[0], known.exact[size_], change_[0], std::negate{});
     area.area().tangent().factors->add_schur_complement(area.area().ties(), change_.view());
-    // A common turn of the X-nodes changes no flow, and must not do so through an update.
     std::vector<double> turn(size_);
     for (int row = 0; row < size_; row += 2) {
       turn[row] = 1;
@@ -63,15 +100,32 @@ class Directions {
     return block.size() == block_size;
   }
 
+  /// With W the rounded directions, the flows are E V (W^T V)^-1, so that the update is still true along V.
   void write(peer::JacobianUpdate& update) const {
     const Vectors directions = found();
-    Vectors flows = directions;
-    if (!flows.empty()) {
-      to_columns(flows_along(directions), flows, std::identity{});
+    if (directions.empty()) {
+      return;
     }
-    for (std::size_t index = 0; index < directions.size(); ++index) {
-      update.mutable_directions()->Add(directions[index].begin(), directions[index].end());
-      update.mutable_flows()->Add(flows[index].begin(), flows[index].end());
+    for (const std::vector<double>& direction : directions) {
+      add_rounded(direction, most_direction_count, *update.mutable_directions());
+    }
+    const Matrix rounded = without_turns(as_rows(update.directions(), size_));
+    const Matrix products = flows_along(directions);
+    Matrix flows(count(), size_);
+    Matrix overlaps(count(), count());
+    for (int index = 0; index < count(); ++index) {
+      for (int row = 0; row < size_; ++row) {
+        flows[index][row] = products[row][index];
+      }
+      for (int other = 0; other < count(); ++other) {
+        overlaps[index][other] =
+            std::transform_reduce(rounded[other], rounded[other + 1], directions[index].begin(), 0.0);
+      }
+    }
+    DenseLu(std::move(overlaps)).solve(flows.view());
+    for (int index = 0; index < count(); ++index) {
+      const double unit = add_rounded({flows[index], flows[index + 1]}, most_flow_count, *update.mutable_flows());
+      update.add_scales(static_cast<float>(unit));
     }
   }
 
@@ -129,6 +183,19 @@ bool find_update(const ReducedArea& area, const KnownJacobian& known, UpdateHist
 }
 
 }  // namespace
+
+LowRank unpack(const peer::JacobianUpdate& update, int size) {
+  check(update.flows_size() == update.scales_size() * size && update.directions_size() == update.flows_size(),
+        "an update covers its area's live halves");
+  if (update.flows().empty()) {
+    return {};
+  }
+  LowRank change{as_rows(update.flows(), size), without_turns(as_rows(update.directions(), size))};
+  for (int index = 0; index < update.scales_size(); ++index) {
+    std::for_each_n(change.flows[index], size, [&](double& flow) { flow *= update.scales(index); });
+  }
+  return change;
+}
 
 void UpdateHistory::note_step(std::span<const double> from, std::vector<double> to) {
   std::ranges::transform(to, from, to.begin(), std::minus{});

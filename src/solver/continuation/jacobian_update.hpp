@@ -32,6 +32,15 @@ class KnownJacobian {
   mutable DenseLu closed_;
 };
 
+/// U V^T, with a row for each of U's and V's columns.
+struct LowRank {
+  Matrix flows;
+  Matrix directions;
+};
+
+/// For an area whose Jacobian has `size` rows.
+LowRank unpack(const peer::JacobianUpdate& update, int size);
+
 enum class Precision : std::uint8_t {
   rough,  ///< An update will do.
   close,  ///< Whole and rounded, once it has moved.

@@ -70,6 +70,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"PathAnswer.overloaded_ties", halves},
       {"JacobianUpdate.directions", 4 * halves * halves},
       {"JacobianUpdate.flows", 4 * halves * halves},
+      {"JacobianUpdate.scales", 2 * halves},
       {"Jacobian.values", 2 * halves * (2 * halves + 1)},
       {"Jacobian.remainders", 2 * halves * (2 * halves + 1)},
       {"Equivalent.voltages", 2 * halves},
