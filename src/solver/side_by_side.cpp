@@ -2,9 +2,17 @@
 
 #include <algorithm>
 
+#include "base/spare_threads.hpp"
 #include "solver/results.hpp"
 
 namespace tieline::solver {
+namespace {
+
+bool is_about_a_large_island(const peer::Question& question) {
+  return std::ranges::any_of(question.path().moves(), &peer::Move::wants_updates);
+}
+
+}  // namespace
 
 void for_each_question(peer::Question& question, const std::function<void(peer::Question&)>& visit) {
   if (!question.has_several()) {
@@ -23,8 +31,12 @@ Reply answer_each(const peer::Question& question, AnswerId id,
   }
   Reply reply;
   reply.answer.set_id(raw(id));
-  for (const peer::Question& each : question.several().each()) {
-    Reply part = answer_each(each, id, answer_one);
+  const auto& questions = question.several().each();
+  std::vector<Reply> parts(questions.size());
+  for_each_index(
+      questions.size(), [&](int index) { parts[index] = answer_each(questions[index], id, answer_one); },
+      std::ranges::any_of(questions, is_about_a_large_island));
+  for (Reply& part : parts) {
     part.answer.clear_id();
     *reply.answer.mutable_several()->add_each() = std::move(part.answer);
     add_detail(reply.detail, std::move(part.detail));
@@ -49,17 +61,26 @@ void add_step(Step& step, Step more) {
 Step ConductorGroup::advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) {
   const SharedExchange last = std::exchange(exchange_, {});
   Step step;
-  std::size_t under_way = 0;
-  for (std::size_t index = 0; index < members_.size() && under_way < window_; ++index) {
-    if (members_[index]) {
-      Step own = members_[index]->advance(last.answers_for(index, answers), own_id);
-      if (own.questions.empty()) {
-        members_[index].reset();
+  // Those under way come first. Each that ends makes room for another in the same exchange.
+  for (std::size_t next = 0, under_way = 0; next < members_.size() && under_way < window_;) {
+    std::vector<std::size_t> indices;
+    for (; next < members_.size() && under_way + indices.size() < window_; ++next) {
+      if (members_[next]) {
+        indices.push_back(next);
+      }
+    }
+    std::vector<Step> steps(indices.size());
+    for_each_index(static_cast<int>(indices.size()), [&](int place) {
+      steps[place] = members_[indices[place]]->advance(last.answers_for(indices[place], answers), own_id);
+    });
+    for (std::size_t place = 0; place < indices.size(); ++place) {
+      if (steps[place].questions.empty()) {
+        members_[indices[place]].reset();
       } else {
         ++under_way;
       }
-      exchange_.add(index, std::move(own.questions));
-      add_step(step, std::move(own));
+      exchange_.add(indices[place], std::move(steps[place].questions));
+      add_step(step, std::move(steps[place]));
     }
   }
   step.questions = exchange_.take_questions();
