@@ -74,8 +74,6 @@ void Attempt::serve(const Duty& duty) {
       own_when_ready();
     }
     batches_.serve(duty);
-  } else if (duty->has_equivalent_of()) {
-    equivalents_.serve(duty);
   } else if (common.has_question()) {
     solve_.reached("outages");
     settled_.when([this, duty](const auto& settled) { solve_.details.answer(solve_.scope, duty, settled); });
@@ -91,11 +89,11 @@ void Attempt::serve(const Duty& duty) {
 }
 
 void Attempt::serve_equivalent(const Duty& duty) {
-  settled_.when([this, duty](const auto& settled) {
-    center::Response response;
-    *response.mutable_common()->mutable_equivalent() = settled->equivalent();
-    solve_.site.post.respond(duty, std::move(response));
-  });
+  if (const CenterId author{duty->common().equivalent().center()}; author == solve_.site.self.center) {
+    settled_.when([this, duty](const auto& settled) { equivalents_.respond(duty, settled->equivalent()); });
+  } else if (solve_.site.membership.find(author) != nullptr) {
+    equivalents_.serve(duty);
+  }
 }
 
 void Attempt::keep(center::FinishedBatch finished) {

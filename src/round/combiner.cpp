@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "round/brief.hpp"
+#include "round/relay_tree.hpp"
 #include "round/suspects.hpp"
 
 namespace tieline::round {
@@ -111,10 +112,13 @@ void Combiner::conclude(peer::BaseResult result, const Delegates& answerers) {
     return;
   }
   std::vector<const peer::Outline*> outlines;
+  solver::PerCenter<int> ties;
   for (const auto& [center, offered] : offers_) {
     outlines.push_back(offered.outline.get());
+    ties[center] = offered.outline->halves_size();
   }
   peer::Base base = brief(result, outlines);
+  plan_relays(ties, base);
   *base.mutable_stamp() = *roll_.pin();
   base.mutable_stamp()->set_attempt(next_attempt(followed_, rank_));
   base.mutable_stamp()->set_base(digest_of(result));

@@ -1,5 +1,9 @@
 #include "round/equivalents.hpp"
 
+#include <algorithm>
+
+#include "round/relay_tree.hpp"
+
 namespace tieline::round {
 
 void Equivalents::gather(const std::function<void(All)>& done) {
@@ -10,7 +14,6 @@ void Equivalents::gather(const std::function<void(All)>& done) {
     return;
   }
   const auto all = std::make_shared<All>();
-  std::uint32_t turn = 0;
   for (const Center& center : site.membership.centers) {
     if (center.id == site.self.center) {
       continue;
@@ -21,44 +24,47 @@ void Equivalents::gather(const std::function<void(All)>& done) {
         done(std::move(*all));
       }
     });
-    const std::uint32_t fetcher = turn++ % site.center().replicas;
-    if (fetcher == site.self.index) {
+    if (const std::uint32_t fetcher = fetcher_at(site.self.center, center.id); fetcher == site.self.index) {
       fetch(center.id);
     } else {
-      fetch_through(fetcher, center.id);
+      ask({site.self.center, fetcher}, center.id);
     }
   }
 }
 
 void Equivalents::serve(const Duty& duty) {
-  const CenterId center{duty->equivalent_of()};
-  fetch(center);
-  known_[center].when([this, duty](const auto& equivalent) {
-    center::Response response;
-    *response.mutable_equivalent() = *equivalent;
-    solve_.site.post.respond(duty, std::move(response));
-  });
+  const CenterId author{duty->common().equivalent().center()};
+  fetch(author);
+  known_[author].when([this, duty](const auto& equivalent) { respond(duty, *equivalent); });
 }
 
-// Centers ask different replicas, which spreads the sending of a large equivalent over their links.
-void Equivalents::fetch(CenterId center) {
-  if (!known_[center].claim()) {
-    return;
+void Equivalents::respond(const Duty& duty, const peer::Equivalent& equivalent) const {
+  center::Response response;
+  *response.mutable_common()->mutable_equivalent() = equivalent;
+  solve_.site.post.respond(duty, std::move(response));
+}
+
+std::uint32_t Equivalents::fetcher_at(CenterId center, CenterId author) const {
+  const Membership& membership = solve_.site.membership;
+  const auto turn = std::ranges::count_if(membership.centers,
+                                          [&](const Center& each) { return each.id < author && each.id != center; });
+  return static_cast<std::uint32_t>(turn) % membership.at(center).replicas;
+}
+
+// Centers ask different replicas of the author, which spreads the sending over their links.
+void Equivalents::fetch(CenterId author) {
+  if (known_[author].claim()) {
+    const CenterId self = solve_.site.self.center;
+    const CenterId source = source_of(author, self, *solve_.base, solve_.site.membership);
+    ask({source, source == author ? raw(self) : fetcher_at(source, author)}, author);
   }
-  Calls::Call call{
-      .center = center, .preferred = raw(solve_.site.self.center), .done = [this, center](const Result& result) {
-        known_[center].set(result.keep(result->common().equivalent()));
-      }};
-  call.request.mutable_common()->mutable_equivalent();
-  solve_.call(std::move(call));
 }
 
-void Equivalents::fetch_through(std::uint32_t sibling, CenterId center) {
-  Calls::Call call{
-      .center = solve_.site.self.center, .preferred = sibling, .done = [this, center](const Result& result) {
-        known_[center].set(result.keep(result->equivalent()));
-      }};
-  call.request.set_equivalent_of(raw(center));
+void Equivalents::ask(ReplicaId holder, CenterId author) {
+  Calls::Call call{.center = holder.center, .preferred = holder.index, .done = [this, author](const Result& result) {
+                     known_[author].set(result.keep(result->common().equivalent()));
+                   }};
+  call.request.mutable_common()->mutable_equivalent()->set_center(raw(author));
   solve_.call(std::move(call));
 }
 

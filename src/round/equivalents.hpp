@@ -15,12 +15,15 @@ class Equivalents {
   explicit Equivalents(const Solve& solve) : solve_(solve) {}
 
   void gather(const std::function<void(All)>& done);
-  /// A sibling's request.
+  /// A request for one that this replica passes on: to a sibling, or down a relay tree.
   void serve(const Duty& duty);
+  void respond(const Duty& duty, const peer::Equivalent& equivalent) const;
 
  private:
-  void fetch(CenterId center);
-  void fetch_through(std::uint32_t sibling, CenterId center);
+  /// The replica of `center` that brings in the equivalent of `author`.
+  [[nodiscard]] std::uint32_t fetcher_at(CenterId center, CenterId author) const;
+  void fetch(CenterId author);
+  void ask(ReplicaId holder, CenterId author);
 
   const Solve& solve_;
   solver::PerCenter<Later<peer::Equivalent>> known_;

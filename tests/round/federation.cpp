@@ -16,7 +16,7 @@ SnapshotId id_of(int snapshot) {
 }  // namespace
 
 Federation::Federation(std::uint64_t seed, Shape shape)
-    : inputs_(Inputs::of(shape.centers, shape.buses, shape.outages)),
+    : inputs_(Inputs::of(shape.centers, shape.buses, shape.outages, shape.ties_per_center)),
       settings_{.deadline = shape.deadline},
       world_(seed) {
   for (const auto& [center, model] : inputs_.models()) {

@@ -24,6 +24,7 @@ class Federation {
     std::uint32_t replicas = 3;
     int buses = 150;
     int outages = 30;
+    int ties_per_center = 4;
     std::chrono::milliseconds deadline = 10s;
     /// The replicas of the first centers, where they differ from `replicas`.
     std::vector<std::uint32_t> sizes;

@@ -12,11 +12,12 @@ std::string center_key(CenterId center) {
   return fmt::format("the key of center {}", raw(center));
 }
 
-const Inputs& Inputs::of(int centers, int buses, int outages) {
-  static std::map<std::tuple<int, int, int>, Inputs> made;
-  const std::tuple size(centers, buses, outages);
+const Inputs& Inputs::of(int centers, int buses, int outages, int ties_per_center) {
+  static std::map<std::tuple<int, int, int, int>, Inputs> made;
+  const std::tuple size(centers, buses, outages, ties_per_center);
   if (!made.contains(size)) {
-    made.emplace(size, Inputs({.areas = centers, .buses = buses, .ties = 4 * centers, .contingencies = outages}));
+    made.emplace(
+        size, Inputs({.areas = centers, .buses = buses, .ties = ties_per_center * centers, .contingencies = outages}));
   }
   return made.at(size);
 }

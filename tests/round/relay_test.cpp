@@ -1,0 +1,72 @@
+// Large equivalents go down a tree of centers.
+
+#include <gmock/gmock.h>
+
+#include "round/phases.hpp"
+#include "round/relay_tree.hpp"
+
+namespace tieline::round::testing {
+namespace {
+
+using simulation::Machine;
+
+constexpr Federation::Shape many_ties{.centers = 8, .buses = 2400, .outages = 16, .ties_per_center = 70};
+
+TEST(RelayTree, ReachesEveryCenterAndSpreadsTheLoad) {
+  for (const std::uint32_t count : {2, 5, 14, 40, 100}) {
+    Membership membership;
+    solver::PerCenter<int> ties;
+    for (std::uint32_t id = 1; id <= count; ++id) {
+      membership.centers.push_back({CenterId{2 * id}, "", 3});
+      ties[CenterId{2 * id}] = id % 7 == 2 ? 450 : static_cast<int>(id * 37 % 120);
+    }
+    peer::Base base;
+    plan_relays(ties, base);
+    solver::PerCenter<double> sent;
+    double sum = 0;
+    for (const auto& [author, size] : ties) {
+      sum += size * size;
+      for (const auto& [receiver, ignored] : ties) {
+        int hops = 0;
+        for (CenterId at = receiver; at != author; at = source_of(author, at, base, membership)) {
+          ASSERT_LT(hops++, 4) << count;
+        }
+        sent[source_of(author, receiver, base, membership)] += receiver == author ? 0 : size * size;
+      }
+    }
+    EXPECT_THAT(sent, ::testing::Each(::testing::Pair(::testing::_, ::testing::Le(4 * sum)))) << count;
+  }
+}
+
+TEST(RelayTree, IsNotUsedForSmallEquivalents) {
+  solver::PerCenter<int> ties;
+  for (std::uint32_t id = 1; id <= 14; ++id) {
+    ties[CenterId{id}] = 70;
+  }
+  peer::Base base;
+  plan_relays(ties, base);
+  EXPECT_TRUE(base.fan_outs().empty());
+}
+
+TEST(RelayTree, SurvivesTheLossOfAReplicaThatIsAskedToRelay) {
+  Federation federation(1, many_ties);
+  spread_out(federation);
+  const Duration usual = federation.publish(1);
+  int snapshot = 1;
+  for (const auto& [fault, repair] :
+       {std::pair(&Machine::pause, &Machine::resume), {&Machine::crash, &Machine::restart}}) {
+    std::optional<ReplicaId> relay;
+    federation.on_first(
+        [](ReplicaId, ReplicaId to, const peer::RoundMessage& sent) {
+          return sent.request().has_equivalent() && CenterId{sent.request().equivalent().center()} != to.center;
+        },
+        [&, fault = fault](ReplicaId, ReplicaId to, const auto&) { (federation.machine(relay.emplace(to)).*fault)(); });
+    EXPECT_LT(ms(federation.publish(++snapshot) - usual), 500);
+    ASSERT_TRUE(relay);
+    (federation.machine(*relay).*repair)();
+    ASSERT_TRUE(federation.await_ready(5s));
+  }
+}
+
+}  // namespace
+}  // namespace tieline::round::testing
