@@ -181,6 +181,9 @@ inline constexpr int most_steps = 60;
 /// Newton's method needs two or three steps to correct a point. More show that the predictor went too far.
 inline constexpr int most_corrections = 8;
 
+/// After this many exchanges with no progress, the curve is taken up again from the last exact state.
+inline constexpr int stalled_exchanges = 4;
+
 /// A step in lockstep moves a voltage by this much at most, and the share by this much.
 inline constexpr double lockstep_step = 0.03;
 inline constexpr double lockstep_share = 0.25;

@@ -22,6 +22,7 @@ struct Options {
   std::filesystem::path write;
   Conditions conditions;
   int areas = 0;
+  int more_buses = 0;
   int snapshots = 3;
   std::size_t outages = 1'000'000;
   std::set<std::string> only;
@@ -152,9 +153,9 @@ int run_random(const Options& options) {
   return run_each(options.seeds.second, options, [&](std::size_t index) {
     const int seed = options.seeds.first + static_cast<int>(index);
     if (!options.write.empty()) {
-      write_study_folder(random_study(seed), options.write / std::to_string(seed));
+      write_study_folder(random_study(seed, options.more_buses), options.write / std::to_string(seed));
     }
-    Audit found = survey_small(random_study(seed), options);
+    Audit found = survey_small(random_study(seed, options.more_buses), options);
     found.label(fmt::format("seed {}, ", seed));
     return found;
   });
@@ -215,6 +216,7 @@ int main(int argc, char** argv) try {
   input.add_option("--kept", options.kept,
                    "Audit a case of tests/solver/cases under its own conditions, or a folder of them");
   app.add_option("--write", options.write, "Also write each random network here, as a study folder named by its seed");
+  app.add_option("--more-buses", options.more_buses, "Give each random network this many more");
   app.add_option("--areas", options.areas, "Partition the case anew");
   app.add_option("--snapshots", options.snapshots, "At most this many");
   app.add_option("--outages", options.outages, "At most this many");

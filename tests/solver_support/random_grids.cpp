@@ -269,8 +269,8 @@ grid::Snapshot drifted(const grid::Grid& grid, grid::Snapshot snapshot, std::uin
   return snapshot;
 }
 
-RandomStudy random_study(int seed) {
-  grid::Grid grid = random_grid(4 + seed % 37, seed);
+RandomStudy random_study(int seed, int more_buses) {
+  grid::Grid grid = random_grid(4 + seed % 37 + more_buses, seed);
   if (seed >= first_seed_with_features) {
     add_features(grid, seed);
   }

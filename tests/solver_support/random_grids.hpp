@@ -35,6 +35,6 @@ struct RandomStudy {
 constexpr int first_seed_with_features = 100'000'000;
 
 /// The seed also picks the size, the cut, the physics, the path, and the numbers of replicas and threads.
-RandomStudy random_study(int seed);
+RandomStudy random_study(int seed, int more_buses = 0);
 
 }  // namespace tieline::solver::testing

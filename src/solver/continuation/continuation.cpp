@@ -24,17 +24,26 @@ std::vector<double> step_between(const Linearisation& from, const Linearisation&
 class Continuation {
  public:
   Continuation(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance)
-      : coordinator_(coordinator), tolerance_(tolerance), sign_(start->sign), here_(std::move(start)) {
+      : coordinator_(&coordinator), tolerance_(tolerance), sign_(start->sign), here_(std::move(start)) {
     if (here_->at.parameter < 1) {
       held_ = here_;
     }
     note_folds(here_);
   }
 
-  Task<Verdict> run() {
+  /// Gives nothing at a stall, if it `pauses` there. It can then be run on, with another channel's coordinator.
+  Task<std::optional<Verdict>> run(Coordinator& coordinator, bool pauses) {
+    coordinator_ = &coordinator;
     bool may_go_on = here_->distance < continuation::longest_step;
-    while (may_go_on && !tolerance_.is_met_at(here_) && !has_shown_nose() && coordinator_.has_budget()) {
+    while (may_go_on && !is_decided() && coordinator_->has_budget()) {
       may_go_on = co_await advance();
+      if (may_go_on && !is_decided() && held_ && has_stalled()) {
+        may_go_on = back_off(here_->at.parameter, true);
+        best_ = {held_->nearest_parameter(), std::numeric_limits<double>::infinity(), coordinator_->exchanges()};
+        if (may_go_on && pauses) {
+          co_return std::nullopt;
+        }
+      }
     }
     Verdict verdict;
     if (tolerance_.is_met_at(here_)) {
@@ -49,7 +58,25 @@ class Continuation {
     co_return verdict;
   }
 
+  Task<Verdict> run_to_end(Coordinator& coordinator) {
+    std::optional<Verdict> verdict = co_await run(coordinator, false);
+    co_return std::move(verdict).value();
+  }
+
  private:
+  [[nodiscard]] bool is_decided() const { return tolerance_.is_met_at(here_) || has_shown_nose(); }
+
+  /// Progress is a state that holds further on, or a point that is far nearer to the curve than any since that.
+  bool has_stalled() {
+    const double reached = held_->nearest_parameter();
+    if (reached > best_.reached + resolution_at(reached) / 8) {
+      best_ = {reached, std::numeric_limits<double>::infinity(), coordinator_->exchanges()};
+    } else if (here_.point != held_.point && here_->distance < best_.distance / 2) {
+      best_ = {best_.reached, here_->distance, coordinator_->exchanges()};
+    }
+    return coordinator_->exchanges() - best_.exchanges >= continuation::stalled_exchanges;
+  }
+
   /// With more mismatch, the plants beside a tie may stand at other limits than they do on the curve.
   [[nodiscard]] static bool is_exact(const CheckedPoint& point) {
     return point->parameter_doubt() < resolution_at(point->nearest_parameter()) / 4 &&
@@ -126,12 +153,12 @@ class Continuation {
     if (const double back = reversal(); back > 0.5 && ++reversals_ > 2) {
       Position between = here_->after(0, std::max(0.5 / back, 0.25));
       if (evaluate(between)) {
-        const CheckedPoint checked = co_await coordinator_.check(std::move(between));
+        const CheckedPoint checked = co_await coordinator_->check(std::move(between));
         co_return take(checked, here_->at.parameter, beyond_ != nullptr);
       }
     }
-    if (reversals_ > 0 || coordinator_.exchanges() >= first_exchange_ + continuation::free_switching_exchanges) {
-      coordinator_.stop_at_set_points();
+    if (reversals_ > 0 || coordinator_->exchanges() >= first_exchange_ + continuation::free_switching_exchanges) {
+      coordinator_->stop_at_set_points();
     }
     // The newest equivalents are the best, even from past a nose, if that lies in the conductor's own area.
     Leg leg = retreat_from_ ? trace_from(std::exchange(retreat_from_, nullptr), sign_, next_share()) : Leg{};
@@ -157,9 +184,9 @@ class Continuation {
     const CurvePoint next = bounds_nose ? leg.beyond : leg.last;
     CheckedPoint checked;
     if (next->at.parameter < 1 && !bounds_nose && (leg.end == Leg::nose || suspected_nose_)) {
-      checked = co_await coordinator_.check_before_nose(next);
+      checked = co_await coordinator_->check_before_nose(next);
     } else {
-      checked = co_await coordinator_.check(next->at);
+      checked = co_await coordinator_->check(next->at);
     }
     if (retreats && !bounds_nose && checked && checked->sign != sign_) {
       may_retreat_ = false;
@@ -173,7 +200,7 @@ class Continuation {
     for (std::size_t party = 0; party < checked.others().size(); ++party) {
       if (const Answer& answer = checked.others()[party]->answer; answer.has_nose()) {
         least = std::min<double>(least.value_or(1), answer.nose());
-        folded_.push_back(coordinator_.parties()->others[party].center);
+        folded_.push_back(coordinator_->parties()->others[party].center);
       }
     }
     return least;
@@ -299,11 +326,11 @@ class Continuation {
   }
 
   /// Goes back to the last state that held, for a shorter step than that to `share`.
-  bool back_off(double share) {
+  bool back_off(double share, bool to_exact = false) {
     if (!held_) {
       return false;
     }
-    if (std::exchange(failed_from_, held_.point) == held_.point && exact_ && !is_exact(held_)) {
+    if ((std::exchange(failed_from_, held_.point) == held_.point || to_exact) && exact_ && !is_exact(held_)) {
       held_ = exact_;
     }
     radius_ /= 2;
@@ -314,13 +341,19 @@ class Continuation {
     return radius_ > continuation::shortest_radius;
   }
 
-  Coordinator& coordinator_;
-  const int first_exchange_ = coordinator_.exchanges();
+  Coordinator* coordinator_;
+  const int first_exchange_ = coordinator_->exchanges();
   Tolerance tolerance_;
   int sign_;
   CheckedPoint here_;  ///< The newest point that is not past a nose.
   CurvePoint previous_;
   int reversals_ = 0;
+  struct Progress {
+    double reached = 0;
+    double distance = std::numeric_limits<double>::infinity();
+    int exchanges = 0;
+  };
+  Progress best_{.exchanges = first_exchange_};
   CheckedPoint held_;   ///< The last that was on the curve.
   CheckedPoint exact_;  ///< The last one before that which was exact.
   CurvePoint failed_from_;
@@ -348,9 +381,17 @@ Verdict verdict_at_root(CheckedPoint point) {
   return {point.any(&Answer::overdrawn) ? peer::REASON_SHORTFALL : peer::REASON_NONE, std::move(point)};
 }
 
-Task<Verdict> follow_curve(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
+Task<Verdict> follow_curve(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, Job<Verdict> fallback) {
   Continuation continuation(coordinator, std::move(start), tolerance);
-  co_return co_await continuation.run();
+  if (std::optional<Verdict> verdict = co_await continuation.run(coordinator, fallback != nullptr)) {
+    co_return std::move(*verdict);
+  }
+  std::vector<Job<Verdict>> jobs{[&](Coordinator& each) { return continuation.run_to_end(each); }, std::move(fallback)};
+  const std::function<bool(const Verdict&)> is_solved = [](const Verdict& each) {
+    return each.reason == peer::REASON_NONE;
+  };
+  std::vector<Verdict> found = co_await in_parallel(coordinator, std::move(jobs), is_solved);
+  co_return std::move(found[!is_solved(found[0]) && is_solved(found[1]) ? 1 : 0]);
 }
 
 }  // namespace tieline::solver

@@ -4,7 +4,7 @@
 // equivalents. Each exchange checks the point reached and renews the equivalents there, and only checked points decide
 // a verdict.
 
-#include "solver/continuation/coordinator.hpp"
+#include "solver/continuation/jobs.hpp"
 
 namespace tieline::solver {
 
@@ -28,7 +28,9 @@ struct Verdict {
 /// At a point that meets the tolerance.
 Verdict verdict_at_root(CheckedPoint point);
 
-/// The curve goes forward from `start`, which is on it or, at a share of 1, near it.
-Task<Verdict> follow_curve(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance);
+/// The curve goes forward from `start`, which is on it or, at a share of 1, near it. Once it has stalled, the
+/// `fallback` runs beside it, and the first solution counts.
+Task<Verdict> follow_curve(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance,
+                           Job<Verdict> fallback = {});
 
 }  // namespace tieline::solver

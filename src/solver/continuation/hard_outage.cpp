@@ -58,7 +58,18 @@ class HardOutage {
   Task<Verdict> follow_from(CheckedPoint point) {
     coordinator_.set_budget(budget_.continuation);
     return problem_.is_small ? follow_in_lockstep(coordinator_, std::move(point), outage_tolerance)
-                             : follow_curve(coordinator_, std::move(point), outage_tolerance);
+                             : follow_curve(coordinator_, std::move(point), outage_tolerance,
+                                            [this](Coordinator& each) { return solve_from_base(each); });
+  }
+
+  /// Past a fold, the root may be the lower one.
+  Task<Verdict> solve_from_base(Coordinator& coordinator) const {
+    const Search search{.starts = {start_},
+                        .tolerance = outage_tolerance,
+                        .rank = [](const Verdict&) { return 1.0; },
+                        .effort = Search::brief};
+    Verdict found = co_await switch_between_solves(coordinator, search);
+    co_return found.point&& found.point->sign == start_->sign ? found : Verdict{};
   }
 
   /// A margin claims little more than that state shows.

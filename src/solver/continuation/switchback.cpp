@@ -5,10 +5,10 @@
 #include <ranges>
 
 #include "solver/constants.hpp"
+#include "solver/continuation/jobs.hpp"
 #include "solver/continuation/lockstep.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/switching.hpp"
-#include "solver/side_by_side.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -23,32 +23,6 @@ bool has_same_limits(const CheckedPoint& one, const CheckedPoint& other) {
            std::ranges::equal(first.coordinates, second.coordinates, is_near);
   };
   return is_same(one->corrector, other->corrector) && is_same(one->tangent, other->tangent);
-}
-
-template <typename Value>
-using Job = std::function<Task<Value>(Coordinator&)>;
-
-template <typename Value>
-Task<Value> counted(const Job<Value>& job, Coordinator coordinator, int& exchanges) {
-  Value value = co_await job(coordinator);
-  exchanges = std::max(exchanges, coordinator.exchanges());
-  co_return value;
-}
-
-/// The jobs share their exchanges.
-template <typename Value>
-Task<std::vector<Value>> in_parallel(Coordinator& coordinator, std::vector<Job<Value>> jobs) {
-  int exchanges = coordinator.exchanges();
-  std::vector<std::function<Task<Value>(Channel&)>> scripts;
-  scripts.reserve(jobs.size());
-  for (const Job<Value>& job : jobs) {
-    scripts.emplace_back([&](Channel& channel) { return counted(job, coordinator.on(channel), exchanges); });
-  }
-  auto results = co_await side_by_side<Value>(coordinator.channel(), std::move(scripts), {});
-  coordinator.catch_up(exchanges);
-  std::vector<Value> values;
-  std::ranges::transform(results, std::back_inserter(values), [](auto& result) { return std::move(result).value(); });
-  co_return values;
 }
 
 Task<Verdict> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share) {

@@ -4,7 +4,6 @@
 
 #include "solver/constants.hpp"
 #include "solver/continuation/pivoting.hpp"
-#include "solver/side_by_side.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -128,11 +127,9 @@ class Attempt {
   double longest_step_ = (1 + (number_ + 1) % 4) * continuation::longest_step;
 };
 
-Task<Verdict> attempt(Coordinator coordinator, const Search& search, int number, int& exchanges) {
+Task<Verdict> attempt(Coordinator& coordinator, const Search& search, int number) {
   Attempt one(coordinator, search, number);
-  Verdict verdict = co_await one.run();
-  exchanges = std::max(exchanges, coordinator.exchanges());
-  co_return verdict;
+  co_return co_await one.run();
 }
 
 }  // namespace
@@ -150,22 +147,19 @@ double deviation_of(const Position& position) {
 }
 
 Task<Verdict> switch_between_solves(Coordinator& coordinator, const Search& search) {
-  std::vector<std::function<Task<Verdict>(Channel&)>> jobs;
+  std::vector<Job<Verdict>> jobs;
   jobs.reserve(search.attempts);
-  int exchanges = coordinator.exchanges();
   for (int number = 0; number < search.attempts; ++number) {
-    jobs.emplace_back(
-        [&, number](Channel& channel) { return attempt(coordinator.on(channel), search, number, exchanges); });
+    jobs.emplace_back([&, number](Coordinator& each) { return attempt(each, search, number); });
   }
   const std::function<bool(const Verdict&)> is_enough = [&](const Verdict& each) {
     return each.point && search.rank(each) >= 1;
   };
-  std::vector<std::optional<Verdict>> found = co_await side_by_side(coordinator.channel(), std::move(jobs), is_enough);
-  coordinator.catch_up(exchanges);
+  std::vector<Verdict> found = co_await in_parallel(coordinator, std::move(jobs), is_enough);
   Verdict best;
-  for (std::optional<Verdict>& each : found) {
-    if (each && each->point && (!best.point || search.rank(*each) > search.rank(best))) {
-      best = std::move(*each);
+  for (Verdict& each : found) {
+    if (each.point && (!best.point || search.rank(each) > search.rank(best))) {
+      best = std::move(each);
     }
   }
   co_return best;
