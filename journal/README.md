@@ -16,6 +16,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Thousands of ties](thousands-of-ties.md) | Why did a large case cut at random take so long? |
 | [One continuation in place of the ladder](one-continuation-for-the-ladder.md) | How is a collapse shown in two exchanges, and not in hundreds? It replaces the ladder, descents, relaxation and lottery below. |
 | [A fallback with a memory](a-fallback-with-a-memory.md) | How do 16 attempts find the legal states that the lottery and the relaxation found? |
+| [Pivoting from drawn limit states](pivoting-from-drawn-limit-states.md) | Why did random switches refuse 97 base cases in a million, and what replaced them? |
 | [The last state that held](the-last-state-that-held.md) | Why did it lie past the nose, and what does correcting it cost? |
 | [The base case's ladder](base-case-ladder.md) | What is tried, and in what order, before a snapshot is refused? |
 | [Cycles of reactive limits](cycles-of-reactive-limits.md) | How is a cycle seen and left when no one sees all plants? |

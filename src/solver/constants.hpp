@@ -244,6 +244,8 @@ inline constexpr double ordinary_deviation_pu = 0.12;
 /// is least far below. The areas tell that in steps of the second.
 inline constexpr double lowest_usual_vm_pu = 0.95;
 inline constexpr double sag_step_pu = 0.02;
+/// Beyond a nose, a root with such a low voltage counts as this much further from 1 pu.
+inline constexpr double sunk_root_pu = 2 * ordinary_deviation_pu;
 /// Across limit states the determinant's sign says little, so it decides only between roots whose voltages are this
 /// near.
 inline constexpr double twin_roots_pu = 0.03;

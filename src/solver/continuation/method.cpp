@@ -10,7 +10,8 @@ using Answer = peer::PathAnswer;
 double rank_of(const Verdict& verdict, bool is_upper) {
   const bool is_sound =
       is_upper && !verdict.point.any(&Answer::implausible) && verdict.point.any(&Answer::holds_voltage);
-  return 1 + continuation::ordinary_deviation_pu - std::min(deviation_of(verdict.point->at), 1.0) -
+  const auto [lowest, highest] = voltage_range_of(verdict.point->at);
+  return 1 + continuation::ordinary_deviation_pu - std::min(std::max(1 - lowest, highest - 1), 1.0) -
          (is_sound ? 0 : continuation::ordinary_deviation_pu) - (verdict.reason == peer::REASON_NONE ? 0 : 2);
 }
 

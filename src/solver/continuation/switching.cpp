@@ -134,16 +134,15 @@ Task<Verdict> attempt(Coordinator& coordinator, const Search& search, int number
 
 }  // namespace
 
-double deviation_of(const Position& position) {
-  double deviation = 0;
+std::ranges::minmax_result<double> voltage_range_of(const Position& position) {
+  std::vector<double> magnitudes{1};
   for (std::size_t row = 1; row + 2 < position.boundary.size(); row += 2) {
-    deviation = std::max(deviation, std::abs(position.boundary[row] - 1));
+    magnitudes.push_back(position.boundary[row]);
   }
   for (Node bus = 0; position.area && bus < position.area->network().bus_count(); ++bus) {
-    const bool is_live = position.area->network().energised[bus] != 0;
-    deviation = std::max(deviation, is_live ? std::abs(position.area->state().vm[bus] - 1) : 0);
+    magnitudes.push_back(position.area->network().energised[bus] != 0 ? position.area->state().vm[bus] : 1);
   }
-  return deviation;
+  return std::ranges::minmax(magnitudes);
 }
 
 Task<Verdict> switch_between_solves(Coordinator& coordinator, const Search& search) {

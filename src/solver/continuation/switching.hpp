@@ -4,6 +4,8 @@
 // solves. All areas step in lockstep, so where the borders run plays no part. Where plants work against each other,
 // that can circle round a legal state without reaching it, so a small network also pivots from drawn limit states.
 
+#include <algorithm>
+
 #include "solver/continuation/continuation.hpp"
 
 namespace tieline::solver {
@@ -25,8 +27,8 @@ struct Search {
   int drawing_exchanges = 0;
 };
 
-/// How far the X-nodes, and the conductor's own buses, are from 1 pu.
-double deviation_of(const Position& position);
+/// Of the X-nodes and the conductor's own buses. It takes in 1 pu.
+std::ranges::minmax_result<double> voltage_range_of(const Position& position);
 
 /// The best root that any attempt finds, not concluded.
 Task<Verdict> switch_between_solves(Coordinator& coordinator, const Search& search);
