@@ -254,6 +254,8 @@ inline constexpr double twin_roots_pu = 0.03;
 inline constexpr double negligible_update = 0.1;
 /// It adds the directions of this many of its last steps, so that the iteration gains as a Krylov method does.
 inline constexpr int remembered_steps = 8;
+/// It leaves out those along which the step has changed by less than this, as is so in most distant areas.
+inline constexpr double negligible_along_a_step = 0.03;
 /// A whole Jacobian has the conductor reduce the boundary system again, which costs more than an update of this rank.
 inline constexpr int affordable_rank = 32;
 /// It judges that as if the rest of the interconnection were this weak at each X-node, which errs toward sending more.

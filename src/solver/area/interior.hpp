@@ -41,6 +41,7 @@ void relieve(Problem& problem, std::span<const double> reactive = {});
 struct Tangent {
   std::shared_ptr<const BorderedLu> factors;
   std::shared_ptr<const State> state;
+  bool is_base = false;  ///< They are the base solution's, which all paths share.
 };
 
 /// A distance between states is the largest change of a magnitude or of the angle across a line. Steps longer than the

@@ -53,7 +53,7 @@ class Settled {
   void relieve(Problem& problem) const;
   /// Empty if it was made for reading.
   [[nodiscard]] Tangent base_tangent() const {
-    return purpose_ == Purpose::solving ? Tangent{{base_, &base_->factors}, {base_, &base_->state}} : Tangent{};
+    return purpose_ == Purpose::solving ? Tangent{{base_, &base_->factors}, {base_, &base_->state}, true} : Tangent{};
   }
 
  private:

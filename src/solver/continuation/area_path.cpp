@@ -159,7 +159,10 @@ void follow_own_curve(Interior& area, std::span<const double> boundary, bool clo
 /// False if the area must follow its curve instead.
 bool take_short_move(Interior& area, const peer::Move& move) {
   std::optional<Interior> moved;
-  if (area.problem().relief.empty() && area.tangent().factors) {
+  if (area.problem().relief.empty()) {
+    if (!area.tangent().factors) {
+      area.refactor();
+    }
     moved = after_short_move(area, boundary_of(move));
   }
   if (moved) {

@@ -59,7 +59,8 @@ BoundaryStep solve_alone(const ReducedArea& own, std::size_t size) {
 }
 
 /// The first update is the change of the slack's column, which every answer gives whole.
-UpdatedReduction with_updates(std::shared_ptr<const Reduction> reduction, const EquivalentList& areas, int x_count) {
+UpdatedReduction with_updates(std::shared_ptr<const Reduction> reduction, const EquivalentList& areas, int x_count,
+                              Matrix& sides) {
   int rank = 1;
   for (const auto& area : areas) {
     rank += area->answer.update().scales_size();
@@ -84,7 +85,7 @@ UpdatedReduction with_updates(std::shared_ptr<const Reduction> reduction, const 
     }
     column += update.flows.rows();
   }
-  return {std::move(reduction), std::move(flows), std::move(directions)};
+  return {std::move(reduction), std::move(flows), std::move(directions), sides};
 }
 
 /// Null if there is no X-node, or if some area has no Jacobian yet.
@@ -121,13 +122,9 @@ Equivalents::Equivalents(std::shared_ptr<const Reduction> reduction, std::shared
 }
 
 void Equivalents::use(std::shared_ptr<const Reduction> reduction) {
-  if (reduction) {
-    reduction_ = with_updates(std::move(reduction), areas_, parties_->x_count);
-    reduce_flows();
+  if (!reduction) {
+    return;
   }
-}
-
-void Equivalents::reduce_flows() {
   origin_.assign(2 * parties_->x_count + 2, 0);
   for (const auto& area : areas_) {
     for (int place = 0; place < area->part->jacobian.rows(); ++place) {
@@ -145,7 +142,7 @@ void Equivalents::reduce_flows() {
     sides_[row][0] += (1 - origin_.back()) * relief_[row];
     sides_[row][1] -= relief_[row];
   }
-  reduction_->reduce(sides_);
+  reduction_ = with_updates(std::move(reduction), areas_, parties_->x_count, sides_);
 }
 
 const GaugedLu& Equivalents::closed_with(const ReducedArea* own) const {
@@ -234,7 +231,7 @@ bool Equivalents::rises_with_set_points() const {
   for (const auto& area : areas_) {
     add_column(area->answer.by_set_points(), -1, area->part->x_nodes, 0, rises);
   }
-  reduction_->reduce(rises);
+  with_updates(reduction_->without_updates(), areas_, parties_->x_count, rises);
   closed_with(nullptr).solve(rises);
   reduction_->expand(rises);
   for (int x_node = 0; x_node < parties_->x_count; ++x_node) {
@@ -252,7 +249,7 @@ void Equivalents::relieve() {
   }
   relief_.assign(sums[0], sums[sums.rows()]);
   if (reduction_) {
-    reduce_flows();
+    use(reduction_->without_updates());
   }
 }
 

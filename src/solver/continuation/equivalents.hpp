@@ -79,7 +79,6 @@ class Equivalents final : public BoundaryCondition {
   };
 
   void use(std::shared_ptr<const Reduction> reduction);
-  void reduce_flows();
   [[nodiscard]] const GaugedLu& closed_with(const ReducedArea* own) const;
 
   std::shared_ptr<const Parties> parties_;

@@ -72,13 +72,8 @@ class Directions {
 
   [[nodiscard]] Vectors found() const { return {found_.begin() + 1, found_.end()}; }
 
-  /// Leaves out those that the others all but span.
-  void add(Vectors directions) {
-    for (std::vector<double>& direction : directions) {
-      const double length = length_of(direction);
-      extend(found_, {std::move(direction)}, 1e-6 * length);
-    }
-  }
+  /// Unless the others all but span it.
+  void add(const std::vector<double>& direction) { extend(found_, {direction}, 1e-6 * length_of(direction)); }
 
   /// False once a block has a direction to spare.
   bool add_block() {
@@ -90,14 +85,27 @@ class Directions {
     }
     const std::size_t known = found_.size();
     for (int iteration = 1; iteration <= iterations && !block.empty(); ++iteration) {
-      Matrix steps = flows_along(block);
-      known_.closed().solve(steps.view());
-      to_columns(steps, block, std::identity{});
+      steps_along(block);
       found_.resize(known);
       extend(found_, std::move(block), iteration == 1 ? 1e-12 : continuation::negligible_update);
       block.assign(found_.begin() + static_cast<std::ptrdiff_t>(known), found_.end());
     }
     return block.size() == block_size;
+  }
+
+  /// Leaves out those along which the step has changed too little to matter.
+  void prune() {
+    const Vectors directions = found();
+    Vectors steps = directions;
+    if (!steps.empty()) {
+      steps_along(steps);
+    }
+    found_.resize(1);
+    for (std::size_t index = 0; index < directions.size(); ++index) {
+      if (length_of(steps[index]) > continuation::negligible_along_a_step) {
+        found_.push_back(directions[index]);
+      }
+    }
   }
 
   /// With W the rounded directions, the flows are E V (W^T V)^-1, so that the update is still true along V.
@@ -153,6 +161,13 @@ class Directions {
     return flows;
   }
 
+  /// Multiplies them by Z E.
+  void steps_along(Vectors& directions) const {
+    Matrix steps = flows_along(directions);
+    known_.closed().solve(steps.view());
+    to_columns(steps, directions, std::identity{});
+  }
+
   int size_;
   const KnownJacobian& known_;
   Matrix change_;            ///< E.
@@ -166,10 +181,14 @@ bool find_update(const ReducedArea& area, const KnownJacobian& known, UpdateHist
   Directions directions(area, known);
   const std::shared_ptr<const BorderedLu>& factors = area.area().tangent().factors;
   if (history.searched.lock() == factors) {
-    directions.add(history.directions);
-    directions.add({history.steps.front()});
+    for (const std::vector<double>& direction : history.directions) {
+      directions.add(direction);
+    }
+    directions.add(*history.steps.front());
   } else {
-    directions.add(history.steps);
+    for (const auto& step : history.steps) {
+      directions.add(*step);
+    }
     while (directions.add_block()) {
       if (directions.count() > std::max(continuation::affordable_rank, known.exact.rows() / 6)) {
         return false;
@@ -178,6 +197,7 @@ bool find_update(const ReducedArea& area, const KnownJacobian& known, UpdateHist
   }
   history.searched = factors;
   history.directions = directions.found();
+  directions.prune();
   directions.write(update);
   return true;
 }
@@ -200,12 +220,8 @@ LowRank unpack(const peer::JacobianUpdate& update, int size) {
 void UpdateHistory::note_step(std::span<const double> from, std::vector<double> to) {
   std::ranges::transform(to, from, to.begin(), std::minus{});
   to.resize(to.size() - 2);
-  steps.insert(steps.begin(), std::move(to));
+  steps.insert(steps.begin(), std::make_shared<const std::vector<double>>(std::move(to)));
   steps.resize(std::min<std::size_t>(steps.size(), continuation::remembered_steps));
-}
-
-std::size_t UpdateHistory::bytes() const {
-  return steps.empty() ? 0 : sizeof(double) * steps.front().size() * (steps.size() + directions.size());
 }
 
 const DenseLu& KnownJacobian::closed() const {

@@ -51,12 +51,11 @@ enum class Precision : std::uint8_t {
 struct UpdateHistory {
   using Vectors = std::vector<std::vector<double>>;
 
-  Vectors steps;                             ///< Of the X-nodes, the last one first.
+  std::vector<std::shared_ptr<const std::vector<double>>> steps;  ///< Of the X-nodes, the last one first.
   std::weak_ptr<const BorderedLu> searched;  ///< The factors whose large directions were last searched for.
   Vectors directions;                        ///< Of the last update.
 
   void note_step(std::span<const double> from, std::vector<double> to);
-  [[nodiscard]] std::size_t bytes() const;
 };
 
 /// Gives what the conductor is to hold whole, and adds any update of that to `answer`.

@@ -3,12 +3,6 @@
 #include "base/check.hpp"
 
 namespace tieline::solver {
-namespace {
-
-constexpr std::size_t most_bytes = 24 << 20;
-constexpr std::size_t fewest_points = 4;
-
-}  // namespace
 
 std::optional<PathPoint> PathCache::reach(const peer::PathQuestion& question, const std::function<PathPoint()>& start) {
   check(question.moves_size() > 0, "a question has a move");
@@ -42,11 +36,9 @@ void PathCache::keep(std::uint64_t id, PathPoint point) {
   point.area.shrink();
   const long sharers = point.jacobian.use_count();
   const std::size_t state_bytes = 2 * sizeof(double) * point.area.state().vm.size() + point.answer.SpaceUsedLong() +
-                                  point.history.bytes() + (sharers > 0 ? point.jacobian->bytes() / sharers : 0);
-  const auto& factors = point.area.tangent().factors;
-  // The base solution's factors are not the cache's to count.
-  const bool has_own_factors = factors && point.area.tangent().state->vm != point.area.problem().start.vm;
-  const std::size_t factor_bytes = has_own_factors ? factors->blocks().size_bytes() : 0;
+                                  (sharers > 0 ? point.jacobian->bytes() / sharers : 0);
+  const Tangent& tangent = point.area.tangent();
+  const std::size_t factor_bytes = tangent.factors && !tangent.is_base ? tangent.factors->blocks().size_bytes() : 0;
   const std::scoped_lock lock(mutex_);
   points_.insert_or_assign(id, std::move(point));
   states_.push(id, state_bytes, [this](std::uint64_t old) { points_.erase(old); });
@@ -54,6 +46,7 @@ void PathCache::keep(std::uint64_t id, PathPoint point) {
     factors_.push(id, factor_bytes, [this](std::uint64_t old) {
       if (const auto found = points_.find(old); found != points_.end()) {
         found->second.area.drop_tangent();
+        found->second.history.directions = {};
       }
     });
   }
@@ -61,7 +54,7 @@ void PathCache::keep(std::uint64_t id, PathPoint point) {
 
 void PathCache::Queue::push(std::uint64_t id, std::size_t size, const std::function<void(std::uint64_t)>& evict) {
   sizes.emplace_back(id, size);
-  for (bytes += size; bytes > most_bytes && sizes.size() > fewest_points; sizes.pop_front()) {
+  for (bytes += size; bytes > most_bytes && sizes.size() > fewest; sizes.pop_front()) {
     bytes -= sizes.front().second;
     evict(sizes.front().first);
   }

@@ -20,8 +20,10 @@ class PathCache {
   std::optional<PathPoint> reach(const peer::PathQuestion& question, const std::function<PathPoint()>& start);
 
  private:
-  /// What is kept for as long as it is among the newest, up to a number of bytes.
+  /// What is kept for as long as it is among the newest: `fewest` entries, and more while they fit in `most_bytes`.
   struct Queue {
+    std::size_t fewest = 0;
+    std::size_t most_bytes = 0;
     std::deque<std::pair<std::uint64_t, std::size_t>> sizes;
     std::size_t bytes = 0;
 
@@ -33,8 +35,11 @@ class PathCache {
 
   std::mutex mutex_;
   std::unordered_map<std::uint64_t, PathPoint> points_;
-  Queue states_;
-  Queue factors_;  ///< They are most of a point, and can be made again.
+  /// All owners' hard outages are under way at once, and each may go back a few points. A point that is missed costs an
+  /// exchange and the whole path again, so a large area keeps as many as a small one.
+  Queue states_{.fewest = 384, .most_bytes = 8 << 20};
+  /// They are most of a point, and making them again costs less than the move that needs them.
+  Queue factors_{.fewest = 6, .most_bytes = 6 << 20};
 };
 
 }  // namespace tieline::solver

@@ -4,28 +4,36 @@
 
 namespace tieline::solver {
 
-UpdatedReduction::UpdatedReduction(std::shared_ptr<const Reduction> reduction, Matrix flows, Matrix directions)
+UpdatedReduction::UpdatedReduction(std::shared_ptr<const Reduction> reduction, Matrix flows, Matrix directions,
+                                   Matrix& sides)
     : reduction_(std::move(reduction)),
       kept_rows_(rows_of(reduction_->equivalent().x_nodes)),
-      flows_(std::move(flows)),
-      by_intermediates_(std::move(directions)) {
+      flows_(std::move(flows)) {
   kept_rows_.push_back(flows_.rows() - 1);
   reduction_->reduce(flows_);
-  reduction_->substitute_into(by_intermediates_);
+  reduction_->reduce(sides);
+  reduction_->substitute_into(directions);
   kept_flows_ = gather(flows_, flow_rows());
 
+  // What is left in `directions` weighs the intermediates of the eliminated rows.
   const int rank = flows_.columns();
   by_kept_ = Matrix(rank, static_cast<int>(kept_rows_.size()));
   Matrix coupling(rank, rank);
   for (int index = 0; index < rank; ++index) {
     coupling[index][index] = 1;
     for (int place = 0; place < by_kept_.columns(); ++place) {
-      by_kept_[index][place] = std::exchange(by_intermediates_[index][kept_rows_[place]], 0);
+      by_kept_[index][place] = std::exchange(directions[index][kept_rows_[place]], 0);
     }
   }
-  multiply_add(coupling.view(), 1, by_intermediates_.view(), flows_.view());
-  coupling_ = DenseLu(std::move(coupling));
-  coupling_.solve(by_kept_.view());
+  multiply_add(coupling.view(), 1, directions.view(), flows_.view());
+  const DenseLu factors(std::move(coupling));
+  factors.solve(by_kept_.view());
+  sign_ = reduction_->sign() * factors.sign();
+
+  Matrix weights(rank, sides.columns());
+  multiply_add(weights.view(), 1, directions.view(), sides.view());
+  factors.solve(weights.view());
+  multiply_add(sides.view(), -1, flows_.view(), weights.view());
 }
 
 BoundaryPart UpdatedReduction::equivalent() const {
@@ -47,14 +55,6 @@ void UpdatedReduction::subtract_flows(const Matrix& steps, Matrix& sides) const 
   multiply_add(first, -1, reduction_->equivalent().jacobian.view(), kept_steps.view());
   multiply_add(first, -1, kept_flows_.view(), weights_of(kept_steps).view());
   scatter(kept_sides, flow_rows(), sides);
-}
-
-void UpdatedReduction::reduce(Matrix& sides) const {
-  reduction_->reduce(sides);
-  Matrix weights(by_kept_.rows(), sides.columns());
-  multiply_add(weights.view(), 1, by_intermediates_.view(), sides.view());
-  coupling_.solve(weights.view());
-  multiply_add(sides.view(), -1, flows_.view(), weights.view());
 }
 
 void UpdatedReduction::expand(Matrix& steps) const {

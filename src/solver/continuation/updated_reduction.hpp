@@ -12,8 +12,9 @@ namespace tieline::solver {
 /// Its functions are those of a Reduction.
 class UpdatedReduction {
  public:
-  /// `flows` is U and `directions` is V^T, over the rows of the whole system and the slack's.
-  UpdatedReduction(std::shared_ptr<const Reduction> reduction, Matrix flows, Matrix directions);
+  /// `flows` is U and `directions` is V^T, over the rows of the whole system and the slack's. It reduces `sides` at
+  /// once, so that a path, which holds several of these, need not keep the directions.
+  UpdatedReduction(std::shared_ptr<const Reduction> reduction, Matrix flows, Matrix directions, Matrix& sides);
 
   [[nodiscard]] const std::shared_ptr<const Reduction>& without_updates() const { return reduction_; }
   /// Those of the kept X-nodes, and the slack's.
@@ -21,9 +22,8 @@ class UpdatedReduction {
   [[nodiscard]] BoundaryPart equivalent() const;
   /// Takes from the kept rows of `sides` what the equivalent makes of the kept rows of `steps`.
   void subtract_flows(const Matrix& steps, Matrix& sides) const;
-  void reduce(Matrix& sides) const;
   void expand(Matrix& steps) const;
-  [[nodiscard]] int sign() const { return reduction_->sign() * coupling_.sign(); }
+  [[nodiscard]] int sign() const { return sign_; }
 
  private:
   [[nodiscard]] std::span<const int> flow_rows() const { return std::span(kept_rows_).first(kept_rows_.size() - 1); }
@@ -31,11 +31,10 @@ class UpdatedReduction {
 
   std::shared_ptr<const Reduction> reduction_;
   std::vector<int> kept_rows_;
-  Matrix flows_;             ///< U, reduced.
-  Matrix kept_flows_;        ///< Its rows of the kept X-nodes.
-  Matrix by_intermediates_;  ///< How V^T x depends on what `reduce` leaves in the other rows.
-  DenseLu coupling_;         ///< Of the weights with each other.
-  Matrix by_kept_;           ///< How the weights depend on the steps of the kept rows.
+  Matrix flows_;       ///< U, reduced.
+  Matrix kept_flows_;  ///< Its rows of the kept X-nodes.
+  Matrix by_kept_;     ///< How the weights depend on the steps of the kept rows.
+  int sign_ = 1;
 };
 
 }  // namespace tieline::solver
