@@ -58,8 +58,8 @@ textbook only a quarter of the attempts lost seven outages of the kept cases, so
 
 An area now tells its `sag`. An absolute level of its lowest voltage would have told every peer, in every snapshot, whether the
 area has a violation, and would have sent a network with one weak bus into the search each time. So only a bus that has
-fallen since the last solution counts. The cost falls on cold starts: the mean over random networks went from 16 to 18 exchanges,
-and that of `most-outages-collapse` takes 72.
+fallen since the last solution counts. The cost falls on cold starts. Treating a sag like any other doubt took `case300` from a flat start from
+6 exchanges to 143, so a root with no other fault now skips the curves, and gets 40 exchanges of the fallback.
 
 Counting high voltages as well chose, in 60132050, a root with a bus at 0.86 pu over one with the same bus at 1.23 pu. The
 oracle takes the higher, and so does the usual meaning of the upper branch. Only sags count.

@@ -278,7 +278,7 @@ inline constexpr int most_failures = 3;
 /// fifty. So an attempt draws anew until it has used this many: if there is no verdict without a root, and if there is.
 inline constexpr int drawing_exchanges = 64;
 inline constexpr int brief_drawing_exchanges = 24;
-/// A brief search for a root beyond a nose takes no more than this.
+/// A brief search for a root beyond a nose, or for one with less sag, takes no more than this.
 inline constexpr int brief_search_exchanges = 40;
 /// An area draws a share of its plants to start at a limit, from this to all. With all holding their voltages, a series
 /// capacitor between two would send every curve the same wrong way.

@@ -18,11 +18,16 @@ bool is_on_upper_branch(const CheckedPoint& root) {
 }
 
 /// The conductor sees only the X-nodes, and the lower of two roots may show at none of them.
-double rank_as_base_case(const Verdict& verdict) {
-  float sag = verdict.point.own.sag();
-  for (const auto& area : verdict.point.others()) {
+float sag_of(const CheckedPoint& root) {
+  float sag = root.own.sag();
+  for (const auto& area : root.others()) {
     sag = std::max(sag, area->answer.sag());
   }
+  return sag;
+}
+
+double rank_as_base_case(const Verdict& verdict) {
+  const float sag = sag_of(verdict.point);
   const double rank = rank_of(verdict, is_on_upper_branch(verdict.point));
   return sag > 0 ? std::min(rank, 1.0) - sag : rank;
 }
@@ -68,7 +73,9 @@ class BaseCase {
       co_await follow_from_no_load();
     }
     if (!is_settled() && (problem_.is_small || !best_.is_root())) {
-      co_await fall_back();
+      co_await fall_back(std::max(budget_.total - coordinator_.exchanges(), continuation::large_budget.continuation));
+    } else if (problem_.is_small && sag_of(best_.point) > 0) {
+      co_await fall_back(continuation::brief_search_exchanges);
     }
     if (best_.reason == peer::REASON_NONE && !best_.is_concluded()) {
       best_.point = co_await coordinator_.conclude(best_.point);
@@ -85,7 +92,7 @@ class BaseCase {
     if (!best_.is_root()) {
       return false;
     }
-    return problem_.is_small ? rank_as_base_case(best_) >= 1
+    return problem_.is_small ? rank_of(best_, is_on_upper_branch(best_.point)) >= 1
                              : !best_.point.any(&Answer::implausible) && is_on_upper_branch(best_.point);
   }
 
@@ -126,9 +133,8 @@ class BaseCase {
     co_return true;
   }
 
-  Task<bool> fall_back() {
-    coordinator_.set_budget(
-        std::max(budget_.total, coordinator_.exchanges() + continuation::large_budget.continuation));
+  Task<bool> fall_back(int exchanges) {
+    coordinator_.set_budget(coordinator_.exchanges() + exchanges);
     std::vector<CheckedPoint> starts(1);
     starts[0] = co_await coordinator_.begin(problem_.start(Start::MODEL));
     starts.insert(starts.end(), starts_.rbegin(), starts_.rend());
