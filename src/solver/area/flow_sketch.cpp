@@ -35,21 +35,6 @@ FlowSketch sketch_of(std::span<const double> flow_changes_pu) {
   return {static_cast<float>(totals[0]), static_cast<float>(totals[1]), static_cast<float>(totals[2])};
 }
 
-std::vector<FlowSketch> sketches_of(const Matrix& flow_changes_pu) {
-  Matrix weights(FlowSketch().size(), flow_changes_pu.rows());
-  for (int sum = 0; sum < weights.rows(); ++sum) {
-    for (int row = 0; row < weights.columns(); ++row) {
-      weights[sum][row] = weight_of(sum, row);
-    }
-  }
-  Matrix totals(weights.rows(), flow_changes_pu.columns());
-  multiply_add(totals.view(), 1, weights.view(), flow_changes_pu.view());
-  std::vector<FlowSketch> sketches(totals.columns());
-  zip_columns(totals.view(), sketches, std::identity{},
-              [](double total, float& sum) { sum = static_cast<float>(total); });
-  return sketches;
-}
-
 std::vector<double> flow_changes_of(const Network& network, const State& state, const BaseSolution& base) {
   std::vector<double> changes;
   for (const int tie : live_ties(base.network)) {

@@ -15,8 +15,6 @@ using FlowSketch = std::array<float, 3>;
 
 /// `flow_changes_pu` has P and Q for each half tie that is live in the base case.
 FlowSketch sketch_of(std::span<const double> flow_changes_pu);
-/// For each column.
-std::vector<FlowSketch> sketches_of(const Matrix& flow_changes_pu);
 
 /// Those changes, for `network` at `state`.
 std::vector<double> flow_changes_of(const Network& network, const State& state, const BaseSolution& base);

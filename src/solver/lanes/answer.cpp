@@ -24,7 +24,8 @@ class BatchAnswerer {
         predictions_(boundaries_.rows() - 1, count_),
         flow_changes_(predictions_.rows(), count_),
         opened_(count_),
-        is_loose_(count_) {
+        is_loose_(count_),
+        has_failed_(count_) {
     check(boundaries_.columns() == count_, "each outage has a boundary");
     area.prediction.add_to(predictions_, boundaries_);
     for (const peer::TieInOutage& each : question.opened()) {
@@ -65,16 +66,16 @@ class BatchAnswerer {
     for (const peer::Corrections& assumed : question_.assumed()) {
       std::erase(places, static_cast<int>(assumed.outage()));
     }
-    if (places.empty() || !area_.gains_from_bound()) {
+    if (places.empty() || area_.live_ties.empty()) {
       return {};
     }
     LinearBound::Proved proved =
         area_.linear_bound().prove(boundaries_, predictions_, std::move(places), grid_.largest_weight());
-    const std::vector<FlowSketch> sketches = sketches_of(proved.flow_changes_pu);
     set_columns(proved.flow_changes_pu, proved.places, flow_changes_);
     for (std::size_t index = 0; index < proved.places.size(); ++index) {
       const int place = proved.places[index];
-      add_batch_state(detail_, OutageKey{question_.keys(place)}, grid_, question_.boundaries(place), sketches[index]);
+      // So near the base solution a read meets no other root, and needs no sketch of the flows.
+      add_batch_state(detail_, OutageKey{question_.keys(place)}, grid_, question_.boundaries(place));
       set_reference_turn(place, proved.reference_turns_rad[index]);
     }
     return std::move(proved.places);
@@ -124,8 +125,7 @@ class BatchAnswerer {
       if (each.residual_pu) {
         each.record(area_, grid_, question_.boundaries(place), detail_);
       } else {
-        answer_.add_failed(place);
-        std::ranges::fill(each.flow_changes_pu, 0);
+        has_failed_[place] = true;
       }
       if (each.weakness.is_here()) {
         answer_.add_weak(place);
@@ -142,23 +142,27 @@ class BatchAnswerer {
   }
 
   void write_corrections() {
-    const double predicted = answer_.without_prediction() ? 0 : 1;
-    BitWriter corrections;
-    std::vector<double> flows(flow_changes_.rows());
-    for (int place = 0; place < count_; ++place) {
-      for (int row = 0; row < flow_changes_.rows(); ++row) {
-        flows[row] = flow_changes_[row][place] - predicted * predictions_[row][place];
-      }
-      const bool has_failed = std::ranges::count(answer_.failed(), place) > 0;
-      if (has_failed || !encodable(flows)) {
-        std::ranges::fill(flows, 0);
-        if (!has_failed) {
-          answer_.add_failed(place);
-        }
-      }
-      grid_.put_flows(corrections, flows, is_loose_[place]);
+    Matrix& corrections = flow_changes_;
+    if (!answer_.without_prediction()) {
+      std::transform(corrections[0], corrections[corrections.rows()], predictions_[0], corrections[0], std::minus{});
     }
-    answer_.set_corrections(corrections.finish());
+    const std::vector<double> sizes = column_products(corrections, corrections);
+    BitWriter writer;
+    std::vector<double> flows(corrections.rows());
+    for (int place = 0; place < count_; ++place) {
+      if (has_failed_[place] || !encodable(std::array{std::sqrt(sizes[place])})) {
+        answer_.add_failed(place);
+        writer.put_zeros();
+      } else if (grid_.rounds_away(std::sqrt(sizes[place]), is_loose_[place])) {
+        writer.put_zeros();
+      } else {
+        for (int row = 0; row < corrections.rows(); ++row) {
+          flows[row] = corrections[row][place];
+        }
+        grid_.put_flows(writer, flows, is_loose_[place]);
+      }
+    }
+    answer_.set_corrections(writer.finish());
   }
 
   const LaneArea& area_;
@@ -170,6 +174,7 @@ class BatchAnswerer {
   Matrix flow_changes_;
   std::vector<std::vector<std::uint32_t>> opened_;
   std::vector<bool> is_loose_;
+  std::vector<bool> has_failed_;
   peer::BatchAnswer answer_;
   center::Detail detail_;
 };

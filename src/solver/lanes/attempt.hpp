@@ -15,7 +15,8 @@ struct Attempt {
   /// What one exchange found.
   struct Trial {
     std::vector<double> voltages;  ///< z without the slack, and then the turn of the reference bus.
-    double gap_pu = 0;  ///< The most by which the c_a were out, weighted. But for rounding, that is the mismatch.
+    double gap_pu = 0;       ///< The most by which the c_a were out, weighted. But for rounding, that is the mismatch.
+    double gap_norm_pu = 0;  ///< The root of the sum of all their squares.
   };
 
   int outage = 0;

@@ -80,13 +80,17 @@ void BitWriter::put(std::uint64_t bits, int count) {
   append(bytes_.data(), position_, pending_, bits, count);
 }
 
+void BitWriter::put_zeros() {
+  put(all_zero, order_bits);
+}
+
 void BitWriter::put_run(std::span<const std::int64_t> values) {
   std::size_t widths = 0;
   for (const std::int64_t value : values) {
     widths += width_of(2 * zigzag(value) + 1) - 1;
   }
   if (widths == 0) {
-    put(all_zero, order_bits);
+    put_zeros();
     return;
   }
   const int order = static_cast<int>(widths / values.size());
@@ -122,12 +126,18 @@ std::uint64_t BitReader::get(int count) {
   return take(bytes_, position_, count);
 }
 
+bool BitReader::skip_zeros() {
+  const bool is_zero = low_bits(peek(bytes_, position_), order_bits) == all_zero;
+  position_ += is_zero ? order_bits : 0;
+  return is_zero;
+}
+
 void BitReader::get_run(std::span<std::int64_t> values) {
-  const int order = static_cast<int>(get(order_bits));
-  if (order == all_zero) {
+  if (skip_zeros()) {
     std::ranges::fill(values, 0);
     return;
   }
+  const int order = static_cast<int>(get(order_bits));
   // Each code's place waits for the last one's length, so one load serves two codes.
   std::size_t position = position_;
   std::uint64_t bits = 0;

@@ -17,6 +17,8 @@ class BitWriter {
   void put(std::uint64_t bits, int count);
   /// The values are less than 2^60 in size.
   void put_run(std::span<const std::int64_t> values);
+  /// The same, for any number of zeros.
+  void put_zeros();
   [[nodiscard]] std::string finish() const;
 
  private:
@@ -34,6 +36,8 @@ class BitReader {
 
   std::uint64_t get(int count);
   void get_run(std::span<std::int64_t> values);
+  /// Passes the next run if it is all zeros, and says whether it did.
+  bool skip_zeros();
   /// Whether exactly the bytes given have been read.
   [[nodiscard]] bool at_end() const { return (position_ + 7) / 8 == bytes_.size(); }
 

@@ -104,6 +104,11 @@ std::string BoundaryGrid::pack(std::span<const double> boundary) const {
 
 std::vector<double> BoundaryGrid::unpack(std::string_view bytes) const {
   std::vector<double> boundary(2 * quanta_.size() + 1);
+  unpack_into(bytes, boundary);
+  return boundary;
+}
+
+void BoundaryGrid::unpack_into(std::string_view bytes, std::span<double> boundary) const {
   Counts angles(quanta_.size(), boost::container::default_init);
   Counts magnitudes(quanta_.size(), boost::container::default_init);
   BitReader reader(bytes);
@@ -117,15 +122,25 @@ std::vector<double> BoundaryGrid::unpack(std::string_view bytes) const {
     boundary[2 * x_node] = static_cast<double>(angle) * quanta_[x_node];
     boundary[2 * x_node + 1] = static_cast<double>(magnitudes[x_node]) * quanta_[x_node];
   }
-  return boundary;
 }
 
 Matrix BoundaryGrid::unpack_each(const google::protobuf::RepeatedPtrField<std::string>& packed) const {
-  std::vector<std::vector<double>> each;
-  for (const std::string& bytes : packed) {
-    each.push_back(unpack(bytes));
+  // A cache line of columns at a time, which stay in the cache until they are turned.
+  constexpr int together = 8;
+  Matrix boundaries(2 * static_cast<int>(quanta_.size()) + 1, packed.size());
+  Matrix some(together, boundaries.rows());
+  for (int first = 0; first < packed.size(); first += together) {
+    const int count = std::min(together, packed.size() - first);
+    for (int index = 0; index < count; ++index) {
+      unpack_into(packed[first + index], {some[index], some[index + 1]});
+    }
+    for (int row = 0; row < boundaries.rows(); ++row) {
+      for (int index = 0; index < count; ++index) {
+        boundaries[row][first + index] = some[index][row];
+      }
+    }
   }
-  return from_columns(2 * static_cast<int>(quanta_.size()) + 1, packed.size(), each, std::identity{});
+  return boundaries;
 }
 
 bool encodable(std::span<const double> values) {
@@ -134,7 +149,7 @@ bool encodable(std::span<const double> values) {
 }
 
 void BoundaryGrid::put_flows(BitWriter& writer, std::span<const double> flows_pu, bool is_loose) const {
-  const double per_unit = 1 / (is_loose ? fine_flow_quantum_pu : flow_quantum_pu);
+  const double per_unit = 1 / quantum_of(is_loose);
   Counts counts(flows_pu.size(), boost::container::default_init);
   for (std::size_t row = 0; row < flows_pu.size(); ++row) {
     counts[row] = nearest(flows_pu[row] * per_unit * weight_of_row(row));
@@ -143,7 +158,7 @@ void BoundaryGrid::put_flows(BitWriter& writer, std::span<const double> flows_pu
 }
 
 void BoundaryGrid::get_flows(BitReader& reader, std::span<double> flows_pu, bool is_loose) const {
-  const double quantum_pu = is_loose ? fine_flow_quantum_pu : flow_quantum_pu;
+  const double quantum_pu = quantum_of(is_loose);
   Counts counts(flows_pu.size(), boost::container::default_init);
   reader.get_run(span_of(counts));
   for (std::size_t row = 0; row < flows_pu.size(); ++row) {

@@ -50,10 +50,16 @@ class BoundaryGrid {
   [[nodiscard]] std::vector<double> unpack(std::string_view bytes) const;
   /// A column for each.
   [[nodiscard]] Matrix unpack_each(const google::protobuf::RepeatedPtrField<std::string>& packed) const;
+  /// Whether any flow up to this size is sent as zero.
+  [[nodiscard]] bool rounds_away(double flow_pu, bool is_loose) const {
+    return flow_pu * largest_weight_ < quantum_of(is_loose) / 2;
+  }
   void put_flows(BitWriter& writer, std::span<const double> flows_pu, bool is_loose) const;
   void get_flows(BitReader& reader, std::span<double> flows_pu, bool is_loose) const;
 
  private:
+  static double quantum_of(bool is_loose) { return is_loose ? fine_flow_quantum_pu : flow_quantum_pu; }
+  void unpack_into(std::string_view bytes, std::span<double> boundary) const;
   /// A count of the steps of the X-node before `x_node`, as the nearest count of its own.
   [[nodiscard]] std::int64_t on_grid_of(std::size_t x_node, std::int64_t count) const;
 

@@ -61,6 +61,10 @@ void read_flows(const Owner& owner, const Owner::Party& party, const peer::Batch
   BitReader reader(answer.corrections());
   std::vector<double> flows(party.rows.size() - 1);
   for (const auto& attempt : attempts) {
+    // Most distant areas have nothing to correct.
+    if (!answer.without_prediction() && reader.skip_zeros()) {
+      continue;
+    }
     party.grid.get_flows(reader, flows, attempt->own.weakness.is_loose());
     for (std::size_t row = 0; row < flows.size(); ++row) {
       attempt->answered[party.rows[row]] += flows[row];
@@ -104,9 +108,11 @@ double distance(std::span<const double> one, std::span<const double> other) {
 Attempt::Trial trial_of(const Owner& owner, const Attempt& attempt) {
   Attempt::Trial trial{attempt.boundary};
   for (std::size_t row = 0; row < attempt.answered.size(); ++row) {
-    const double gap_pu = std::abs(attempt.answered[row] - attempt.corrections[row]);
-    trial.gap_pu = std::max(trial.gap_pu, gap_pu * owner.grid.weight_of_row(row));
+    const double gap_pu = std::abs(attempt.answered[row] - attempt.corrections[row]) * owner.grid.weight_of_row(row);
+    trial.gap_pu = std::max(trial.gap_pu, gap_pu);
+    trial.gap_norm_pu += gap_pu * gap_pu;
   }
+  trial.gap_norm_pu = std::sqrt(trial.gap_norm_pu);
   clear_dark_rows(attempt, trial.voltages);
   trial.voltages.back() = attempt.own.reference_turn_rad;
   return trial;
@@ -160,34 +166,51 @@ std::vector<double> worst_of(const Interconnection& whole, const Matrix& mismatc
   return worst;
 }
 
+/// Where hardly any correction was out, the mismatches are what the rounding of the question drives. Closing them would
+/// only take that rounding back.
+bool is_at_rest(const Owner& owner, const Attempt& attempt) {
+  return !attempt.own.weakness.is_notable() && attempt.last_trial.gap_pu <= slight_gap_pu &&
+         attempt.last_trial.gap_norm_pu * impedance_of(owner, attempt) < lanes::voltage_tolerance_pu / 2;
+}
+
 void mark_closed(const Owner& owner, const LinearModel& model, std::span<Attempt* const> attempts,
                  double turn_by_slack) {
   const Matrix boundaries =
       from_columns(owner.row_count(), static_cast<int>(attempts.size()), attempts, &Attempt::boundary);
   const Matrix mismatches = mismatches_of(owner, attempts, boundaries);
   const std::vector<double> worst = worst_of(*owner.interconnection, mismatches, boundaries);
-  const std::vector<double> errors = boundary_errors(owner, mismatches, turn_by_slack);
   std::vector<int> places;
-  std::vector<LaneCase*> corrected;
-  for (int index = 0; index < std::ssize(attempts); ++index) {
-    Attempt& attempt = *attempts[index];
-    const double tolerance_pu =
-        attempt.own.weakness.is_notable() ? lanes::weak_voltage_tolerance_pu : lanes::voltage_tolerance_pu;
-    if (worst[index] < tie_tolerance_pu && errors[index] < tolerance_pu) {
-      attempt.closed_within_pu = worst[index];
-      if (attempt.last_trial.gap_pu > slight_gap_pu) {
-        places.push_back(index);
-        corrected.push_back(&attempt.own);
+  for (int place = 0; place < std::ssize(attempts); ++place) {
+    if (worst[place] < tie_tolerance_pu) {
+      attempts[place]->closed_within_pu = worst[place];
+      if (!is_at_rest(owner, *attempts[place])) {
+        places.push_back(place);
       }
     }
   }
   if (places.empty()) {
     return;
   }
-  const std::vector<double> further = corrected_errors(owner, model, corrected, columns_of(mismatches, places));
-  for (std::size_t place = 0; place < places.size(); ++place) {
-    if (!(further[place] < lanes::bus_tolerance_pu)) {
-      attempts[places[place]]->closed_within_pu.reset();
+  const std::vector<double> errors = boundary_errors(owner, columns_of(mismatches, places), turn_by_slack);
+  std::vector<int> surprised;
+  std::vector<LaneCase*> corrected;
+  for (std::size_t index = 0; index < places.size(); ++index) {
+    Attempt& attempt = *attempts[places[index]];
+    if (!(errors[index] <
+          (attempt.own.weakness.is_notable() ? lanes::weak_voltage_tolerance_pu : lanes::voltage_tolerance_pu))) {
+      attempt.closed_within_pu.reset();
+    } else if (attempt.last_trial.gap_pu > slight_gap_pu) {
+      surprised.push_back(places[index]);
+      corrected.push_back(&attempt.own);
+    }
+  }
+  if (surprised.empty()) {
+    return;
+  }
+  const std::vector<double> further = corrected_errors(owner, model, corrected, columns_of(mismatches, surprised));
+  for (std::size_t index = 0; index < surprised.size(); ++index) {
+    if (!(further[index] < lanes::bus_tolerance_pu)) {
+      attempts[surprised[index]]->closed_within_pu.reset();
     }
   }
 }

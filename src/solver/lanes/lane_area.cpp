@@ -55,10 +55,6 @@ std::vector<int> LaneArea::ends_of(std::span<const int> lines) const {
   return positions;
 }
 
-bool LaneArea::gains_from_bound() const {
-  return !live_ties.empty();
-}
-
 const LinearBound& LaneArea::linear_bound() const {
   std::call_once(bound_once_, [this] { bound_.emplace(*this); });
   return bound_.value();

@@ -23,9 +23,7 @@ class LaneArea {
   [[nodiscard]] int position_of(Node node) const { return tables.solves.position_of[node]; }
   /// The positions at both ends of `lines`.
   [[nodiscard]] std::vector<int> ends_of(std::span<const int> lines) const;
-  /// Whether a proof costs less than an evaluation.
-  [[nodiscard]] bool gains_from_bound() const;
-  /// Made when it is first needed.
+  /// Made when it is first needed, for an area with a live tie.
   [[nodiscard]] const LinearBound& linear_bound() const;
   /// Null until this replica has the other areas' equivalents. Other centers' questions do not wait for that.
   [[nodiscard]] std::shared_ptr<const Owner> owner() const;

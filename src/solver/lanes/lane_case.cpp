@@ -111,23 +111,23 @@ void LaneCase::write_state(const LaneArea& area, State& state) const {
 }
 
 center::OutageState& add_batch_state(center::Detail& detail, OutageKey key, const BoundaryGrid& grid,
-                                     std::string packed, const FlowSketch& sketch) {
+                                     std::string packed) {
   center::OutageState& state = *detail.add_states();
   state.set_key(raw(key));
   center::BatchState& saved = *state.mutable_batch();
   saved.set_boundary(std::move(packed));
   saved.set_exponents(grid.exponents());
-  saved.mutable_flow_sketch()->Assign(sketch.begin(), sketch.end());
   return state;
 }
 
 void LaneCase::record(const LaneArea& area, const BoundaryGrid& grid, std::string packed,
                       center::Detail& detail) const {
-  center::OutageState& state = add_batch_state(detail, key, grid, std::move(packed), flow_sketch);
+  center::OutageState& state = add_batch_state(detail, key, grid, std::move(packed));
   center::BatchState& saved = *state.mutable_batch();
   for (const Correction::Switch& each : correction.switches()) {
     saved.add_switches(switch_code(area.tables.regulators[each.plant].bus, each.mode));
   }
+  saved.mutable_flow_sketch()->Assign(flow_sketch.begin(), flow_sketch.end());
   saved.mutable_lines()->Assign(change.lines.begin(), change.lines.end());
   saved.mutable_units()->Assign(change.units.begin(), change.units.end());
   saved.mutable_dark()->Assign(change.dark.begin(), change.dark.end());

@@ -61,6 +61,6 @@ struct LaneCase {
 
 /// Adds what every solved case stores, and gives it.
 center::OutageState& add_batch_state(center::Detail& detail, OutageKey key, const BoundaryGrid& grid,
-                                     std::string packed, const FlowSketch& sketch);
+                                     std::string packed);
 
 }  // namespace tieline::solver

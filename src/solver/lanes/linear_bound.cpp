@@ -88,6 +88,12 @@ Matrix LinearBound::find_responses(const RemainderForm& form) {
     // An input that moves nothing must not leave the matrix singular.
     form_[row][row] = std::abs(form_[row][row]) * (1 + bound::form_rounding) + 1;
   }
+  for (int row = 0; row < count; ++row) {
+    ceiling_.push_back(0);
+    for (int column = 0; column < count; ++column) {
+      ceiling_.back() += std::abs(form_[row][column]) * std::sqrt(form_[row][row] / form_[column][column]);
+    }
+  }
   return rows;
 }
 
@@ -151,8 +157,37 @@ LinearBound::Inputs LinearBound::inputs_of(const Matrix& boundaries) const {
   return inputs;
 }
 
+std::vector<double> LinearBound::forms_of(const Matrix& inputs, double tie_weight) const {
+  std::vector<double> forms(inputs.columns());
+  for (int row = 0; row < inputs.rows(); ++row) {
+    std::transform(forms.begin(), forms.end(), inputs[row], forms.begin(),
+                   [weight = ceiling_[row]](double form, double input) { return form + weight * input * input; });
+  }
+  std::vector<int> places;
+  for (int place = 0; place < inputs.columns(); ++place) {
+    if (forms[place] * tie_weight > 1) {
+      places.push_back(place);
+    }
+  }
+  // The matrix is symmetric, so the blocks below its diagonal count twice and those above it not at all.
+  constexpr int block = 48;
+  const Matrix rest = columns_of(inputs, places);
+  Matrix sums(rest.rows(), rest.columns());
+  for (int first = 0; first < rest.rows(); first += block) {
+    const int size = std::min(block, rest.rows() - first);
+    const View<double> target = sums.view().part(first, 0, size, rest.columns());
+    multiply_add(target, 2, form_.view().part(first, 0, size, first), rest.view().part(0, 0, first, rest.columns()));
+    multiply_add(target, 1, form_.view().part(first, first, size, size),
+                 rest.view().part(first, 0, size, rest.columns()));
+  }
+  for (int column = 0; const double form : column_products(rest, sums)) {
+    forms[places[column++]] = form;
+  }
+  return forms;
+}
+
 std::vector<int> LinearBound::within_bounds(const Matrix& inputs, double tie_weight) const {
-  std::vector<double> forms = column_products(inputs, product(form_.view(), inputs));
+  std::vector<double> forms = forms_of(inputs, tie_weight);
   const int count = inputs.columns();
   // The form of a question that has failed is infinite.
   const auto demand = [&](const double* values, RemainderForm::Bounds bounds) {

@@ -47,6 +47,8 @@ class LinearBound {
   void sort_close_limits(const RemainderForm& form, const Matrix& rows);
   void drop_the_hopeless(const Matrix& predictions, std::vector<int>& places) const;
   [[nodiscard]] Inputs inputs_of(const Matrix& boundaries) const;
+  /// Or more, where that is small enough.
+  [[nodiscard]] std::vector<double> forms_of(const Matrix& inputs, double tie_weight) const;
   [[nodiscard]] std::vector<int> within_bounds(const Matrix& inputs, double tie_weight) const;
   [[nodiscard]] Matrix flow_changes(const Matrix& boundaries, const Matrix& inputs) const;
 
@@ -58,6 +60,7 @@ class LinearBound {
   Matrix reference_;  ///< The reference bus's angle; zero if it is elsewhere.
   Matrix close_;      ///< The close limits, by their `least_forms_`.
   std::vector<RemainderForm::Bounds> bounds_;
+  std::vector<double> ceiling_;      ///< A diagonal form that is nowhere less, by Gershgorin's theorem.
   std::vector<double> least_forms_;  ///< Below this value of the form, no input can reach the limit.
 };
 
