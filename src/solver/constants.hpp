@@ -110,8 +110,8 @@ inline constexpr double least_rise = 0.003;
 inline constexpr double bent_slack_pu = 5e-7;
 /// To first order, a plant may pass a limit by this, as it may in the base solution.
 inline constexpr double past_limit_pu = 5e-7;
-/// What the remainder may take of the tolerances. The base solution's own mismatches are under 5e-7 pu.
-inline constexpr double mismatch_pu = interior_tolerance_pu - bent_slack_pu - past_limit_pu - 5e-7;
+/// What the remainder and the base solution's own mismatches may take of the tolerances.
+inline constexpr double mismatch_pu = interior_tolerance_pu - bent_slack_pu - past_limit_pu;
 inline constexpr double pending_flow_pu = lanes::pending_flow_pu - bent_slack_pu;
 /// No X-node's magnitude, or angle against the others, may move further.
 inline constexpr double most_input = 0.01;

@@ -48,20 +48,20 @@ void tighten(grid::Grid& grid, const AreaReport& base, Limit limit, std::mt19937
   }
 }
 
-std::optional<LinearBound::Proved> prove(const LaneArea& area, const std::vector<double>& boundary) {
+std::optional<LinearBound::Proved> prove(const LaneArea& area, const std::vector<double>& boundary, double tie_weight) {
   const int rows = static_cast<int>(boundary.size());
   LinearBound::Proved proved = area.linear_bound().prove(from_columns(rows, 1, std::array{boundary}, std::identity{}),
-                                                         Matrix(rows - 1, 1), {0}, 1);
+                                                         Matrix(rows - 1, 1), {0}, tie_weight);
   return proved.places.empty() ? std::nullopt : std::optional(std::move(proved));
 }
 
 /// The largest multiple of `direction` that is proved.
-std::vector<double> edge_along(const LaneArea& area, const std::vector<double>& direction) {
+std::vector<double> edge_along(const LaneArea& area, const std::vector<double>& direction, double tie_weight) {
   std::vector<double> edge(direction.size());
   for (double size = 0, step = 0.5; step > 1e-9; step /= 2) {
     std::vector<double> boundary = direction;
     std::ranges::for_each(boundary, [&](double& value) { value *= size + step; });
-    if (prove(area, boundary)) {
+    if (prove(area, boundary, tie_weight)) {
       size += step;
       edge = std::move(boundary);
     }
@@ -98,7 +98,8 @@ State linear_state(const LaneArea& area, std::span<const double> boundary) {
 }
 
 /// Gives the largest mismatch.
-double expect_solved(const LaneArea& area, const std::vector<double>& boundary, const LinearBound::Proved& proved) {
+double expect_solved(const LaneArea& area, const std::vector<double>& boundary, const LinearBound::Proved& proved,
+                     double tie_weight) {
   const BaseSolution& base = *area.base;
   const auto problem = area.settled->pose({}, nullptr);
   problem->start = linear_state(area, boundary);
@@ -122,14 +123,15 @@ double expect_solved(const LaneArea& area, const std::vector<double>& boundary, 
     }
   }
   const std::span flows(proved.flow_changes_pu[0], proved.flow_changes_pu.rows());
-  EXPECT_THAT(flow_changes_of(base.network, interior.state(), base), Pointwise(DoubleNear(2e-7), flows));
+  const std::vector<double> true_flows = flow_changes_of(base.network, interior.state(), base);
+  EXPECT_THAT(true_flows, Pointwise(DoubleNear(2e-7), flows));
   if (base.reference) {
     EXPECT_NEAR(proved.reference_turns_rad[0], interior.state().va[*base.reference] - base.state.va[*base.reference],
                 1e-7);
   }
   EXPECT_TRUE(interior.converge());
   EXPECT_THAT(flow_changes_of(base.network, interior.state(), base),
-              Pointwise(DoubleNear(lanes::pending_flow_pu), flows));
+              Pointwise(DoubleNear(lanes::pending_flow_pu / tie_weight), true_flows));
   return mismatch_pu;
 }
 
@@ -162,11 +164,12 @@ TEST_P(LinearBounds, WhatIsProvedHoldsInTheTrueEquations) {
     const auto solve = Federation(grid, {}).solve_base();
     for (const auto& [id, center] : solve->centers()) {
       const auto* island = center.bases.empty() ? nullptr : dynamic_cast<const SettledArea&>(*center.bases[0]).find(0);
-      for (int draw = 0; draw < 12 && island != nullptr && !island->base->lanes()->live_ties.empty(); ++draw) {
+      for (int draw = 0; draw < 16 && island != nullptr && !island->base->lanes()->live_ties.empty(); ++draw) {
         const LaneArea& area = *island->base->lanes();
-        const std::vector<double> edge = edge_along(area, random_direction(area, random));
-        if (const auto proved = prove(area, edge)) {
-          worst_pu = std::max(worst_pu, expect_solved(area, edge, *proved));
+        const double tie_weight = std::array{1, 1, 4, 256}.at(draw % 4);
+        const std::vector<double> edge = edge_along(area, random_direction(area, random), tie_weight);
+        if (const auto proved = prove(area, edge, tie_weight)) {
+          worst_pu = std::max(worst_pu, expect_solved(area, edge, *proved, tie_weight));
           ++edges;
         }
       }

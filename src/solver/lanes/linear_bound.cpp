@@ -41,6 +41,27 @@ LinearBound::LinearBound(const LaneArea& area) : area_(area) {
   const RemainderForm form(area.tables, area.tie_gains);
   slack_ = form.slack;
   sort_close_limits(form, find_responses(form));
+  measure_base_solution();
+}
+
+// Beside a link of almost no impedance its mismatches are far from nothing, and a resonance magnifies them.
+void LinearBound::measure_base_solution() {
+  const BaseSolution& base = *area_.base;
+  const std::vector<Complex> mismatches = relief_at(base.network, base.state);
+  std::vector<Pair> side(base.network.node_count());
+  for (Node bus = 0; bus < base.network.bus_count(); ++bus) {
+    if (base.network.energised[bus] != 0) {
+      const bool held = is_held(base.state, bus);
+      side[bus] = {mismatches[bus].real(),
+                   held ? base.state.vm[bus] - base.network.buses[bus].plant.set_point : mismatches[bus].imag()};
+      base_mismatch_pu_ = std::max({base_mismatch_pu_, std::abs(side[bus].p), held ? 0 : std::abs(side[bus].q)});
+    }
+  }
+  base.factors.forward(side);
+  for (const int tie : area_.live_ties) {
+    const Pair pending = side[base.network.bus_count() + tie];
+    base_pending_pu_ = std::max({base_pending_pu_, std::abs(pending.p), std::abs(pending.q)});
+  }
 }
 
 // Takes the inputs one to a lane. Gives the close limits' rows, transposed.
@@ -157,7 +178,7 @@ LinearBound::Inputs LinearBound::inputs_of(const Matrix& boundaries) const {
   return inputs;
 }
 
-std::vector<double> LinearBound::forms_of(const Matrix& inputs, double tie_weight) const {
+std::vector<double> LinearBound::forms_of(const Matrix& inputs, double most_form) const {
   std::vector<double> forms(inputs.columns());
   for (int row = 0; row < inputs.rows(); ++row) {
     std::transform(forms.begin(), forms.end(), inputs[row], forms.begin(),
@@ -165,7 +186,7 @@ std::vector<double> LinearBound::forms_of(const Matrix& inputs, double tie_weigh
   }
   std::vector<int> places;
   for (int place = 0; place < inputs.columns(); ++place) {
-    if (forms[place] * tie_weight > 1) {
+    if (forms[place] > most_form) {
       places.push_back(place);
     }
   }
@@ -187,7 +208,9 @@ std::vector<double> LinearBound::forms_of(const Matrix& inputs, double tie_weigh
 }
 
 std::vector<int> LinearBound::within_bounds(const Matrix& inputs, double tie_weight) const {
-  std::vector<double> forms = forms_of(inputs, tie_weight);
+  const double most_form =
+      std::min(1 - base_mismatch_pu_ / bound::mismatch_pu, 1 / tie_weight - base_pending_pu_ / bound::pending_flow_pu);
+  std::vector<double> forms = forms_of(inputs, most_form);
   const int count = inputs.columns();
   // The form of a question that has failed is infinite.
   const auto demand = [&](const double* values, RemainderForm::Bounds bounds) {
@@ -199,8 +222,9 @@ std::vector<int> LinearBound::within_bounds(const Matrix& inputs, double tie_wei
   for (int row = 0; row < slack_row; ++row) {
     demand(inputs[row], {-bound::most_input, bound::most_input});
   }
-  demand(inputs[slack_row], slack_);
-  const auto holds = [tie_weight](double form) { return form * tie_weight <= 1; };
+  // The units' distance from their slopes is convex, so a part of the range leaves at most that part of it.
+  demand(inputs[slack_row], {slack_.lowest / tie_weight, slack_.highest / tie_weight});
+  const auto holds = [most_form](double form) { return form <= most_form; };
   double largest = 0;
   for (const double form : forms) {
     largest = holds(form) ? std::max(largest, form) : largest;

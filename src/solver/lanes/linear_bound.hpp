@@ -45,20 +45,23 @@ class LinearBound {
 
   Matrix find_responses(const RemainderForm& form);
   void sort_close_limits(const RemainderForm& form, const Matrix& rows);
+  void measure_base_solution();
   void drop_the_hopeless(const Matrix& predictions, std::vector<int>& places) const;
   [[nodiscard]] Inputs inputs_of(const Matrix& boundaries) const;
   /// Or more, where that is small enough.
-  [[nodiscard]] std::vector<double> forms_of(const Matrix& inputs, double tie_weight) const;
+  [[nodiscard]] std::vector<double> forms_of(const Matrix& inputs, double most_form) const;
   [[nodiscard]] std::vector<int> within_bounds(const Matrix& inputs, double tie_weight) const;
   [[nodiscard]] Matrix flow_changes(const Matrix& boundaries, const Matrix& inputs) const;
 
   const LaneArea& area_;
   std::vector<Half> halves_;
   RemainderForm::Bounds slack_;
-  Matrix form_;       ///< The remainder form, over the inputs, as are the rows of the next three.
-  Matrix flows_;      ///< To first order.
-  Matrix reference_;  ///< The reference bus's angle; zero if it is elsewhere.
-  Matrix close_;      ///< The close limits, by their `least_forms_`.
+  double base_mismatch_pu_ = 0;  ///< The largest of the base solution's own.
+  double base_pending_pu_ = 0;   ///< The most that those would move a tie flow.
+  Matrix form_;                  ///< The remainder form, over the inputs, as are the rows of the next three.
+  Matrix flows_;                 ///< To first order.
+  Matrix reference_;             ///< The reference bus's angle; zero if it is elsewhere.
+  Matrix close_;                 ///< The close limits, by their `least_forms_`.
   std::vector<RemainderForm::Bounds> bounds_;
   std::vector<double> ceiling_;      ///< A diagonal form that is nowhere less, by Gershgorin's theorem.
   std::vector<double> least_forms_;  ///< Below this value of the form, no input can reach the limit.
