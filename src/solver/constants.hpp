@@ -113,12 +113,14 @@ inline constexpr double past_limit_pu = 5e-7;
 /// What the remainder and the base solution's own mismatches may take of the tolerances.
 inline constexpr double mismatch_pu = interior_tolerance_pu - bent_slack_pu - past_limit_pu;
 inline constexpr double pending_flow_pu = lanes::pending_flow_pu - bent_slack_pu;
-/// No X-node's magnitude, or angle against the others, may move further.
+/// No X-node's magnitude, or angle against the others, may move further, nor the slack turn a bus further.
 inline constexpr double most_input = 0.01;
-/// The responses are in single precision. A step is allowed an error of this, which is three roundings at the largest
-/// input, and the form's diagonal is raised by this part.
-inline constexpr double step_rounding = 2e-9;
+/// The responses are in single precision, and these are estimates of what that costs: the error of a step over the
+/// largest input, the part by which the form's diagonal is raised, and the error of a response past which nothing is
+/// proved. Real networks have a third of the first.
+inline constexpr double step_rounding = 2e-6;
 inline constexpr double form_rounding = 3e-5;
+inline constexpr double response_error = 1e-4;
 
 }  // namespace tieline::solver::bound
 

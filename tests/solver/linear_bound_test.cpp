@@ -179,6 +179,21 @@ TEST_P(LinearBounds, WhatIsProvedHoldsInTheTrueEquations) {
   EXPECT_GT(worst_pu, interior_tolerance_pu / 2) << "the bound is not far too cautious";
 }
 
+TEST(LinearBound, AnAnswersLastBitsDoNotShowWhetherItWasProved) {
+  grid::Grid grid = random_grid(80, 3);
+  cut_at_random(grid, 4, 3);
+  int turns = 0;
+  const Tap tap = [&](CenterId, const peer::Question&, const peer::Answer& answer) {
+    for (const double turn_rad : answer.batch().reference_turns_rad()) {
+      EXPECT_EQ(std::fmod(turn_rad, 0x1p-24), 0);
+      turns += turn_rad != 0 ? 1 : 0;
+    }
+  };
+  ASSERT_EQ(Federation(grid, single_and_busbar_outages(grid), {.tap = &tap}).solve()->base().refusal(),
+            peer::REASON_NONE);
+  EXPECT_GT(turns, 20);
+}
+
 INSTANTIATE_TEST_SUITE_P(Close, LinearBounds,
                          ::testing::Values(Limit::none, Limit::flow, Limit::low_voltage, Limit::high_voltage,
                                            Limit::reactive, Limit::headroom));

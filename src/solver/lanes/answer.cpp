@@ -12,6 +12,9 @@
 namespace tieline::solver {
 namespace {
 
+/// Far below what a read allows the reference bus.
+constexpr double turn_quantum_rad = 0x1p-24;
+
 /// Matrices have a column for each of the question's keys. A key's position is its *place*.
 class BatchAnswerer {
  public:
@@ -56,7 +59,8 @@ class BatchAnswerer {
  private:
   void set_reference_turn(int place, double turn_rad) {
     if (area_.base->reference) {
-      answer_.set_reference_turns_rad(place, turn_rad);
+      // The last bits would tell a proof from an evaluation, and so how near the area is to some limit.
+      answer_.set_reference_turns_rad(place, std::round(turn_rad / turn_quantum_rad) * turn_quantum_rad);
     }
   }
 

@@ -21,9 +21,25 @@ double small_log(double x) {
   return x * (1 - x * (1.0 / 2 - x * (1.0 / 3 - x * (1.0 / 4 - x * (1.0 / 5)))));
 }
 
+/// A common turn of the X-nodes turns every bus alike. Near a resonance, factors in single precision miss that by far.
+bool has_accurate_responses(const Tables& tables) {
+  LinearLanes linear(tables, fewest_lanes);
+  linear.halfway.clear_from(0);
+  linear.steps.clear_from(tables.bus_count);
+  for (int x_node = tables.bus_count; x_node < tables.node_count; ++x_node) {
+    linear.steps(x_node, 0, 0) = 1;
+  }
+  kernels_for(fewest_lanes).backward(tables, 0, tables.bus_count, linear);
+  return std::ranges::all_of(std::span(tables.solves.node_at).first(tables.bus_count), [&](Node bus) {
+    const int position = tables.solves.position_of[bus];
+    return tables.base.network.energised[bus] == 0 ||
+           std::abs(linear.steps(position, 0, 0) - 1) + std::abs(linear.steps(position, 1, 0)) < bound::response_error;
+  });
+}
+
 }  // namespace
 
-LinearBound::LinearBound(const LaneArea& area) : area_(area) {
+LinearBound::LinearBound(const LaneArea& area) : area_(area), is_accurate_(has_accurate_responses(area.tables)) {
   const BaseSolution& base = *area.base;
   for (const int tie : area.live_ties) {
     const Line& line = base.network.lines[base.network.branch_count + tie];
@@ -97,6 +113,11 @@ Matrix LinearBound::find_responses(const RemainderForm& form) {
         }
       }
     }
+    for (int input = std::max(first, count - 2); input < first + width; ++input) {
+      for (int bus = 0; bus < tables.bus_count; ++bus) {
+        most_by_slack_ = std::max<double>(most_by_slack_, std::abs(linear.steps(bus, 0, input - first)));
+      }
+    }
     if (const auto bus = area_.base->reference) {
       std::copy_n(linear.steps.row(area_.position_of(*bus)), width, reference_[0] + first);
     }
@@ -129,7 +150,8 @@ void LinearBound::sort_close_limits(const RemainderForm& form, const Matrix& row
   const std::vector<double> norms = column_products(rows, solved);
   std::vector<std::pair<double, int>> reachable;
   for (int limit = 0; limit < rows.columns(); ++limit) {
-    const double margin = std::min(-form.bounds[limit].lowest, form.bounds[limit].highest);
+    const double margin = std::min(-form.bounds[limit].lowest, form.bounds[limit].highest) -
+                          form.bounds[limit].rounding * bound::most_input;
     if (const double least = margin > 0 && norms[limit] >= 0 ? margin * margin / norms[limit] : 0; !(least > 1)) {
       reachable.emplace_back(least > 0 ? least : 0, limit);
     }
@@ -212,16 +234,23 @@ std::vector<int> LinearBound::within_bounds(const Matrix& inputs, double tie_wei
       std::min(1 - base_mismatch_pu_ / bound::mismatch_pu, 1 / tie_weight - base_pending_pu_ / bound::pending_flow_pu);
   std::vector<double> forms = forms_of(inputs, most_form);
   const int count = inputs.columns();
+  const int slack_row = inputs.rows() - 2;
+  std::vector<double> sizes(count);
+  for (int row = 0; row <= slack_row; ++row) {
+    const double scale = row < slack_row ? 1 : most_by_slack_;
+    std::transform(sizes.begin(), sizes.end(), inputs[row], sizes.begin(),
+                   [scale](double size, double input) { return std::max(size, scale * std::abs(input)); });
+  }
   // The form of a question that has failed is infinite.
   const auto demand = [&](const double* values, RemainderForm::Bounds bounds) {
-    std::transform(forms.begin(), forms.end(), values, forms.begin(), [bounds](double form, double value) {
-      return value >= bounds.lowest && value <= bounds.highest ? form : std::numeric_limits<double>::infinity();
-    });
+    for (int place = 0; place < count; ++place) {
+      const double error = bounds.rounding * sizes[place];
+      if (!(values[place] - error >= bounds.lowest && values[place] + error <= bounds.highest)) {
+        forms[place] = std::numeric_limits<double>::infinity();
+      }
+    }
   };
-  const int slack_row = inputs.rows() - 2;
-  for (int row = 0; row < slack_row; ++row) {
-    demand(inputs[row], {-bound::most_input, bound::most_input});
-  }
+  demand(sizes.data(), {0, bound::most_input});
   // The units' distance from their slopes is convex, so a part of the range leaves at most that part of it.
   demand(inputs[slack_row], {slack_.lowest / tie_weight, slack_.highest / tie_weight});
   const auto holds = [most_form](double form) { return form <= most_form; };
@@ -264,6 +293,9 @@ Matrix LinearBound::flow_changes(const Matrix& boundaries, const Matrix& inputs)
 
 LinearBound::Proved LinearBound::prove(const Matrix& boundaries, const Matrix& predictions, std::vector<int> places,
                                        double tie_weight) const {
+  if (!is_accurate_) {
+    return {};
+  }
   drop_the_hopeless(predictions, places);
   const Matrix tried = columns_of(boundaries, places);
   const Inputs inputs = inputs_of(tried);

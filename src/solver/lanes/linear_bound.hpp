@@ -54,8 +54,10 @@ class LinearBound {
   [[nodiscard]] Matrix flow_changes(const Matrix& boundaries, const Matrix& inputs) const;
 
   const LaneArea& area_;
+  bool is_accurate_;
   std::vector<Half> halves_;
   RemainderForm::Bounds slack_;
+  double most_by_slack_ = 0;     ///< The most that a unit of the slack turns a bus.
   double base_mismatch_pu_ = 0;  ///< The largest of the base solution's own.
   double base_pending_pu_ = 0;   ///< The most that those would move a tie flow.
   Matrix form_;                  ///< The remainder form, over the inputs, as are the rows of the next three.

@@ -87,13 +87,12 @@ class Builder {
   }
 
   void add_close(std::span<const Tables::Sensitivity> terms, Bounds bounds) {
-    double rounding = 0;
     for (const Tables::Sensitivity& term : terms) {
-      rounding += bound::step_rounding * (std::abs(term.by_angle) + std::abs(term.by_magnitude));
+      bounds.rounding += bound::step_rounding * (std::abs(term.by_angle) + std::abs(term.by_magnitude));
       form_.close.entries.push_back(term);
     }
     form_.close.close_row();
-    form_.bounds.push_back({bounds.lowest + rounding, bounds.highest - rounding});
+    form_.bounds.push_back(bounds);
   }
 
   /// For any x, 1 - 1/x <= ln x; and ln x <= x - 1.

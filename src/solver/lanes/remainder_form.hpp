@@ -20,10 +20,11 @@
 namespace tieline::solver {
 
 struct RemainderForm {
-  /// A linear function of the steps, which must stay within bounds.
+  /// Between which a linear function of the steps must stay.
   struct Bounds {
     double lowest = 0;
     double highest = 0;
+    double rounding = 0;  ///< Its error, for each unit of the largest input.
   };
 
   /// `gains` are those of Kernels::tie_gains.
