@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "solver/small_grids.hpp"
 #include "solver_support/audit.hpp"
 #include "synth/synth.hpp"
 
@@ -45,6 +46,30 @@ TEST(Effort, UnitsAtTheirLimitCostAGeneratorOutageFewExchanges) {
   const auto warm = federation.solve(with_more_load(-1));
   EXPECT_THAT(warm->hard_outages, ::testing::IsEmpty());
   EXPECT_LE(warm->batches.exchanges, 10) << "two for each area; with one slope it takes 16";
+}
+
+// The neighbour's plant is at QMIN before the outage, and holds its voltage after it. Held at the X-node, it does that
+// only within 0.002 pu.
+TEST(Effort, APlantThatLeavesItsLimitBesideATieKeepsTheOutageInTheLanes) {
+  for (int load_mvar = 0; load_mvar <= 20; load_mvar += 2) {
+    SmallGrid grid(4);
+    grid.set_areas({1, 1, 2, 2});
+    grid.unit(1, 80).vg_pu = 1.05;
+    grid.line(1, 2);
+    grid.load(2, 100, 30 + load_mvar);
+    grid.unit(2, 10).qg_mvar = 40;
+    grid.bus(2).type = grid::BusType::pq;
+    grid.line(2, 3, 0.01);
+    grid::Generator& plant = grid.unit(3, 30);
+    plant.qmin_mvar = -30;
+    plant.qmax_mvar = 10;
+    grid.line(3, 4);
+    grid.line(3, 4);
+    grid.load(4, 10, 0);
+    const auto run = solve(grid, {unit_outage(2), branch_outage(3)});
+    EXPECT_THAT(run->hard_outages, ::testing::IsEmpty()) << load_mvar;
+    EXPECT_NEAR(bus_of(run->report("unit-2"), 3).vm_pu, 1, 1e-5) << load_mvar;
+  }
 }
 
 TEST(Effort, AnOutagePastCollapseIsMostlyJudgedByItsOwner) {

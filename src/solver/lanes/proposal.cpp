@@ -64,7 +64,7 @@ std::vector<double> sum_of(const Owner& owner, std::span<const double> by_area, 
 bool is_slow(const Attempt& attempt) {
   const double gap_pu = attempt.last_trial.gap_pu;
   return attempt.gap_before_pu > 0 ? gap_pu > std::max(lanes::slow_gap_pu, attempt.gap_before_pu / lanes::best_gain)
-                                   : gap_pu > lanes::slow_first_gap_pu;
+                                   : attempt.starts_from_memory && gap_pu > lanes::slow_first_gap_pu;
 }
 
 double distance(std::span<const double> one, std::span<const double> other) {
