@@ -27,6 +27,15 @@ inline constexpr double pending_flow_pu = 2e-5;
 /// An owner's voltages are large, so they are kept only if a tie flow has changed by this much. Most outages of a long
 /// list hardly reach the other areas, and close in one exchange.
 inline constexpr double far_reaching_pu = 0.1;
+/// In a smaller area, a group is solved before a spare thread has woken for it.
+inline constexpr int fewest_nodes_for_spare_threads = 500;
+/// An outage's curvature is the residuals of so many iterations. Later ones are less than a snapshot changes it by.
+inline constexpr int curvature_iterations = 2;
+/// It has those above this share of the largest, up to a kilobyte of them. Four times as many save 3% of the
+/// iterations.
+inline constexpr float curvature_share = 0.003F;
+inline constexpr float least_curvature_pu = interior_tolerance_pu / 3;
+inline constexpr int most_curvature_terms = 128;
 
 // Staying on the upper branch of the curve.
 
@@ -49,6 +58,8 @@ inline constexpr double wildest_dark_vm_pu = 10;
 /// of the X-nodes would show in its voltages.
 inline constexpr double weak_steps = 3;
 inline constexpr double weakest_steps = 6;
+/// Below this it will not be weak in the next snapshot either, unless that has changed so much that its steps show it.
+inline constexpr double firm_steps = 2;
 /// After a sag to this share, the base factors understate every error.
 inline constexpr double weak_sag = 0.9;
 /// Buses of sound networks, even heavily loaded ones, have magnifications under this.

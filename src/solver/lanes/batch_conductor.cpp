@@ -18,6 +18,12 @@ bool is_too_slow(const Attempt& attempt, int exchanges) {
   return left == 0 || gap_pu > tie_tolerance_pu * std::pow(lanes::best_gain, left);
 }
 
+/// The steps from a good start are too small to show that an outage is weak.
+OutageMemory::Solve last_solve_of(LaneCase& own) {
+  const bool is_firm = !own.weakness.is_here() && own.weakness.of_steps() < lanes::firm_steps;
+  return {own.iterations, is_firm ? std::move(own.curvature) : Curvature()};
+}
+
 class BatchConductor : public Conductor, public std::enable_shared_from_this<BatchConductor> {
  public:
   BatchConductor(std::shared_ptr<const Owner> owner, std::span<const int> outages)
@@ -104,13 +110,15 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
         dead_ties.push_back(static_cast<int>(half - own.begin()));
       }
     }
-    const std::pair effort(owner_->memory.iterations(outage), size_of(found.change));
+    OutageMemory::Solve last = owner_->memory.last_solve(outage);
+    const std::pair effort(last.iterations, size_of(found.change));
     const bool is_islanding = found.darkens_others || !found.change.dark.empty();
     const bool recalled = std::ranges::any_of(corrections, [](double correction) { return correction != 0; });
     auto attempt = std::make_unique<Attempt>(
         outage, LaneCase(area_, *model_, area_.base->solver->keys()[outage], std::move(found.change), dead_ties),
         effort, std::move(dark_x_nodes), is_islanding, std::move(corrections));
-    attempt->starts_from_memory = recalled;
+    attempt->starts_from_memory = recalled || !last.curvature.empty();
+    attempt->own.curvature = std::move(last.curvature);
     return attempt;
   }
 
@@ -163,7 +171,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     std::vector<std::unique_ptr<Attempt>> fresh;
     for (auto& attempt : attempts_) {
       if (attempt->failed && attempt->starts_from_memory) {
-        owner_->memory.forget(attempt->outage);
+        owner_->memory.forget(attempt->outage, attempt->own.iterations);
         places.push_back(&attempt);
         fresh.push_back(attempt_at(attempt->outage, owner_->general.local_change(attempt->outage).value()));
       }
@@ -179,7 +187,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
   void hand_on_failures(Step& step) {
     std::erase_if(attempts_, [&](const auto& attempt) {
       if (attempt->failed) {
-        owner_->memory.forget(attempt->outage);
+        owner_->memory.forget(attempt->outage, attempt->own.iterations);
         step.offshoots.push_back(owner_->general.conduct_alone(attempt->outage));
       }
       return attempt->failed;
@@ -201,9 +209,9 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
         finish(*attempt, step);
         // From a good start, a loose outage could close before any exchange has shown that it is loose.
         if (attempt->own.weakness.is_loose()) {
-          owner_->memory.forget(attempt->outage);
+          owner_->memory.forget(attempt->outage, attempt->own.iterations);
         } else {
-          owner_->memory.keep(attempt->outage, owner_->ties, attempt->answered, attempt->own.iterations);
+          owner_->memory.keep(attempt->outage, owner_->ties, attempt->answered, last_solve_of(attempt->own));
         }
         attempt.reset();
       } else {

@@ -119,6 +119,14 @@ double Correction::worst_error(const Voltages& state, int lane) const {
   return worst;
 }
 
+void Correction::take_cuts_from_outputs(LinearLanes& linear, int lane) const {
+  for (std::size_t index = 0; index < std::min(cuts_.size(), weights_.size()); ++index) {
+    if (const int plant = cuts_[index].holding_plant; plant >= 0) {
+      linear.outputs(plant, 0, lane) -= weights_[index];
+    }
+  }
+}
+
 double Correction::Cut::flow_of(const LinearLanes& linear, int lane) const {
   const int near = raw(row) / 2;
   return by_step[0] * linear.steps(near, 0, lane) + by_step[1] * linear.steps(near, 1, lane) +

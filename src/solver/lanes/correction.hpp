@@ -68,6 +68,8 @@ class Correction {
   void mark(EquationLanes& equations, int lane, double in_base_mode) const;
   /// The worst error of those regulators at the evaluated state.
   [[nodiscard]] double worst_error(const Voltages& state, int lane) const;
+  /// Kernels::predict knows nothing of a lost line at a bus that holds its voltage. This adds it, for the last step.
+  void take_cuts_from_outputs(LinearLanes& linear, int lane) const;
 
   /// Reads d0, which must stay in `linear`. Then, until `solve` says that the modes have settled: `list_wanted`, `take`
   /// the responses, `solve`.

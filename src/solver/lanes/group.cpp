@@ -5,7 +5,9 @@
 #include <limits>
 #include <utility>
 
+#include "base/spare_threads.hpp"
 #include "solver/lanes/border.hpp"
+#include "solver/lanes/kept_voltages.hpp"
 #include "solver/lanes/overlay.hpp"
 
 namespace tieline::solver {
@@ -25,7 +27,7 @@ class Group {
         cases_(cases),
         width_(width_for(cases.size())),
         kernels_(kernels_for(width_)),
-        voltages_(std::make_shared<Voltages>(tables_, width_)),
+        voltages_(tables_, width_),
         equations_(overlay(area, cases)),
         linear_(tables_, width_),
         border_(area, model, grid, cases, equations_, linear_) {
@@ -38,13 +40,25 @@ class Group {
 
   void solve() {
     const bool from_base = cases_.front()->last_group == nullptr;
-    std::vector<Side> sides = from_base ? start_at_base() : resume();
+    std::vector<Side> sides;
+    if (from_base) {
+      sides = start_at_base();
+    } else {
+      resume_voltages(tables_, cases_, linear_.scratch, voltages_);
+    }
     for (; std::ranges::count(moving_, 1.0F) > 0; ++iteration_) {
       choose_step(std::exchange(sides, {}));
       take_out_units(area_, cases_, equations_);
       found_.clear();
+      const bool notes_curvature = is_owner() && from_base && iteration_ < lanes::curvature_iterations;
+      if (notes_curvature) {
+        predict_outputs(tables_, cases_, voltages_, linear_);
+      }
       const Residuals inside =
-          kernels_.evaluate(tables_, moving_, from_base && iteration_ == 0, *voltages_, equations_, linear_, found_);
+          kernels_.evaluate(tables_, moving_, from_base && iteration_ == 0, voltages_, equations_, linear_, found_);
+      if (notes_curvature) {
+        note_curvature(tables_, cases_, moving_, inside, voltages_, linear_);
+      }
       forward_is_due_ = is_settled(inside);
       if (!forward_is_due_) {
         kernels_.forward(tables_, linear_);
@@ -62,22 +76,23 @@ class Group {
   /// its sides.
   std::vector<Side> start_at_base() {
     for (int plant = 0; plant < std::ssize(tables_.regulators); ++plant) {
-      std::fill_n(&voltages_->regulators(plant, 0, 0), width_, 0.0);
-      std::fill_n(&voltages_->regulators(plant, 1, 0), width_, tables_.regulators[plant].base_output);
+      std::fill_n(&voltages_.regulators(plant, 0, 0), width_, 0.0);
+      std::fill_n(&voltages_.regulators(plant, 1, 0), width_, tables_.regulators[plant].base_output);
     }
-    return lost_generation(area_, cases_);
+    std::vector<Side> sides = lost_generation(area_, cases_);
+    for (int lane = 0; lane < count(); ++lane) {
+      cases_[lane]->curvature.apply(tables_, lane, sides, voltages_);
+    }
+    return sides;
   }
 
-  std::vector<Side> resume() {
-    for (const auto member : {&Voltages::buses, &Voltages::regulators}) {
-      PerLane<std::pair<const LaneArray<double, 2>*, int>> columns{};
-      for (int lane = 0; lane < width_; ++lane) {
-        const LaneCase& source = *cases_[std::min(lane, count() - 1)];
-        columns[lane] = {&(*source.last_group.*member), source.last_lane};
-      }
-      (*voltages_.*member).gather(columns);
+  /// By arrival.
+  [[nodiscard]] std::vector<Complex> voltages_of(int lane) const {
+    std::vector<Complex> voltages(tables_.bus_count);
+    for (int bus = 0; bus < tables_.bus_count; ++bus) {
+      voltages[bus] = {voltages_.buses(bus, 0, lane), voltages_.buses(bus, 1, lane)};
     }
-    return {};
+    return voltages;
   }
 
   /// Whether the interior is in balance, and so closely that it takes no forward solve to see that its residuals would
@@ -94,7 +109,7 @@ class Group {
 
   [[nodiscard]] bool moves_weak_bus(int lane) const {
     return std::ranges::any_of(tables_.weak_arrivals, [&](int bus) {
-      const Complex voltage(voltages_->buses(bus, 0, lane), voltages_->buses(bus, 1, lane));
+      const Complex voltage(voltages_.buses(bus, 0, lane), voltages_.buses(bus, 1, lane));
       return std::abs(std::sqrt(std::norm(voltage)) - 1 / tables_.arrivals[bus].inverse_magnitude) > lanes::felt_pu;
     });
   }
@@ -106,7 +121,7 @@ class Group {
       }
       LaneCase& each = *cases_[lane];
       const double residual =
-          std::max({double{inside.largest[lane]}, at_border[lane], each.correction.worst_error(*voltages_, lane)});
+          std::max({double{inside.largest[lane]}, at_border[lane], each.correction.worst_error(voltages_, lane)});
       if (residual < best_[lane]) {
         best_[lane] = residual;
         best_at_[lane] = iteration_;
@@ -135,8 +150,8 @@ class Group {
     if (is_owner()) {
       border_.follow_kink();
     }
-    model_.probe(voltages_.get(), linear_);
-    const bool corrected = correct_step(model_, cases_, moving_, *voltages_, equations_, linear_);
+    model_.probe(&voltages_, linear_);
+    const bool corrected = correct_step(model_, cases_, moving_, voltages_, equations_, linear_);
     kernels_.backward(tables_, 0, corrected ? tables_.bus_count : tables_.solves.trunk_start, linear_);
     // The first steps carry the outage itself, and say little about the slow error that is left after them.
     const int first_mixed = is_owner() ? 2 : 4;
@@ -166,6 +181,7 @@ class Group {
   void conclude() {
     border_.conclude();
     const bool worth_keeping = is_owner() && std::ranges::any_of(cases_, &LaneCase::is_far_reaching);
+    const std::shared_ptr<const KeptVoltages> kept = worth_keeping ? keep_voltages(tables_, voltages_) : nullptr;
     for (int lane = 0; lane < count(); ++lane) {
       LaneCase& each = *cases_[lane];
       each.violations.Clear();
@@ -179,13 +195,15 @@ class Group {
       }
       if (const auto reference = area_.base->reference) {
         const int bus = tables_.evaluation.arrival_of[*reference];
-        const Complex voltage(voltages_->buses(bus, 0, lane), voltages_->buses(bus, 1, lane));
+        const Complex voltage(voltages_.buses(bus, 0, lane), voltages_.buses(bus, 1, lane));
         each.reference_turn_rad = border_.turn_rad(lane) + std::arg(voltage / tables_.arrivals[bus].voltage);
       }
-      each.needs_trial_read = each.weakness.of_steps() > lanes::weak_steps ||
-                              (area_.base->resonates && (is_owner() || each.iterations > reading::few_iterations)) ||
-                              (is_owner() && area_.base->network.bus_count() <= continuation::small_area_buses);
-      each.last_group = worth_keeping || each.needs_trial_read ? voltages_ : nullptr;
+      const bool needs_trial_read =
+          each.weakness.of_steps() > lanes::weak_steps ||
+          (area_.base->resonates && (is_owner() || each.iterations > reading::few_iterations)) ||
+          (is_owner() && area_.base->network.bus_count() <= continuation::small_area_buses);
+      each.trial_voltages = needs_trial_read ? voltages_of(lane) : std::vector<Complex>();
+      each.last_group = kept;
       each.last_lane = lane;
       each.last_turn_rad = border_.turn_rad(lane);
     }
@@ -203,7 +221,7 @@ class Group {
   std::span<LaneCase* const> cases_;
   int width_;
   const Kernels& kernels_;
-  std::shared_ptr<Voltages> voltages_;
+  Voltages voltages_;
   EquationLanes equations_;
   LinearLanes linear_;
   Border border_;
@@ -224,13 +242,15 @@ void solve_in_lanes(const LaneArea& area, const LinearModel& model, const Bounda
   std::vector<LaneCase*> sorted(cases.begin(), cases.end());
   const std::span<LaneCase*> fresh =
       std::ranges::stable_partition(sorted, [](const LaneCase* each) { return each->last_group != nullptr; });
-  for (std::span<LaneCase*> rest : {fresh, std::span(sorted).first(sorted.size() - fresh.size())}) {
-    while (!rest.empty()) {
-      const std::size_t count = std::min<std::size_t>(rest.size(), most_lanes);
-      Group(area, model, grid, rest.first(count)).solve();
-      rest = rest.subspan(count);
+  std::vector<std::span<LaneCase*>> groups;
+  for (const std::span<LaneCase*> alike : {fresh, std::span(sorted).first(sorted.size() - fresh.size())}) {
+    for (std::size_t first = 0; first < alike.size(); first += most_lanes) {
+      groups.push_back(alike.subspan(first, std::min<std::size_t>(most_lanes, alike.size() - first)));
     }
   }
+  for_each_index(
+      static_cast<int>(groups.size()), [&](int index) { Group(area, model, grid, groups[index]).solve(); },
+      area.tables.node_count >= lanes::fewest_nodes_for_spare_threads);
 }
 
 }  // namespace tieline::solver

@@ -18,10 +18,10 @@ template <int Width>
 struct Loops {
   using Real = Pack<double, Width>;
   using Single = Pack<float, Width>;
+  using Phasor = Twin<double, Width>;
   using Step = Twin<float, Width>;
 
   static void place(const Tables& tables, std::span<const int> ties, const double* boundary, EquationLanes& equations) {
-    using Phasor = Twin<double, Width>;
     const State& base = tables.base.state;
     for (int index = 0; index < std::ssize(ties); ++index) {
       const Node node = tables.bus_count + ties[index];
@@ -30,6 +30,46 @@ struct Loops {
       (Phasor{angle.cos(), angle.sin()} * (change.y + base.vm[node])).store(equations.seats.data(), ties[index]);
     }
     (Real::load(boundary + 2 * ties.size() * Width) + base.slack).store(equations.slacks.data());
+  }
+
+  static std::vector<Side> find_large_sides(const Tables& tables, const Voltages& voltages, const LinearLanes& linear,
+                                            const PerLane<float>& least) {
+    std::vector<Side> found;
+    const Single bound = Single::load(least.data());
+    for (int bus = 0; bus < tables.bus_count; ++bus) {
+      Step side = Step::load(linear.halfway.data(), bus);
+      if (const int plant = tables.plant_at[bus]; plant >= 0 && tables.regulators[plant].mode == Mode::holding) {
+        side.y = Single::load(linear.outputs.row(plant)) -
+                 Single::narrow(Real::load(voltages.regulators.row(plant) + Width));
+      }
+      if (side.x.abs().max(side.y.abs()).passes(bound)) {
+        for (int part = 0; const Single& power : {side.x, side.y}) {
+          const PerLane<float> values = lanes_of(power);
+          for (unsigned lanes = power.abs().lanes_above(bound); lanes != 0; lanes &= lanes - 1) {
+            found.push_back({bus, part, std::countr_zero(lanes), values[std::countr_zero(lanes)]});
+          }
+          ++part;
+        }
+      }
+    }
+    return found;
+  }
+
+  static void subtract_base(const Tables& tables, const Voltages& voltages, LaneArray<float, 2>& changes) {
+    for (int bus = 0; bus < tables.bus_count; ++bus) {
+      const Complex base = tables.arrivals[bus].voltage;
+      const Phasor voltage = Phasor::load(voltages.buses.data(), bus);
+      Step{Single::narrow(voltage.x - base.real()), Single::narrow(voltage.y - base.imag())}.store(changes.data(), bus);
+    }
+  }
+
+  static void add_base(const Tables& tables, const LaneArray<float, 2>& changes, Voltages& voltages) {
+    for (int bus = 0; bus < tables.bus_count; ++bus) {
+      const Complex base = tables.arrivals[bus].voltage;
+      const Step change = Step::load(changes.data(), bus);
+      Phasor{Real::widen(change.x) + base.real(), Real::widen(change.y) + base.imag()}.store(voltages.buses.data(),
+                                                                                             bus);
+    }
   }
 
   static void predict(const Tables& tables, const Voltages* from, LinearLanes& linear) {
@@ -108,6 +148,9 @@ struct Loops {
   static constexpr Kernels table(decltype(Kernels::superpose) superpose) {
     return {Evaluation<Width>::run,
             place,
+            find_large_sides,
+            subtract_base,
+            add_base,
             Solves<Width>::forward,
             Solves<Width>::tie_gains,
             Solves<Width>::weigh,

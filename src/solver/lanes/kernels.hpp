@@ -130,6 +130,13 @@ struct Kernels {
                         LinearLanes&, std::vector<Excess>& found);
   /// Puts the X-nodes of `ties` and the slack at their base values plus `boundary`, which has a row for each.
   void (*place)(const Tables&, std::span<const int> ties, const double* boundary, EquationLanes&);
+  /// After an evaluation: the powers that the buses lack, where they are larger than their lane's `least`. A plant that
+  /// held its voltage in the base case lacks the reactive power that it makes beyond its predicted `outputs`.
+  std::vector<Side> (*find_large_sides)(const Tables&, const Voltages&, const LinearLanes&,
+                                        const PerLane<float>& least);
+  /// Between the buses' voltages and their `changes` from the base solution.
+  void (*subtract_base)(const Tables&, const Voltages&, LaneArray<float, 2>& changes);
+  void (*add_base)(const Tables&, const LaneArray<float, 2>& changes, Voltages&);
   /// Solves forward, in `halfway`.
   void (*forward)(const Tables&, LinearLanes&);
   /// By position: the most that the forward solve makes of a residual of size 1 at that bus, in any X-node's side.

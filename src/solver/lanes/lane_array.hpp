@@ -34,7 +34,7 @@ class LaneArray {
   void clear_from(int row) { clear(row, static_cast<int>(size_ / (Parts * width_))); }
   [[nodiscard]] const Value* row(int row) const { return data() + row * Parts * width_; }
 
-  /// Copies each lane from some lane of another array.
+  /// Copies each lane from some lane of another array. Those may all have fewer rows.
   void gather(const PerLane<std::pair<const LaneArray*, int>>& sources) {
     PerLane<const Value*> from{};
     PerLane<int> strides{};
@@ -42,7 +42,7 @@ class LaneArray {
       from[lane] = sources[lane].first->data() + sources[lane].second;
       strides[lane] = sources[lane].first->width_;
     }
-    for (std::size_t row = 0; row < size_ / width_; row += Parts) {
+    for (std::size_t row = 0; row < sources[0].first->size_ / strides[0]; row += Parts) {
       for (int lane = 0; lane < width_; ++lane) {
 #pragma GCC unroll 2
         for (int part = 0; part < Parts; ++part) {

@@ -102,7 +102,7 @@ void LaneCase::write_state(const LaneArea& area, State& state) const {
   for (Node bus = 0; bus < area.tables.bus_count; ++bus) {
     if (area.base->network.energised[bus] != 0 && !is_dark(area.position_of(bus))) {
       const int index = area.tables.evaluation.arrival_of[bus];
-      const Complex voltage(last_group->buses(index, 0, last_lane), last_group->buses(index, 1, last_lane));
+      const Complex voltage = trial_voltages[index];
       state.vm[bus] = std::abs(voltage);
       state.va[bus] =
           area.base->state.va[bus] + last_turn_rad + std::arg(voltage / area.tables.arrivals[index].voltage);
@@ -131,7 +131,7 @@ void LaneCase::record(const LaneArea& area, const BoundaryGrid& grid, std::strin
   saved.mutable_lines()->Assign(change.lines.begin(), change.lines.end());
   saved.mutable_units()->Assign(change.units.begin(), change.units.end());
   saved.mutable_dark()->Assign(change.dark.begin(), change.dark.end());
-  if (needs_trial_read) {
+  if (!trial_voltages.empty()) {
     const StoredOutage stored = load_outage(state, *area.base);
     State solution = stored.state;
     write_state(area, solution);

@@ -8,10 +8,13 @@
 #include "solver/area/violations.hpp"
 #include "solver/lanes/boundary_code.hpp"
 #include "solver/lanes/correction.hpp"
+#include "solver/lanes/curvature.hpp"
 #include "solver/lanes/lane_area.hpp"
 #include "solver/lanes/weakness.hpp"
 
 namespace tieline::solver {
+
+struct KeptVoltages;
 
 /// One outage as one area solves it.
 struct LaneCase {
@@ -27,7 +30,7 @@ struct LaneCase {
   void return_to_base();
   /// Lists a violation, unless it is on a dark bus or a lost line. A voltage that has moved too far fails the case.
   void note(const LaneArea& area, const Excess& excess);
-  /// Gives `state` the voltages of the buses where the last solve ended, which must have been kept.
+  /// Gives `state` the `trial_voltages`.
   void write_state(const LaneArea& area, State& state) const;
   /// Adds the private side of a solved case to `detail`, given its packed boundary.
   void record(const LaneArea& area, const BoundaryGrid& grid, std::string packed, center::Detail& detail) const;
@@ -44,9 +47,10 @@ struct LaneCase {
   /// For an owner: its flows' change plus the surroundings' J times the boundary must equal this.
   std::vector<double> surroundings_side;
   /// The group, and the lane in it, where its last solve ended, if that was worth keeping.
-  std::shared_ptr<const Voltages> last_group;
+  std::shared_ptr<const KeptVoltages> last_group;
   int last_lane = 0;
   double last_turn_rad = 0;  ///< What was left out of all that lane's angles.
+  Curvature curvature;       ///< For an owner.
   Weakness weakness;
   int iterations = 0;  ///< Of its longest solve.
 
@@ -54,7 +58,8 @@ struct LaneCase {
   std::optional<double> residual_pu;
   std::vector<double> flow_changes_pu;
   FlowSketch flow_sketch{};
-  bool needs_trial_read = false;  ///< Held at its X-nodes, the area may have another root nearby.
+  /// By arrival, if the area may have another root nearby when it is held at its X-nodes. A read is then tried.
+  std::vector<Complex> trial_voltages;
   center::OutageFindings violations;
   double reference_turn_rad = 0;
 };

@@ -7,14 +7,14 @@
 
 namespace tieline::solver {
 
-void OutageMemory::keep(int outage, const Ties& ties, std::span<const double> corrections, int iterations) {
+void OutageMemory::keep(int outage, const Ties& ties, std::span<const double> corrections, Solve solve) {
   // Most outages of a long list need none.
   const auto matters = [](double correction) { return std::abs(correction) > tie_tolerance_pu / 4; };
   Entry entry;
   if (std::ranges::any_of(corrections, matters)) {
     entry = {ties, {corrections.begin(), corrections.end()}};
   }
-  entry.iterations = iterations;
+  entry.solve = std::move(solve);
   const std::scoped_lock lock(mutex_);
   entries_[outage] = std::move(entry);
 }
@@ -35,14 +35,14 @@ std::vector<double> OutageMemory::recall(int outage, const Ties& ties) const {
   return corrections;
 }
 
-int OutageMemory::iterations(int outage) const {
+OutageMemory::Solve OutageMemory::last_solve(int outage) const {
   const std::scoped_lock lock(mutex_);
-  return entries_[outage].iterations;
+  return entries_[outage].solve;
 }
 
-void OutageMemory::forget(int outage) {
+void OutageMemory::forget(int outage, int iterations) {
   const std::scoped_lock lock(mutex_);
-  entries_[outage] = {};
+  entries_[outage] = {.solve = {iterations}};
 }
 
 }  // namespace tieline::solver

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "solver/lanes/curvature.hpp"
 
 namespace tieline::solver {
 
@@ -14,22 +15,27 @@ class OutageMemory {
  public:
   using Ties = std::shared_ptr<const std::vector<TieId>>;
 
+  /// Of the owner's own solves.
+  struct Solve {
+    int iterations = 0;  ///< Of the longest; 0 if that is not known.
+    Curvature curvature;
+  };
+
   explicit OutageMemory(std::size_t outage_count) : entries_(outage_count) {}
 
   /// `corrections` has two rows for each of `ties`, which are in order.
-  void keep(int outage, const Ties& ties, std::span<const double> corrections, int iterations);
-  void forget(int outage);
+  void keep(int outage, const Ties& ties, std::span<const double> corrections, Solve solve);
+  /// All but how many `iterations` it took, which decides only what it shares its lanes with.
+  void forget(int outage, int iterations);
   /// The last corrections, in the rows of today's `ties`; zero where there were none.
   [[nodiscard]] std::vector<double> recall(int outage, const Ties& ties) const;
-
-  /// How many the owner's longest solve took; 0 if that is not known.
-  [[nodiscard]] int iterations(int outage) const;
+  [[nodiscard]] Solve last_solve(int outage) const;
 
  private:
   struct Entry {
     Ties ties;
     std::vector<float> corrections;
-    int iterations = 0;
+    Solve solve;
   };
 
   mutable std::mutex mutex_;

@@ -87,6 +87,17 @@ class Pack {
     return !hn::AllFalse(Tag{}, any);
   }
 
+  /// A bit for each lane that is greater than `other`'s.
+  [[nodiscard]] HWY_INLINE unsigned lanes_above(const Pack& other) const {
+    unsigned all = 0;
+    TIELINE_EACH_VECTOR {
+      std::uint8_t bits[8]{};
+      hn::StoreMaskBits(Tag{}, hn::Gt(parts_[i], other.parts_[i]), bits);
+      all |= (bits[0] | unsigned{bits[1]} << 8U) << static_cast<unsigned>(i * lanes);
+    }
+    return all;
+  }
+
  private:
   hn::Vec<Tag> parts_[count];
 };
