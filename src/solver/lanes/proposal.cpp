@@ -72,14 +72,28 @@ double distance(std::span<const double> one, std::span<const double> other) {
                                [](double a, double b) { return std::abs(a - b); });
 }
 
-void choose_areas(const Owner& owner, AreaCorrections& by_area) {
-  const double least_pu = std::max(lanes::asked_share_of_gap * by_area.gap_pu(), lanes::least_proposal_pu);
-  by_area.is_asked.resize(owner.others.size());
-  for (std::size_t other = 0; other < owner.others.size(); ++other) {
-    const Owner::Party& party = owner.others[other];
-    if (distance(party.part_of(std::span(by_area.assumed)), party.part_of(std::span(by_area.answered))) > least_pu) {
-      by_area.is_asked[other] = true;
+/// Before the first proposals, the owner knows only what it has assumed of both halves of a tie together.
+std::vector<double> gaps_by_area(const Owner& owner, const Attempt& attempt) {
+  const AreaCorrections& by_area = attempt.by_area;
+  std::vector<double> gaps_pu;
+  for (const Owner::Party& party : owner.others) {
+    double& gap_pu = gaps_pu.emplace_back();
+    if (by_area.has_proposals()) {
+      gap_pu = distance(party.part_of(std::span(by_area.assumed)), party.part_of(std::span(by_area.answered)));
+    } else {
+      for (const int row : flow_rows(party.rows)) {
+        gap_pu = std::max(gap_pu, std::abs(attempt.answered[row] - attempt.corrections[row]));
+      }
     }
+  }
+  return gaps_pu;
+}
+
+void choose_areas(std::span<const double> gaps_pu, std::vector<bool>& is_asked) {
+  const double least_pu = std::max(lanes::asked_share_of_gap * std::ranges::max(gaps_pu), lanes::least_proposal_pu);
+  is_asked.resize(gaps_pu.size());
+  for (std::size_t other = 0; other < gaps_pu.size(); ++other) {
+    is_asked[other] = is_asked[other] || gaps_pu[other] > least_pu;
   }
 }
 
@@ -182,8 +196,7 @@ void choose_corrections(const Owner& owner, Attempt& attempt) {
     attempt.mixer.advance(attempt.corrections, std::move(attempt.answered));
     return;
   }
-  by_area.assumed.resize(by_area.answered.size());
-  choose_areas(owner, by_area);
+  choose_areas(gaps_by_area(owner, attempt), by_area.is_asked);
   if (had_proposals) {
     attempt.mixer.advance(by_area.assumed, std::move(by_area.answered));
   } else {
