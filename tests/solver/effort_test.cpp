@@ -49,17 +49,17 @@ TEST(Effort, UnitsAtTheirLimitCostAGeneratorOutageFewExchanges) {
 }
 
 // The neighbour's plant is at QMIN before the outage, and holds its voltage after it. Held at the X-node, it does that
-// only within 0.002 pu.
+// only within 0.0012 pu.
 TEST(Effort, APlantThatLeavesItsLimitBesideATieKeepsTheOutageInTheLanes) {
   for (int load_mvar = 0; load_mvar <= 20; load_mvar += 2) {
     SmallGrid grid(4);
     grid.set_areas({1, 1, 2, 2});
-    grid.unit(1, 80).vg_pu = 1.05;
-    grid.line(1, 2);
+    grid.unit(1, 80).vg_pu = 1.02;
+    grid.line(1, 2, 0.04);
     grid.load(2, 100, 30 + load_mvar);
     grid.unit(2, 10).qg_mvar = 40;
     grid.bus(2).type = grid::BusType::pq;
-    grid.line(2, 3, 0.01);
+    grid.line(2, 3, 0.006);
     grid::Generator& plant = grid.unit(3, 30);
     plant.qmin_mvar = -30;
     plant.qmax_mvar = 10;
