@@ -130,8 +130,8 @@ class Group {
           (moves_weak_bus(lane) || each.correction.lost_support() > lanes::weak_loss_of_support)) {
         each.weakness.note_in_this_area();
       }
-      if (residual < interior_tolerance_pu &&
-          (!each.weakness.is_notable() || residual < lanes::weak_aim_pu || ++passes_[lane] == lanes::most_passes)) {
+      const int passes = each.weakness.is_notable() ? lanes::most_passes : each.least_passes;
+      if (residual < interior_tolerance_pu && (residual < lanes::weak_aim_pu || ++passes_[lane] >= passes)) {
         each.residual_pu = residual;
       }
       if (each.residual_pu || !std::isfinite(residual) || iteration_ == lanes::most_iterations ||
