@@ -65,6 +65,14 @@ TEST(WeakSpot, AnOutageThatFailedOnceIsBackInTheLanesAtOnce) {
   EXPECT_THAT(federation.solve()->hard_outages, IsEmpty());
 }
 
+TEST(WeakSpot, ALowVoltageStartsASearchForAHigherRootOnlyWhenItIsNew) {
+  const Federation federation(one_line(350), {});
+  const int cold = federation.solve()->base_case.exchanges;
+  const int warm = federation.solve({{{grid::Field::bus_pd, 1, 351}}})->base_case.exchanges;
+  EXPECT_LE(warm, 5);
+  EXPECT_GT(cold, 2 * warm);
+}
+
 TEST(WeakSpot, ACollapseLeavesTheLanesBeforeAnyExchange) {
   auto [grid, outages] = TwoAreas({1});
   grid.line(2, 5, 2);
