@@ -212,6 +212,8 @@ inline constexpr double past_a_bend = 1e-7;
 inline constexpr double last_state_clearance = 0.01;
 /// Just past a nose, a switchback is looked for.
 inline constexpr double switchback_share = 0.002;
+/// A nose with less than this share of the units' PMAX to spare can be passed to a shortfall.
+inline constexpr double longest_slack_switchback = 0.04;
 /// It tries this many sets of limit states at a time, the nearest first.
 inline constexpr int switchback_breadth = 12;
 inline constexpr int switchback_exchanges = 32;

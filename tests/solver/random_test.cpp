@@ -46,13 +46,7 @@ class RareNetwork : public ::testing::TestWithParam<std::filesystem::path> {};
 TEST_P(RareNetwork, SatisfiesTheRulesAndMatchesTheCentralSolver) {
   const auto [study, may_collapse] = read_kept_case(GetParam());
   const Audit found = audit_study(study, may_collapse);
-  const std::string seed = GetParam().stem().string();
-  // A known miss, which docs/validation.md describes. It must stay exactly as it is, until it is cured.
-  if (seed == "7820560") {
-    EXPECT_THAT(found.faults, ::testing::ElementsAre("branch-26: undetermined, but a central solver solves it"));
-  } else {
-    EXPECT_THAT(found.faults, ::testing::IsEmpty());
-  }
+  EXPECT_THAT(found.faults, ::testing::IsEmpty());
   EXPECT_EQ(found.both_solved + found.only_federation_solved == 0,
             GetParam().parent_path().filename() == "no-plausible-root");
 }

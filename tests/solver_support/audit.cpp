@@ -114,7 +114,9 @@ void judge_other_state(const CentralState& ours, const Case& each, Audit& audit)
           "it is {:.1e} pu from the connected state, in {} limit states, between {:.3f} and {:.3f} pu; {}",
           difference_pu, same_limits ? "the same" : "other", lowest_pu(ours), std::ranges::max(ours.vm),
           each.solution());
-  require(below_pu == 0 || (!is_sunk && !same_limits), "it is {:.3f} pu below the central solver", below_pu);
+  require(below_pu == 0 || (!is_sunk && !same_limits),
+          "it is {:.3f} pu below the central solver, between {:.3f} and {:.3f} pu; {}", below_pu, lowest_pu(ours),
+          std::ranges::max(ours.vm), each.solution());
   const bool higher_root = std::reduce(ours.vm.begin(), ours.vm.end()) >
                            std::inner_product(central.vm.begin(), central.vm.end(), ours.energised.begin(), 0.0);
   require(higher_root || !same_limits, "it differs by {:.1e} pu from the central solver", difference_pu);
@@ -176,18 +178,18 @@ void judge_collapse(const Solve& run, const Case& each, const Reported& base, co
   const bool is_later = curve.gap_to_nose(margin) > margin_tolerance;
   Steps wide = with_wide_jumps;
   wide.far_enough = margin - margin_tolerance;
-  require(!is_later || !curve.is_complete(),
+  require(!curve.is_complete() || !curve.jumps.empty(),
           "a collapse at {:.3f}, but the curve does not turn back: the units lack the headroom", margin);
   require(
-      !is_later || (margin > curve.share &&
+      !is_later || (margin > (curve.jumps.empty() ? curve.share : curve.jumps.front()) &&
                     follow_outage(each.grid, each.physics, base.state, base.outputs, wide).share >= wide.far_enough),
       "a collapse at {:.3f}, but the curve ends at {:.3f}", margin, curve.share);
   const Curve stored = stored_curve(run, each, base, steps);
-  require(
-      margin >= 0 && margin <= 1 &&
-          (is_later ? stored.gap_to_nose(margin) <= margin_tolerance : !stored.is_complete() || !stored.jumps.empty()),
-      "a collapse at {:.3f}, but the curve ends at {:.3f}, and that from its last state at {:.3f}", margin, curve.share,
-      stored.share);
+  require(margin >= 0 && margin <= 1 &&
+              (is_later ? stored.gap_to_nose(margin) <= margin_tolerance
+                        : !stored.is_complete() || !stored.jumps.empty() || run.last_share(each.name) == 0),
+          "a collapse at {:.3f}, but the curve ends at {:.3f}, and that from its last state at {:.3f}", margin,
+          curve.share, stored.share);
   const double share = run.last_share(each.name);
   require(share < 1 && std::abs(margin - share) <= last_state_tolerance,
           "a collapse at {:.3f}, but its last state is at {:.3f}", margin, share);
@@ -290,9 +292,7 @@ Audit judge_outage(const Solve& run, const std::string& id, const Reported& base
   const Curve curve = follow(steps);
   each.prefer(curve);
   // A solution that only a jump leads to lies beyond a nose.
-  const bool is_at_a_nose =
-      result.no_solution() == peer::REASON_COLLAPSE && curve.gap_to_nose(result.margin()) <= margin_tolerance;
-  each.is_connected = each.is_connected && !is_at_a_nose;
+  each.is_connected = each.is_connected && (result.no_solution() != peer::REASON_COLLAPSE || curve.jumps.empty());
   judge_unsolved(result.no_solution(), each, audit);
   if (result.no_solution() == peer::REASON_COLLAPSE) {
     judge_collapse(run, each, base, curve, steps, audit);

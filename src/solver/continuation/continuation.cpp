@@ -71,7 +71,7 @@ class Continuation {
     const double reached = held_->nearest_parameter();
     if (reached > best_.reached + resolution_at(reached) / 8) {
       best_ = {reached, std::numeric_limits<double>::infinity(), coordinator_->exchanges()};
-    } else if (here_.point != held_.point && here_->distance < best_.distance / 2) {
+    } else if ((here_.point != held_.point || here_->at.parameter == 1) && here_->distance < best_.distance / 2) {
       best_ = {best_.reached, here_->distance, coordinator_->exchanges()};
     }
     return coordinator_->exchanges() - best_.exchanges >= continuation::stalled_exchanges;

@@ -68,10 +68,6 @@ class Coordinator {
   void catch_up(int exchanges) { exchanges_ = exchanges; }
   [[nodiscard]] bool has_budget() const { return exchanges_ < budget_; }
 
-  [[nodiscard]] bool is_headroom_spent(const CheckedPoint& point) const {
-    return slack_range_.value().is_spent_at(point->at.boundary.rbegin()[1]);
-  }
-
   /// From now on, the other areas' plants switch by one state in each exchange at most.
   void stop_at_set_points() { stops_at_set_points_ = true; }
 

@@ -76,7 +76,8 @@ class HardOutage {
   Task<CheckedPoint> last_state(Verdict& collapse) {
     CheckedPoint last;
     if (problem_.is_small) {
-      const double share = std::max(collapse.point->at.parameter, collapse.margin - continuation::last_state_clearance);
+      const double share =
+          std::max({0.0, collapse.point->nearest_parameter(), collapse.margin - continuation::last_state_clearance});
       const Verdict held = co_await follow_in_lockstep(coordinator_, collapse.point, outage_tolerance, share);
       last = held.furthest && outage_tolerance.is_met_at(held.furthest, share) ? held.point : CheckedPoint{};
     } else {

@@ -48,11 +48,6 @@ class Lockstep {
     while (can_go_on() && !here().any(&Answer::has_jumped) &&
            here()->at.parameter > nose->at.parameter - continuation::lockstep_share) {
       co_await advance();
-      // The equations go on past the headroom, where no network does.
-      if (here()->at.parameter <= nose->at.parameter && coordinator_.is_headroom_spent(here()) &&
-          !coordinator_.is_headroom_spent(nose)) {
-        co_return Verdict{};
-      }
     }
     co_return tolerance_.is_met_at(here(), until_) && !here().any(&Answer::has_jumped) ? verdict_at_root(here())
                                                                                        : Verdict{};

@@ -104,6 +104,16 @@ class Switchback {
   std::vector<CheckedPoint> known_;  ///< All at the same voltages, each in other limit states.
 };
 
+double slack_of(const std::vector<double>& boundary) {
+  return boundary.rbegin()[1];
+}
+
+/// The equations go on past the headroom, where no network does, so a leap of the slack to there passes no nose.
+bool leaps_past_headroom(const Verdict& nose, const Verdict& past, double expected, double allowed) {
+  const double leap = slack_of(past.point->at.boundary) - slack_of(nose.furthest->at.boundary) - expected;
+  return past.reason == peer::REASON_SHORTFALL && nose.reason == peer::REASON_COLLAPSE && std::abs(leap) > allowed;
+}
+
 }  // namespace
 
 Task<CheckedPoint> pass_in_lockstep(Coordinator& coordinator, Verdict verdict, bool searches) {
@@ -121,9 +131,10 @@ Task<CheckedPoint> pass_in_lockstep(Coordinator& coordinator, Verdict verdict, b
     allow_one_stage();
     Switchback switchback(coordinator, verdict.furthest, share);
     past = co_await switchback.run();
-    past = past.reason == peer::REASON_SHORTFALL && verdict.reason == peer::REASON_COLLAPSE ? Verdict{} : past;
   }
-  co_return past.point;
+  co_return past.point && !leaps_past_headroom(verdict, past, 0, continuation::longest_slack_switchback)
+      ? past.point
+      : CheckedPoint{};
 }
 
 Task<CheckedPoint> leap_past_nose(Coordinator& coordinator, Verdict verdict) {
@@ -135,14 +146,11 @@ Task<CheckedPoint> leap_past_nose(Coordinator& coordinator, Verdict verdict) {
   if (!past.point) {
     co_return CheckedPoint{};
   }
-  // The equations go on past the headroom, where no network does, so a leap of the slack to there passes no nose.
-  const auto slack = [](const std::vector<double>& boundary) { return boundary.rbegin()[1]; };
-  const double by_tangent = step * slack(past.point->tangent.boundary);
-  const double leap = slack(past.point->at.boundary) - slack(from->at.boundary) - by_tangent;
-  const bool overdraws = past.reason == peer::REASON_SHORTFALL && std::abs(leap) > std::abs(by_tangent);
+  const double by_tangent = step * slack_of(past.point->tangent.boundary);
   const bool is_near =
       distance_between(from->at, past.point->at) <= from->length_of(step) + continuation::longest_switchback;
-  co_return is_near && !overdraws ? past.point : CheckedPoint{};
+  co_return is_near && !leaps_past_headroom(verdict, past, by_tangent, std::abs(by_tangent)) ? past.point
+                                                                                             : CheckedPoint{};
 }
 
 }  // namespace tieline::solver

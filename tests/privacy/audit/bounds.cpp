@@ -59,6 +59,8 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"PathStart.voltages", 2 * halves},
       {"Move.boundary", 2 * halves + 2},
       {"PathQuestion.moves", moves},
+      {"CurveStep.corrector", 2 * halves + 2},
+      {"CurveStep.tangent", 2 * halves + 2},
       {"PathQuestion.tangent", 2 * halves + 2},
       {"PathAnswer.boundary", 2 * halves + 2},
       {"PathAnswer.flows", 2 * halves},
