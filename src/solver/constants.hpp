@@ -18,8 +18,10 @@ inline constexpr int patience = 6;
 inline constexpr int joint_rounds = 8;
 /// The step is then taken as it is, and the next iteration goes on switching.
 inline constexpr int most_rounds = 20;
-/// The cubes of the sizes of a case's dense factorisations may add up to this, which is some 20 ms. Past a nose,
-/// hundreds of plants switch back and forth, and each round would factor them all again.
+/// Past a fold every plant switches the wrong way, and hundreds follow. With this many switched, one case in a thousand
+/// comes back.
+inline constexpr int most_switches_past_fold = 48;
+/// The cubes of the sizes of a case's dense factorisations may add up to this, which is some 20 ms.
 inline constexpr double most_dense_work = 1e9;
 /// The most that the residuals may still move a tie flow, times its weight. No mismatch shows that part, and a read,
 /// which solves the area exactly, adds it to the flow.

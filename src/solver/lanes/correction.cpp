@@ -207,6 +207,10 @@ bool Correction::solve(Workspace& workspace) {
   if (!factors_) {
     factor();
   }
+  if (is_past_fold_ && std::ssize(switches_) >= lanes::most_switches_past_fold) {
+    is_exhausted_ = true;
+    return true;
+  }
   Matrix sides(static_cast<int>(responses_.size()), 1);
   double* side = sides[0];
   for (const Cut& cut : cuts_) {
@@ -227,7 +231,8 @@ bool Correction::solve(Workspace& workspace) {
   }
   factors_.reset();
   dense_work_ += std::pow(cuts_.size() + switches_.size(), 3);
-  return is_exhausted();
+  is_exhausted_ = dense_work_ > lanes::most_dense_work;
+  return is_exhausted_;
 }
 
 bool Correction::switch_modes(const Workspace& workspace) {

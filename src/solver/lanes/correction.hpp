@@ -62,8 +62,8 @@ class Correction {
   [[nodiscard]] double lost_support() const;
   /// Whether the first or the last step's Jacobian had a determinant of the other sign than the base case's.
   [[nodiscard]] bool is_past_fold() const { return is_past_fold_ || began_past_fold_.value_or(false); }
-  /// So many plants have switched that it has given up, and corrects no more.
-  [[nodiscard]] bool is_exhausted() const { return dense_work_ > lanes::most_dense_work; }
+  /// So many plants have switched, past a fold or for so long, that it has given up and corrects no more.
+  [[nodiscard]] bool is_exhausted() const { return is_exhausted_; }
   /// Writes this lane of `in_base_mode`, for the regulators that it answers for.
   void mark(EquationLanes& equations, int lane, double in_base_mode) const;
   /// The worst error of those regulators at the evaluated state.
@@ -124,6 +124,7 @@ class Correction {
   bool from_base_ = true;
   bool is_past_fold_ = false;
   std::optional<bool> began_past_fold_;
+  bool is_exhausted_ = false;
   int rounds_ = 0;
   double dense_work_ = 0;
 };

@@ -72,6 +72,41 @@ struct Loops {
     }
   }
 
+  template <int Rows>
+  HWY_INLINE static void multiply_rows(const float* matrix, const LaneArray<float, 1>& factors, float* products) {
+    const std::ptrdiff_t columns = factors.rows();
+    Single sums[Rows];
+#pragma GCC unroll 8
+    for (Single& sum : sums) {
+      sum = Single::all(0);
+    }
+    const float* factor = factors.data();
+    for (std::ptrdiff_t column = 0; column < columns; ++column, factor += Width) {
+      const Single known = Single::load(factor);
+#pragma GCC unroll 8
+      for (int row = 0; row < Rows; ++row) {
+        sums[row] = sums[row] + known * matrix[row * columns + column];
+      }
+    }
+#pragma GCC unroll 8
+    for (int row = 0; row < Rows; ++row) {
+      sums[row].store(products + row * Width);
+    }
+  }
+
+  static void multiply(std::span<const float> matrix, const LaneArray<float, 1>& factors,
+                       LaneArray<float, 1>& products) {
+    constexpr int together = Single::is_one_vector ? 8 : 4;
+    const std::ptrdiff_t columns = factors.rows();
+    int row = 0;
+    for (; row + together <= products.rows(); row += together) {
+      multiply_rows<together>(matrix.data() + row * columns, factors, products.data() + row * Width);
+    }
+    for (; row < products.rows(); ++row) {
+      multiply_rows<1>(matrix.data() + row * columns, factors, products.data() + row * Width);
+    }
+  }
+
   static void predict(const Tables& tables, const Voltages* from, LinearLanes& linear) {
     const float* steps = linear.steps.data();
     for (int plant = 0; plant < std::ssize(tables.regulators); ++plant) {
@@ -151,6 +186,7 @@ struct Loops {
             find_large_sides,
             subtract_base,
             add_base,
+            multiply,
             Solves<Width>::forward,
             Solves<Width>::tie_gains,
             Solves<Width>::weigh,

@@ -137,6 +137,8 @@ struct Kernels {
   /// Between the buses' voltages and their `changes` from the base solution.
   void (*subtract_base)(const Tables&, const Voltages&, LaneArray<float, 2>& changes);
   void (*add_base)(const Tables&, const LaneArray<float, 2>& changes, Voltages&);
+  /// `products` = `matrix` times `factors`, in each lane. The matrix is by rows.
+  void (*multiply)(std::span<const float> matrix, const LaneArray<float, 1>& factors, LaneArray<float, 1>& products);
   /// Solves forward, in `halfway`.
   void (*forward)(const Tables&, LinearLanes&);
   /// By position: the most that the forward solve makes of a residual of size 1 at that bus, in any X-node's side.

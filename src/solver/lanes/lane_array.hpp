@@ -25,13 +25,14 @@ class LaneArray {
         values_(hwy::AllocateAligned<Value>(size_ + 1)) {}
 
   [[nodiscard]] int width() const { return width_; }
+  [[nodiscard]] int rows() const { return static_cast<int>(size_ / (Parts * width_)); }
   Value* data() { return values_.get(); }
   [[nodiscard]] const Value* data() const { return values_.get(); }
   Value& operator()(int row, int part, int lane) { return values_[(row * Parts + part) * width_ + lane]; }
   Value operator()(int row, int part, int lane) const { return values_[(row * Parts + part) * width_ + lane]; }
   void fill(Value value) { std::fill_n(data(), size_, value); }
   void clear(int first, int end) { std::fill(data() + first * Parts * width_, data() + end * Parts * width_, Value{}); }
-  void clear_from(int row) { clear(row, static_cast<int>(size_ / (Parts * width_))); }
+  void clear_from(int row) { clear(row, rows()); }
   [[nodiscard]] const Value* row(int row) const { return data() + row * Parts * width_; }
 
   /// Copies each lane from some lane of another array. Those may all have fewer rows.

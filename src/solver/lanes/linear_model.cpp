@@ -34,15 +34,15 @@ void LinearModel::add_step(std::span<const Side> sides, LinearLanes& linear) con
     }
   } else if (surroundings_ != nullptr) {
     const int rows = 2 * static_cast<int>(live_ties_.size());
-    Matrix reduced(rows, linear.width);
-    Matrix steps(rows + 1, linear.width);
+    LaneArray<float, 1> reduced(rows, linear.width);
+    LaneArray<float, 1> steps(rows + 1, linear.width);
     for (int row = 0; row < rows; ++row) {
-      std::copy_n(&linear.halfway(position_of(row), row % 2, 0), linear.width, reduced[row]);
+      std::copy_n(&linear.halfway(position_of(row), row % 2, 0), linear.width, &reduced(row, 0, 0));
     }
-    multiply_add(steps.view(), 1, surroundings_->closed.view(), reduced.view());
+    kernels_for(linear.width).multiply(surroundings_->single_closed, reduced, steps);
     for (int row = 0; row <= rows; ++row) {
       float* sum = &linear.steps(position_of(row), row % 2, 0);
-      std::transform(sum, sum + linear.width, steps[row], sum, std::plus{});
+      std::transform(sum, sum + linear.width, steps.row(row), sum, std::plus{});
     }
   }
   linear.halfway.clear_from(tables_.bus_count);

@@ -27,6 +27,7 @@ struct Surroundings {
   /// An area that is the whole island has a spring at its reference bus in place of X-nodes. The slack must leave that
   /// bus still, and takes this step for each radian by which it would turn.
   std::optional<double> slack_by_turn;
+  std::vector<float> single_closed;  ///< By rows. It only steers the lanes, and is read twice in each iteration.
 };
 
 /// An area linearised at the base solution: held at its X-nodes, or joined to its surroundings if it has any.

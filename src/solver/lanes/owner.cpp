@@ -57,6 +57,7 @@ Surroundings surroundings_of(const BaseSolution& own, const BoundaryPart& outsid
     kink_sides[row][0] -= own.kink.flows[row];
   }
   multiply_add(surroundings.kink_steps.view(), 1, surroundings.closed.view(), kink_sides.view());
+  surroundings.single_closed.assign(surroundings.closed[0], surroundings.closed[surroundings.closed.rows()]);
   return surroundings;
 }
 
