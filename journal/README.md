@@ -25,6 +25,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Long loops for the lanes](long-loops-for-the-lanes.md) | Why did a schedule of long loops then beat that walk? |
 | [Owner first, or lockstep](owner-first-or-lockstep.md) | Why does the owner solve its area before anyone is asked? |
 | [Fewer exchanges per outage](fewer-exchanges-per-outage.md) | What spares the other areas their sweeps? |
+| [A proof in place of a sweep](a-proof-in-place-of-a-sweep.md) | How crude may a bound be, and what costs more than the sweeps? |
 | [Small residuals near collapse](small-residuals-near-collapse.md) | When does a residual within the tolerance hide an error of voltage? |
 | [Outages with no solution](outages-with-no-solution.md) | How is `no_solution` shown cheaply, and not falsely? |
 | [Before giving up](before-giving-up.md) | What must be tried before `no_solution`, and which areas need take part? |

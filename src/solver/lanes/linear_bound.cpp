@@ -245,9 +245,8 @@ std::vector<int> LinearBound::within_bounds(const Matrix& inputs, double tie_wei
   const auto demand = [&](const double* values, RemainderForm::Bounds bounds) {
     for (int place = 0; place < count; ++place) {
       const double error = bounds.rounding * sizes[place];
-      if (!(values[place] - error >= bounds.lowest && values[place] + error <= bounds.highest)) {
-        forms[place] = std::numeric_limits<double>::infinity();
-      }
+      const bool is_within = values[place] - error >= bounds.lowest && values[place] + error <= bounds.highest;
+      forms[place] = is_within ? forms[place] : std::numeric_limits<double>::infinity();
     }
   };
   demand(sizes.data(), {0, bound::most_input});
