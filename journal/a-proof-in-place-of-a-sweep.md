@@ -74,7 +74,17 @@ the sweeps were never the larger part. For case_ACTIVSg70k, dense products and c
 | A correction that rounds to zero is neither coded nor added | Half of that time |
 | No sketch of the flows in a proved state | 14 bytes fewer, of about 150 |
 
-RESULTS
+CPU-seconds of the batches, at 8546caf and with the bound and these steps, side by side on a machine that was
+overloaded. Two runs of one program differed by a tenth. The second column also has the areas' proposals.
+
+| | Before | After |
+|---|--:|--:|
+| `continent-250k`, first snapshot | 139 | 107 |
+| Every fourth of all outages of `stitched-62k` | 25.1 | 19.7 |
+| `europe-13k`, two snapshots | 9.9 | 8.8 |
+| `stitched-62k`, two snapshots | 11.5 | 12.3 |
+
+So a short list of heavy outages gains nothing that I could measure. Its work is in the cases that need two evaluations.
 
 ## What lost, or was not built
 
@@ -82,7 +92,7 @@ RESULTS
 |---|---|
 | Gains weighted by X-node, in place of the largest weight for the whole area (`experiments/lanes/weighted-gains.patch`, against 06012dd) | Nearly all the one-evaluation cases that case_ACTIVSg70k still swept were in areas with a weight, so I took that for the cause. It proved 0.3% more. They are the slice between the bound and the truth |
 | A proof from the last exchange's state, by Cauchy and Schwarz in the same form | Counted, not built. 60% of the remaining sweeps are of an outage that the area has seen before, and 41 to 52% would pass. But half of those have a switched plant, whose output the base response moves by too much. The rest needs the form at the evaluated state, guard bands on all limits, and state at one replica, for about 7% of the batches |
-| A start from the last exchange's largest mismatches | On paper it saves one evaluation and one backward solve of five passes, for 5% of the batches, and it needs the same state |
+| A start from the largest mismatches of the last exchange or snapshot, as an owner has (`experiments/lanes/held-curvature.patch`, against d6ae8ec) | It works: over five snapshots of `stitched-62k`, 65% of the repeated cases pass at once, against 17%, and there are 26% fewer sweeps. But finding the terms, spreading them and the forward solve that must follow take it all back: 12.7 and 14.4 CPU-s against 13.1 and 14.6. It would also keep 1 kB for each outage at every replica |
 | Not asking a far area in an exchange that is unlikely to close | Its answer is now the cheap one, and only the middle exchanges of a sixth of the outages qualify |
 
 Questions are four fifths of the batches' bytes and most of what is stored, so I tried codes for them, on recorded questions.
