@@ -62,6 +62,36 @@ A second derivation agreed with the algebra, and 12 million questions at the edg
 | The reference bus's turn was exactly linear when proved. 26 questions then found the edge of the proof, and with it an interior branch's margin | It is rounded. Timing still shows the edge to a peer that probes, and the privacy page says so |
 | My allowance for single precision was a third of what `west-10k` has | Ten times as much, in proportion to the question. As a constant it lost 13% of the proofs |
 
+## The review's verdict
+
+The bound is a proof in exact arithmetic, and an estimate in its rounding.
+
+| Step | Standing |
+|---|---|
+| The remainder, with taps, shifts, shunts and capacitors; the factor of 1.06; the weights; the slack's kink and range | Proved |
+| Voltage, flow and reactive limits; the rows of close limits; Gershgorin's diagonal form | Proved, at the linear state |
+| The base solution's own mismatches | Measured for each snapshot |
+| The responses, gains and form in single precision | Estimated. Real networks had 1.1e-6 of the 2e-6 allowed. Near resonances the true form reached 1.009 before the test of a common turn, and a gain that it lets through was 9% too low |
+| That an exact solution lies near, and that a read finds it with no sketch | Not proved. The pending flow is of first order, as for a sweep. No read at the edge failed |
+| The owner's skipped step | Estimated, from impedances that come from eight random draws. It reached half its tolerance in 32,000 outages |
+
+Questions were aimed at each near limit, at single lines and at the form's worst rounding, and scaled to the edge. Each was
+held against separately written equations in extended precision, and against the exact solution. The studies were `west-10k`,
+`europe-13k`, `strained-62k`, `stitched-62k` with all its outages, and 24 synthetic ones. Their rows include runs from before the cures.
+
+| Worst, over its tolerance | Questions | Bus mismatch | Tie flow, against the exact solution |
+|---|--:|--:|--:|
+| The studies' own questions | 277,000 | 0.83 | 0.36 |
+| Those areas, at the edge | 102,000 | 0.85 | 0.47 |
+| Random networks at the edge, after the cures, with tight limits, added capacitors or stiff links | 4 million | 0.88 | 0.95 |
+
+No linear state had a violation or a plant past its tolerance, and none of the studies' own questions had one in the exact
+solution either. At the very edge, the exact solution passed a voltage threshold by up to 4e-7 pu and a reactive limit by up
+to 1.7e-5 pu. A sweep's tolerance allows the same. It never passed a rating.
+
+A peer that probes can still find the edge. That is proportional to the nearest limit's margin, and its direction among the
+ties hints at where that limit is. Before the bound, an interior rating changed nothing in an answer.
+
 ## The cost that was left
 
 Sparing 65% of the sweeps did not spare 65% of the time, since those had been the cheapest. And with many ties or centers
