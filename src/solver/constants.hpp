@@ -196,8 +196,10 @@ inline constexpr int most_steps = 60;
 /// Newton's method needs two or three steps to correct a point. More show that the predictor went too far.
 inline constexpr int most_corrections = 8;
 
-/// After this many exchanges with no progress, the curve is taken up again from the last exact state.
+/// After this many exchanges with no progress, the fallback runs beside the continuation.
 inline constexpr int stalled_exchanges = 4;
+/// Two check points that are so equally far from the curve are one, and the continuation has gone round in a circle.
+inline constexpr double same_distance_share = 1e-3;
 
 /// A step in lockstep moves a voltage by this much at most, and the share by this much.
 inline constexpr double lockstep_step = 0.03;

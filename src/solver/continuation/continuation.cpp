@@ -37,12 +37,11 @@ class Continuation {
     bool may_go_on = here_->distance < continuation::longest_step;
     while (may_go_on && !is_decided() && coordinator_->has_budget()) {
       may_go_on = co_await advance();
-      if (may_go_on && !is_decided() && held_ && has_stalled()) {
-        may_go_on = back_off(here_->at.parameter, true);
-        best_ = {held_->nearest_parameter(), std::numeric_limits<double>::infinity(), coordinator_->exchanges()};
-        if (may_go_on && pauses) {
-          co_return std::nullopt;
-        }
+      const int idle = may_go_on && !is_decided() && held_ ? idle_exchanges() : 0;
+      const bool cycles = idle > 0 && is_repeated_;
+      may_go_on = cycles ? back_off(here_->at.parameter, true) : may_go_on;
+      if (may_go_on && pauses && (cycles || idle >= continuation::stalled_exchanges)) {
+        co_return std::nullopt;
       }
     }
     Verdict verdict;
@@ -66,15 +65,16 @@ class Continuation {
  private:
   [[nodiscard]] bool is_decided() const { return tolerance_.is_met_at(here_) || has_shown_nose(); }
 
-  /// Progress is a state that holds further on, or a point that is far nearer to the curve than any since that.
-  bool has_stalled() {
+  /// Since the last progress, which is a state that holds further on, or a point that is far nearer to the curve than
+  /// any since that.
+  int idle_exchanges() {
     const double reached = held_->nearest_parameter();
     if (reached > best_.reached + resolution_at(reached) / 8) {
       best_ = {reached, std::numeric_limits<double>::infinity(), coordinator_->exchanges()};
     } else if ((here_.point != held_.point || here_->at.parameter == 1) && here_->distance < best_.distance / 2) {
       best_ = {best_.reached, here_->distance, coordinator_->exchanges()};
     }
-    return coordinator_->exchanges() - best_.exchanges >= continuation::stalled_exchanges;
+    return coordinator_->exchanges() - best_.exchanges;
   }
 
   /// With more mismatch, the plants beside a tie may stand at other limits than they do on the curve.
@@ -211,6 +211,10 @@ class Continuation {
     if (!checked) {
       return back_off(share);
     }
+    is_repeated_ = std::ranges::any_of(distances_, [&](double each) {
+      return std::abs(each / checked->distance - 1) < continuation::same_distance_share;
+    });
+    distances_.push_back(checked->distance);
     const std::optional<double> fold = note_folds(checked);
     if (checked->sign != sign_ && held_ && fold) {
       return take_fold(share, *fold);
@@ -348,6 +352,8 @@ class Continuation {
   CheckedPoint here_;  ///< The newest point that is not past a nose.
   CurvePoint previous_;
   int reversals_ = 0;
+  std::vector<double> distances_;  ///< Of the points checked. One that comes again shows a cycle.
+  bool is_repeated_ = false;
   struct Progress {
     double reached = 0;
     double distance = std::numeric_limits<double>::infinity();
