@@ -92,16 +92,7 @@ A whole Jacobian in every answer costs megabytes an exchange on a backbone with 
 - The ladder's lottery found a few roots in tangled small networks that the fallback misses. Those end as `undetermined`,
   or as a refused base case; [validation](../docs/validation.md) has the rates.
 
-## Where to look next
+## What came of it
 
-| Seed and outage | Fault |
-|---|---|
-| 60076980 `branch-9`, 60988275 `branch-12`, 60649520 `generator-1` | A legal state far below the connected one |
-| 60924142 `branch-23`, 60553090 `generator-3` | A legal state far above it |
-| 60132050, 60289841, base cases | About 0.4 pu below the central solver |
-| 60387497 `branch-9`, 60419364 `branch-18` | A collapse, where the oracle's curve goes on at ordinary voltages |
-| 60641746 `branch-11` | The stored state cannot be read back |
-
-On `continent-250k`, a third of the CPU goes to about 110 hard outages, although each takes two or three exchanges. Every area
-answers each of them, however little it feels. Leaving the far areas at their equivalents until the last exchange is the
-likeliest gain, and was not tried.
+The faults on small networks led to [following them in lockstep](small-networks-in-lockstep.md) and to
+[pivoting](pivoting-from-drawn-limit-states.md).

@@ -41,6 +41,18 @@ INSTANTIATE_TEST_SUITE_P(WithIslandsAndDcLines, RandomNetworks,
                          ::testing::Range(first_seed_with_features / seeds_per_test,
                                           first_seed_with_features / seeds_per_test + 12));
 
+// Too large for lockstep. The continuation leaps back and forth over a plant beside a stiff tie, or a unit's PMAX.
+TEST(LargerNetworks, AreSolvedThoughTheContinuationStalls) {
+  for (const auto& [seed, id] : {std::pair(64'000'016, "branch-246"), std::pair(64'000'050, "branch-10")}) {
+    RandomStudy study = random_study(seed, 250);
+    std::erase_if(study.outages, [&](const grid::Outage& outage) { return outage.id != id; });
+    study.conditions.lanes = false;
+    const Audit found = audit_study(study, {});
+    EXPECT_THAT(found.faults, ::testing::IsEmpty()) << "seed " << seed;
+    EXPECT_EQ(found.both_solved, 2) << "seed " << seed;
+  }
+}
+
 class RareNetwork : public ::testing::TestWithParam<std::filesystem::path> {};
 
 TEST_P(RareNetwork, SatisfiesTheRulesAndMatchesTheCentralSolver) {

@@ -1,0 +1,80 @@
+# Small networks in lockstep, from limit to limit
+
+## The problem
+
+The continuation across centers takes long steps, and switches many plants inside each. A million small random networks
+(seeds from 60,000,000, commit `8546caf`) showed 306 faults in their outages: 76 states that were not the connected one, 13
+false collapses or shortfalls, 81 swaps between those two, 54 margins and 82 last states. Another 250 solvable outages were
+`undetermined`.
+
+Every one was a step that passed something unseen: a limit at which the curve turns, a fold just before a unit reaches
+PMAX, or a fold of an area held at its X-nodes. Checking unusual ends again in finer steps had been tried, and these were
+what it left.
+
+## The idea
+
+The solutions form a curve that is smooth between limits, and has one way on at each. So a method that stops at every limit
+cannot leave it. The only question was whether that fits 200 exchanges, since the conductor cannot see another area's plants.
+
+| How the conductor learns of a limit | Exchanges | Result |
+|---|---|---|
+| Areas send each plant's margin and its gradient | 1 a step | Not built. It gives away the interior. |
+| Ask how far each may go, then step | 2 a step | Not built |
+| Step, and an area that would pass a limit answers with the part that it allows | 1 a step, 2 at another area's limit | Kept. A collapse takes about 18. |
+
+A limit is located on the linearised curve, which is wrong to second order. Only a breach that grows along the curve counts,
+so a plant that has just switched cannot switch back for that error. That one rule made cycles impossible.
+
+The first version took the 306 faults to 107, and the 250 to 80. What remained was of five kinds:
+
+| Kind | Cure |
+|---|---|
+| A fold in the slack, just before a unit reaches PMAX, after which the sign is right again | A unit's PMIN and PMAX end a step as a reactive limit does |
+| A step over two folds, which ended 23% of its length from the curve | A step must end within a tenth of its length |
+| A switchback that the search missed | See below |
+| A tie that is dead, beside an island with no solution, made its outage `undetermined` (64 of the 80) | Only a live tie changes that island |
+| The lanes found an ordinary state where the curve leads to 0.89 or 1.43 pu | They hand on an outage that leaves none of the base regulators holding, or whose first step is past a fold |
+
+## Passing a switchback
+
+| Option | False collapses left, of 14 | Why |
+|---|--:|---|
+| Sixteen random attempts of the fallback, just past the nose | 14 | They told limit states apart by where Newton's method leads, and at a corner both sides lead to the same place |
+| Following the curve backward until it returns (`ac9f65b`) | 12 | It runs back to a share of -20 or -47, while the state that is wanted lies 0.003 pu away |
+| Other limit states in the linear model, breadth first (`b55d93c`) | 1 | It cannot pass an S with no limit in it |
+| The curve for a short way, and then the limit states, nearest first | 2 | Kept. Both are true noses, with a root beyond |
+
+I first measured a jump at the owner's buses and the X-nodes. One of 0.02 pu there was 0.07 pu inside a neighbour, so now
+every area judges its own.
+
+## Wrong guesses
+
+- **Half of the "wrong states" were wrong.** In about 40, the curve leads to 6 to 22 pu: one plant is left, at a limit, with
+  nothing to hold the voltage. Tieline had published the ordinary root, as a central solver does. The audit was wrong to
+  demand the other.
+- **Then the curve should end at 1.5 pu.** That made 13 new faults and 20 misses in the next million, all from curves that end
+  at 1.49 pu for the oracle and 1.51 for the solver. Both now follow it to its end, and an implausible end starts a search.
+- **A nose with headroom to spare is always a collapse.** Seven in a million lie within 2% of the end of the headroom, and the
+  oracle steps over them. Either verdict is true there.
+
+## The same for large networks
+
+Lockstep was tried as the second stage of a large network's outage, after a stall. The measure is the 58 solvable outages that 120
+random networks of 250 to 290 buses left `undetermined`, and five collapses of drawn studies.
+
+| After a stall of four exchanges | Of 58 | Of 5 |
+|---|--:|--:|
+| Nothing. The continuation often repeated one exchange twenty times | 58 | 5 |
+| Lockstep from the last state that held | 19 | 4 |
+| The fallback | 11 | Not run |
+| Going back to the last exact state, with the fallback beside it | 12 | 3 |
+| Going back only from an exact cycle, with the fallback beside it | 15 | Not run |
+
+Lockstep lost: on 25,000 buses a limit comes every 0.003 of the share, and 14 exchanges gained 0.02. Going back from every stall
+took one drawn study's slowest 45 collapses from 2 undetermined to 9, so the last option is kept.
+
+## What it cost
+
+- There are now two ways to step along one curve, and the random networks test mostly the one that large networks do not use.
+  The other is far less sure on networks this unkind: on the 120 above, it left 260 solvable cases in a million undetermined.
+- `most-outages-collapse` took 4.1 CPU-s in one process where it had taken 2.4.
