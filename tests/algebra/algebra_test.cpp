@@ -60,17 +60,22 @@ TEST(DenseLu, GivesTheSignOfTheDeterminant) {
   }
 }
 
-TEST(BorderedLu, SolvesTheWholeSystemThroughItsSchurComplementAndGivesSensitivities) {
+/// The sizes of the interior and the border. The larger system fills in until its last rows make panels.
+class BorderedSystem : public testing::TestWithParam<std::pair<int, int>> {};
+INSTANTIATE_TEST_SUITE_P(BorderedLu, BorderedSystem, testing::Values(std::pair(60, 7), std::pair(1000, 80)));
+
+TEST_P(BorderedSystem, IsSolvedThroughItsSchurComplementAndGivesSensitivities) {
   std::mt19937 random(2);
-  constexpr int interior = 60;
-  constexpr int border = 7;
-  constexpr int count = interior + border;
+  const int interior = GetParam().first;
+  const int border = GetParam().second;
+  const int count = interior + border;
   std::vector<std::pair<Node, Node>> edges;
   for (Node node = 1; node < count; ++node) {
     edges.emplace_back(node, random() % std::min(node, interior));
     edges.emplace_back(node, random() % std::min(node, interior));
   }
   const auto pattern = std::make_shared<Pattern>(count, interior, edges);
+  EXPECT_EQ(pattern->panel_ends()[interior - 1] > interior, interior > 100);
   std::vector<Block> entries(pattern->slot_count());
   Matrix dense(2 * count, 2 * count);
   const auto add = [&](Node row, Node column, double diagonal) {
@@ -97,7 +102,7 @@ TEST(BorderedLu, SolvesTheWholeSystemThroughItsSchurComplementAndGivesSensitivit
   };
   const BorderedLu earlier(pattern, fill);
   // One row turns the determinant's sign, and the factors are mended for it.
-  constexpr Node changed = interior - 1;
+  const Node changed = interior - 1;
   add(changed, changed, 0);
   entries[pattern->diagonal_slot(changed)].q_by_magnitude -= 40;
   dense[2 * changed + 1][2 * changed + 1] -= 40;
@@ -121,7 +126,7 @@ TEST(BorderedLu, SolvesTheWholeSystemThroughItsSchurComplementAndGivesSensitivit
   // Residuals A x must be given the weights that sum x and C x.
   const Matrix weights = random_matrix(2 * count, 1, random);
   Matrix slopes = weights;
-  factors.sensitivities({reinterpret_cast<Pair*>(slopes[0]), count});
+  factors.sensitivities({reinterpret_cast<Pair*>(slopes[0]), static_cast<std::size_t>(count)});
   for (int column = 0; column < 2 * interior; ++column) {
     double sum = 0;
     for (int row = 0; row < 2 * count; ++row) {

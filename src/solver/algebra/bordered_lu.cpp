@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "base/check.hpp"
+#include "base/spare_threads.hpp"
 #include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
@@ -171,6 +172,27 @@ Pattern::Pattern(int node_count, int interior_count, std::span<const std::pair<N
   }
   column_nodes_.resize(columns_.size());
   std::ranges::transform(columns_, column_nodes_.begin(), [this](int column) { return node_at_[column]; });
+  find_panels();
+}
+
+void Pattern::find_panels() {
+  constexpr std::int64_t least_products = 20'000;
+  constexpr int most_rows = 64;
+  const auto is_long = [this](int row) {
+    std::int64_t products = 0;
+    for (int slot = row_starts_[row]; slot < lower_ends_[row]; ++slot) {
+      products += row_starts_[columns_[slot] + 1] - lower_ends_[columns_[slot]];
+    }
+    return products >= least_products;
+  };
+  for (int first = 0; first < node_count(); first = panel_ends_.back()) {
+    int end = first;
+    while (end < std::min(node_count(), first + most_rows) && is_long(end)) {
+      ++end;
+    }
+    end = std::max(end, first + 1);
+    panel_ends_.resize(end, end);
+  }
 }
 
 int Pattern::slot(Node row, Node column) const {
@@ -183,9 +205,8 @@ int Pattern::slot(Node row, Node column) const {
 
 BorderedLu::BorderedLu(std::shared_ptr<const Pattern> pattern, const RowFiller& fill) : pattern_(std::move(pattern)) {
   blocks_.reserve(pattern_->slot_count());
-  std::vector<int> slot_of(pattern_->node_count());
-  for (int row = 0; row < pattern_->node_count(); ++row) {
-    factor_row(row, fill, slot_of);
+  for (int row = 0; row < pattern_->node_count();) {
+    row = factor_from(row, fill);
   }
 }
 
@@ -200,13 +221,12 @@ BorderedLu::BorderedLu(const BorderedLu& earlier, std::span<const Node> changed,
   const auto copy_until = [&](int slot) {
     blocks_.insert(blocks_.end(), earlier.blocks_.begin() + std::ssize(blocks_), earlier.blocks_.begin() + slot);
   };
-  std::vector<int> slot_of(pattern.node_count());
-  for (int row = 0; row < pattern.node_count(); ++row) {
-    if (is_stale[row] != 0) {
+  for (int row = 0, factored_until = 0; row < pattern.node_count(); ++row) {
+    if (is_stale[row] != 0 && row >= factored_until) {
       copy_until(pattern.row_starts()[row]);
-      factor_row(row, fill, slot_of);
+      factored_until = factor_from(row, fill);
     }
-    if (is_stale[row] != 0 && row < pattern.interior_count()) {
+    if (row < factored_until && row < pattern.interior_count()) {
       sign_ *= sign_of(earlier.blocks_[pattern.lower_ends()[row]]);
       for (int slot = pattern.lower_ends()[row] + 1; slot < pattern.row_starts()[row + 1]; ++slot) {
         is_stale[pattern.columns()[slot]] = 1;
@@ -216,18 +236,43 @@ BorderedLu::BorderedLu(const BorderedLu& earlier, std::span<const Node> changed,
   copy_until(pattern.slot_count());
 }
 
-void BorderedLu::factor_row(int row, const RowFiller& fill, std::span<int> slot_of) {
-  const int end = pattern_->row_starts()[row + 1];
-  blocks_.resize(end);
-  fill(row, blocks_);
-  const int pivot = pattern_->lower_ends()[row];
-  if (pivot > pattern_->row_starts()[row]) {
-    eliminate_row(row, slot_of);
+int BorderedLu::factor_from(int first, const RowFiller& fill) {
+  const int end = pattern_->panel_ends()[first];
+  blocks_.resize(pattern_->row_starts()[end]);
+  if (end > first + 1) {
+    factor_panel(first, end, fill);
+  } else {
+    fill(first, blocks_);
+    eliminate_row(first, pattern_->row_starts()[first], pattern_->lower_ends()[first]);
+    divide_by_pivot(first);
   }
+  return end;
+}
+
+// Most of the work is taking out the rows above the panel, which each of its rows can do by itself.
+void BorderedLu::factor_panel(int first, int end, const RowFiller& fill) {
+  const Pattern& pattern = *pattern_;
+  const auto first_slot_within = [&](int row) {
+    const int* columns = pattern.columns().data();
+    return static_cast<int>(
+        std::lower_bound(columns + pattern.row_starts()[row], columns + pattern.lower_ends()[row], first) - columns);
+  };
+  for_each_index(end - first, [&](int index) {
+    fill(first + index, blocks_);
+    eliminate_row(first + index, pattern.row_starts()[first + index], first_slot_within(first + index));
+  });
+  for (int row = first; row < end; ++row) {
+    eliminate_row(row, first_slot_within(row), pattern.lower_ends()[row]);
+    divide_by_pivot(row);
+  }
+}
+
+void BorderedLu::divide_by_pivot(int row) {
   if (row < pattern_->interior_count()) {
+    const int pivot = pattern_->lower_ends()[row];
     const Block inverse = blocks_[pivot] = inverse_of(blocks_[pivot]);
     sign_ *= sign_of(inverse);
-    for (int slot = pivot + 1; slot < end; ++slot) {
+    for (int slot = pivot + 1, end = pattern_->row_starts()[row + 1]; slot < end; ++slot) {
       blocks_[slot] = inverse * blocks_[slot];
     }
   }

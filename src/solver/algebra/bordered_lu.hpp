@@ -66,8 +66,12 @@ class Pattern {
   /// By interior position: the end of the run of rows from there on, of which each has the next as its first column
   /// and shares all the others with it.
   [[nodiscard]] std::span<const int> supernode_ends() const { return supernode_ends_; }
+  /// By position: the end of its panel. A panel is one row, or a run of rows so long that threads can share them.
+  [[nodiscard]] std::span<const int> panel_ends() const { return panel_ends_; }
 
  private:
+  void find_panels();
+
   int interior_count_;
   std::vector<Node> node_at_;
   std::vector<int> position_of_;
@@ -77,11 +81,12 @@ class Pattern {
   std::vector<int> columns_;
   std::vector<Node> column_nodes_;
   std::vector<int> supernode_ends_;
+  std::vector<int> panel_ends_;
 };
 
 class BorderedLu {
  public:
-  /// Adds the matrix's row at a position to `blocks`, by slot.
+  /// Adds the matrix's row at a position to `blocks`, by slot. Several threads may call it, for different rows.
   using RowFiller = std::function<void(int position, std::span<Block> blocks)>;
 
   /// With no values.
@@ -114,9 +119,12 @@ class BorderedLu {
   void sensitivities(std::span<Pair> side) const;
 
  private:
-  /// Appends the next row. `slot_of` is room for its slots, by column.
-  void factor_row(int row, const RowFiller& fill, std::span<int> slot_of);
-  void eliminate_row(int row, std::span<int> slot_of);
+  /// Appends the next row, or the panel that starts there, and gives the row after that.
+  int factor_from(int first, const RowFiller& fill);
+  void factor_panel(int first, int end, const RowFiller& fill);
+  /// Takes out of `row` the rows that its multipliers between two slots stand for.
+  void eliminate_row(int row, int first_slot, int end_slot);
+  void divide_by_pivot(int row);
 
   std::shared_ptr<const Pattern> pattern_;
   std::vector<Block> blocks_;

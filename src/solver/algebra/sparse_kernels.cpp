@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <vector>
 
 #include "solver/algebra/bordered_lu.hpp"
 
@@ -54,16 +55,17 @@ HWY_INLINE void eliminate(const Pattern& pattern, int slot, const int* slot_of, 
   }
 }
 
-void eliminate_row(const Pattern& pattern, int row, std::span<int> slot_of, std::span<Block> blocks) {
+void eliminate_row(const Pattern& pattern, int row, int first_slot, int end_slot, std::span<Block> blocks) {
+  thread_local std::vector<int> slots_by_column;
+  slots_by_column.resize(std::max<std::size_t>(slots_by_column.size(), pattern.node_count()));
+  const std::span slot_of(slots_by_column);
   const int* columns = pattern.columns().data();
-  const int start = pattern.row_starts()[row];
-  const int lower_end = pattern.lower_ends()[row];
-  for (int slot = start, end = pattern.row_starts()[row + 1]; slot < end; ++slot) {
+  for (int slot = first_slot, end = pattern.row_starts()[row + 1]; slot < end; ++slot) {
     slot_of[columns[slot]] = slot;
   }
   auto* quads = reinterpret_cast<Quad*>(blocks.data());
-  for (int slot = start; slot < lower_end;) {
-    const int count = std::min({pattern.supernode_ends()[columns[slot]] - columns[slot], lower_end - slot, 4});
+  for (int slot = first_slot; slot < end_slot;) {
+    const int count = std::min({pattern.supernode_ends()[columns[slot]] - columns[slot], end_slot - slot, 4});
     if (count == 1) {
       eliminate<1>(pattern, slot, slot_of.data(), quads);
     } else if (count == 2) {
@@ -132,8 +134,10 @@ namespace tieline::solver {
 HWY_EXPORT(eliminate_row);
 HWY_EXPORT(solve_sides);
 
-void BorderedLu::eliminate_row(int row, std::span<int> slot_of) {
-  HWY_DYNAMIC_DISPATCH(eliminate_row)(*pattern_, row, slot_of, blocks_);
+void BorderedLu::eliminate_row(int row, int first_slot, int end_slot) {
+  if (first_slot < end_slot) {
+    HWY_DYNAMIC_DISPATCH(eliminate_row)(*pattern_, row, first_slot, end_slot, blocks_);
+  }
 }
 
 void BorderedLu::solve(Triangle triangle, std::span<Pair* const> sides) const {

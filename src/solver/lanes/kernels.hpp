@@ -141,8 +141,9 @@ struct Kernels {
   void (*multiply)(std::span<const float> matrix, const LaneArray<float, 1>& factors, LaneArray<float, 1>& products);
   /// Solves forward, in `halfway`.
   void (*forward)(const Tables&, LinearLanes&);
-  /// By position: the most that the forward solve makes of a residual of size 1 at that bus, in any X-node's side.
-  std::vector<float> (*tie_gains)(const Tables&);
+  /// By position: the most that the forward solve makes of a residual of size 1 at that bus, in any of some
+  /// rows of the X-nodes' sides.
+  std::vector<float> (*tie_gains)(const Tables&, int first_row, int end_row);
   /// Fills the rows of the X-nodes and the slack in `slopes` with half the derivatives of the weighted sum by their
   /// `steps`, which the buses follow.
   void (*weigh)(const Tables&, const StepWeights&, const LinearLanes&, LaneArray<float, 2>& slopes);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/spare_threads.hpp"
 #include "solver/lanes/batches.hpp"
 
 namespace tieline::solver {
@@ -26,6 +27,17 @@ float turn_by_slack_of(const BaseSolution& base) {
   return static_cast<float>(side[*base.reference].p);
 }
 
+std::vector<float> tie_gains_of(const Tables& tables) {
+  std::vector<float> largest(tables.bus_count);
+  std::mutex mutex;
+  for_each_block(2 * tables.tie_count(), 8 * most_lanes, [&](int first, int rows) {
+    const std::vector<float> gains = kernels_for(most_lanes).tie_gains(tables, first, first + rows);
+    const std::scoped_lock lock(mutex);
+    std::ranges::transform(gains, largest, largest.begin(), std::ranges::max);
+  });
+  return largest;
+}
+
 }  // namespace
 
 LaneArea::LaneArea(const Schedule& schedule, std::shared_ptr<const Settled> area)
@@ -34,7 +46,7 @@ LaneArea::LaneArea(const Schedule& schedule, std::shared_ptr<const Settled> area
       tables(schedule, *base),
       live_ties(solver::live_ties(base->network)),
       prediction(base->part, base->kink.flows, base->state.slack),
-      tie_gains(kernels_for(most_lanes).tie_gains(tables)),
+      tie_gains(tie_gains_of(tables)),
       largest_gain(std::ranges::max(tie_gains)),
       turn_by_slack(turn_by_slack_of(*base)),
       held(tables, live_ties, nullptr, ends_of(half_ties_of(base->network))),

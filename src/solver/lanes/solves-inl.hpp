@@ -36,13 +36,13 @@ class Solves {
   }
 
   // The forward solve's transpose, for one X-node's equation in each lane.
-  static std::vector<float> tie_gains(const Tables& tables) {
+  static std::vector<float> tie_gains(const Tables& tables, int first_row, int end_row) {
     LaneArray<float, 2> gains(tables.node_count, Width);
     LaneArray<float, 1> squares(tables.bus_count, Width);
     squares.fill(0);
-    for (int first = 0; first < 2 * tables.tie_count(); first += Width) {
+    for (int first = first_row; first < end_row; first += Width) {
       gains.clear_from(tables.bus_count);
-      for (int row = first; row < std::min(first + Width, 2 * tables.tie_count()); ++row) {
+      for (int row = first; row < std::min(first + Width, end_row); ++row) {
         gains(tables.bus_count + row / 2, row % 2, row - first) = 1;
       }
       for (int bus = tables.bus_count - 1; bus >= 0; --bus) {
