@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -78,7 +79,7 @@ class Calls {
   Liveness& liveness_;
   std::map<std::uint64_t, Running> running_;  ///< By nonce.
   std::map<CenterId, std::uint32_t> turns_;
-  std::map<std::pair<CenterId, Errand>, Usual> latencies_;
+  boost::container::flat_map<std::pair<CenterId, Errand>, Usual> latencies_;
   Usual any_question_;
   double hedge_credit_ = 0;
 };

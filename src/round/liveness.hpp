@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <chrono>
 #include <cstdint>
 #include <map>
@@ -108,8 +109,9 @@ class Liveness {
 
   const Rounds::Context& context_;
   Post& post_;
-  std::map<ReplicaId, Peer> peers_;
-  std::map<CenterId, Usual> round_trips_;
+  /// Every tick reads them all, with a cold cache.
+  boost::container::flat_map<ReplicaId, Peer> peers_;
+  boost::container::flat_map<CenterId, Usual> round_trips_;
   std::pair<bool, bool> reach_;  ///< Whether some peer, and some sibling, was far when those were measured.
   double loss_credit_ = 1;
   Instant lossy_until_ = Instant::min();

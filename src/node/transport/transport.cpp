@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <atomic>
 #include <boost/asio/post.hpp>
 #include <list>
 #include <map>
@@ -67,6 +68,9 @@ class ServiceLink final : public Link<Envelope> {
   }
 
   [[nodiscard]] bool connected(ReplicaId replica) const override {
+    if (all_connected_) {
+      return true;
+    }
     const auto found = conduits_.find(replica);
     return found == conduits_.end() ? replica == self_ : found->second.connected();
   }
@@ -75,9 +79,7 @@ class ServiceLink final : public Link<Envelope> {
     return !connected(sibling) && conduits_.at(sibling).refused();
   }
 
-  [[nodiscard]] bool reaches_far() const override {
-    return std::ranges::any_of(conduits_, [](const auto& each) { return each.second.far(); });
-  }
+  [[nodiscard]] bool reaches_far() const override { return any_far_; }
 
   [[nodiscard]] std::map<ReplicaId, Conduit>& conduits() { return conduits_; }
 
@@ -121,7 +123,14 @@ class ServiceLink final : public Link<Envelope> {
     }
   }
 
+  // The protocol asks on every tick, about every replica.
+  void summarise() {
+    all_connected_ = std::ranges::all_of(conduits_, [](const auto& each) { return each.second.connected(); });
+    any_far_ = std::ranges::any_of(conduits_, [](const auto& each) { return each.second.far(); });
+  }
+
   void note_change(ReplicaId peer, bool connected) {
+    summarise();
     if constexpr (std::is_same_v<Envelope, wire::PeerEnvelope>) {
       wiring_.metrics.connected_peers.Increment(connected ? 1 : -1);
       spdlog::info("event={} peer={}", connected ? "connected" : "disconnected",
@@ -131,6 +140,7 @@ class ServiceLink final : public Link<Envelope> {
   }
 
   void note_move(ReplicaId peer, bool far, Duration round_trip) {
+    summarise();
     if constexpr (std::is_same_v<Envelope, wire::PeerEnvelope>) {
       spdlog::info("event=route_is_{} peer={} round_trip_ms={}", far ? "far" : "near",
                    wiring_.config.federation.name_of(peer), round_trip / std::chrono::milliseconds(1));
@@ -161,6 +171,8 @@ class ServiceLink final : public Link<Envelope> {
   ReplicaId self_;
   Receive receive_;
   std::map<ReplicaId, Conduit> conduits_;
+  std::atomic<bool> all_connected_ = false;
+  bool any_far_ = false;
   std::mutex mutex_;
   std::vector<Outgoing> outgoing_;
 };
