@@ -67,8 +67,8 @@ store::Retention read_retention(const TomlTable& table) {
   return retention;
 }
 
-// Replicas on one machine share its cores, but areas differ tenfold in size and the largest sets the latency. So no
-// replica gets less than a sixth of the cores: the three of the busiest center can use half of the machine.
+// Replicas on one machine share its cores, but areas differ tenfold in size and the largest sets the latency, and one
+// replica answers for its center in a base case. So each gets twice its share, and no less than a sixth of the cores.
 unsigned default_threads(const DataConfig& config) {
   constexpr unsigned most_shares = 6;
   constexpr unsigned fewest_threads = 2;
@@ -79,7 +79,7 @@ unsigned default_threads(const DataConfig& config) {
   }
   cpu_set_t allowed{};
   sched_getaffinity(0, sizeof allowed, &allowed);
-  const unsigned shares = std::min(neighbours, most_shares);
+  const unsigned shares = std::min((neighbours + 1) / 2, most_shares);
   return std::max(fewest_threads, (CPU_COUNT(&allowed) + shares - 1) / shares);
 }
 

@@ -1,10 +1,16 @@
 #include "node/scheduling.hpp"
 
+#include <fcntl.h>
 #include <linux/sched.h>
 #include <linux/sched/types.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
+
+#include <array>
+#include <charconv>
+#include <string_view>
+#include <tuple>
 
 namespace tieline::node {
 namespace {
@@ -29,6 +35,19 @@ void schedule_for_messages() {
 // A batch thread that wakes never takes the core from another.
 void schedule_for_arithmetic() {
   schedule(SCHED_BATCH, 0);
+}
+
+// The line reads like "0.52 0.58 0.59 3/467 12345", where 3 threads can run.
+int idle_cores() {
+  static const int cores = static_cast<int>(sysconf(_SC_NPROCESSORS_ONLN));
+  static const int file = open("/proc/loadavg", O_RDONLY | O_CLOEXEC);
+  std::array<char, 128> buffer{};
+  std::ignore = pread(file, buffer.data(), buffer.size() - 1, 0);
+  const std::string_view line(buffer.data());
+  const std::string_view field = line.substr(line.rfind(' ', line.find('/')) + 1);
+  int running = 0;
+  std::from_chars(field.begin(), field.end(), running);
+  return cores - running;
 }
 
 }  // namespace tieline::node

@@ -1,12 +1,15 @@
 #pragma once
 
-// How the kernel shares busy cores among a replica's threads. Each call acts on the calling thread, and is a hint.
+// How the kernel shares busy cores among a replica's threads. All of it is hints.
 
 namespace tieline::node {
 
 /// For a thread that does little each time it wakes, while others wait on it. Threads that it starts inherit this.
 void schedule_for_messages();
-/// For a worker.
+/// For a worker. Both act on the calling thread.
 void schedule_for_arithmetic();
+
+/// The machine's cores less the threads that can run at this moment, of any program. Negative if they queue.
+int idle_cores();
 
 }  // namespace tieline::node

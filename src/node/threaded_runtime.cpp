@@ -8,8 +8,6 @@
 #include <boost/asio/steady_timer.hpp>
 #include <memory>
 
-#include "node/scheduling.hpp"
-
 namespace tieline::node {
 namespace {
 
@@ -30,8 +28,11 @@ std::mt19937_64 seeded() {
 
 }  // namespace
 
-ThreadedRuntime::ThreadedRuntime(unsigned workers)
-    : random_(seeded()), reading_first_(workers / 3), most_reading_((workers + 1) / 2) {
+ThreadedRuntime::ThreadedRuntime(unsigned workers, std::function<int()> idle_cores)
+    : random_(seeded()),
+      idle_cores_(std::move(idle_cores)),
+      reading_first_(workers / 3),
+      most_reading_((workers + 1) / 2) {
   for (unsigned index = 0; index < workers; ++index) {
     workers_.emplace_back([this] { work(); });
   }
@@ -56,6 +57,7 @@ void ThreadedRuntime::compute(Urgency urgency, Task work, Task done) {
 }
 
 void ThreadedRuntime::lend(int most, const Task& help) {
+  most = std::min(most, idle_cores_());
   std::unique_lock lock(mutex_);
   auto& queue = waiting_.at(raw(Urgency::critical));
   const int lent = std::min(most, idle_ - static_cast<int>(queue.size()));

@@ -13,13 +13,15 @@
 #include "base/ports.hpp"
 #include "base/spare_threads.hpp"
 #include "node/agreed_clock.hpp"
+#include "node/scheduling.hpp"
 
 namespace tieline::node {
 
 /// The real Runtime: the thread that calls `run` is the protocol thread, and a fixed pool does the computing.
 class ThreadedRuntime final : public Runtime, private SpareThreads {
  public:
-  explicit ThreadedRuntime(unsigned workers);
+  /// No more workers help with a loop than `idle_cores` gives: one that lost its core would hold the loop up.
+  explicit ThreadedRuntime(unsigned workers, std::function<int()> idle_cores = node::idle_cores);
   ~ThreadedRuntime() override { join_workers(); }
 
   [[nodiscard]] Instant now() const override { return std::chrono::steady_clock::now(); }
@@ -55,6 +57,7 @@ class ThreadedRuntime final : public Runtime, private SpareThreads {
   boost::asio::io_context context_{1};
   std::mt19937_64 random_;
   AgreedClock clock_;
+  std::function<int()> idle_cores_;
 
   std::mutex mutex_;
   std::condition_variable wake_;

@@ -36,7 +36,7 @@ TEST(ThreadedRuntime, WaitingWorkStartsInOrderOfUrgencyAndEndsOnTheProtocolThrea
 }
 
 TEST(ThreadedRuntime, IdleWorkersShareALoopAndBusyOnesAreNotWaitedFor) {
-  ThreadedRuntime runtime(3);
+  ThreadedRuntime runtime(3, [] { return 8; });
   std::promise<void> finished;
   runtime.compute(Urgency::critical, [&] { finished.get_future().wait(); }, [] {});
   std::set<std::thread::id> helpers;
@@ -57,6 +57,19 @@ TEST(ThreadedRuntime, IdleWorkersShareALoopAndBusyOnesAreNotWaitedFor) {
   runtime.compute(Urgency::batch, loop_until_helped, [&] { runtime.stop(); });
   runtime.run();
   EXPECT_EQ(helpers.size(), 2);
+}
+
+TEST(ThreadedRuntime, NoWorkerHelpsWhileTheMachineHasNoIdleCore) {
+  ThreadedRuntime runtime(3, [] { return 0; });
+  const auto loop = [] {
+    for_each_index(50, [caller = std::this_thread::get_id()](int) {
+      EXPECT_EQ(std::this_thread::get_id(), caller);
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    });
+  };
+  runtime.compute(Urgency::batch, loop, [&] { runtime.stop(); });
+  runtime.run();
+  EXPECT_LT(idle_cores(), static_cast<int>(std::thread::hardware_concurrency())) << "this thread runs";
 }
 
 TEST(ThreadedRuntime, AThirdOfTheWorkersTakeReadsBeforeBatches) {
