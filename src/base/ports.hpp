@@ -35,6 +35,8 @@ class Runtime {
   /// May jump. It serves for ages shown to people, never for a deadline.
   [[nodiscard]] virtual WallTime wall_time() const = 0;
   virtual std::uint64_t random() = 0;
+  /// A hint: how many threads of any program can run at this moment, for each of the machine's cores.
+  [[nodiscard]] virtual double load() const = 0;
   /// Runs `task` on the protocol thread.
   virtual void after(Duration delay, Task task) = 0;
   /// Runs `work` on any thread, then `done` on the protocol thread.

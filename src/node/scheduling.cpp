@@ -38,7 +38,7 @@ void schedule_for_arithmetic() {
 }
 
 // The line reads like "0.52 0.58 0.59 3/467 12345", where 3 threads can run.
-int idle_cores() {
+CoreUse core_use() {
   static const int cores = static_cast<int>(sysconf(_SC_NPROCESSORS_ONLN));
   static const int file = open("/proc/loadavg", O_RDONLY | O_CLOEXEC);
   std::array<char, 128> buffer{};
@@ -47,7 +47,7 @@ int idle_cores() {
   const std::string_view field = line.substr(line.rfind(' ', line.find('/')) + 1);
   int running = 0;
   std::from_chars(field.begin(), field.end(), running);
-  return cores - running;
+  return {cores, running};
 }
 
 }  // namespace tieline::node

@@ -9,7 +9,11 @@ void schedule_for_messages();
 /// For a worker. Both act on the calling thread.
 void schedule_for_arithmetic();
 
-/// The machine's cores less the threads that can run at this moment, of any program. Negative if they queue.
-int idle_cores();
+/// Of the whole machine, at this moment.
+struct CoreUse {
+  int cores = 1;
+  int runnable_threads = 0;
+};
+CoreUse core_use();
 
 }  // namespace tieline::node

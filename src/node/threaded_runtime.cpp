@@ -28,14 +28,16 @@ std::mt19937_64 seeded() {
 
 }  // namespace
 
-ThreadedRuntime::ThreadedRuntime(unsigned workers, std::function<int()> idle_cores)
-    : random_(seeded()),
-      idle_cores_(std::move(idle_cores)),
-      reading_first_(workers / 3),
-      most_reading_((workers + 1) / 2) {
+ThreadedRuntime::ThreadedRuntime(unsigned workers, std::function<CoreUse()> core_use)
+    : random_(seeded()), core_use_(std::move(core_use)), reading_first_(workers / 3), most_reading_((workers + 1) / 2) {
   for (unsigned index = 0; index < workers; ++index) {
     workers_.emplace_back([this] { work(); });
   }
+}
+
+double ThreadedRuntime::load() const {
+  const CoreUse use = core_use_();
+  return static_cast<double>(use.runnable_threads) / use.cores;
 }
 
 void ThreadedRuntime::after(Duration delay, Task task) {
@@ -57,7 +59,8 @@ void ThreadedRuntime::compute(Urgency urgency, Task work, Task done) {
 }
 
 void ThreadedRuntime::lend(int most, const Task& help) {
-  most = std::min(most, idle_cores_());
+  const CoreUse use = core_use_();
+  most = std::min(most, use.cores - use.runnable_threads);
   std::unique_lock lock(mutex_);
   auto& queue = waiting_.at(raw(Urgency::critical));
   const int lent = std::min(most, idle_ - static_cast<int>(queue.size()));

@@ -20,13 +20,14 @@ namespace tieline::node {
 /// The real Runtime: the thread that calls `run` is the protocol thread, and a fixed pool does the computing.
 class ThreadedRuntime final : public Runtime, private SpareThreads {
  public:
-  /// No more workers help with a loop than `idle_cores` gives: one that lost its core would hold the loop up.
-  explicit ThreadedRuntime(unsigned workers, std::function<int()> idle_cores = node::idle_cores);
+  /// No more workers help with a loop than there are idle cores: one that lost its core would hold the loop up.
+  explicit ThreadedRuntime(unsigned workers, std::function<CoreUse()> core_use = node::core_use);
   ~ThreadedRuntime() override { join_workers(); }
 
   [[nodiscard]] Instant now() const override { return std::chrono::steady_clock::now(); }
   [[nodiscard]] WallTime wall_time() const override { return clock_.now({}); }
   std::uint64_t random() override { return random_(); }
+  [[nodiscard]] double load() const override;
   void after(Duration delay, Task task) override;
   void compute(Urgency urgency, Task work, Task done) override;
 
@@ -57,7 +58,7 @@ class ThreadedRuntime final : public Runtime, private SpareThreads {
   boost::asio::io_context context_{1};
   std::mt19937_64 random_;
   AgreedClock clock_;
-  std::function<int()> idle_cores_;
+  std::function<CoreUse()> core_use_;
 
   std::mutex mutex_;
   std::condition_variable wake_;

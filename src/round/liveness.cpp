@@ -12,7 +12,11 @@ using namespace std::chrono_literals;
 using std::chrono::microseconds;
 
 /// Covers the scheduling of a protocol thread on a busy machine.
-constexpr Duration least_patience = 80ms;
+constexpr Duration scheduling_allowance = 80ms;
+/// Where many replicas share a machine, that takes longer for each thread that queues for a core. Taking them for
+/// silent would double their work, and watching them closely would take the cores that they wait for.
+constexpr Duration allowance_per_load = 30ms;
+constexpr Duration most_allowance = 400ms;
 constexpr Duration first_patience = 250ms;
 constexpr Duration most_patience = 2s;
 constexpr Duration silent_probe_period = 400ms;
@@ -50,10 +54,14 @@ Liveness::Liveness(const Rounds::Context& context, Post& post) : context_(contex
   }
 }
 
+Duration Liveness::least_patience() const {
+  return std::clamp(std::chrono::round<Duration>(load_ * allowance_per_load), scheduling_allowance, most_allowance);
+}
+
 Duration Liveness::patience(CenterId center) const {
   const Usual& round_trip = round_trips_.at(center);
-  const Duration usual =
-      round_trip.samples == 0 ? first_patience : least_patience + round_trip.mean + 4 * round_trip.spread;
+  const Duration usual = round_trip.samples == 0 ? std::max(first_patience, least_patience())
+                                                 : least_patience() + round_trip.mean + 4 * round_trip.spread;
   const bool lossy = context_.runtime.now() < lossy_until_ && round_trip.least >= wide_area_round_trip;
   return std::min(std::max(usual, lossy ? with_retransmission(round_trip) : Duration()), most_patience);
 }
@@ -172,7 +180,7 @@ void Liveness::heard(ReplicaId replica) {
 
 void Liveness::watch_siblings(Duration recently) {
   for (const ReplicaId sibling : post_.siblings()) {
-    watch(sibling, std::max(recently, least_patience));
+    watch(sibling, std::max(recently, least_patience()));
   }
 }
 
@@ -311,6 +319,7 @@ void Liveness::follow_routes() {
 
 void Liveness::tick(Duration stalled) {
   follow_routes();
+  load_ += ((context_.peers.reaches_far() ? 0 : context_.runtime.load()) - load_) / 4;
   note_stall(stalled > Duration::zero());
   if (stalled > long_pause) {
     woke_at_ = context_.runtime.now();
@@ -333,6 +342,7 @@ void Liveness::tick(Duration stalled) {
 }
 
 void Liveness::rest() {
+  load_ = 0;
   for (auto& [replica, peer] : peers_) {
     peer.waiting_since.reset();
   }

@@ -29,6 +29,8 @@ class Liveness {
 
   /// How long a probe to that center may go unanswered. It follows the measured round trip.
   [[nodiscard]] Duration patience(CenterId center) const;
+  /// How often `tick` is due.
+  [[nodiscard]] Duration tick_period() const { return least_patience() / 4; }
   /// The time between probes of a wait of this age. It grows, so that a saturated machine sees few probes, but stays
   /// short enough for word of progress to go round before anyone takes the solve for stalled.
   [[nodiscard]] Duration probe_period(Duration age) const;
@@ -97,6 +99,7 @@ class Liveness {
     bool vouched = false;  ///< A sibling still hears it.
   };
 
+  [[nodiscard]] Duration least_patience() const;
   [[nodiscard]] bool measures_the_link(ReplicaId replica, Instant sent_at) const;
   [[nodiscard]] bool lost(const Center& center) const;
   /// For a sibling that has lost that center: whether it has just been heard here. Probes it for the next time.
@@ -113,6 +116,7 @@ class Liveness {
   boost::container::flat_map<ReplicaId, Peer> peers_;
   boost::container::flat_map<CenterId, Usual> round_trips_;
   std::pair<bool, bool> reach_;  ///< Whether some peer, and some sibling, was far when those were measured.
+  double load_ = 0;              ///< Of this machine, smoothed, unless the peers are far.
   double loss_credit_ = 1;
   Instant lossy_until_ = Instant::min();
   std::optional<Instant> woke_at_;

@@ -10,7 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration tick_period = 20ms;
 /// A tick that comes this much too late shows that this replica itself did not run.
 constexpr Duration tick_slack = 30ms;
 /// Beyond this, only this center's own submissions open a round.
@@ -209,7 +208,7 @@ class ReplicaRounds final : public Rounds {
       round.supersede();
     }
     site_.liveness.watch_siblings({});
-    if (!ticked_at_) {
+    if (!tick_due_at_) {
       schedule_tick();
     }
     return &round;
@@ -268,18 +267,18 @@ class ReplicaRounds final : public Rounds {
   }
 
   void schedule_tick() {
-    ticked_at_ = site_.runtime.now();
-    scope_.after(tick_period, [this] { tick(); });
+    tick_due_at_ = site_.runtime.now() + site_.liveness.tick_period();
+    scope_.after(site_.liveness.tick_period(), [this] { tick(); });
   }
 
   void tick() {
-    const Duration delay = site_.runtime.now() - *ticked_at_ - tick_period;
+    const Duration delay = site_.runtime.now() - *tick_due_at_;
     if (!rounds_.empty()) {
       site_.liveness.tick(delay > tick_slack ? delay : Duration{});
     }
     review();
     if (rounds_.empty()) {
-      ticked_at_.reset();
+      tick_due_at_.reset();
       site_.liveness.rest();
     } else {
       schedule_tick();
@@ -311,7 +310,7 @@ class ReplicaRounds final : public Rounds {
   Digest newest_model_;
   SnapshotId in_hand_{};
   SnapshotId latest_published_{};
-  std::optional<Instant> ticked_at_;  ///< Unset while there is no round, so an idle replica sleeps.
+  std::optional<Instant> tick_due_at_;  ///< Unset while there is no round, so an idle replica sleeps.
   Instant caught_up_at_ = Instant::min();
   Scope scope_;
 };

@@ -36,7 +36,7 @@ TEST(ThreadedRuntime, WaitingWorkStartsInOrderOfUrgencyAndEndsOnTheProtocolThrea
 }
 
 TEST(ThreadedRuntime, IdleWorkersShareALoopAndBusyOnesAreNotWaitedFor) {
-  ThreadedRuntime runtime(3, [] { return 8; });
+  ThreadedRuntime runtime(3, [] { return CoreUse{8, 1}; });
   std::promise<void> finished;
   runtime.compute(Urgency::critical, [&] { finished.get_future().wait(); }, [] {});
   std::set<std::thread::id> helpers;
@@ -60,7 +60,7 @@ TEST(ThreadedRuntime, IdleWorkersShareALoopAndBusyOnesAreNotWaitedFor) {
 }
 
 TEST(ThreadedRuntime, NoWorkerHelpsWhileTheMachineHasNoIdleCore) {
-  ThreadedRuntime runtime(3, [] { return 0; });
+  ThreadedRuntime runtime(3, [] { return CoreUse{8, 8}; });
   const auto loop = [] {
     for_each_index(50, [caller = std::this_thread::get_id()](int) {
       EXPECT_EQ(std::this_thread::get_id(), caller);
@@ -69,7 +69,7 @@ TEST(ThreadedRuntime, NoWorkerHelpsWhileTheMachineHasNoIdleCore) {
   };
   runtime.compute(Urgency::batch, loop, [&] { runtime.stop(); });
   runtime.run();
-  EXPECT_LT(idle_cores(), static_cast<int>(std::thread::hardware_concurrency())) << "this thread runs";
+  EXPECT_GT(core_use().runnable_threads, 0) << "this thread runs";
 }
 
 TEST(ThreadedRuntime, AThirdOfTheWorkersTakeReadsBeforeBatches) {

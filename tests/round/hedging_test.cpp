@@ -102,6 +102,27 @@ TEST(Round, ReplicaThatIsStartingHoldsUpNobody) {
   EXPECT_EQ(federation.counted("silent_replica"), 0);
 }
 
+TEST(Round, CrowdedMachineGivesItsReplicasLongerButStillNoticesAPause) {
+  for (const double load : {1, 12}) {
+    Federation federation(1, busy);
+    federation.world().conditions().load = load;
+    federation.world().conditions().compute = {10ms, 30ms};
+    const Duration usual = federation.publish(1);
+    const auto hold_up = [&](Duration span) {
+      federation.on_first([](ReplicaId, ReplicaId, const auto& sent) { return sent.request().question().has_batch(); },
+                          [&, span](ReplicaId, ReplicaId to, const auto&) {
+                            federation.machine(to).pause();
+                            federation.world().after(span, [&, to] { federation.machine(to).resume(); });
+                          });
+    };
+    hold_up(250ms);
+    federation.publish(2);
+    EXPECT_EQ(federation.counted("silent_replica") == 0, load > 1);
+    hold_up(4s);
+    EXPECT_LT(federation.publish(3) - usual, 1500ms) << load;
+  }
+}
+
 TEST(Round, RequestLostOnTheWayToATalkativeReplicaIsSentAgain) {
   Federation federation(1, busy);
   spread_out(federation);

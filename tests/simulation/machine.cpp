@@ -80,6 +80,10 @@ void Machine::after(Duration delay, Task task) {
   });
 }
 
+double Machine::load() const {
+  return world_.conditions().load;
+}
+
 void Machine::compute(Urgency /*urgency*/, Task work, Task done) {
   // Two steps, so that other events fall between the work and its completion, as they do with real threads.
   const Duration delay = world_.conditions().compute.draw(world_.random());

@@ -49,6 +49,7 @@ class Machine final : public Runtime {
   [[nodiscard]] Instant now() const override;
   [[nodiscard]] WallTime wall_time() const override;
   std::uint64_t random() override;
+  [[nodiscard]] double load() const override;
   void after(Duration delay, Task task) override;
   void compute(Urgency urgency, Task work, Task done) override;
 

@@ -34,6 +34,7 @@ namespace tieline::simulation {
 struct Conditions {
   double loss = 0;
   double duplication = 0;
+  double load = 0;  ///< What every machine says of itself.
   /// The share of messages held for `lateness` more. Unequal delays reorder messages even without it.
   double late = 0;
   Delay lateness{std::chrono::milliseconds(10), std::chrono::seconds(3)};
