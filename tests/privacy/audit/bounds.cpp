@@ -101,6 +101,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"Assessment.ties", ties},
       {"Assessment.outages", centers * outages},
       {"Base.leads", centers},
+      {"Base.fan_outs", centers},
       {"Base.lost_answers", centers * outages},
       {"Request.unused_answers", unused_answers},
       {"WantSeal.manifests", centers},
