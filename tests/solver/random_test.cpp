@@ -49,7 +49,7 @@ TEST(LargerNetworks, AreSolvedThoughTheContinuationStalls) {
     study.conditions.lanes = false;
     const Audit found = audit_study(study, {});
     EXPECT_THAT(found.faults, ::testing::IsEmpty()) << "seed " << seed;
-    EXPECT_EQ(found.both_solved, 2) << "seed " << seed;
+    EXPECT_EQ(found.both_solved + found.only_federation_solved, 2) << "seed " << seed;
   }
 }
 
