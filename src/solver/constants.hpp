@@ -130,7 +130,7 @@ inline constexpr double pending_flow_pu = lanes::pending_flow_pu - bent_slack_pu
 inline constexpr double most_input = 0.01;
 /// The responses are in single precision, and these are estimates of what that costs: the error of a step over the
 /// largest input, the part by which the form's diagonal is raised, and the error of a response past which nothing is
-/// proved. Real networks have a third of the first.
+/// proved. Real networks have up to about half of the first.
 inline constexpr double step_rounding = 2e-6;
 inline constexpr double form_rounding = 3e-5;
 inline constexpr double response_error = 1e-4;
