@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "solver/area_solver.hpp"
 #include "solver/small_grids.hpp"
 #include "solver_support/audit.hpp"
 #include "synth/synth.hpp"
@@ -28,6 +29,27 @@ TEST(Effort, OrdinarySnapshotsTakeAFewExchangesAndStayInTheLanes) {
     EXPECT_LE(run->base_case.exchanges, 6);
     EXPECT_LE(run->hard_outages.size(), study.outages.size() / 10);
   }
+}
+
+// With one area there are no corrections to remember, so the gain is the curvature's.
+TEST(Effort, AnOwnerNeedsFewerIterationsInTheNextSnapshot) {
+  const synth::Options options = small_study();
+  synth::Study study = synth::make_study(options);
+  for (grid::Bus& bus : study.grid.buses) {
+    bus.area = 1;
+  }
+  const Federation federation(study.grid, study.outages);
+  const auto iterations_in = [&](int number) {
+    EXPECT_EQ(federation.solve(synth::make_snapshot(study, options, number))->base().refusal(), peer::REASON_NONE);
+    const OutageMemory& memory = dynamic_cast<const ModelSolver&>(federation.solver(CenterId{1})).outage_memory();
+    int sum = 0;
+    for (int outage = 0; outage < std::ssize(study.outages); ++outage) {
+      sum += memory.last_solve(outage).iterations;
+    }
+    return sum;
+  };
+  const int cold = iterations_in(1);
+  EXPECT_LT(iterations_in(2), 0.85 * cold);
 }
 
 // In one snapshot the slack is just above zero, in the next just below, where half the units join in.

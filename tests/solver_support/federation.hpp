@@ -104,6 +104,8 @@ class Federation {
   [[nodiscard]] std::unique_ptr<Solve> solve_base(const grid::Snapshot& snapshot = {}) const;
   /// The base case and every outage.
   [[nodiscard]] std::unique_ptr<Solve> solve(const grid::Snapshot& snapshot = {}) const;
+  /// Of the replica that conducts the center's outages.
+  [[nodiscard]] const AreaSolver& solver(CenterId center) const { return *solvers_.at(center).back(); }
 
  private:
   grid::Grid whole_;
