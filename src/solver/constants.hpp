@@ -29,6 +29,8 @@ inline constexpr double pending_flow_pu = 2e-5;
 /// An owner's voltages are large, so they are kept only if a tie flow has changed by this much. Most outages of a long
 /// list hardly reach the other areas, and close in one exchange.
 inline constexpr double far_reaching_pu = 0.1;
+/// The strain of a lost unit is not computed. It is taken as this much for each pu of its power.
+inline constexpr double strain_by_power = 0.003;
 /// In a smaller area, a group is solved before a spare thread has woken for it.
 inline constexpr int fewest_nodes_for_spare_threads = 500;
 /// An outage's curvature is the residuals of so many iterations. Later ones are less than a snapshot changes it by.

@@ -21,7 +21,7 @@ struct Attempt {
 
   int outage = 0;
   LaneCase own;
-  std::pair<int, double> effort;  ///< What is expected, so that like outages share a group: iterations, then size.
+  std::pair<int, double> effort;  ///< What is expected, so that like outages share a group: iterations, then strain.
   std::vector<int> dark_x_nodes;
   bool is_islanding = false;
   std::vector<double> corrections;  ///< The sum of the c_a, by row of the interconnection, as are the next two.

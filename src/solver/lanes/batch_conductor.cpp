@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <utility>
 
 #include "solver/lanes/exchange.hpp"
@@ -42,6 +43,9 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
       judge(answers, own_id, step);
     }
     while (!attempts_.empty() && step.questions.empty()) {
+      if (exchanges_ == 0) {
+        weigh_efforts();
+      }
       solve_own_area(attempts_);
       if (exchanges_ == 0) {
         restart_the_misled();
@@ -93,6 +97,22 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     }
     for (auto& [outage, found] : admitted) {
       attempts_.push_back(attempt_at(outage, std::move(found)));
+    }
+  }
+
+  /// The iterations follow how far an outage moves the voltages, more than its power. That costs nothing to find,
+  /// since its first step needs the same responses.
+  void weigh_efforts() const {
+    std::vector<Row> wanted;
+    for (const auto& attempt : attempts_) {
+      attempt->own.correction.list_wanted(wanted);
+    }
+    const std::vector<const float*> found = model_->responses(wanted);
+    for (std::span<const float* const> responses = found; const auto& attempt : attempts_) {
+      attempt->own.correction.take(responses);
+      double& size = attempt->effort.second;
+      const double strain = attempt->own.correction.strain() + lanes::strain_by_power * size;
+      size = std::isfinite(strain) ? strain : std::numeric_limits<double>::max();
     }
   }
 

@@ -291,6 +291,26 @@ void Correction::finish(int lane, std::vector<Side>& sides) {
   }
 }
 
+double Correction::strain() {
+  factor();
+  Matrix weights(static_cast<int>(responses_.size()), 1);
+  std::ranges::transform(cuts_, weights[0], &Cut::base_flow);
+  factors_->solve(weights.view());
+  // A dark end follows the live one. A magnitude bends the equations about twice as much as an angle.
+  const bool has_two_ends = cuts_.size() > 2;
+  double most = 0;
+  for (const Cut& cut : cuts_) {
+    double across = 0;
+    double magnitude = 0;
+    for (int column = 0; column < weights.rows(); ++column) {
+      across += weights[column][0] * (responses_[column][cut.near_place] - responses_[column][cut.far_place]);
+      magnitude += weights[column][0] * responses_[column][cut.near_place + 1];
+    }
+    most = std::max(most, (has_two_ends ? std::abs(across) : 0) + 2 * std::abs(magnitude));
+  }
+  return most;
+}
+
 void Correction::respond(const LinearLanes& linear, int lane, std::vector<Side>& sides) {
   if (empty()) {
     return;

@@ -81,6 +81,9 @@ class Correction {
   /// Adds w to the sides.
   void finish(int lane, std::vector<Side>& sides);
 
+  /// Before any solve, and after `take`: how far the lost lines alone move the voltages at their ends, to first order.
+  [[nodiscard]] double strain();
+
   /// After a solve: adds the w that corrects any further small step in `linear`, with the modes as they are.
   void respond(const LinearLanes& linear, int lane, std::vector<Side>& sides);
 

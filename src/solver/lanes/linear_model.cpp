@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "base/spare_threads.hpp"
+#include "solver/constants.hpp"
 #include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
@@ -76,9 +78,13 @@ std::vector<const float*> LinearModel::responses(std::span<const Row> rows) cons
   lock.unlock();
 
   sort_unique(missing);
-  for (std::size_t first = 0; first < missing.size(); first += most_lanes) {
-    compute(std::span(missing).subspan(first, std::min<std::size_t>(most_lanes, missing.size() - first)));
-  }
+  for_each_index(
+      static_cast<int>((missing.size() + most_lanes - 1) / most_lanes),
+      [&](int group) {
+        const std::span<const Row> rest = std::span(missing).subspan(std::size_t{most_lanes} * group);
+        compute(rest.first(std::min<std::size_t>(most_lanes, rest.size())));
+      },
+      tables_.node_count >= lanes::fewest_nodes_for_spare_threads);
 
   lock.lock();
   std::vector<const float*> found;
