@@ -3,8 +3,8 @@ find_library(CAMD_LIBRARY camd REQUIRED)
 tieline_library(solver tieline_base tieline_proto tieline_grid hwy::hwy ${CAMD_LIBRARY})
 # Complex products need no recovery from NaN: a NaN fails every test of convergence anyway.
 target_compile_options(tieline_solver PRIVATE -fcx-limited-range)
-# At -O2, GCC would vectorise only the loops whose length it knows.
-target_compile_options(tieline_solver PRIVATE $<$<CXX_COMPILER_ID:GNU>:-fvect-cost-model=dynamic>)
+# Unless asked, GCC at -O2 vectorises only the loops whose length it knows.
+target_compile_options(tieline_solver PRIVATE -ftree-vectorize)
 # A sanitizer's checks of every pointer and temporary in the unrolled kernels take many minutes to compile. Each
 # access is still checked against its allocation.
 if(CMAKE_CXX_FLAGS MATCHES "sanitize=.*(address|undefined)")
