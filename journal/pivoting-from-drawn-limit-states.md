@@ -80,10 +80,27 @@ A brief attempt can find the lower of two roots (234038), so an unusual one star
 0.948 pu was preferred to one at 1.17 pu (63346520, 60755900). Holding a low voltage against a root only if its determinant had
 the other sign broke three kept outages. Holding it against every root broke none.
 
+## Networks that are not small
+
+With 250 more buses, a random network has about a hundred plants and a dozen series capacitors, but only a large network's
+budget. Of 300 (`--random 64000000 300 --more-buses 250`):
+
+| The base case's fallback | Faults | Refusing `case9241pegase` at 1.3 times its load |
+|---|--:|---|
+| 26 exchanges, one attempt | 11 | 65 exchanges, 7 MB |
+| 80, kept | 7 | 87 exchanges, 10 MB |
+| 80, four attempts | 5 | 99 exchanges, 28 MB |
+| 150, eight attempts, with draws | 5 | Not run |
+
+Pivoting takes two exchanges for each plant that switches, so it does not arrive. These networks need a method that switches
+many plants in one step, and they are the largest gap that is left.
+
 ## What remains
 
 - 63404630 is refused. Its last plant reaches QMIN within about 1e-6 pu of the end of the curve, so each of its two states breaks the
   rule by a little more than the solver's band, and by less than the oracle's.
 - With no reactive limits all draws are the same. In 63439508, `branch-5`, a resonance has a root that only the oracle's Newton
-  steps reach, and the outage is called a `shortfall`.
+  steps reach, and the outage is called a `shortfall`. The base case of 65100904, also without limits, is refused.
+- 60825468 `branch-16` is a false `shortfall`. Drawing on after a root without headroom did not cure it.
+- 63552420 `branch-45` and 65339298 `branch-23` end up to 0.09 pu below the oracle's state.
 - 53946 is rightly refused: its one legal root is at over 2.3 pu. The case file has the arithmetic.

@@ -324,6 +324,9 @@ inline constexpr Budget large_budget{26, 28, 1};
 inline constexpr Budget small_budget{150, 188, 16};
 /// A base case follows up to four paths, which must leave the fallback its part.
 inline constexpr int base_path_exchanges = 28;
+/// Each round of switching takes about four, and a hundred tangled plants take many rounds. A case with no solution
+/// stops sooner, when Newton's method fails.
+inline constexpr int base_fallback_exchanges = 80;
 /// With no series capacitor a curve hardly ever goes on past a nose, so only this many outages of a batch search there.
 /// The others make one brief attempt.
 inline constexpr int most_searched_outages = 4;

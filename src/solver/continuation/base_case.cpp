@@ -73,7 +73,7 @@ class BaseCase {
       co_await follow_from_no_load();
     }
     if (!is_settled() && (problem_.is_small || !best_.is_root())) {
-      co_await fall_back(std::max(budget_.total - coordinator_.exchanges(), continuation::large_budget.continuation));
+      co_await fall_back(std::max(budget_.total - coordinator_.exchanges(), continuation::base_fallback_exchanges));
     } else if (problem_.is_small && sag_of(best_.point) > 0) {
       co_await fall_back(continuation::brief_search_exchanges);
     }
