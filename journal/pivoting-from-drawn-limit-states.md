@@ -104,3 +104,4 @@ many plants in one step, and they are the largest gap that is left.
 - 60825468 `branch-16` is a false `shortfall`. Drawing on after a root without headroom did not cure it.
 - 63552420 `branch-45` and 65339298 `branch-23` end up to 0.09 pu below the oracle's state.
 - 53946 is rightly refused: its one legal root is at over 2.3 pu. The case file has the arithmetic.
+- On 257,831 networks from seed 61,500,000, which played no part in the design, no base case was wrong or falsely refused.
