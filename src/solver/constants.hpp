@@ -328,8 +328,9 @@ inline constexpr int base_path_exchanges = 28;
 /// stops sooner, when Newton's method fails.
 inline constexpr int base_fallback_exchanges = 80;
 /// With no series capacitor a curve hardly ever goes on past a nose, so only this many outages of a batch search there.
-/// The others make one brief attempt.
+/// Up to the second number, each makes one brief attempt, which still takes more exchanges than finding the nose did.
 inline constexpr int most_searched_outages = 4;
+inline constexpr int most_briefly_searched_outages = 12;
 /// The hard outages that leave a batch together form this many groups, of which each takes one thread. A group has this
 /// many under way at a time, since each holds a few factorisations of its owner's area.
 inline constexpr int hard_outage_groups = 8;

@@ -19,7 +19,8 @@ class HardOutage {
   HardOutage(Channel& channel, const IslandProblem& problem, OutageKey key)
       : problem_(problem),
         budget_(problem.is_small ? continuation::small_budget : continuation::large_budget),
-        searches_(problem.is_small && problem.may_search),
+        searches_(problem.is_small &&
+                  (problem.has_series_capacitor || problem.hard_outages <= continuation::most_searched_outages)),
         coordinator_(channel, problem.parties, key) {}
 
   Task<Verdict> solve() {
@@ -126,6 +127,10 @@ class HardOutage {
                   .drawing_exchanges = continuation::brief_drawing_exchanges};
     Verdict found;
     if (!searches_ && verdict.reason != peer::REASON_UNDETERMINED) {
+      if (problem_.hard_outages > continuation::most_briefly_searched_outages &&
+          verdict.reason == peer::REASON_COLLAPSE) {
+        co_return verdict;
+      }
       coordinator_.set_budget(
           std::min(coordinator_.exchanges() + continuation::brief_search_exchanges, budget_.total - 1));
       found = co_await switch_between_solves(coordinator_, search);

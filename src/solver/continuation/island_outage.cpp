@@ -145,8 +145,7 @@ Task<Step> solve_island_outage(Channel& channel, const OwnerView& view, OutageKe
   };
   const bool has_capacitor = std::ranges::any_of(
       view.equivalents, [](const auto& each) { return each.second.outline().has_series_capacitor(); });
-  const IslandProblem problem{parties, is_small(view), start,
-                              has_capacitor || hard_outages <= continuation::most_searched_outages, has_capacitor};
+  const IslandProblem problem{parties, is_small(view), start, hard_outages, has_capacitor};
   const Verdict verdict = co_await solve_outage(channel, problem, key);
 
   Conclusion conclusion(owner, key, verdict.reason, verdict.margin);

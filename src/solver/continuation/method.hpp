@@ -15,7 +15,7 @@ struct IslandProblem {
   bool is_small = false;  ///< Too small for its work to matter.
   /// At a share of 0. An outage has only the first kind of start.
   std::function<Position(peer::PathStart::Kind)> start;
-  bool may_search = true;            ///< Beyond a nose, if it is small.
+  int hard_outages = 1;              ///< Of the outage's batch, so far.
   bool has_series_capacitor = true;  ///< Or may have.
 };
 
