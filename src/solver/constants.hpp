@@ -195,6 +195,8 @@ inline constexpr double beyond_mismatch_pu = 0.1;
 inline constexpr double approach_share = 0.85;
 /// A leg of the trace ends after this many steps. Ten is the most seen on real networks.
 inline constexpr int most_steps = 60;
+/// One that takes more than this in a large area is going round a switchback again and again, for seconds.
+inline constexpr int most_steps_of_a_large_area = 24;
 /// Newton's method needs two or three steps to correct a point. More show that the predictor went too far.
 inline constexpr int most_corrections = 8;
 
@@ -238,8 +240,8 @@ inline constexpr int free_switching_exchanges = 4;
 /// A smaller error in the units' response to the slack is left to the next step's corrector.
 inline constexpr double negligible_generation_pu = 1e-4;
 
-/// Factors are kept until the state is this far from where they were taken: at the conductor, whose tangents decide
-/// verdicts, and in an area that answers.
+/// Factors are kept until the state is this far from where they were taken: where their tangents decide a verdict, and
+/// in an area that answers a base case.
 inline constexpr double conductor_refactor_distance = 3e-3;
 inline constexpr double answerer_refactor_distance = 0.02;
 /// An answering area of a large island that moves less than this follows no curve.

@@ -7,6 +7,7 @@
 #include "solver/algebra/bordered_lu.hpp"
 #include "solver/algebra/boundary_system.hpp"
 #include "solver/algebra/dense.hpp"
+#include "solver/continuation/updated_reduction.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -164,6 +165,44 @@ TEST(BoundaryLu, MatchesTheAssembledSystem) {
   BoundaryLu(pointers, x_count).solve(steps);
   expect_product(whole, steps, sides);
   EXPECT_EQ(steps[2 * parts[0].x_nodes[0]][0], 0);
+}
+
+TEST(UpdatedReduction, SolvesTheUpdatedSystemAndGivesItsSign) {
+  std::mt19937 random(5);
+  constexpr int x_count = 9;
+  constexpr int rows = 2 * x_count + 1;
+  for (int trial = 0; trial < 20; ++trial) {
+    std::vector<BoundaryPart> parts{{{0, 1, 2, 3, 4}}, {{3, 4, 5, 6}}, {{2, 5, 6, 7, 8}}};
+    for (BoundaryPart& part : parts) {
+      const int size = 2 * static_cast<int>(part.x_nodes.size());
+      part.jacobian = random_matrix(size, size + 1, random);
+    }
+    const Matrix flows = random_matrix(rows, 4, random);
+    const Matrix directions = random_matrix(4, rows, random);
+    BoundaryPart whole{{0, 1, 2, 3, 4, 5, 6, 7, 8}, Matrix(rows - 1, rows)};
+    multiply_add(whole.jacobian.view(), 1, flows.view().part(0, 0, rows - 1, 4), directions.view());
+    std::vector<const BoundaryPart*> pointers;
+    for (const BoundaryPart& part : parts) {
+      pointers.push_back(&part);
+      std::vector<int> places = rows_of(part.x_nodes);
+      places.push_back(rows - 1);
+      for (int row = 0; row < part.jacobian.rows(); ++row) {
+        for (int column = 0; column < part.jacobian.columns(); ++column) {
+          whole.jacobian[places[row]][places[column]] += part.jacobian[row][column];
+        }
+      }
+    }
+
+    const Matrix sides = random_matrix(rows, 2, random);
+    Matrix steps = sides;
+    const UpdatedReduction updated(std::make_shared<Reduction>(pointers, x_count, std::vector{0, 1, 8}), flows,
+                                   directions, steps);
+    const GaugedLu kept(updated.equivalent());
+    kept.solve(steps);
+    updated.expand(steps);
+    expect_product(whole.jacobian, steps, sides);
+    EXPECT_EQ(updated.sign() * kept.sign(), GaugedLu(whole).sign());
+  }
 }
 
 }  // namespace

@@ -5,7 +5,9 @@
 
 #include <cmath>
 #include <numbers>
+#include <thread>
 
+#include "base/spare_threads.hpp"
 #include "small_grids.hpp"
 #include "solver/constants.hpp"
 #include "solver_support/kept_case.hpp"
@@ -106,8 +108,8 @@ TEST(BaseCase, VectorGroupsInAMeshOnlyTurnTheLowerSideFromAFlatStart) {
 }
 
 /// Hangs unloaded buses on one bus, until its area no longer counts as small.
-void enlarge(grid::Grid& grid, int bus) {
-  for (int count = 0; count < continuation::small_area_buses; ++count) {
+void enlarge(grid::Grid& grid, int bus, int added = continuation::small_area_buses) {
+  for (int count = 0; count < added; ++count) {
     grid.buses.push_back({.number = 100000 + count, .area = grid.buses[bus].area, .base_kv = grid.buses[bus].base_kv});
     const int element = static_cast<int>(grid.branches.size()) + 1;
     grid.branches.push_back({element, bus, static_cast<int>(grid.buses.size()) - 1, {.x_pu = 0.1}});
@@ -119,7 +121,7 @@ constexpr int feeder_count = 40;
 /// In area 1, two lines of 0.8 pu lead from the plant to each substation. From there a tie of 0.2 pu feeds a load in
 /// area 2. Each outage takes one of the two lines, and leaves a feeder that delivers 50 MW at most.
 struct Feeders : SmallGrid {
-  Feeders() : SmallGrid(1 + 2 * feeder_count) {
+  explicit Feeders(int enlarged_bus = 2, int added = continuation::small_area_buses) : SmallGrid(1 + 2 * feeder_count) {
     double total_mw = 0;
     for (int feeder = 0; feeder < feeder_count; ++feeder) {
       const int substation = 2 + 2 * feeder;
@@ -132,7 +134,7 @@ struct Feeders : SmallGrid {
       outages.push_back(branch_outage(static_cast<int>(branches.size())));
     }
     unit(1, total_mw, 2 * total_mw).qmax_mvar = 2 * total_mw;
-    enlarge(*this, 2);
+    enlarge(*this, enlarged_bus, added);
   }
 
   std::vector<grid::Outage> outages;
@@ -158,6 +160,25 @@ TEST(HardOutages, ShareTheirExchangesInGroupsAndEndAsTheyWouldAlone) {
   };
   ASSERT_EQ(alone->hard_outages.size(), feeder_count);
   EXPECT_LT(exchanges_of(*grouped), exchanges_of(*alone) / 2);
+}
+
+TEST(HardOutages, EndTheSameWhenSpareThreadsTakeAGroupsMembers) {
+  struct NewThreads final : SpareThreads {
+    void lend(int most, const std::function<void()>& help) override {
+      std::generate_n(std::back_inserter(threads), most, [&] { return std::jthread(help); });
+    }
+    std::vector<std::jthread> threads;
+  } spare;
+  const Tap tap = [&](CenterId, const peer::Question& question, const peer::Answer&) {
+    if (question.has_several()) {
+      spare.serve_this_thread();
+    }
+  };
+  const Feeders grid;
+  std::unique_ptr<Solve> shared;
+  std::jthread([&] { shared = Federation(grid, grid.outages, {.groups = true, .tap = &tap}).solve(); }).join();
+  EXPECT_FALSE(spare.threads.empty());
+  expect_same_outages(*Federation(grid, grid.outages).solve(), *shared, grid.outages);
 }
 
 TEST(HardOutages, StayInTheirBudgetOfExchanges) {
@@ -207,6 +228,31 @@ TEST(Paths, AQuestionCarriesOneMoveUnlessTheReplicaLacksThePath) {
   EXPECT_EQ(by_strangers.whole, by_strangers.lacking);
   expect_same_outages(*one, *strangers, outages);
   EXPECT_EQ(bus_of(one->report("branch-2"), 2).vm_pu, bus_of(strangers->report("branch-2"), 2).vm_pu);
+}
+
+TEST(Paths, ALargeAreaKeepsThoseOfDozensOfOutages) {
+  const Feeders grid(2, 30000);
+  std::vector<std::pair<CenterId, peer::Question>> continued;
+  const Tap tap = [&](CenterId center, const peer::Question& question, const peer::Answer&) {
+    if (question.path().outage() != 0 && question.path().has_after()) {
+      continued.emplace_back(center, question);
+    }
+  };
+  const auto run = Federation(grid, std::span(grid.outages).first(16), {.tap = &tap}).solve();
+  ASSERT_GT(continued.size(), 30);
+  const auto& [center, first] = continued.front();
+  EXPECT_FALSE(run->centers().at(center).bases.front()->answer(first, AnswerId{1}).answer.path().lacks_path());
+}
+
+TEST(JacobianUpdates, ComeFromASmallAreaTooIfTheIslandIsLarge) {
+  const Feeders grid(0);
+  int updates = 0;
+  const Tap tap = [&](CenterId, const peer::Question& question, const peer::Answer& answer) {
+    EXPECT_FALSE(question.path().outage() != 0 && answer.path().has_jacobian());
+    updates += answer.path().update().scales_size();
+  };
+  solve(grid, grid.outages, {.tap = &tap});
+  EXPECT_GE(updates, feeder_count);
 }
 
 // The load's part of the nose reaches the owner only through the updates.

@@ -112,6 +112,18 @@ TEST(Effort, AnOutagePastCollapseIsMostlyJudgedByItsOwner) {
   EXPECT_LE(exchanges, 3 * collapses);
 }
 
+// Most areas answer these by short moves, in which plants switch.
+TEST(Effort, OrdinaryOutagesTakeFewExchangesOnTheGeneralPathToo) {
+  const synth::Study study = synth::make_study(small_study());
+  const auto run = Federation(study.grid, study.outages, {.lanes = false}).solve();
+  EXPECT_THAT(audit(*run, study.grid, study.outages, {}).faults, ::testing::IsEmpty());
+  Cost sum;
+  for (const auto& [id, cost] : run->hard_outages) {
+    sum += cost;
+  }
+  EXPECT_LE(sum.exchanges, 3 * std::ssize(study.outages));
+}
+
 TEST(Effort, AHopelessBaseCaseIsRefusedSoon) {
   synth::Study study = synth::make_study(small_study());
   for (grid::Bus& bus : study.grid.buses) {

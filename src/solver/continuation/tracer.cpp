@@ -15,9 +15,10 @@ class Tracer {
       : course_(course), origin_(from.at.boundary), bounds_{course.sign, course.longest_step, course.until} {}
 
   Leg run(CurvePoint from) {
+    const bool is_large = from->at.area && !is_small(from->at.area->network());
+    const int most_steps = is_large ? continuation::most_steps_of_a_large_area : continuation::most_steps;
     bool has_moved = false;
-    for (note(std::move(from));
-         steps_ < continuation::most_steps && bounds_.distance > continuation::last_interior_step;) {
+    for (note(std::move(from)); steps_ < most_steps && bounds_.distance > continuation::last_interior_step;) {
       if (passed_.empty()) {
         if (!step_back()) {
           break;
