@@ -48,6 +48,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Between the base case and the outages](between-the-base-case-and-the-outages.md) | Who reduces the boundary system, on how many threads, and how do large equivalents travel? |
 | [What a failed replica cost](what-a-failed-replica-cost.md) | Why did one pause cost seconds on real machines, and not in the simulator? |
 | [Who is missing at the deadline](who-is-missing-at-the-deadline.md) | How does a refusal name exactly the centers at fault? |
+| [What a hard outage costs](what-a-hard-outage-costs.md) | Where did its seconds and megabytes go on large networks, and what is shared now? |
 | [A window for hard outages](a-window-for-hard-outages.md) | Why did 360 hard outages send a gigabyte, and drop connections? |
 | [Where a refusal points](where-a-refusal-points.md) | How does a center find its one mistyped reading, with nothing crossing? |
 

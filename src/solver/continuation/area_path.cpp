@@ -296,7 +296,13 @@ PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
 
   const ReducedArea reduced(next.area, next.area.state().slack);
   assign(next.answer.mutable_flows(), next.area.tie_flows());
-  assign(next.answer.mutable_balanced_flows(), reduced.flows(ReducedArea::residuals));
+  std::vector<double> balanced = reduced.flows(ReducedArea::residuals);
+  if (move.wants_updates() && next.answer.is_balanced()) {
+    std::ranges::transform(balanced, next.answer.flows(), balanced.begin(), std::minus{});
+    assign(next.answer.mutable_balancing_flows(), balanced);
+  } else {
+    assign(next.answer.mutable_balanced_flows(), balanced);
+  }
   assign(next.answer.mutable_by_slack(), reduced.flows(ReducedArea::by_slack));
   if (!area.problem().relief.empty() || area.problem().ramped) {
     assign(next.answer.mutable_by_share(), reduced.flows(ReducedArea::by_share));

@@ -46,6 +46,9 @@ void record(const peer::Answer& given, std::span<const int> x_nodes, Equivalent&
   const auto& boundary = area.answer.boundary().empty() ? area.path->move.boundary() : area.answer.boundary();
   check(boundary.size() == 2 * std::ssize(x_nodes) + 2, "an answer covers its area's live halves");
   area.boundary.assign(boundary.begin(), boundary.end());
+  for (int row = 0; row < area.answer.balancing_flows_size(); ++row) {
+    area.answer.add_balanced_flows(area.answer.flows().at(row) + area.answer.balancing_flows(row));
+  }
   if (area.answer.has_jacobian()) {
     area.part = std::make_shared<const BoundaryPart>(BoundaryPart{
         {x_nodes.begin(), x_nodes.end()}, unpack(area.answer.jacobian(), static_cast<int>(x_nodes.size()))});

@@ -11,7 +11,8 @@ std::optional<Interior> after_short_move(Interior area, std::span<const double> 
   for (int step = 0; step < continuation::most_corrections; ++step) {
     const double residual_pu = area.residual_pu();
     const double stride = area.follow(boundary);
-    if (!((moved += stride) < continuation::short_move)) {
+    moved += stride;
+    if (!(moved < continuation::short_move)) {
       return std::nullopt;
     }
     area.place(boundary);

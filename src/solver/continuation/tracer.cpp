@@ -9,14 +9,18 @@
 namespace tieline::solver {
 namespace {
 
+int most_steps_from(const Position& start) {
+  return start.area && !is_small(start.area->network()) ? continuation::most_steps_of_a_large_area
+                                                        : continuation::most_steps;
+}
+
 class Tracer {
  public:
   Tracer(const Linearisation& from, const Course& course)
       : course_(course), origin_(from.at.boundary), bounds_{course.sign, course.longest_step, course.until} {}
 
   Leg run(CurvePoint from) {
-    const bool is_large = from->at.area && !is_small(from->at.area->network());
-    const int most_steps = is_large ? continuation::most_steps_of_a_large_area : continuation::most_steps;
+    const int most_steps = most_steps_from(from->at);
     bool has_moved = false;
     for (note(std::move(from)); steps_ < most_steps && bounds_.distance > continuation::last_interior_step;) {
       if (passed_.empty()) {

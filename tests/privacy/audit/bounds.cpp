@@ -65,6 +65,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"PathAnswer.boundary", 2 * halves + 2},
       {"PathAnswer.flows", 2 * halves},
       {"PathAnswer.balanced_flows", 2 * halves},
+      {"PathAnswer.balancing_flows", 2 * halves},
       {"PathAnswer.by_slack", 2 * halves},
       {"PathAnswer.by_share", 2 * halves},
       {"PathAnswer.by_set_points", 2 * halves},
