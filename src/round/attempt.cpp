@@ -63,6 +63,7 @@ void Attempt::own(std::shared_ptr<const solver::AreaBase> settled, std::shared_p
       },
       [this](auto owner) {
         solve_.reached("owned");
+        solve_.site.post.count("reduced");
         owner_.set(std::move(owner));
       });
 }
@@ -75,8 +76,7 @@ void Attempt::serve(const Duty& duty) {
     }
     batches_.serve(duty);
   } else if (common.has_question()) {
-    solve_.reached("outages");
-    settled_.when([this, duty](const auto& settled) { solve_.details.answer(solve_.scope, duty, settled); });
+    serve_question(duty);
   } else if (common.has_equivalent()) {
     serve_equivalent(duty);
   } else if (common.has_manifest()) {
@@ -85,6 +85,18 @@ void Attempt::serve(const Duty& duty) {
     sealer_.serve(duty);
   } else if (common.has_base_result()) {
     whole_.serve(duty);
+  }
+}
+
+void Attempt::serve_question(const Duty& duty) {
+  solve_.reached("outages");
+  const auto answer = [this, duty](const auto&) { solve_.details.answer(solve_.scope, duty, settled_.get()); };
+  if (duty->common().question().batch().assumed().empty()) {
+    settled_.when(answer);
+  } else {
+    // A proposal is solved against the other areas' equivalents.
+    own_when_ready();
+    owner_.when(answer);
   }
 }
 

@@ -29,6 +29,7 @@ class Attempt {
   void settle(std::shared_ptr<const solver::AreaCase> area_case);
   void own_when_ready();
   void own(std::shared_ptr<const solver::AreaBase> settled, std::shared_ptr<const Equivalents::All> others);
+  void serve_question(const Duty& duty);
   void serve_equivalent(const Duty& duty);
 
   Solve solve_;

@@ -72,6 +72,27 @@ TEST(BackPressure, DetailsThatNoManifestNamesAreDroppedAndNoOthers) {
   EXPECT_EQ(federation.counted("batches_reopened"), 0);
 }
 
+TEST(BackPressure, AReplicaReducesOnlyForABatchOrAProposal) {
+  Federation federation(1, {.buses = 480, .outages = 150, .ties_per_center = 20});
+  std::set<ReplicaId> reducers;
+  federation.on_first(
+      [&](ReplicaId from, ReplicaId to, const peer::RoundMessage& sent) {
+        if (sent.request().question().has_batch()) {
+          reducers.insert(from);
+        }
+        if (!sent.request().question().batch().assumed().empty()) {
+          reducers.insert(to);
+        }
+        return false;
+      },
+      {});
+  for (int snapshot = 1; snapshot <= 3; ++snapshot) {
+    const std::uint64_t before = federation.counted("reduced");
+    federation.publish(snapshot);
+    EXPECT_EQ(federation.counted("reduced") - before, std::exchange(reducers, {}).size());
+  }
+}
+
 TEST(BackPressure, AnAnswererDeclinesWhatOneAskerPilesUp) {
   constexpr int copies = 100;
   Federation federation(1, {});
