@@ -23,6 +23,12 @@ still fetch the equivalents, which are small while they are packed.
 With the intermediates of the reduction freed as soon as their parent has them, `europe-13k` went from 5.8 to 4.3 GB, and the
 system time of its first snapshot, which is mostly the first touch of memory, from 18 to 10 s.
 
+**What that broke.** Proposals came in the same afternoon, and an area needs its own reduction to make one. A replica without a
+batch silently made none. One process has one replica to a center, so only the cluster showed it: a drawn study of 31 centers and
+1,398 ties handed on 785 groups of hard outages in place of 136. I first blamed doubled batches, until a run with one replica to
+a center and a count of the doubled ones showed that they could not explain a factor of six. Now a question that asks for a
+proposal starts the reduction and waits for it. On such studies every replica reduces after all.
+
 ## Which tree
 
 I expected a better order of merging to save much. The table gives GFlop for one owner, as means over six owners, counted from
@@ -44,6 +50,29 @@ would take 23 MB where computing them takes 40 ms.
 What the tree does give is independent branches. It is now planned before any arithmetic, and idle workers take branches, row
 blocks of products and column blocks of solves. The blocks are the same whether or not a helper comes, so results do not depend
 on it. A caller never waits for a helper that has not begun.
+
+The sparse factors of a large area are shared out too. Runs of up to 64 long rows form a panel, whose rows take out the rows above
+it side by side. But at a load of 66 on 32 threads the base case of 95,000 buses took 5.3 s with helpers, and 3 s without in the
+run before: a helper that loses its core holds up the caller. So workers are lent only while the machine has idle cores. No quiet
+machine was at hand, so **the gain from the helpers has not been measured**.
+
+## A crowded machine
+
+120 replicas on 32 threads have hundreds of threads ready to run, and a protocol thread gets no more than its share. A snapshot of
+`continent-250k` took over 900 replicas for silent and doubled 1,200 calls. A doubled batch takes all its hard outages with it, and
+makes the next silence likelier. Now the least patience, and the tick with it, grows with the machine's ready threads per core, unless
+the peers are far, and a lead waits up to 1 s more before it doubles a batch. On an idle machine nothing changes. One cold
+snapshot each of the study of 31 centers:
+
+| | Load | s | CPU-s | Sent, MB | Groups of hard outages |
+|---|--:|--:|--:|--:|--:|
+| One replica to a center, so nothing doubles | 113 | 28 | 105 | 459 | 136 |
+| Three, with the growing patience | 167 | 53 | 363 | 1,318 | 792 |
+| And every replica proposes | 121 | 25 | 165 | 720 | 254 |
+| **And batches wait**, then up to 2 s | 77 | 15 | 111 | 457 | 149 |
+
+The loads differ, so the last step's share is uncertain. A lower priority for the workers would cure the cause, but
+[loses to other programs](heap-and-worker-priority.md#priority). Telling the first replica's stand-in to stop was not built.
 
 ## Relaying
 
@@ -69,6 +98,8 @@ for each large equivalent, and every replica derives the same trees. `europe-13k
 |---|---|
 | A larger `tcache` in malloc, with or without fast bins | No less CPU, and 8 to 14% more memory |
 | A base case's tolerance of 5e-6 pu in place of 5e-7 | The third exchange ended between 7e-7 and 5e-6 in 8 of 18 snapshots, so these would save a round trip. But it comes out of every outage's tolerance, and users see it |
+| The combiner keeps a small area's Jacobian until it has moved, to spare a reduction | No change beyond the noise on four studies |
+| No `mmap` in malloc, for factors of over 32 MB | No clear gain in time, and a tenth more memory |
 | Blaming `continent-250k`'s 17 exchanges on the cold start | Wrong: `strained-62k` takes the same 17 in its third snapshot. The start lies past one area's own nose, and two attempts end there before the one from no load |
 
 ## A fault that this uncovered

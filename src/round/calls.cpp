@@ -176,8 +176,10 @@ void Calls::review(std::uint64_t nonce) {
     running_.extract(found).mapped().lost();
     return;
   }
-  const bool attended = std::ranges::any_of(
-      call.legs, [this](const Leg& leg) { return leg.excuse == peer::EXCUSE_NONE && liveness_.fit(leg.to); });
+  const bool attended = std::ranges::any_of(call.legs, [&](const Leg& leg) {
+    return leg.excuse == peer::EXCUSE_NONE &&
+           (liveness_.fit(leg.to) || (call.errand == Errand::batch && liveness_.worth_awaiting(leg.to)));
+  });
   // A replica may answer probes and yet be stuck, as when it alone cannot reach some center.
   const bool stuck = post_.stalled_since(call.legs.back().sent_at) > context_.settings.deadline / 5;
   const bool slow = attended && !stuck;
@@ -188,6 +190,9 @@ void Calls::review(std::uint64_t nonce) {
     hedge_credit_ -= slow ? 1 : 0;
     if (std::ranges::count(call.legs, peer::EXCUSE_NONE, &Leg::excuse) > 0) {
       post_.count(slow ? "hedge_for_lateness" : (attended ? "hedge_for_stall" : "hedge_for_silence"));
+      if (call.errand == Errand::batch) {
+        post_.count("batch_doubled");
+      }
     }
     send(call, *next);
   }

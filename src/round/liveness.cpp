@@ -85,6 +85,15 @@ bool Liveness::gone(ReplicaId replica) const {
           context_.runtime.now() - *peer.waiting_since > gone_after_patiences * patience(replica.center));
 }
 
+// On a crowded machine a silence is mostly a wait for a core, and a second copy of the work makes the next one
+// likelier.
+bool Liveness::worth_awaiting(ReplicaId replica) const {
+  const Peer& peer = peers_.at(replica);
+  const Duration limit = std::min(8 * (least_patience() - scheduling_allowance), most_patience / 2);
+  return peer.silent && peer.waiting_since && post_.connected(replica) &&
+         context_.runtime.now() - *peer.waiting_since < limit;
+}
+
 bool Liveness::lagging(ReplicaId replica) const {
   return context_.runtime.now() < peers_.at(replica).lagging_until;
 }

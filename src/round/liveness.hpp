@@ -45,6 +45,8 @@ class Liveness {
   [[nodiscard]] bool steps_aside() const { return stranded_ || sluggish_; }
   /// Down, or silent for much longer than a busy machine explains.
   [[nodiscard]] bool gone(ReplicaId replica) const;
+  /// Silent on a crowded machine, and not yet for long enough to begin its batches again.
+  [[nodiscard]] bool worth_awaiting(ReplicaId replica) const;
   /// It lately lost a race with a sibling, or declined work.
   [[nodiscard]] bool lagging(ReplicaId replica) const;
   /// Whether `replica` has replied since `silent` stopped. If not, their center or the way to it may be the cause.

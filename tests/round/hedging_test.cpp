@@ -123,6 +123,26 @@ TEST(Round, CrowdedMachineGivesItsReplicasLongerButStillNoticesAPause) {
   }
 }
 
+TEST(Round, CrowdedMachineBeginsNoBatchAgainForAShortSilence) {
+  for (const double load : {1, 8}) {
+    Federation federation(1, busy);
+    federation.world().conditions().load = load;
+    federation.world().conditions().compute = {10ms, 30ms};
+    federation.publish(1);
+    bool paused = false;
+    federation.siblings().drop_if([&](ReplicaId from, ReplicaId to, const auto& envelope) {
+      if (from != to && envelope.crew().request().has_batch() && !std::exchange(paused, true)) {
+        federation.machine(to).pause();
+        federation.world().after(900ms, [&, to] { federation.machine(to).resume(); });
+      }
+      return false;
+    });
+    federation.publish(2);
+    EXPECT_GT(federation.counted("silent_replica"), 0);
+    EXPECT_EQ(federation.counted("batch_doubled") == 0, load > 1);
+  }
+}
+
 TEST(Round, RequestLostOnTheWayToATalkativeReplicaIsSentAgain) {
   Federation federation(1, busy);
   spread_out(federation);
