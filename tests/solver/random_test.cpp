@@ -45,7 +45,7 @@ INSTANTIATE_TEST_SUITE_P(WithIslandsAndDcLines, RandomNetworks,
 TEST(LargerNetworks, AreSolvedThoughTheContinuationStalls) {
   for (const auto& [seed, id] : {std::pair(64'000'016, "branch-246"), std::pair(64'000'050, "branch-10")}) {
     RandomStudy study = random_study(seed, 250);
-    std::erase_if(study.outages, [&](const grid::Outage& outage) { return outage.id != id; });
+    std::erase_if(study.outages, [wanted = id](const grid::Outage& outage) { return outage.id != wanted; });
     study.conditions.lanes = false;
     const Audit found = audit_study(study, {});
     EXPECT_THAT(found.faults, ::testing::IsEmpty()) << "seed " << seed;

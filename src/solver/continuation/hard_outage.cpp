@@ -112,17 +112,18 @@ class HardOutage {
     co_return verdict;
   }
 
+  [[nodiscard]] double rank(const Verdict& root) const {
+    // Of two roots that are both unusual, the one with the low voltage is the one that has collapsed.
+    const bool has_sunk = voltage_range_of(root.point->at).min < continuation::lowest_usual_vm_pu;
+    const double by_voltages = rank_of(root, true) - (has_sunk ? continuation::sunk_root_pu : 0);
+    return root.point->sign == start_->sign ? by_voltages : std::min(by_voltages, 1.0) - continuation::twin_roots_pu;
+  }
+
   /// A solution may lie beyond a nose, where limits work against each other.
   Task<Verdict> search_beyond(Verdict verdict) {
-    const auto rank = [&](const Verdict& each) {
-      // Of two roots that are both unusual, the one with the low voltage is the one that has collapsed.
-      const bool has_sunk = voltage_range_of(each.point->at).min < continuation::lowest_usual_vm_pu;
-      const double by_voltages = rank_of(each, true) - (has_sunk ? continuation::sunk_root_pu : 0);
-      return each.point->sign == start_->sign ? by_voltages : std::min(by_voltages, 1.0) - continuation::twin_roots_pu;
-    };
     Search search{.starts = {start_},
                   .tolerance = outage_tolerance,
-                  .rank = rank,
+                  .rank = [this](const Verdict& each) { return rank(each); },
                   .effort = Search::brief,
                   .drawing_exchanges = continuation::brief_drawing_exchanges};
     Verdict found;

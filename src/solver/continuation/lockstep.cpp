@@ -14,7 +14,7 @@ using Answer = peer::PathAnswer;
 
 class Lockstep {
  public:
-  Lockstep(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, double until)
+  Lockstep(Coordinator& coordinator, const CheckedPoint& start, Tolerance tolerance, double until)
       : coordinator_(coordinator), tolerance_(tolerance), until_(until), sign_(start->sign), passed_{start} {}
 
   Task<Verdict> run() {
@@ -86,12 +86,9 @@ class Lockstep {
     const bool corrects = here()->distance > continuation::on_curve_share * reach;
     corrections_ = corrects ? corrections_ + 1 : 0;
     step.length = corrects ? 0 : 1;
-    CheckedPoint next = co_await coordinator_.step_along_curve(here().point, step);
-    const bool is_cut_short = next.allowed_part.has_value();
-    while (next.allowed_part) {
-      step.length = *next.allowed_part;
-      next = co_await coordinator_.step_along_curve(here().point, step);
-    }
+    const double whole = step.length;
+    const CheckedPoint next = co_await step_to_first_limit(coordinator_, here().point, step);
+    const bool is_cut_short = step.length != whole;
     const double rest = (step.until - here()->nearest_parameter()) / step.share;
     take(next, std::min<double>(step.length, rest), is_cut_short);
     co_return true;
@@ -145,8 +142,17 @@ class Lockstep {
 
 }  // namespace
 
+Task<CheckedPoint> step_to_first_limit(Coordinator& coordinator, CurvePoint from, CurveStep& step) {
+  CheckedPoint next = co_await coordinator.step_along_curve(from, step);
+  while (next.allowed_part) {
+    step.length = *next.allowed_part;
+    next = co_await coordinator.step_along_curve(from, step);
+  }
+  co_return next;
+}
+
 Task<Verdict> follow_in_lockstep(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, double until) {
-  Lockstep lockstep(coordinator, std::move(start), tolerance, until);
+  Lockstep lockstep(coordinator, start, tolerance, until);
   co_return co_await lockstep.run();
 }
 

@@ -8,6 +8,9 @@
 
 namespace tieline::solver {
 
+/// Takes the step, or as much of it as all areas allow, and leaves that length in it.
+Task<CheckedPoint> step_to_first_limit(Coordinator& coordinator, CurvePoint from, CurveStep& step);
+
 /// The curve goes forward from `start` to the share `until`. At a nose, the verdict's point is only near the curve, and
 /// lies `last_state_clearance` or more before the margin if any does.
 Task<Verdict> follow_in_lockstep(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, double until = 1);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "solver/constants.hpp"
+#include "solver/continuation/lockstep.hpp"
 
 namespace tieline::solver {
 
@@ -25,12 +26,7 @@ Task<CheckedPoint> pivot_from_drawn_states(Coordinator& coordinator, const Check
     if (here->at.parameter == step.until) {
       break;
     }
-    CheckedPoint next = co_await coordinator.step_along_curve(here.point, step);
-    while (next.allowed_part) {
-      step.length = *next.allowed_part;
-      next = co_await coordinator.step_along_curve(here.point, step);
-    }
-    here = std::move(next);
+    here = co_await step_to_first_limit(coordinator, here.point, step);
   }
   co_return CheckedPoint{};
 }
