@@ -57,4 +57,10 @@ I first chose the areas by the size of their corrections. That misses the very c
   of two to five.
 - With a plant a few hundred times stiffer than its surroundings, the rounding of the X-nodes leaves a gap that is too large
   for a slow outage's tolerance. It then takes the general path, as before.
-- A center that has no outages of its own never builds its surroundings, and proposes nothing.
+
+## A replica that proposes nothing
+
+At first only a replica with a batch of its own built its surroundings, and the others silently proposed nothing. One
+process cannot show that, since it asks one replica. With three, `west-10k` had 111 hard outages, against 20 with no
+proposals at all: the mixing was given two different iterations in turn. A question that asks for a proposal now waits for
+the surroundings, and a center with no outages builds them too.

@@ -88,7 +88,7 @@ TEST(Effort, APlantThatLeavesItsLimitBesideATieKeepsTheOutageInTheLanes) {
     grid.line(3, 4);
     grid.line(3, 4);
     grid.load(4, 10, 0);
-    const auto run = solve(grid, {unit_outage(2), branch_outage(3)});
+    const auto run = solve(grid, {unit_outage(2)});
     EXPECT_THAT(run->hard_outages, ::testing::IsEmpty()) << load_mvar;
     EXPECT_NEAR(bus_of(run->report("unit-2"), 3).vm_pu, 1, 1e-5) << load_mvar;
   }

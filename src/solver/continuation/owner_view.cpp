@@ -56,16 +56,15 @@ std::shared_ptr<const OwnerView> view_interconnection(std::shared_ptr<const Sett
         part.jacobian = unpack(equivalent->jacobian(), static_cast<int>(part.x_nodes.size()));
       },
       std::ssize(x_nodes) >= least_shared_rows);
-  if (const BaseSolution& own = *area->base(); !own.solver->keys().empty()) {
-    std::vector<const BoundaryPart*> parts;
-    for (const auto& [center, part] : whole->parts) {
-      if (center != own.solver->center()) {
-        parts.push_back(&part);
-      }
+  const BaseSolution& own = *area->base();
+  std::vector<const BoundaryPart*> parts;
+  for (const auto& [center, part] : whole->parts) {
+    if (center != own.solver->center()) {
+      parts.push_back(&part);
     }
-    whole->reduction = std::make_shared<const Reduction>(parts, std::ssize(whole->x_nodes),
-                                                         whole->parts.at(own.solver->center()).x_nodes);
   }
+  whole->reduction = std::make_shared<const Reduction>(parts, std::ssize(whole->x_nodes),
+                                                       whole->parts.at(own.solver->center()).x_nodes);
   whole->base_mismatch_pu = area->base_mismatch_pu();
   view->area = std::move(area);
   view->interconnection = std::move(whole);

@@ -107,6 +107,12 @@ AreaOwner::AreaOwner(std::shared_ptr<const IslandMap> map) : map_(std::move(map)
       by_island[number].push_back(std::move(share));
     }
   }
+  // With no outages of its own in an island, the area still makes proposals on those of others.
+  for (const SettledArea::OwnIsland& island : area.islands()) {
+    if (island.base && island.number < first_untied_island) {
+      by_island.try_emplace(island.number);
+    }
+  }
   for (auto& [number, batches] : by_island) {
     lanes_[number] = lanes_of(*area.find(number), std::move(batches));
   }

@@ -25,7 +25,7 @@ class LaneArea {
   [[nodiscard]] std::vector<int> ends_of(std::span<const int> lines) const;
   /// Made when it is first needed, for an area with a live tie.
   [[nodiscard]] const LinearBound& linear_bound() const;
-  /// Null until this replica has the other areas' equivalents. Other centers' questions do not wait for that.
+  /// Null until this replica has reduced the other areas' equivalents. Only a question that asks for proposals waits.
   [[nodiscard]] std::shared_ptr<const Owner> owner() const;
   void set_owner(std::weak_ptr<const Owner> owner) const;
 

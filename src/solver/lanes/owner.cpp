@@ -104,7 +104,7 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
       batches_(std::move(batches)) {
   const CenterId center = area->base->solver->center();
   const BoundaryPart& own = area->base->part;
-  if ((own.x_nodes.empty() && !area->base->reference) || batches_.empty()) {
+  if (own.x_nodes.empty() && !area->base->reference) {
     return;
   }
   std::vector<TieId> ids(halves.size());
