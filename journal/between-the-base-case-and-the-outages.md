@@ -92,6 +92,18 @@ for each large equivalent, and every replica derives the same trees. `europe-13k
 | Straight | 700, 740, 470, 670, 690 |
 | **Tree** | 460, 400, 340, 370, 320 |
 
+## Where it stands
+
+With the day's other changes to the solver, and still on the busy machine. Each is one run.
+
+| | `8546caf` | After | Load |
+|---|---|---|---|
+| `europe-13k`, later snapshots | 3.5 s, 28 CPU-s, 5.9 GB | 2.1 s, 13 CPU-s, 4.9 GB | 22, then about 80 |
+| `continent-250k`, second snapshot | Refused, 623 CPU-s, 29 GB | 20.5 s, 187 CPU-s, 24 GB | 130, then 165, with about nine cores to itself |
+
+Its first snapshot was still refused at that load. It spends 52 CPU-s touching memory for the first time. A TLS connection holds
+145 kB, which is 2 GB of that, and the protocol threads still take a quarter to a third of all CPU time.
+
 ## Tried or counted, and not kept
 
 | | Result |
