@@ -35,10 +35,8 @@ double lowest_pu(const CentralState& state) {
   return lowest;
 }
 
-/// A reported state has no voltage at its dark buses.
-bool is_plausible(CentralState state) {
-  std::ranges::replace(state.vm, 0, 1);
-  return state.is_plausible();
+bool is_normal(const CentralState& state) {
+  return lowest_pu(state) >= lowest_normal_pu && std::ranges::max(state.vm) <= highest_normal_pu;
 }
 
 double distance_pu(const CentralState& ours, const CentralState& other) {
@@ -175,25 +173,26 @@ Curve stored_curve(const Solve& run, const Case& each, const Reported& base, Ste
 void judge_collapse(const Solve& run, const Case& each, const Reported& base, const Curve& curve, Steps steps,
                     Audit& audit) {
   const double margin = run.outage(each.name).margin();
-  const bool is_later = curve.gap_to_nose(margin) > margin_tolerance;
+  require(!curve.is_complete(), "a collapse at {:.3f}, but the curve does not turn back: the units lack the headroom",
+          margin);
+  const bool is_later = margin > curve.share + margin_tolerance;
   Steps wide = with_wide_jumps;
   wide.far_enough = margin - margin_tolerance;
-  require(!curve.is_complete() || !curve.jumps.empty(),
-          "a collapse at {:.3f}, but the curve does not turn back: the units lack the headroom", margin);
-  require(
-      !is_later || (margin > (curve.jumps.empty() ? curve.share : curve.jumps.front()) &&
-                    follow_outage(each.grid, each.physics, base.state, base.outputs, wide).share >= wide.far_enough),
-      "a collapse at {:.3f}, but the curve ends at {:.3f}", margin, curve.share);
+  require(is_later ? follow_outage(each.grid, each.physics, base.state, base.outputs, wide).share >= wide.far_enough
+                   : margin >= curve.share - margin_tolerance,
+          "a collapse at {:.3f}, but the curve ends at {:.3f}", margin, curve.share);
   const Curve stored = stored_curve(run, each, base, steps);
-  require(margin >= 0 && margin <= 1 &&
-              (is_later ? stored.gap_to_nose(margin) <= margin_tolerance
-                        : !stored.is_complete() || !stored.jumps.empty() || run.last_share(each.name) == 0),
+  const double share = run.last_share(each.name);
+  // At share 0 the last state is the base solution, whose curve has just been judged.
+  require(!stored.is_complete() || (share == 0 && !is_later),
+          "a collapse at {:.3f}, but the curve from its last state does not turn back", margin);
+  const double error = std::abs(margin - (is_later ? stored : curve).share);
+  require(margin >= 0 && margin <= 1 && error <= margin_tolerance,
           "a collapse at {:.3f}, but the curve ends at {:.3f}, and that from its last state at {:.3f}", margin,
           curve.share, stored.share);
-  const double share = run.last_share(each.name);
   require(share < 1 && std::abs(margin - share) <= last_state_tolerance,
           "a collapse at {:.3f}, but its last state is at {:.3f}", margin, share);
-  audit.largest_margin_error = (is_later ? stored : curve).gap_to_nose(margin);
+  audit.largest_margin_error = error;
   audit.later_noses += is_later ? 1 : 0;
   ++audit.collapses;
 }
@@ -279,8 +278,9 @@ Audit judge_outage(const Solve& run, const std::string& id, const Reported& base
       if (!curve.is_solved() || distance_pu(after.state, curve.state) >= each.tolerance_pu) {
         curve = follow(steps);
       }
-      // A curve can run away to voltages that no grid has. A plausible state is then the better answer.
-      if (curve.state.is_plausible() || !is_plausible(after.state)) {
+      // A curve can run away to voltages that no grid has. Plain Newton's root, or a normal state, may then stand in.
+      const bool is_ordinary = is_normal(after.state) || (each.agrees(after.state) && each.central->is_plausible());
+      if (curve.state.is_plausible() || !is_ordinary) {
         each.prefer(curve);
       }
       audit.solved_beyond_a_nose += curve.is_complete() ? 0 : 1;
@@ -291,13 +291,11 @@ Audit judge_outage(const Solve& run, const std::string& id, const Reported& base
   require(result.no_solution() != peer::REASON_DIVERGED, "`diverged` is no verdict on an outage");
   const Curve curve = follow(steps);
   each.prefer(curve);
-  // A solution that only a jump leads to lies beyond a nose.
-  each.is_connected = each.is_connected && (result.no_solution() != peer::REASON_COLLAPSE || curve.jumps.empty());
   judge_unsolved(result.no_solution(), each, audit);
   if (result.no_solution() == peer::REASON_COLLAPSE) {
     judge_collapse(run, each, base, curve, steps, audit);
   } else if (result.no_solution() == peer::REASON_SHORTFALL) {
-    require(curve.may_lack_headroom() || follow(with_wide_jumps).may_lack_headroom(),
+    require(curve.may_lack_headroom() || follow(with_wide_jumps).lacks_headroom,
             "a shortfall, but the curve turns back at {:.3f} with {:.3f} pu of headroom to spare", curve.share,
             curve.spare_pu);
   }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <deque>
-#include <limits>
 #include <numbers>
 #include <ranges>
 #include <set>
@@ -161,9 +160,6 @@ Curve follow(Homotopy homotopy, Curve curve, const grid::Grid& grid, Steps steps
       may_grow = false;
       continue;
     }
-    if (!is_smooth) {
-      curve.jumps.push_back(curve.share);
-    }
     curve.lacks_headroom = spare_pu(next.slack) < 0;
     curve.share = share;
     curve.state = std::move(next);
@@ -187,14 +183,6 @@ std::pair<Homotopy, CentralState> outage_homotopy(WholeNetwork network, const gr
 }
 
 }  // namespace
-
-double Curve::gap_to_nose(double from) const {
-  double gap = is_complete() ? std::numeric_limits<double>::infinity() : std::abs(from - share);
-  for (const double nose : jumps) {
-    gap = std::min(gap, std::abs(from - nose));
-  }
-  return gap;
-}
 
 bool is_near(const CentralState& before, const CentralState& after, const grid::Grid& grid, double most_move_pu) {
   for (std::size_t bus = 0; bus < after.vm.size(); ++bus) {

@@ -34,16 +34,12 @@ struct Curve {
   CentralState state;           ///< At `share`.
   bool lacks_headroom = false;  ///< At `share`.
 
-  std::vector<double> jumps;  ///< The shares at which it turned back, and went on.
-
   /// The headroom that would be left at share 1, were the losses to stay as at `share`.
   double spare_pu = 0;
 
   /// Also by share 1. The losses rise steeply over the last step to a nose, which is not taken, so 0.01 pu is too
   /// little.
   [[nodiscard]] bool may_lack_headroom() const { return lacks_headroom || (!is_complete() && spare_pu < 0.01); }
-  /// From the nearest place at which it turned back, whether or not it went on after a jump. Infinite if there is none.
-  [[nodiscard]] double gap_to_nose(double from) const;
   [[nodiscard]] bool is_complete() const { return share == 1; }
   [[nodiscard]] bool is_solved() const { return is_complete() && !lacks_headroom; }
 };
