@@ -77,3 +77,18 @@ The voltages that wait for an exchange were 368 of the 890 MB of the busiest rep
 - The step of the X-nodes is a dense product, twice in each iteration. In single precision it took about 5% off the owners' time in
   `europe-13k`.
 - A batch's groups and responses go to any spare threads. That saves no work, but a busy center no longer waits for one core.
+
+## What it came to
+
+These are the batches' CPU times in `solve_study`, with both programs running at once on a busy machine. They include
+the other areas' bound. Runs of one program differ by a tenth.
+
+| Batches' CPU time | Over 8546caf | Over 0.3.0 |
+|---|--:|--:|
+| `stitched-62k`, three runs of three snapshots | 0.94 | 1.06 |
+| `strained-62k`, one run | 0.89 | |
+| `europe-13k`, one run | 0.98 | |
+| All outages of `stitched-62k`, two runs of two snapshots | | 0.89 |
+
+The aims of 0.6 and 0.5 are far off. The owner's iterations were only a quarter of the whole, and I took a fifth off them. On
+a heavy list the other areas still evaluate three times as many buses as the owners, and a third of all lanes are idle.
