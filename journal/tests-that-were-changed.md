@@ -256,3 +256,43 @@ would be the more useful answer.
 small network left one conductor with unused answers, and word of them travels only with a later question. Over 24 seeds it counted 8
 dropped details in 14 and none in 10. It now has the same 700 hard outages and the same seed on the `busy` network, where all 24 seeds
 count 828 to 976, and it asks for over 100 in place of over 0.
+
+## The audit, after lockstep
+
+The audit was changed while the faults that it reported were being cured, so it was read a second time, and measured.
+One program gave the same claims to three audits: that of 8546caf, that of 58de20d, and the present one. The claims were the
+solver's own results for the 893 outages that the searches had flagged, its results for 23,000 outages of fresh networks,
+and forgeries made from those. A forged collapse had a true last state, taken from the oracle's curve.
+
+| Forgery | Made | Passed by 8546caf | By 58de20d | Now |
+|---|---|---|---|---|
+| A collapse where the curve passes a switchback of under 0.02 pu | 33 | 0 | **33** | 0 |
+| A collapse at 0.5 or 0.99 | 6,037 | 4 | 6 | 4 |
+| A margin 0.1 too low, or 0.09 too high | 48 | 0 | 0 | 0 |
+| A lower root | 7 | 0 | 0 | 0 |
+| A shortfall in place of a solution | 2,443 | 0 | 0 | 0 |
+| A shortfall in place of a collapse | 27 | 5 | 11 | **11** |
+
+The fresh networks used none of the new allowances. The last column below is their use among the 893.
+
+| Change | Was the old test wrong? | As strict? | Used |
+|---|---|---|---|
+| A collapse may name any place where the oracle jumped, and a solution past a jump is only "a root beyond" | **No.** The solver itself passes switchbacks of 0.03 pu. | **No, and undone.** One fresh network in forty has such a jump on the way to a solution, and a collapse there would not have been a fault. It hid one wrong verdict: 65592630, `branch-4`, is a collapse at 0.669, and the curve leads to a state between 0.99 and 1.05 pu. | 1 |
+| A later nose must be reached by jumps of 0.06 pu | No | Stricter. The stored state alone used to do. | 5 |
+| A shortfall passes if jumps of 0.06 pu lead to the end of the headroom | Partly. Neither verdict claims a solution, and the solver's jumps have that bound. | **Looser.** It cannot tell such a shortfall from a collapse. The jumps must now reach the end of the headroom, where coming within 0.01 pu did. | 36 |
+| `solved` need not be the connected state, if that is outside 0.25 to 1.5 pu | **Not by the interface,** which asks for the connected state wherever it exists. But most of these curves end at 6 to 22 pu. | **Looser.** Any legal state above 0.25 pu could stand in; now it must be plain Newton's, or between 0.95 and 1.1 pu. Ten of the 40 come from the solver's own search after a curve has run away, and are connected without it. So is 100000294, `busbar-118`, which passed the old audit at 1.667 pu. | 40 |
+| A fault is judged again with the finest steps, from the other limit state of a plant that is in both | Yes. In 60924142 an ordinary step lands on a branch close by. | Looser in form, since either curve may confirm. No forgery passed by it. | 4 |
+| The curve from a last state at share 0 need not turn back | Yes. That state is the base solution, from which two curves can lead. | Yes. The margin is still held to the curve from the base case. | 1 |
+| A plant is at a limit only if its output is | Yes. A voltage 1e-7 pu off its setpoint was taken for a limit. | Yes. The rules for limits are checked as before, and equal limit states are judged more strictly. | |
+
+| Other change | Verdict |
+|---|---|
+| 7820560 must have no fault | Stricter: the miss is cured. |
+| 53946 moved to `no-plausible-root` | The same assertion, by folder in place of seed. Its note is a hand argument that no root lies under 2.3 pu; the oracle finds none. 0.3.0 found a legal one, so it stays a miss. |
+| `may_collapse` | None was added. That of 4782 is gone, since the outage is solved now. |
+| `algebra_test` | Stricter. It solves with factors that were mended after a change, against the same dense solution, and checks the sign. |
+| `BackPressure.DetailsThatNoManifestNamesAreDroppedAndNoOthers` | The old one depended on its draws. The new one has the same seed and asks for more. |
+| New bounds in the privacy audit, and new parameters of `Feeders`, `Inputs` and `random_study` | Only added to. The defaults are the old values. |
+
+**No seeded storm reached a relay.** They have at most four centers, and a tree needs five. The two tests
+`RandomFaults.*AmongRelays*` run the same storms on eight centers with 560 ties, and fail if nothing was relayed.

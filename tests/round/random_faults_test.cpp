@@ -5,6 +5,7 @@
 #include <iostream>
 
 #include "round/federation.hpp"
+#include "round/relays.hpp"
 #include "round/storm.hpp"
 
 namespace tieline::round::testing {
@@ -96,11 +97,7 @@ void strike_anything(Federation& federation) {
   }
 }
 
-template <Siblings siblings>
-simulation::Counters run_anything(std::uint64_t seed) {
-  constexpr std::array<std::uint32_t, 4> replicas{3, 1, 3, 5};
-  Federation federation(
-      seed, {.centers = 3 + static_cast<int>(seed % 3 == 0), .replicas = replicas[seed % 4], .deadline = 4s});
+simulation::Counters run_anything_in(Federation& federation, Siblings siblings) {
   simulation::World& world = federation.world();
   simulation::Random& random = world.random();
   world.conditions() = {.loss = random.chance(0.5) ? 0.03 : 0,
@@ -138,8 +135,14 @@ simulation::Counters run_anything(std::uint64_t seed) {
 }
 
 template <Siblings siblings>
-simulation::Counters run_minorities(std::uint64_t seed) {
-  Federation federation(seed, {.replicas = seed % 4 == 0 ? 5U : 3U});
+simulation::Counters run_anything(std::uint64_t seed) {
+  constexpr std::array<std::uint32_t, 4> replicas{3, 1, 3, 5};
+  Federation federation(
+      seed, {.centers = 3 + static_cast<int>(seed % 3 == 0), .replicas = replicas[seed % 4], .deadline = 4s});
+  return run_anything_in(federation, siblings);
+}
+
+simulation::Counters run_minorities_in(Federation& federation, Siblings siblings) {
   simulation::World& world = federation.world();
   simulation::Random& random = world.random();
   world.conditions() = {.loss = random.chance(0.5) ? 0.01 : 0, .between_centers = {19ms, 21ms}};
@@ -162,6 +165,23 @@ simulation::Counters run_minorities(std::uint64_t seed) {
     federation.audit(snapshot);
   }
   return world.counters();
+}
+
+template <Siblings siblings>
+simulation::Counters run_minorities(std::uint64_t seed) {
+  Federation federation(seed, {.replicas = seed % 4 == 0 ? 5U : 3U});
+  return run_minorities_in(federation, siblings);
+}
+
+/// No other seeded run has centers and ties enough for an equivalent to be relayed.
+template <simulation::Counters (*run)(Federation&, Siblings)>
+simulation::Counters run_with_relays(std::uint64_t seed) {
+  Federation federation(seed, many_ties());
+  bool has_relayed = false;
+  federation.on_first(asks_a_relay, [&](ReplicaId, ReplicaId, const auto&) { has_relayed = true; });
+  simulation::Counters counters = run(federation, seed % 2 == 0 ? Siblings::near : Siblings::far);
+  EXPECT_TRUE(has_relayed);
+  return counters;
 }
 
 /// In each snapshot, at any moment, every center loses the disk of one replica: a different one each time.
@@ -210,6 +230,14 @@ TEST(RandomFaults, AmongFarSiblingsBreakNoPromise) {
 TEST(RandomFaults, AmongFarSiblingsLoseNoSolutionAndRefuseNoSnapshot) {
   for_each_seed(run_lost_disks<Siblings::far>, {"seal_rebuilt", "disk lost"});
   for_each_seed(run_minorities<Siblings::far>, {"seal_rebuilt", "hedge_for_silence"});
+}
+
+TEST(RandomFaults, AmongRelaysBreakNoPromise) {
+  for_each_seed(run_with_relays<run_anything_in>, {"published"}, 1, 2);
+}
+
+TEST(RandomFaults, InMinoritiesAmongRelaysRefuseNoSnapshot) {
+  for_each_seed(run_with_relays<run_minorities_in>, {"hedge_for_silence"}, 1, 2);
 }
 
 /// In parts, which ctest runs side by side.

@@ -4,13 +4,12 @@
 
 #include "round/phases.hpp"
 #include "round/relay_tree.hpp"
+#include "round/relays.hpp"
 
 namespace tieline::round::testing {
 namespace {
 
 using simulation::Machine;
-
-constexpr Federation::Shape many_ties{.centers = 8, .buses = 2400, .outages = 16, .ties_per_center = 70};
 
 TEST(RelayTree, ReachesEveryCenterAndSpreadsTheLoad) {
   for (const std::uint32_t count : {2, 5, 14, 40, 100}) {
@@ -49,18 +48,16 @@ TEST(RelayTree, IsNotUsedForSmallEquivalents) {
 }
 
 TEST(RelayTree, SurvivesTheLossOfAReplicaThatIsAskedToRelay) {
-  Federation federation(1, many_ties);
+  Federation federation(1, many_ties());
   spread_out(federation);
   const Duration usual = federation.publish(1);
   int snapshot = 1;
   for (const auto& [fault, repair] :
        {std::pair(&Machine::pause, &Machine::resume), {&Machine::crash, &Machine::restart}}) {
     std::optional<ReplicaId> relay;
-    federation.on_first(
-        [](ReplicaId, ReplicaId to, const peer::RoundMessage& sent) {
-          return sent.request().has_equivalent() && CenterId{sent.request().equivalent().center()} != to.center;
-        },
-        [&, fault = fault](ReplicaId, ReplicaId to, const auto&) { (federation.machine(relay.emplace(to)).*fault)(); });
+    federation.on_first(asks_a_relay, [&, fault = fault](ReplicaId, ReplicaId to, const auto&) {
+      (federation.machine(relay.emplace(to)).*fault)();
+    });
     EXPECT_LT(ms(federation.publish(++snapshot) - usual), 500);
     ASSERT_TRUE(relay);
     (federation.machine(*relay).*repair)();
