@@ -267,7 +267,7 @@ and forgeries made from those. A forged collapse had a true last state, taken fr
 | Forgery | Made | Passed by 8546caf | By 58de20d | Now |
 |---|---|---|---|---|
 | A collapse where the curve passes a switchback of under 0.02 pu | 33 | 0 | **33** | 0 |
-| A collapse at 0.5 or 0.99 | 6,037 | 4 | 6 | 4 |
+| A collapse at 0.5 or 0.99 | 6,038 | 4 | 6 | 4 |
 | A margin 0.1 too low, or 0.09 too high | 48 | 0 | 0 | 0 |
 | A lower root | 7 | 0 | 0 | 0 |
 | A shortfall in place of a solution | 2,443 | 0 | 0 | 0 |
@@ -277,7 +277,7 @@ The fresh networks used none of the new allowances. The last column below is the
 
 | Change | Was the old test wrong? | As strict? | Used |
 |---|---|---|---|
-| A collapse may name any place where the oracle jumped, and a solution past a jump is only "a root beyond" | **No.** The solver itself passes switchbacks of 0.03 pu. | **No, and undone.** One fresh network in forty has such a jump on the way to a solution, and a collapse there would not have been a fault. It hid one wrong verdict: 65592630, `branch-4`, is a collapse at 0.669, and the curve leads to a state between 0.99 and 1.05 pu. | 1 |
+| A collapse may name any place where the oracle jumped, and a solution past a jump is only "a root beyond" | **No.** The solver itself passes switchbacks of 0.03 pu. | **No, and undone.** 26 of the fresh outages have such a jump on the way to a solution, and a collapse there would not have been a fault. It hid one wrong verdict: 65592630, `branch-4`, is a collapse at 0.669, and the curve leads to a state between 0.99 and 1.05 pu. | 1 |
 | A later nose must be reached by jumps of 0.06 pu | No | Stricter. The stored state alone used to do. | 5 |
 | A shortfall passes if jumps of 0.06 pu lead to the end of the headroom | Partly. Neither verdict claims a solution, and the solver's jumps have that bound. | **Looser.** It cannot tell such a shortfall from a collapse. The jumps must now reach the end of the headroom, where coming within 0.01 pu did. | 36 |
 | `solved` need not be the connected state, if that is outside 0.25 to 1.5 pu | **Not by the interface,** which asks for the connected state wherever it exists. But most of these curves end at 6 to 22 pu. | **Looser.** Any legal state above 0.25 pu could stand in; now it must be plain Newton's, or between 0.95 and 1.1 pu. Ten of the 40 come from the solver's own search after a curve has run away, and are connected without it. So is 100000294, `busbar-118`, which passed the old audit at 1.667 pu. | 40 |
