@@ -95,7 +95,10 @@ def _attach(whole: Case, piece: Case, area: int, random: Generator) -> Case:
     """Turns the piece to the angles of one or two neighbours, and ties stations of nearly the same voltage."""
     offset = whole.bus["number"].max()
     ours, theirs = _stations(piece), _stations(whole)
-    theirs = theirs[np.isin(whole.bus["area"][theirs], random.integers(1, area, 2))]
+    is_neighbour = np.zeros(len(theirs), bool)
+    while not is_neighbour.any():  # An area of lower voltage levels has no stations.
+        is_neighbour = np.isin(whole.bus["area"][theirs], random.integers(1, area, 2))
+    theirs = theirs[is_neighbour]
     turn_deg = np.median(whole.bus["va"][theirs]) - np.median(piece.bus["va"][ours])
     kind = np.where(piece.bus["type"] == REFERENCE, PV, piece.bus["type"])
     bus = piece.bus | {"number": piece.bus["number"] + offset, "va": piece.bus["va"] + turn_deg, "type": kind}
