@@ -53,7 +53,7 @@ every area judges its own.
   nothing to hold the voltage. Tieline had published the ordinary root, as a central solver does. The audit was wrong to
   demand the other.
 - **Then the curve should end at 1.5 pu.** That made 13 new faults and 20 misses in the next million, all from curves that end
-  at 1.49 pu for the oracle and 1.51 for the solver. Both now follow it to its end, and an implausible end starts a search.
+  at 1.49 pu for the oracle and 1.51 for the solver. Both now follow it to its end. Preferring a plausible root to that end was taken back too: it hid an overvoltage of 1.67 pu.
 - **A nose with headroom to spare is always a collapse.** Seven in a million lie within 2% of the end of the headroom, and the
   oracle steps over them. Either verdict is true there.
 

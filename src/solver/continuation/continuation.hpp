@@ -17,7 +17,6 @@ struct Verdict {
   CheckedPoint latest;           ///< The last that was not past a nose.
   std::vector<CenterId> folded;  ///< The other areas that met a nose of their own on the way.
   std::vector<CenterId> suspects;
-  bool has_run_away = false;  ///< The curve has led from plausible voltages to others.
 
   /// The other areas have kept their states at that point.
   [[nodiscard]] bool is_concluded() const;

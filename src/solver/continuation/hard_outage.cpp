@@ -40,8 +40,7 @@ class HardOutage {
       verdict.point = co_await last_state(verdict);
       verdict.reason = verdict.point ? verdict.reason : peer::REASON_UNDETERMINED;
     }
-    if (verdict.has_run_away ||
-        (verdict.reason != peer::REASON_NONE && (problem_.is_small || verdict.reason == peer::REASON_UNDETERMINED))) {
+    if (verdict.reason != peer::REASON_NONE && (problem_.is_small || verdict.reason == peer::REASON_UNDETERMINED)) {
       verdict = co_await search_beyond(std::move(verdict));
     }
     if (verdict.reason != peer::REASON_NONE && verdict.reason != peer::REASON_COLLAPSE) {

@@ -244,7 +244,7 @@ std::shared_ptr<const KnownJacobian> tell_jacobian(const ReducedArea& area, std:
   if (known && known->factors.lock() == factors) {
     return known;
   }
-  if (known && precision == Precision::rough && known->sent.remainders().empty() &&
+  if (known && precision == Precision::rough && !area.area().ties().empty() && known->sent.remainders().empty() &&
       find_update(area, *known, history, *answer.mutable_update())) {
     return known;
   }

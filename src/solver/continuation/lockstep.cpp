@@ -32,9 +32,6 @@ class Lockstep {
     } else if (tolerance_.is_met_at(here(), until_)) {
       verdict = verdict_at_root(here());
     }
-    // The areas have said nothing of their voltages at the start.
-    verdict.has_run_away =
-        passed_.size() > 1 && here().any(&Answer::implausible) && !passed_[1].any(&Answer::implausible);
     verdict.furthest = nose_ ? nose_ : here();
     verdict.latest = here();
     co_return verdict;
