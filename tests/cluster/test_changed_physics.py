@@ -7,6 +7,14 @@ from harness.federation import split
 from harness.replica import wait_until
 
 
+def is_amended(replica):
+    """A replica restarts to adopt an amendment, which can fall between the two calls."""
+    try:
+        return replica.is_healthy() and replica.get("/v1/status")["revision"] == 1
+    except OSError:
+        return False
+
+
 def test_an_old_solution_reads_and_verifies_as_before(program, study, tmp_path):
     with split(program, study, tmp_path / "federation", "--replicas", 1).running() as federation:
         before = publish(federation, 1)
@@ -25,10 +33,7 @@ def test_an_old_solution_reads_and_verifies_as_before(program, study, tmp_path):
         for center in federation.centers:
             program.succeed("approve", federation.folder / "centers" / center, tmp_path / "next.toml")
         for replica in federation.replicas:
-            wait_until(
-                lambda replica=replica: replica.is_healthy() and replica.get("/v1/status")["revision"] == 1,
-                "the amendment is in force",
-            )
+            wait_until(lambda replica=replica: is_amended(replica), "the amendment is in force")
 
         after = Assessment(before.replicas, 1)
         assert told(after) == told(before)

@@ -77,6 +77,12 @@ class Continuation {
     return coordinator_->exchanges() - best_.exchanges;
   }
 
+  /// On the curve, but for the limit rules of another area.
+  [[nodiscard]] static bool is_unsettled(const CheckedPoint& point) {
+    return point->distance < continuation::same_place &&
+           std::ranges::any_of(point.others(), [](const auto& area) { return area->answer.wants_switching(); });
+  }
+
   /// With more mismatch, the plants beside a tie may stand at other limits than they do on the curve.
   [[nodiscard]] static bool is_exact(const CheckedPoint& point) {
     return point->parameter_doubt() < resolution_at(point->nearest_parameter()) / 4 &&
@@ -232,6 +238,10 @@ class Continuation {
         (!held_ || nose_is_near || turns_back(*here_.point, *checked.point) || has_turned(checked));
     if (is_past_nose) {
       return held_ && take_beyond(checked, share);
+    }
+    // An area that has found no legal state twice at one boundary has passed a limit that ends its curve.
+    if (held_ && is_unsettled(checked) && is_unsettled(here_)) {
+      return back_off(std::midpoint(held_->nearest_parameter(), share), true);
     }
     previous_ = fold ? nullptr : here_.point;
     here_ = checked;

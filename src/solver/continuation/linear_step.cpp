@@ -144,6 +144,24 @@ double switch_at_limits(const LinearStep& step, std::vector<Mode>& modes) {
   return first < step.parameter - 1e-7 ? first : step.parameter;
 }
 
+std::optional<Position> at_first_limit(const CurvePoint& from, const StepBounds& bounds) {
+  LinearStep step = longest_step(from, Aim::onward, bounds);
+  std::vector<Mode> modes = from->at.area.value().state().modes;
+  step.parameter = switch_at_limits(step, modes);
+  modes = from->at.area->state().modes;
+  switch_at_limits(step, modes);
+  if (step.length < 1 || !(from->length_of(step.parameter) <= 2 * bounds.distance)) {
+    return std::nullopt;
+  }
+  Position next = from->after(step.parameter, 1);
+  next.condition->settle(next);
+  next.area->place(next.own_part(next.boundary));
+  next.area->evaluate();
+  next.area->set_modes(std::move(modes));
+  next.area->evaluate();
+  return next;
+}
+
 std::optional<LinearStep> step_past_switchback(const Linearisation& from, double parameter_step, int most_regimes) {
   const double bound = from.length_of(parameter_step) + continuation::longest_switchback;
   std::vector<std::vector<Mode>> regimes{from.at.area.value().state().modes};

@@ -38,6 +38,9 @@ std::vector<Breach> breaches_after(const LinearStep& step);
 /// those. That is the step's own if there is none before its end, and no less than -1.
 double switch_at_limits(const LinearStep& step, std::vector<Mode>& modes);
 
+/// Onward as far as the first limit, where that plant alone switches. Nothing if that is far away.
+std::optional<Position> at_first_limit(const CurvePoint& from, const StepBounds& bounds);
+
 /// Behind a series capacitor a plant lowers its voltage by making more. Where it reaches a limit the curve turns back,
 /// runs far back in the parameter while the plant crosses its range, and then goes on with the voltages much as they
 /// were. That is no collapse, so this searches the limit states around a nose for one that carries a further step.

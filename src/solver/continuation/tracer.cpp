@@ -51,6 +51,16 @@ class Tracer {
       if (is_at_nose && is_bracket_narrow()) {
         return {Leg::nose, before, beyond_};
       }
+      if (is_stuck && before->at.area) {
+        // Where a limit ends the curve, the controls settle in no step that passes it.
+        if (std::optional<Position> corner = at_first_limit(before, bounds_)) {
+          ++steps_;
+          const CurvePoint point = linearise(std::move(*corner), 0);
+          if (!leads_forward(*point) && point->at.parameter < course_.until) {
+            return {Leg::nose, before, point};
+          }
+        }
+      }
       step_toward(before, is_at_nose ? course_.until : nose.upper);
       has_moved = true;
     }
