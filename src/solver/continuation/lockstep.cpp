@@ -46,8 +46,13 @@ class Lockstep {
            here()->at.parameter > nose->at.parameter - continuation::lockstep_share) {
       co_await advance();
     }
-    co_return tolerance_.is_met_at(here(), until_) && !here().any(&Answer::has_jumped) ? verdict_at_root(here())
-                                                                                       : Verdict{};
+    if (!tolerance_.is_met_at(here(), until_) || here().any(&Answer::has_jumped)) {
+      co_return Verdict{};
+    }
+    Verdict past = verdict_at_root(here());
+    past.margin =
+        std::ranges::min(passed_, {}, [](const CheckedPoint& point) { return point->at.parameter; })->at.parameter;
+    co_return past;
   }
 
  private:

@@ -16,7 +16,8 @@ Task<CheckedPoint> step_to_first_limit(Coordinator& coordinator, CurvePoint from
 Task<Verdict> follow_in_lockstep(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, double until = 1);
 
 /// Follows the curve on from a nose that the above has found, backward in the share. Gives the point at which it comes
-/// forward to `share` again, if the voltages have stayed near and the share has not fallen far.
+/// forward to `share` again, if the voltages have stayed near and the share has not fallen far. Its margin is the least
+/// share on the way.
 Task<Verdict> follow_round_nose(Coordinator& coordinator, Verdict nose, Tolerance tolerance, double share);
 
 }  // namespace tieline::solver

@@ -127,10 +127,12 @@ Task<CheckedPoint> pass_in_lockstep(Coordinator& coordinator, Verdict verdict, b
     allow_one_stage();
     past = co_await follow_round_nose(coordinator, verdict, rough_tolerance, share);
   }
-  if (!past.point && searches) {
+  // A curve that runs far back in the share can pass by a nearer state.
+  if (searches && (!past.point || past.margin < verdict.margin - continuation::margin_resolution / 4)) {
     allow_one_stage();
     Switchback switchback(coordinator, verdict.furthest, share);
-    past = co_await switchback.run();
+    Verdict nearest = co_await switchback.run();
+    past = nearest.point ? std::move(nearest) : std::move(past);
   }
   co_return past.point && !leaps_past_headroom(verdict, past, 0, continuation::longest_slack_switchback)
       ? past.point
