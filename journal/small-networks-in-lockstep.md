@@ -78,3 +78,13 @@ took one drawn study's slowest 45 collapses from 2 undetermined to 9, so the las
 - There are now two ways to step along one curve, and the random networks test mostly the one that large networks do not use.
   The other is far less sure on networks this unkind: on the 120 above, it left 260 solvable cases in a million undetermined.
 - `most-outages-collapse` took 4.1 CPU-s in one process where it had taken 2.4.
+  On two cores it now publishes in 1.8 s, since a batch with over twelve hard outages searches beyond none of its collapses. With that
+  search it took 5.4 to 5.9 s on a busy machine, against 3.0 without. It leaves 26 of 250 listed collapses with a root beyond, in place of 3.
+
+## A nose at another area's limit
+
+One piece of lockstep did carry over to large networks. On a fresh drawn study, 19 outages of a snapshot were `undetermined` after
+13 to 18 CPU-s each. A limit ended the curve inside an answering area, so its plants settled in no step past that place. It stood
+at an illegal state, and was asked about the same point twenty times. An area that is stuck now steps to its first limit
+alone, and reports a nose if the sign changes there. That by itself cured neither of two samples, since the area had already left the curve.
+With the conductor also halving the way to such a point, both became collapses in 1.2 and 1.6 CPU-s, and 6 of the 19 were left.
