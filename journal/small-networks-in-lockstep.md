@@ -88,3 +88,17 @@ One piece of lockstep did carry over to large networks. On a fresh drawn study, 
 at an illegal state, and was asked about the same point twenty times. An area that is stuck now steps to its first limit
 alone, and reports a nose if the sign changes there. That by itself cured neither of two samples, since the area had already left the curve.
 With the conductor also halving the way to such a point, both became collapses in 1.2 and 1.6 CPU-s, and 6 of the 19 were left.
+
+## Where it stands
+
+A fresh million at `5b27991` gave 42 faults, where the first had 408; 30 of them are one old limit of last states across DC lines.
+The larger random networks gave 267 in 1.9 million cases, so the large networks' method is where to look next.
+
+| Seed and outage | Fault | First guess |
+|---|---|---|
+| 70633722 `busbar-37` | 0.42 pu, where the curve leads to 1.0 | A nose within 1e-4 of the whole outage is believed, and the search then finds a low root |
+| 70280534 `generator-14` | Another legal state, 0.045 pu lower | The lanes solved it |
+| 70154526 `generator-7`, 63552420 `branch-45`, 65339298 `branch-23` | Another legal state than the oracle's | A jump lands in other limit states, and no search competes with it |
+| 70418642 `branch-3`, 70664999 `generator-1`, 170030083 `busbar-92` | Below plain Newton's root | Not looked at |
+| 60825468 `branch-16`, 63439508 `branch-5`, 70219268 `busbar-3` | `shortfall`, where plain Newton has a root | The fallback's attempts all end at one root |
+| `--more-buses 250`, 71,000,000 on | False collapses, refused base cases | Switchbacks, and plants across ties of no impedance. Lockstep and pivoting handle both, but need more than 40 exchanges |
