@@ -102,3 +102,8 @@ The larger random networks gave 267 in 1.9 million cases, so the large networks'
 | 70418642 `branch-3`, 70664999 `generator-1`, 170030083 `busbar-92` | Below plain Newton's root | Not looked at |
 | 60825468 `branch-16`, 63439508 `branch-5`, 70219268 `busbar-3` | `shortfall`, where plain Newton has a root | The fallback's attempts all end at one root |
 | `--more-buses 250`, 71,000,000 on | False collapses, refused base cases | Switchbacks, and plants across ties of no impedance. Lockstep and pivoting handle both, but need more than 40 exchanges |
+
+Calling areas of up to 400 buses small was tried, and not kept. It took 60 of those refused base cases to 20, and 57 false collapses to 2,
+but it only moves the edge. It also spreads the searches' cost: one collapse of `case1888rte` in seven areas went from 3 exchanges to 142, with
+42 MB and 1.9 CPU-s. The searches need a bound on their work for each snapshot first, which `case300` needs already. Three sampled refused
+base cases stall before a share of 0.14 on the way from no load, with the limits applied all along; 0.3.0 solves them.
