@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterator
 from typing import Any
 
-from history.evidence import grouped
+from history.evidence import grouped, last_solution
 from history.liveness import Life, lives
 from history.record import Call, Record, Violation
 
@@ -75,11 +75,11 @@ def _check_pending(record: Record, call: Call, submits: list[Call]) -> Iterator[
 def check_statuses(record: Record) -> Iterator[Violation]:
     """They are read in the end, once the replica has told of the last snapshot. A mistyped ID may be decided later."""
     outcomes = {call.snapshot: _outcome(call.answer) for call in record.answered("event")}
+    last, latest = outcomes.get(record.ending.snapshot), outcomes.get(last_solution(record))
     for call in record.answered("status"):
         recent = [_outcome(state) for state in call.answer["recent"]]
         is_true = all(outcomes.get(outcome[0], outcome) == outcome for outcome in recent)
-        last = outcomes.get(record.ending.snapshot)
-        if not (is_true and last in recent and _outcome(call.answer["latest"]) == last):
+        if not (is_true and last in recent and _outcome(call.answer["latest"]) == latest):
             yield Violation("one outcome", call.end_s, f"{call.node}'s status differs from the events: {recent}")
 
 

@@ -34,6 +34,15 @@ def is_sure_latest(call: Call) -> bool:
     return call.what == "latest" and call.ok and not call.answer.get("possibly_stale")
 
 
+def last_solution(record: Record) -> int:
+    """The last snapshot or, if a strained run's has diverged, the highest that any replica showed as published."""
+    last = record.ending.snapshot
+    reasons = {call.answer["reason"] for call in record.answered("event") if call.snapshot == last}
+    if record.run.strained and reasons == {"diverged"}:
+        return max((call.snapshot for call in record.calls if shows_published(call)), default=last)
+    return last
+
+
 def submissions(record: Record) -> dict[tuple[str, int], list[Call]]:
     return grouped((call for call in record.calls if call.what == "submit"), lambda call: (call.center, call.snapshot))
 

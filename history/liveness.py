@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from history.evidence import SOLUTION_READS, grouped, shows_published
+from history.evidence import SOLUTION_READS, grouped, last_solution, shows_published
 from history.record import DECISION_S, Call, Fault, Record, Violation
 
 DOOMS = {"measured apart": ("measurements_apart",), "overloaded": ("shortfall", "diverged")}
@@ -172,8 +172,8 @@ def check_recovery(record: Record) -> Iterator[Violation]:
 
 
 def check_read_back(record: Record) -> Iterator[Violation]:
-    """In the end every replica tells of the last snapshot as published, and serves whatever it is asked for."""
-    end_s, last = record.calls[-1].end_s, record.ending.snapshot
+    """In the end every replica tells of the last snapshot and solution, and serves whatever it is asked for."""
+    end_s, last = record.calls[-1].end_s, last_solution(record)
     final = [call for call in record.calls if call.final and call.what != "trespass"]
     for calls in grouped(final, lambda call: (call.node, call.what, call.snapshot, str(call.sent))).values():
         call = calls[-1]
@@ -183,9 +183,12 @@ def check_read_back(record: Record) -> Iterator[Violation]:
         if not (call.ok or retried):
             yield Violation("reads back", call.end_s, str(call))
     told = {(call.node, call.what) for call in final if call.snapshot == last and shows_published(call)}
+    ended = {call.node for call in final if call.what == "event" and call.snapshot == record.ending.snapshot}
     for node in record.ending.nodes:
         if not {(node, "event"), (node, "latest")} <= told:
-            yield Violation("reads back", end_s, f"{node} did not tell of the last snapshot, {last}, as published")
+            yield Violation("reads back", end_s, f"{node} did not tell of the last solution, {last}, as published")
+        if node not in ended:
+            yield Violation("reads back", end_s, f"{node} did not tell of the last snapshot")
 
 
 CHECKS = (check_outcomes, check_readable, check_recovery, check_read_back)

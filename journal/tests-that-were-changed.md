@@ -277,10 +277,10 @@ The fresh networks used none of the new allowances. The last column below is the
 
 | Change | Was the old test wrong? | As strict? | Used |
 |---|---|---|---|
-| A collapse may name any place where the oracle jumped, and a solution past a jump is only "a root beyond" | **No.** The solver itself passes switchbacks of 0.03 pu. | **No, and undone.** 26 of the fresh outages have such a jump on the way to a solution, and a collapse there would not have been a fault. It hid one wrong verdict: 65592630, `branch-4`, is a collapse at 0.669, and the curve leads to a state between 0.99 and 1.05 pu. | 1 |
+| A collapse may name any place where the oracle jumped, and a solution past a jump is only "a root beyond" | **No.** The solver itself passes switchbacks of 0.03 pu. | **No, and undone.** 26 of the fresh outages have such a jump on the way to a solution, and a collapse there would not have been a fault. It hid one wrong verdict: 65592630, `branch-4`, is a collapse at 0.669, and the curve leads to a state between 0.99 and 1.05 pu. It is solved since 5b27991. | 1 |
 | A later nose must be reached by jumps of 0.06 pu | No | Stricter. The stored state alone used to do. | 5 |
 | A shortfall passes if jumps of 0.06 pu lead to the end of the headroom | Partly. Neither verdict claims a solution, and the solver's jumps have that bound. | **Looser.** It cannot tell such a shortfall from a collapse. The jumps must now reach the end of the headroom, where coming within 0.01 pu did. | 36 |
-| `solved` need not be the connected state, if that is outside 0.25 to 1.5 pu | **Not by the interface,** which asks for the connected state wherever it exists. But most of these curves end at 6 to 22 pu. | **Looser.** Any legal state above 0.25 pu could stand in; now it must be plain Newton's, or between 0.95 and 1.1 pu. Ten of the 40 come from the solver's own search after a curve has run away, and are connected without it. So is 100000294, `busbar-118`, which passed the old audit at 1.667 pu. | 40 |
+| `solved` need not be the connected state, if that is outside 0.25 to 1.5 pu | **Not by the interface,** which asks for the connected state wherever it exists. But most of these curves end at 6 to 22 pu. | **Looser.** Any legal state above 0.25 pu could stand in; now it must be plain Newton's, or between 0.95 and 1.1 pu. Ten of the 40 came from the solver's own search after a curve has run away, and so did 100000294, `busbar-118`, which had passed the old audit at 1.667 pu. That search was deleted for it. | 40, then 30 |
 | A fault is judged again with the finest steps, from the other limit state of a plant that is in both | Yes. In 60924142 an ordinary step lands on a branch close by. | Looser in form, since either curve may confirm. No forgery passed by it. | 4 |
 | The curve from a last state at share 0 need not turn back | Yes. That state is the base solution, from which two curves can lead. | Yes. The margin is still held to the curve from the base case. | 1 |
 | A plant is at a limit only if its output is | Yes. A voltage 1e-7 pu off its setpoint was taken for a limit. | Yes. The rules for limits are checked as before, and equal limit states are judged more strictly. | |
@@ -290,9 +290,23 @@ The fresh networks used none of the new allowances. The last column below is the
 | 7820560 must have no fault | Stricter: the miss is cured. |
 | 53946 moved to `no-plausible-root` | The same assertion, by folder in place of seed. Its note is a hand argument that no root lies under 2.3 pu; the oracle finds none. 0.3.0 found a legal one, so it stays a miss. |
 | `may_collapse` | None was added. That of 4782 is gone, since the outage is solved now. |
+| 63371812 was kept for a few hours, and dropped | **A miss.** 8546caf solved its base case at a legal root that the oracle does not find. Now it is refused, so the case tested nothing. 60641746 still covers the read that it was kept for. |
+| `test_changed_physics` waits on through a refused connection | The old one raced with the restart that adopts an amendment. It waits for the same condition, as long. |
 | `algebra_test` | Stricter. It solves with factors that were mended after a change, against the same dense solution, and checks the sign. |
 | `BackPressure.DetailsThatNoManifestNamesAreDroppedAndNoOthers` | The old one depended on its draws. The new one has the same seed and asks for more. |
 | New bounds in the privacy audit, and new parameters of `Feeders`, `Inputs` and `random_study` | Only added to. The defaults are the old values. |
 
 **No seeded storm reached a relay.** They have at most four centers, and a tree needs five. The two tests
 `RandomFaults.*AmongRelays*` run the same storms on eight centers with 560 ties, and fail if nothing was relayed.
+
+## A strained run that ends on a diverged snapshot
+
+The history checker's run on a strained study, seed 6203, broke `reads back` and `one outcome` at all 21 replicas. Its last
+three snapshots had ended `diverged`, and both rules took the last one to be published. `--strained` allows that verdict
+everywhere else. To see whether the solver or the rules were wrong, the inputs of all 21 such refusals were made again from
+the record. Neither of the oracle's methods solves any of them, nor does 8546caf, and both solve the four published ones that were tried.
+
+So the rules were wrong. In a strained run whose last snapshot diverged, they now ask every replica for that event, and for
+the newest solution as `latest` and in its status. Other runs are judged as before. The run was not repeated: the same record
+passes. It fails again if it is not marked strained, if the last refusal is `late`, or if one replica gives an older `latest`,
+has an older one in its status, or omits the last event.

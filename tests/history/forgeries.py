@@ -135,6 +135,11 @@ def forgets_a_solution(record):
     record.last("solution", snapshot=record.published[-1]).status = 404
 
 
+def gives_no_latest_after_a_strained_run_ends_diverged(record):
+    record.run.strained = True
+    record.refuse(record.ending.snapshot, "diverged", [])
+
+
 def cannot_serve_a_solution_in_the_end(record):
     record.last("solution").status = 503
 
@@ -640,7 +645,7 @@ FORGERIES = {
     ],
     "needs a majority": [is_sure_of_latest_alone, confirms_alone],
     "never forgotten": [forgets_a_solution, lacks_what_a_sibling_has_shown, lets_fresh_detail_expire],
-    "reads back": [cannot_serve_a_solution_in_the_end],
+    "reads back": [cannot_serve_a_solution_in_the_end, gives_no_latest_after_a_strained_run_ends_diverged],
     "latest rises": [stale_latest_at_a_sibling, gives_less_than_its_newest_while_alone],
     "events": [skips_an_event, publishes_out_of_order, leaves_a_stream_silent],
     "age": [gives_no_age, gives_a_young_age, counts_the_age_from_a_later_center],
