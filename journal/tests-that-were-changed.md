@@ -310,3 +310,8 @@ So the rules were wrong. In a strained run whose last snapshot diverged, they no
 the newest solution as `latest` and in its status. Other runs are judged as before. The run was not repeated: the same record
 passes. It fails again if it is not marked strained, if the last refusal is `late`, or if one replica gives an older `latest`,
 has an older one in its status, or omits the last event.
+
+**A strained history run may end on a snapshot that diverged** (`63a4c41`), read by someone who did not write it. The old rule was
+wrong: such runs already allow `diverged` for any other snapshot, and the oracle solves none of the 21 in the record that failed. The new
+one is as strict elsewhere, and still asks every replica for the refusal and for the newest solution. It cannot itself tell a true
+`diverged` from a false one.
