@@ -84,6 +84,7 @@ class RealCenter {
 
     [[nodiscard]] Instant now() const override { return std::chrono::steady_clock::now(); }
     [[nodiscard]] WallTime wall_time() const override { return std::chrono::system_clock::now(); }
+    [[nodiscard]] double load() const override { return 0; }
     std::uint64_t random() override { return engine(); }
     void after(Duration delay, Task task) override {
       if (delay == Duration()) {

@@ -43,23 +43,15 @@ class Tracer {
       }
       const Bracket nose = beyond_ ? bracket_between(*before, *beyond_) : Bracket{};
       const bool is_at_nose = nose.is_conclusive(0.5);
-      const bool is_stuck = !beyond_ && bounds_.distance < course_.longest_step / 8;
-      if ((is_at_nose || is_stuck) && pass_switchback(*before, is_stuck ? before->at.parameter : nose.upper)) {
+      if ((is_at_nose || is_stuck()) && pass_switchback(*before, nose)) {
         has_moved = true;
         continue;
       }
       if (is_at_nose && is_bracket_narrow()) {
         return {Leg::nose, before, beyond_};
       }
-      if (is_stuck && before->at.area) {
-        // Where a limit ends the curve, the controls settle in no step that passes it.
-        if (std::optional<Position> corner = at_first_limit(before, bounds_)) {
-          ++steps_;
-          const CurvePoint point = linearise(std::move(*corner), 0);
-          if (!leads_forward(*point) && point->at.parameter < course_.until) {
-            return {Leg::nose, before, point};
-          }
-        }
+      if (const CurvePoint corner = turn_at_first_limit(before)) {
+        return {Leg::nose, before, corner};
       }
       step_toward(before, is_at_nose ? course_.until : nose.upper);
       has_moved = true;
@@ -69,6 +61,19 @@ class Tracer {
 
  private:
   [[nodiscard]] CurvePoint last_passed() const { return passed_.empty() ? nullptr : passed_.back(); }
+
+  [[nodiscard]] bool is_stuck() const { return !beyond_ && bounds_.distance < course_.longest_step / 8; }
+
+  /// Where a limit ends the curve, the controls settle in no step that passes it. Null unless it is stuck at one.
+  CurvePoint turn_at_first_limit(const CurvePoint& from) {
+    std::optional<Position> corner = is_stuck() && from->at.area ? at_first_limit(from, bounds_) : std::nullopt;
+    if (!corner) {
+      return nullptr;
+    }
+    ++steps_;
+    const CurvePoint point = linearise(std::move(*corner), 0);
+    return !leads_forward(*point) && point->at.parameter < course_.until ? point : nullptr;
+  }
 
   /// From past a nose toward it. False if that cannot lead to one before the path's end.
   bool step_back() {
@@ -143,7 +148,8 @@ class Tracer {
     bounds_.distance /= 2;
   }
 
-  bool pass_switchback(const Linearisation& before, double nose) {
+  bool pass_switchback(const Linearisation& before, const Bracket& bracket) {
+    const double nose = is_stuck() ? before.at.parameter : bracket.upper;
     if (!before.at.area || (beyond_ && beyond_->at.area->state().modes == before.at.area->state().modes)) {
       return false;
     }
