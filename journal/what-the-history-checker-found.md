@@ -148,3 +148,9 @@ With the transport on Asio, every replica whose clock was set ahead stayed unhea
 showed the cause: Asio arms a timer that is already due at the absolute monotonic time of 1 ns, libfaketime subtracts its
 offset from that in spite of `FAKETIME_DONT_FAKE_MONOTONIC`, and the kernel refuses the negative time. No real clock does
 so. `history/monotonic_timers.c` now passes that one call to the kernel unchanged. The offsets and the rules are as before.
+
+## A read that began as the siblings died
+
+With seed 7303, on a loaded machine, a read of `latest` began 28 ms after both of a replica's siblings were killed. It took 2.0 s, where 1.5
+are allowed. The replica asked only once, at the start, whether they had stopped, and it knows that only after a redial is refused. It now asks
+again after half a second. Pausing the two, starting the read and killing them 0.1 s later shows it every time: 2.0 s before, and 0.5 s after.

@@ -1,6 +1,8 @@
 #include "node/desk/horizon.hpp"
 
 #include <algorithm>
+#include <memory>
+#include <utility>
 #include <vector>
 
 #include "node/desk/answers.hpp"
@@ -11,6 +13,9 @@ namespace {
 /// Shorter than a write's wait, since the reader can ask a sibling.
 constexpr Duration majority_limit = std::chrono::seconds(2);
 constexpr Duration catch_up_limit = std::chrono::seconds(2);
+
+/// Time enough for a redial to show that a sibling which has just hung up has stopped.
+constexpr Duration redial_limit = std::chrono::milliseconds(500);
 
 /// Twice the HTTP server's limit on connections, which bounds the callers that still wait.
 constexpr std::size_t most_held = 4096;
@@ -80,7 +85,12 @@ void Horizon::reach(Answered<ledger::Slot> done) {
   const std::optional<ledger::Entry> newest = context_.ledger.latest_published();
   // A cut may have ended just now, with the siblings yet to be dialled.
   const Duration limit = patience_for(std::not_fn(context_.stopped));
-  offer(newest ? newest->slot : 0, limit, [this, done = std::move(done)](std::optional<ledger::Slot> position) {
+  const auto waiting = std::make_shared<Answered<ledger::Slot>>(std::move(done));
+  const auto go_on = [this, waiting](std::optional<ledger::Slot> position) {
+    const Answered<ledger::Slot> done = std::exchange(*waiting, nullptr);
+    if (!done) {
+      return;
+    }
     if (!position) {
       done(Refusal{Obstacle::unavailable,
                    "no majority of this center's replicas answered, so this one may be behind the others"});
@@ -97,6 +107,12 @@ void Horizon::reach(Answered<ledger::Slot> done) {
         done(Refusal{Obstacle::unavailable, "this replica is behind its siblings, and is catching up"});
       }
     });
+  };
+  offer(newest ? newest->slot : 0, limit, go_on);
+  context_.runtime.after(redial_limit, [this, go_on] {
+    if (patience_for(std::not_fn(context_.stopped)) == Duration::zero()) {
+      go_on(std::nullopt);
+    }
   });
 }
 
