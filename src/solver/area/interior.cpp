@@ -340,7 +340,7 @@ void Interior::switch_and_refactor(std::vector<Mode> modes) {
     return;
   }
   // Rows of different ages are a price that only a large area has reason to pay.
-  if (!before.factors || network_->bus_count() <= continuation::small_area_buses) {
+  if (!before.factors || is_small(*network_)) {
     refactor();
     return;
   }

@@ -6,6 +6,8 @@
 #include <numbers>
 #include <utility>
 
+#include "solver/constants.hpp"
+
 namespace tieline::solver {
 namespace {
 
@@ -228,6 +230,10 @@ Plant plant_without(const Network& network, Node bus, std::span<const int> lost)
     }
   }
   return plant;
+}
+
+bool is_small(const Network& network) {
+  return network.bus_count() <= continuation::small_area_buses;
 }
 
 }  // namespace tieline::solver

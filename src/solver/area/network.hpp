@@ -140,4 +140,7 @@ struct State {
   double slack = 0;
 };
 
+/// Too small for its work to matter.
+bool is_small(const Network& network);
+
 }  // namespace tieline::solver

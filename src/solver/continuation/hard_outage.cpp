@@ -53,8 +53,6 @@ class HardOutage {
   }
 
  private:
-  [[nodiscard]] int attempts() const { return searches_ ? budget_.switching_attempts : 1; }
-
   Task<Verdict> follow_from(CheckedPoint point) {
     coordinator_.set_budget(budget_.continuation);
     return problem_.is_small ? follow_in_lockstep(coordinator_, std::move(point), outage_tolerance)
@@ -64,12 +62,9 @@ class HardOutage {
 
   /// Past a fold, the root may be the lower one.
   Task<Verdict> solve_from_base(Coordinator& coordinator) const {
-    const Search search{.starts = {start_},
-                        .tolerance = outage_tolerance,
-                        .rank = [](const Verdict&) { return 1.0; },
-                        .effort = Search::brief};
-    Verdict found = co_await switch_between_solves(coordinator, search);
-    co_return found.point&& found.point->sign == start_->sign ? found : Verdict{};
+    const Verdict found = co_await solve_briefly(coordinator, start_, 1, outage_tolerance);
+    const bool is_before_fold = found.point && found.point->sign == start_->sign;
+    co_return is_before_fold ? found : Verdict{};
   }
 
   /// A margin claims little more than that state shows.

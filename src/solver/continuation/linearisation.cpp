@@ -178,8 +178,4 @@ double distance_between(const Position& one, const Position& other) {
                                [](double a, double b) { return std::abs(a - b); });
 }
 
-bool is_small(const Network& network) {
-  return network.bus_count() <= continuation::small_area_buses;
-}
-
 }  // namespace tieline::solver

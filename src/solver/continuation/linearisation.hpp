@@ -112,7 +112,4 @@ using CurvePoint = std::shared_ptr<const Linearisation>;
 /// The most by which a coordinate differs.
 double distance_between(const Position& one, const Position& other);
 
-/// Too small for its work to matter.
-bool is_small(const Network& network);
-
 }  // namespace tieline::solver

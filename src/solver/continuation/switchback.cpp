@@ -25,11 +25,6 @@ bool has_same_limits(const CheckedPoint& one, const CheckedPoint& other) {
   return is_same(one->corrector, other->corrector) && is_same(one->tangent, other->tangent);
 }
 
-Task<Verdict> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share) {
-  const Search search{{std::move(from)}, share, 1, rough_tolerance, [](const Verdict&) { return 1.0; }, Search::brief};
-  co_return co_await switch_between_solves(coordinator, search);
-}
-
 struct Trial {
   std::vector<CheckedPoint> next;  ///< Each with one plant switched that would break a rule.
   Verdict found;
@@ -81,7 +76,7 @@ class Switchback {
     const CheckedPoint probed = co_await coordinator.predict_limits(point.point, share_);
     if (probed && !probed.any(&Answer::would_switch)) {
       if (step_from(point) < 2 * continuation::longest_switchback) {
-        trial.found = co_await solve_briefly(coordinator, point, share_);
+        trial.found = co_await solve_briefly(coordinator, point, share_, rough_tolerance);
       }
       co_return trial;
     }
@@ -144,7 +139,7 @@ Task<CheckedPoint> leap_past_nose(Coordinator& coordinator, Verdict verdict) {
   // A longer jump could pass the next nose as well, although the margin is then out by more than its accuracy.
   const double share = std::min(1.0, from->nearest_parameter() + continuation::margin_accuracy);
   const double step = share - from->at.parameter;
-  const Verdict past = co_await solve_briefly(coordinator, from, share);
+  const Verdict past = co_await solve_briefly(coordinator, from, share, rough_tolerance);
   if (!past.point) {
     co_return CheckedPoint{};
   }

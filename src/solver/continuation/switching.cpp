@@ -164,4 +164,9 @@ Task<Verdict> switch_between_solves(Coordinator& coordinator, const Search& sear
   co_return best;
 }
 
+Task<Verdict> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share, Tolerance tolerance) {
+  const Search search{{std::move(from)}, share, 1, tolerance, [](const Verdict&) { return 1.0; }, Search::brief};
+  co_return co_await switch_between_solves(coordinator, search);
+}
+
 }  // namespace tieline::solver

@@ -33,4 +33,7 @@ std::ranges::minmax_result<double> voltage_range_of(const Position& position);
 /// The best root that any attempt finds, not concluded.
 Task<Verdict> switch_between_solves(Coordinator& coordinator, const Search& search);
 
+/// One brief attempt from there.
+Task<Verdict> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share, Tolerance tolerance);
+
 }  // namespace tieline::solver

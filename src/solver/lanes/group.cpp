@@ -201,7 +201,7 @@ class Group {
       const bool needs_trial_read =
           each.weakness.of_steps() > lanes::weak_steps ||
           (area_.base->resonates && (is_owner() || each.iterations > reading::few_iterations)) ||
-          (is_owner() && area_.base->network.bus_count() <= continuation::small_area_buses);
+          (is_owner() && is_small(area_.base->network));
       each.trial_voltages = needs_trial_read ? voltages_of(lane) : std::vector<Complex>();
       each.last_group = kept;
       each.last_lane = lane;
