@@ -389,6 +389,15 @@ class Continuation {
 
 }  // namespace
 
+void Verdict::set_last_state(CheckedPoint last) {
+  point = std::move(last);
+  if (point) {
+    margin = std::min(margin, std::max(point->at.parameter, 0.0) + continuation::margin_accuracy);
+  } else {
+    reason = peer::REASON_UNDETERMINED;
+  }
+}
+
 bool Verdict::is_concluded() const {
   return point && std::ranges::all_of(point.others(), [](const auto& area) { return area->answer.has_concluded(); });
 }

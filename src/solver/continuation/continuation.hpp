@@ -18,6 +18,8 @@ struct Verdict {
   std::vector<CenterId> folded;  ///< The other areas that met a nose of their own on the way.
   std::vector<CenterId> suspects;
 
+  /// Of a collapse, whose margin then claims little more than that state shows. Without one, nothing was shown.
+  void set_last_state(CheckedPoint last);
   /// The other areas have kept their states at that point.
   [[nodiscard]] bool is_concluded() const;
   /// A solution of the equations, with or without headroom.

@@ -5,6 +5,7 @@
 #include <functional>
 #include <limits>
 
+#include "solver/constants.hpp"
 #include "solver/continuation/continuation.hpp"
 
 namespace tieline::solver {
@@ -19,6 +20,7 @@ struct IslandProblem {
   bool has_series_capacitor = true;  ///< Or may have.
 };
 
+inline constexpr Tolerance outage_tolerance{continuation::outage_tie_tolerance_pu, continuation::last_boundary_step};
 /// For a state that is only the start of another path.
 inline constexpr Tolerance rough_tolerance{std::numeric_limits<double>::infinity(), 1e-3};
 

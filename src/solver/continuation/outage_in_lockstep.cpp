@@ -1,0 +1,128 @@
+#include "solver/continuation/outage_in_lockstep.hpp"
+
+#include <cmath>
+
+#include "solver/continuation/lockstep.hpp"
+#include "solver/continuation/switchback.hpp"
+#include "solver/continuation/switching.hpp"
+
+namespace tieline::solver {
+namespace {
+
+class OutageInLockstep {
+ public:
+  OutageInLockstep(Coordinator& coordinator, const IslandProblem& problem, CheckedPoint start)
+      : problem_(problem),
+        searches_(problem.has_series_capacitor || problem.hard_outages <= continuation::most_searched_outages),
+        coordinator_(coordinator),
+        start_(std::move(start)) {}
+
+  Task<Verdict> solve() {
+    Verdict verdict = co_await follow_from(start_);
+    verdict = co_await pass_switchbacks(std::move(verdict));
+    if (verdict.reason == peer::REASON_COLLAPSE) {
+      coordinator_.set_budget(budget_.total - 1);
+      const CheckedPoint last = co_await last_state(verdict);
+      verdict.set_last_state(last);
+    }
+    if (verdict.reason != peer::REASON_NONE) {
+      verdict = co_await search_beyond(std::move(verdict));
+    }
+    co_return verdict;
+  }
+
+ private:
+  Task<Verdict> follow_from(CheckedPoint point) {
+    coordinator_.set_budget(budget_.continuation);
+    return follow_in_lockstep(coordinator_, std::move(point), outage_tolerance);
+  }
+
+  Task<CheckedPoint> last_state(const Verdict& collapse) {
+    const double share =
+        std::max({0.0, collapse.point->nearest_parameter(), collapse.margin - continuation::last_state_clearance});
+    const Verdict held = co_await follow_in_lockstep(coordinator_, collapse.point, outage_tolerance, share);
+    co_return held.furthest&& outage_tolerance.is_met_at(held.furthest, share) ? held.point : CheckedPoint{};
+  }
+
+  Task<Verdict> pass_switchbacks(Verdict verdict) {
+    for (double share = 0; share < 1 && !verdict.is_root() && verdict.furthest;) {
+      if (verdict.furthest->at.parameter < share - continuation::margin_resolution / 4) {
+        break;  // The last jump has led back to where it began.
+      }
+      coordinator_.set_budget(budget_.continuation);
+      const CheckedPoint past = co_await pass_in_lockstep(coordinator_, verdict, problem_.has_series_capacitor);
+      if (!past) {
+        break;
+      }
+      share = past->at.parameter;
+      has_passed_nose_ = true;
+      verdict = co_await follow_from(past);
+    }
+    co_return verdict;
+  }
+
+  [[nodiscard]] double rank(const Verdict& root) const {
+    // Of two roots that are both unusual, the one with the low voltage is the one that has collapsed.
+    const bool has_sunk = voltage_range_of(root.point->at).min < continuation::lowest_usual_vm_pu;
+    const double by_voltages = rank_of(root, true) - (has_sunk ? continuation::sunk_root_pu : 0);
+    return root.point->sign == start_->sign ? by_voltages : std::min(by_voltages, 1.0) - continuation::twin_roots_pu;
+  }
+
+  /// A solution may lie beyond a nose, where limits work against each other.
+  Task<Verdict> search_beyond(Verdict verdict) {
+    Search search{.starts = {start_},
+                  .tolerance = outage_tolerance,
+                  .rank = [this](const Verdict& each) { return rank(each); },
+                  .effort = Search::brief,
+                  .drawing_exchanges = continuation::brief_drawing_exchanges};
+    Verdict found;
+    if (!searches_ && verdict.reason != peer::REASON_UNDETERMINED) {
+      if (problem_.hard_outages > continuation::most_briefly_searched_outages &&
+          verdict.reason == peer::REASON_COLLAPSE) {
+        co_return verdict;
+      }
+      coordinator_.set_budget(
+          std::min(coordinator_.exchanges() + continuation::brief_search_exchanges, budget_.total - 1));
+      found = co_await switch_between_solves(coordinator_, search);
+      if (found.reason != peer::REASON_NONE) {
+        co_return verdict;
+      }
+    }
+    // A brief attempt may have found the lower of two roots.
+    if (!found.is_root() || rank(found) < 1) {
+      coordinator_.set_budget(budget_.total - 1);
+      search.effort = Search::usual;
+      search.attempts =
+          verdict.is_root() && !has_passed_nose_ ? (budget_.switching_attempts + 3) / 4 : budget_.switching_attempts;
+      if (verdict.reason == peer::REASON_UNDETERMINED) {
+        search.drawing_exchanges = continuation::drawing_exchanges;
+      }
+      if (verdict.furthest && !verdict.is_root()) {
+        search.starts.insert(search.starts.begin(), verdict.latest);
+      }
+      Verdict other = co_await switch_between_solves(coordinator_, search);
+      found = other.is_root() && (!found.is_root() || rank(other) > rank(found)) ? std::move(other) : std::move(found);
+    }
+    // On the lower branch the losses are high, so a lack of headroom there shows nothing.
+    const bool is_better =
+        found.is_root() && (found.reason == peer::REASON_NONE ||
+                            (verdict.reason == peer::REASON_UNDETERMINED && found.point->sign == start_->sign));
+    co_return is_better ? found : verdict;
+  }
+
+  const IslandProblem& problem_;
+  continuation::Budget budget_ = continuation::small_budget;
+  bool searches_;
+  Coordinator& coordinator_;
+  CheckedPoint start_;
+  bool has_passed_nose_ = false;
+};
+
+}  // namespace
+
+Task<Verdict> solve_in_lockstep(Coordinator& coordinator, const IslandProblem& problem, CheckedPoint start) {
+  OutageInLockstep outage(coordinator, problem, std::move(start));
+  co_return co_await outage.solve();
+}
+
+}  // namespace tieline::solver
