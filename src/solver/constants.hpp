@@ -316,6 +316,9 @@ inline constexpr double same_place = 1e-4;
 /// No path gets anywhere in steps that are shorter than this.
 inline constexpr double shortest_radius = 1e-3;
 
+/// An island is solved again each time that another, which the outage also reaches, is found to collapse sooner.
+inline constexpr int most_solves_of_an_island = 4;
+
 /// Exchanges in a row, for the continuation and then for both methods. The lanes may have used 12 of an outage's 40.
 struct Budget {
   int continuation = 0;

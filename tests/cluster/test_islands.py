@@ -85,6 +85,24 @@ def test_an_island_with_no_solution_is_shown_to_everyone(start, program):
         WebDriverWait(browser, PATIENCE_S).until(lambda _: alarm in browser.find_element(By.ID, "alarms").text)
 
 
+def test_a_collapse_in_one_island_is_read_at_the_same_share_in_the_other(start):
+    """The DC line brings 196 of the 598 MW at bus 4, whose AC line carries 500 MW at most."""
+    buses = [Bus(1, REFERENCE), Bus(2, pd=100), Bus(3, REFERENCE), Bus(3, pd=598)]
+    units, dc_line = [Unit(1, 300), Unit(3, 402)], DcLine(2, 4, 200, vf=0, vt=0)
+    federation = start(Network(buses, units, [Line(), Line(3, 4)], ["dcline-1"], [dc_line]))
+    outage = publish(federation, 1).outages["dcline-1"]
+    assert (outage["reason"], outage["margin"]) == ("collapse", approx(0.5, abs=0.005))
+    path = f"/v1/solutions/1/area?contingency={outage['key']}&last_state=true"
+    first, second, third = (replica.call("GET", path).json() for replica in federation.one_per_center())
+    share = third["share"]
+    assert first["share"] == second["share"] == share == approx(0.49, abs=0.005)
+    assert first["generators"][0]["p_mw"] == approx(300 - 200 * share, abs=0.01)
+    assert third["generators"][0]["p_mw"] == approx(402 + 196 * share, abs=0.01)
+    named = [[weak["bus"] for weak in area["no_solution"][0]["gave_way"]] for area in (first, second, third)]
+    assert named[:2] == [[], []]
+    assert 4 in named[2]
+
+
 def test_the_ends_of_a_dc_line_must_agree_in_every_snapshot(start):
     federation = start(three_centers())
     outcome = publish_with(federation, 1, {"area-2": b"dcline,1,pf,70\n"})

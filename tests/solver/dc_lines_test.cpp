@@ -97,6 +97,73 @@ TEST(DcLines, AShortfallAtTheFarEndIsTheOutagesVerdict) {
   });
 }
 
+/// In each of two islands a unit feeds a load over 0.1 pu, which carries 500 MW at most. DC lines from a third island,
+/// bus 1, bring each load 200 MW.
+SmallGrid two_infeeds(double first_load_mw, double second_load_mw) {
+  SmallGrid grid(5);
+  grid.unit(1, 1400);
+  grid.load(1, 1000, 0);
+  for (const auto& [bus, load_mw] : {std::pair(3, first_load_mw), {5, second_load_mw}}) {
+    grid.unit(bus - 1, load_mw - 200);
+    grid.load(bus, load_mw, 0);
+    grid.line(bus - 1, bus);
+    grid.dc_line(1, bus, 200);
+  }
+  return grid;
+}
+
+const grid::Outage both_infeeds{.id = "both", .dc_lines = {0, 2}};
+
+/// The first island's nose is at 0.5.
+void expect_one_last_state(const Solve& run, double second_load_mw, double margin, double accuracy) {
+  ASSERT_EQ(run.outage("both").no_solution(), peer::REASON_COLLAPSE);
+  EXPECT_NEAR(run.outage("both").margin(), margin, accuracy);
+  const double share = run.last_share("both");
+  EXPECT_LT(share, margin);
+  EXPECT_GT(share, margin - 0.015 - accuracy);
+  const AreaReport last = run.report("both");
+  EXPECT_NEAR(output_of(last, 1).real(), 1400 - 400 * share, 0.01);
+  for (const auto& [bus, load_mw] : {std::pair(3, 600.0), {5, second_load_mw}}) {
+    const double carried_pu = (load_mw - 200 * (1 - share)) / 100;
+    EXPECT_NEAR(bus_of(last, bus).vm_pu, std::sqrt(0.5 + std::sqrt(0.25 - 0.01 * carried_pu * carried_pu)), 1e-4);
+  }
+  EXPECT_THAT(run.report().violations, Each(::testing::Field(&ViolationReport::outage, std::nullopt)));
+}
+
+TEST(DcLines, EveryIslandOfACollapseIsKeptAtTheSameShare) {
+  for (const auto& [load_mw, margin] : {std::pair(450.0, 0.5), {550, 0.5}, {600, 0.5}, {650, 0.25}}) {
+    SCOPED_TRACE(load_mw);
+    for_every_cut(two_infeeds(600, load_mw), [&](const SmallGrid& grid) {
+      expect_one_last_state(*solve(grid, {both_infeeds}), load_mw, margin, 0.005);
+    });
+  }
+}
+
+TEST(DcLines, LargeIslandsTooAreKeptAtTheSameShare) {
+  for (const auto& [load_mw, margin] : {std::pair(450.0, 0.5), {550, 0.5}, {650, 0.25}}) {
+    SmallGrid grid = two_infeeds(600, load_mw);
+    for (const int plant : {2, 4}) {
+      for (int spur = 0; spur < 101; ++spur) {
+        grid.buses.push_back({.number = static_cast<int>(grid.buses.size()) + 1, .area = plant, .base_kv = 380});
+        grid.line(plant, grid.buses.back().number);
+      }
+    }
+    expect_one_last_state(*solve(grid, {both_infeeds}, {.replicas = 2}), load_mw, margin, 0.05);
+  }
+}
+
+TEST(DcLines, OfACollapseAndAShortfallInTwoIslandsTheEarlierIsTheVerdict) {
+  for (const bool is_first_short : {false, true}) {
+    for (const auto& [pmax_mw, reason] : {std::pair(300.0, peer::REASON_SHORTFALL), {400, peer::REASON_COLLAPSE}}) {
+      SmallGrid whole = is_first_short ? two_infeeds(450, 600) : two_infeeds(600, 450);
+      whole.generators[is_first_short ? 1 : 2].pmax_mw = pmax_mw;
+      for_every_cut(whole, [&](const SmallGrid& grid) {
+        EXPECT_EQ(solve(grid, {both_infeeds})->outage("both").no_solution(), reason);
+      });
+    }
+  }
+}
+
 TEST(DcLines, ASnapshotStatesFlowStatusAndVoltages) {
   for_every_cut(embedded_link(), [](const SmallGrid& grid) {
     const Federation federation(grid, {});

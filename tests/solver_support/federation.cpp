@@ -238,7 +238,8 @@ double Solve::last_share(const std::string& outage_id) const {
   for (const auto& [id, center] : centers_) {
     for (const center::OutageState& state : center.states.states()) {
       if (state.key() == raw(key(outage_id)) && state.saved().has_share()) {
-        share = std::min<double>(share, state.saved().share());
+        check(share == 1 || share == state.saved().share(), "all states of a collapse are at one share");
+        share = state.saved().share();
       }
     }
   }

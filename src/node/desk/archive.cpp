@@ -29,7 +29,8 @@ std::shared_ptr<const solver::AreaSolver> with_physics(std::shared_ptr<const sol
 }
 
 std::optional<double> share_of(std::span<const center::OutageState> states) {
-  return !states.empty() && states[0].saved().has_share() ? std::optional(states[0].saved().share()) : std::nullopt;
+  const auto found = std::ranges::find_if(states, [](const auto& state) { return state.saved().has_share(); });
+  return found == states.end() ? std::nullopt : std::optional(found->saved().share());
 }
 
 std::string_view lack_of(const peer::OutageResult& outage, peer::Reason expected) {

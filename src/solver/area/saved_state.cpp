@@ -83,8 +83,8 @@ center::SavedState save_outage(const Interior& interior, const Change& change, c
   saved.set_slack(state.slack);
   saved.mutable_vm()->Add(state.vm.begin() + (whole ? 0 : bus_count), state.vm.end());
   saved.mutable_va()->Add(state.va.begin() + (whole ? 0 : bus_count), state.va.end());
-  if (interior.ramp() < 1) {
-    saved.set_share(interior.ramp());
+  if (const double share = interior.ramp() * (saved.scope().has_share() ? saved.scope().share() : 1); share < 1) {
+    saved.set_share(share);
   }
   const FlowSketch sketch = sketch_of(flow_changes_of(interior.network(), state, base));
   saved.mutable_flow_sketch()->Assign(sketch.begin(), sketch.end());

@@ -45,6 +45,18 @@ std::vector<double> flows_by_slack(const BaseSolution& base, std::span<const int
   return flows;
 }
 
+/// Makes the reliefs that are left at `share` a part of the network, so that the path ends there.
+void end_at(double share, Problem& problem) {
+  auto network = std::make_shared<Network>(*problem.network);
+  for (Node bus = 0; bus < network->bus_count(); ++bus) {
+    network->buses[bus].load -= (1 - share) * problem.relief[bus];
+    network->buses[bus].plant.set_point += (1 - share) * problem.set_point_relief[bus];
+    problem.relief[bus] *= share;
+    problem.set_point_relief[bus] *= share;
+  }
+  problem.network = std::move(network);
+}
+
 }  // namespace
 
 std::optional<Node> anchor_of(const Network& network, const peer::Scope& scope) {
@@ -186,6 +198,9 @@ PathPoint Settled::start(const Change& change, const peer::Scope& scope) const {
   } else {
     problem = pose(change, &scope);
     relieve(*problem);
+    if (scope.has_share()) {
+      end_at(scope.share(), *problem);
+    }
   }
   PathPoint point{Interior(problem, is_unchanged ? base_tangent() : Tangent{}), is_unchanged ? jacobian_ : nullptr};
   point.area.set_ramp(0);
@@ -198,16 +213,17 @@ center::Detail Settled::conclude(const Interior& interior, const Change& change,
   const Network& network = *interior.problem().network;
   const OutageKey key{question.outage()};
   center::OutageFindings findings;
-  if (question.tangent().empty()) {
+  const bool is_solution = question.tangent().empty() && !interior.problem().scope.has_share();
+  if (is_solution) {
     findings = find_violations(network, interior.state(), interior.voltages(), base_->thresholds);
-  } else {
+  } else if (!question.tangent().empty()) {
     for (const Node bus : buses_giving_way(interior, question)) {
       center::WeakBus& weak = *findings.add_gave_way();
       weak.set_index(bus);
       weak.set_vm_pu(interior.state().vm[bus]);
     }
   }
-  for (Node bus = 0; question.tangent().empty() && bus < network.bus_count(); ++bus) {
+  for (Node bus = 0; is_solution && bus < network.bus_count(); ++bus) {
     if (network.energised[bus] != base_->network.energised[bus]) {
       add_dark_bus(findings, network, bus);
     }

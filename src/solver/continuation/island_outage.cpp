@@ -51,12 +51,14 @@ std::shared_ptr<const Parties> parties_of(const OwnerView& view, const Island& m
 /// Gathers the areas' last answers into the outage's result.
 class Conclusion {
  public:
-  Conclusion(CenterId owner, OutageKey key, peer::Reason reason, double margin) {
+  /// `margin` and `last_share` are parts of `share`.
+  Conclusion(CenterId owner, OutageKey key, peer::Reason reason, double share, double margin, double last_share)
+      : share_(reason == peer::REASON_COLLAPSE ? last_share * share : share) {
     peer::OutageResult& result = *step_.finished.add_outages();
     result.set_key(raw(key));
     result.set_center(raw(owner));
     result.set_no_solution(reason);
-    result.set_margin(reason == peer::REASON_COLLAPSE ? static_cast<float>(margin) : 0);
+    result.set_margin(reason == peer::REASON_COLLAPSE ? static_cast<float>(margin * std::max(share, 0.0)) : 0);
   }
 
   [[nodiscard]] bool has_state() const {
@@ -77,27 +79,29 @@ class Conclusion {
     used.add_outages(0);
   }
 
-  Step finish(std::optional<center::Detail> detail, double mismatch_pu) {
+  IslandOutcome finish(std::optional<center::Detail> detail, double mismatch_pu) {
     peer::OutageResult& result = *step_.finished.mutable_outages(0);
     result.set_max_tie_mismatch_pu(result.no_solution() == peer::REASON_NONE ? static_cast<float>(mismatch_pu) : 0);
     result.mutable_overloaded_ties()->Add(overloaded_.begin(), overloaded_.end());
     step_.detail = std::move(detail);
-    return std::move(step_);
+    return {std::move(step_), share_};
   }
 
  private:
+  double share_;
   Step step_;
   TieSet overloaded_;
 };
 
 /// What survives lies within one other area.
-Task<Step> leave_to_another(Channel& channel, const Settled& area, OutageKey key, const Change& change, Island main) {
+Task<IslandOutcome> leave_to_another(Channel& channel, const Settled& area, OutageKey key, const Change& change,
+                                     Island main, double share) {
   const CenterId owner = area.base()->solver->center();
   const peer::Scope own_scope = main.scopes.extract(owner).mapped();
   const PerCenter<peer::Answer> answers = co_await leave_to_one_area(channel, main.scopes, key);
   const auto whole = std::ranges::find_if(main.scopes, [](const auto& each) { return each.second.has_whole_island(); });
   const peer::PathAnswer& verdict = answers.at(whole->first).path();
-  Conclusion conclusion(owner, key, verdict.verdict(), verdict.margin());
+  Conclusion conclusion(owner, key, verdict.verdict(), share, verdict.margin(), verdict.last_share());
   if (!conclusion.has_state()) {
     co_return conclusion.finish({}, 0);
   }
@@ -117,12 +121,19 @@ Task<Step> leave_to_another(Channel& channel, const Settled& area, OutageKey key
 
 }  // namespace
 
-Task<Step> solve_island_outage(Channel& channel, const OwnerView& view, OutageKey key, const Change& change,
-                               const Island& main, int hard_outages) {
+Task<IslandOutcome> solve_island_outage(Channel& channel, const OwnerView& view, OutageKey key, const Change& change,
+                                        Island main, double share, int hard_outages) {
   const Settled& area = *view.area;
   const CenterId owner = area.base()->solver->center();
-  if (main.live_ties.empty() && !main.scopes.at(owner).has_whole_island()) {
-    co_return co_await leave_to_another(channel, area, key, change, main);
+  const bool is_anothers = main.live_ties.empty() && !main.scopes.at(owner).has_whole_island();
+  for (auto& [center, scope] : main.scopes) {
+    // The dark areas beside one that conducts itself follow no path, and so have no share.
+    if (share < 1 && (!is_anothers || scope.has_whole_island())) {
+      scope.set_share(share);
+    }
+  }
+  if (is_anothers) {
+    co_return co_await leave_to_another(channel, area, key, change, std::move(main), share);
   }
   const std::shared_ptr<const Parties> parties = parties_of(view, main);
   const auto start = [&](peer::PathStart::Kind /*kind*/) {
@@ -148,7 +159,8 @@ Task<Step> solve_island_outage(Channel& channel, const OwnerView& view, OutageKe
   const IslandProblem problem{parties, is_small(view), start, hard_outages, has_capacitor};
   const Verdict verdict = co_await solve_outage(channel, problem, key);
 
-  Conclusion conclusion(owner, key, verdict.reason, verdict.margin);
+  Conclusion conclusion(owner, key, verdict.reason, share, verdict.margin,
+                        verdict.point ? verdict.point->at.parameter : 0);
   if (!conclusion.has_state()) {
     co_return conclusion.finish({}, 0);
   }

@@ -6,12 +6,20 @@
 
 namespace tieline::solver {
 
-/// Solves one outage in one island, of which `main` survives. The step has its one result, the answers used and the
-/// owner's detail.
+/// What some share of an outage does to an island.
+struct IslandOutcome {
+  Step step;         ///< Its one result, the answers used and the owner's detail.
+  double share = 1;  ///< The one that was asked for or, after a collapse, that of the last state that held.
+
+  [[nodiscard]] const peer::OutageResult& result() const { return step.finished.outages(0); }
+};
+
+/// Solves `share` of one outage in one island, of which `main` survives. Short of 1, the areas keep a solution as the
+/// last state that held.
 ///
 /// The owner's area is evaluated in place, so questions go only to the others. `change` may be empty, and the owner may
 /// have no energised bus here, as when it loses a DC line that ends in this island.
-Task<Step> solve_island_outage(Channel& channel, const OwnerView& view, OutageKey key, const Change& change,
-                               const Island& main, int hard_outages);
+Task<IslandOutcome> solve_island_outage(Channel& channel, const OwnerView& view, OutageKey key, const Change& change,
+                                        Island main, double share, int hard_outages);
 
 }  // namespace tieline::solver

@@ -61,6 +61,7 @@ Reply PathServer::solve_alone(const peer::PathQuestion& question) const {
     peer::PathQuestion final = question;
     if (verdict.reason == peer::REASON_COLLAPSE) {
       describe_nose(*verdict.point.point, {}, final);
+      answer.set_last_share(verdict.point->at.parameter);
     }
     reply.detail = conclude_(verdict.point->at.area.value(), final, answer);
     answer.set_has_concluded(true);

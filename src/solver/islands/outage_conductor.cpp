@@ -1,11 +1,12 @@
 // First, what survives in each island that the outage touches. Then the DC lines that this takes out, which may touch
-// more islands but darken nothing. Then each island is solved.
+// more islands but darken nothing. Then each island is solved, all at one share of the outage.
 
 #include "solver/islands/outage_conductor.hpp"
 
 #include <algorithm>
 
 #include "grid/dc_lines.hpp"
+#include "solver/constants.hpp"
 #include "solver/continuation/island_outage.hpp"
 #include "solver/sort_unique.hpp"
 
@@ -20,6 +21,14 @@ struct Effect {
   Change change;
   Part survivor;
   Island main;
+};
+
+/// What is solved in one go: an island that the owner conducts, or another center's islands with no tie.
+struct Target {
+  std::uint32_t island = first_untied_island;
+  std::optional<CenterId> untied_at;
+  std::optional<IslandOutcome> outcome;  ///< The latest.
+  int solves = 0;
 };
 
 /// The center with the island's largest unit, if the base case tells and that unit survives.
@@ -110,6 +119,7 @@ class OutageStudy {
   }
 
   Task<Step> untied(const peer::UntiedQuestion& question) {
+    share_ = question.has_share() ? question.share() : 1;
     for (const OwnIsland& island : area_.islands()) {
       if (island.base && island.number >= first_untied_island) {
         if (std::vector<int> units = converters_of(island.network(), question.dead_dc_lines()); !units.empty()) {
@@ -119,6 +129,9 @@ class OutageStudy {
     }
     co_return co_await solve();
   }
+
+  /// Of the states that the last step keeps.
+  [[nodiscard]] double share() const { return share_; }
 
  private:
   peer::OutageResult& result() { return *step_.finished.mutable_outages(0); }
@@ -212,38 +225,64 @@ class OutageStudy {
     co_return true;
   }
 
+  /// Where one island collapses, the others are solved again at the share of its last state, and may collapse sooner.
   Task<Step> solve() {
     co_await take_out_dc_lines();
+    std::vector<Target> targets;
     for (const auto& [number, effect] : effects_) {
-      asked_ = number;
-      Step part = co_await solve_island_outage(channel_, *effect.view, key_, effect.change, effect.main, hard_outages_);
-      mark_island(part.detail, number);
-      if (area_.find(number) == nullptr) {
-        leave_owner_out(part);
-      }
-      if (part.finished.outages(0).no_solution() != peer::REASON_NONE) {
-        co_return part;
-      }
-      add(part.finished.outages(0), number);
-      step_.finished.mutable_used()->MergeFrom(part.finished.used());
-      add_detail(step_.detail, std::move(part.detail));
+      targets.push_back({.island = number});
     }
-    if (!far_untied_lines_.empty()) {
-      ask_untied();
-      co_await channel_.exchange();
-      for (const auto& [center, answer] : *channel_.answers) {
-        if (answer.untied().outage().no_solution() != peer::REASON_NONE) {
-          co_return refused_by(center, answer);
-        }
-        add(answer.untied().outage(), first_untied_island);
-        use(center, answer);
+    for (const auto& [center, lines] : far_untied_lines_) {
+      targets.push_back({.untied_at = center});
+    }
+    const auto is_open = [this](const Target& target) { return !target.outcome || target.outcome->share != share_; };
+    for (auto next = targets.begin(); next != targets.end(); next = std::ranges::find_if(targets, is_open)) {
+      if (++next->solves > continuation::most_solves_of_an_island) {
+        co_return no_solution(peer::REASON_UNDETERMINED);
       }
+      if (next->untied_at) {
+        next->outcome = co_await ask_untied(*next->untied_at);
+      } else {
+        next->outcome = co_await solve_island(next->island);
+      }
+      share_ = next->outcome->share;
+    }
+    co_return join(std::move(targets));
+  }
+
+  Task<IslandOutcome> solve_island(std::uint32_t number) {
+    const Effect& effect = effects_.at(number);
+    asked_ = number;
+    IslandOutcome outcome =
+        co_await solve_island_outage(channel_, *effect.view, key_, effect.change, effect.main, share_, hard_outages_);
+    mark_island(outcome.step.detail, number);
+    if (area_.find(number) == nullptr) {
+      leave_owner_out(outcome.step);
+    }
+    co_return outcome;
+  }
+
+  Step join(std::vector<Target> targets) {
+    for (const peer::Reason reason : {peer::REASON_SHORTFALL, peer::REASON_UNDETERMINED}) {
+      if (std::ranges::any_of(targets,
+                              [&](const Target& each) { return each.outcome->result().no_solution() == reason; })) {
+        return no_solution(reason);
+      }
+    }
+    for (Target& target : targets) {
+      IslandOutcome& outcome = target.outcome.value();
+      add(outcome.result(), target.island);
+      step_.finished.mutable_used()->MergeFrom(outcome.step.finished.used());
+      add_detail(step_.detail, std::move(outcome.step.detail));
+    }
+    if (result().no_solution() != peer::REASON_NONE) {
+      result().clear_max_tie_mismatch_pu();
     }
     // All of the owner's states go out with the last step.
     for (peer::UsedAnswer& used : *step_.finished.mutable_used()) {
       used.set_answer(CenterId{used.center()} == self_ ? raw(channel_.own_id) : used.answer());
     }
-    co_return std::move(step_);
+    return std::move(step_);
   }
 
   void leave_owner_out(Step& part) const {
@@ -254,36 +293,37 @@ class OutageStudy {
                used.end());
   }
 
-  void ask_untied() {
+  Task<IslandOutcome> ask_untied(CenterId center) {
     asked_ = 0;
-    for (const auto& [center, lines] : far_untied_lines_) {
-      peer::UntiedQuestion& question = *channel_.questions[center].mutable_untied();
-      question.set_outage(raw(key_));
-      for (const DcLineId& line : lines) {
-        *question.add_dead_dc_lines() = name_at(center, line);
-      }
+    peer::UntiedQuestion& question = *channel_.questions[center].mutable_untied();
+    question.set_outage(raw(key_));
+    if (share_ < 1) {
+      question.set_share(share_);
     }
-  }
-
-  void use(CenterId center, const peer::Answer& answer) {
+    for (const DcLineId& line : far_untied_lines_.at(center)) {
+      *question.add_dead_dc_lines() = name_at(center, line);
+    }
+    co_await channel_.exchange();
+    const peer::Answer& answer = channel_.answers->at(center);
+    const bool collapses = answer.untied().outage().no_solution() == peer::REASON_COLLAPSE;
+    IslandOutcome outcome{.share = collapses ? answer.untied().last_share() : share_};
+    *outcome.step.finished.add_outages() = answer.untied().outage();
     if (answer.untied().has_state()) {
-      peer::UsedAnswer& used = *step_.finished.add_used();
+      peer::UsedAnswer& used = *outcome.step.finished.add_used();
       used.set_center(raw(center));
       used.set_answer(answer.id());
       used.add_outages(0);
     }
-  }
-
-  Step refused_by(CenterId center, const peer::Answer& answer) {
-    step_ = {};
-    *step_.finished.add_outages() = answer.untied().outage();
-    result().set_center(raw(self_));
-    use(center, answer);
-    return std::move(step_);
+    co_return outcome;
   }
 
   void add(const peer::OutageResult& part, std::uint32_t number) {
     peer::OutageResult& whole = result();
+    if (part.no_solution() == peer::REASON_COLLAPSE) {
+      const bool is_first = whole.no_solution() == peer::REASON_NONE;
+      whole.set_margin(is_first ? part.margin() : std::min(whole.margin(), part.margin()));
+      whole.set_no_solution(peer::REASON_COLLAPSE);
+    }
     whole.set_islanding(whole.islanding() || part.islanding());
     whole.set_max_tie_mismatch_pu(std::max(whole.max_tie_mismatch_pu(), part.max_tie_mismatch_pu()));
     whole.mutable_overloaded_ties()->MergeFrom(part.overloaded_ties());
@@ -312,6 +352,7 @@ class OutageStudy {
   std::map<std::uint32_t, std::vector<int>> own_terminals_;
   std::map<std::uint32_t, PerCenter<std::set<DcLineId>>> far_lines_;
   PerCenter<std::set<DcLineId>> far_untied_lines_;
+  double share_ = 1;  ///< The least that an island has been found to carry.
   Step step_;
 };
 
@@ -364,6 +405,9 @@ Reply answer_untied_outage(std::shared_ptr<const SettledArea> area, const peer::
   *answer.mutable_outage() = step.finished.outages(0);
   answer.mutable_outage()->clear_rotation_rad();
   answer.set_has_state(!step.finished.used().empty());
+  if (answer.outage().no_solution() == peer::REASON_COLLAPSE) {
+    answer.set_last_share(study.share());
+  }
   return reply;
 }
 
