@@ -16,7 +16,7 @@ using Answer = peer::PathAnswer;
 constexpr int moves_of_a_base_case = 6;
 
 /// One area's form of a move.
-peer::Move placed(peer::Move move, std::span<const double> boundary, std::span<const int> x_nodes, bool switches) {
+peer::Move placed(peer::Move move, std::span<const double> boundary, std::span<const int> x_nodes) {
   const auto place = [&](std::span<const double> whole, auto* list) {
     const std::vector<double> part = part_of(whole, x_nodes);
     list->Assign(part.begin(), part.end());
@@ -26,9 +26,6 @@ peer::Move placed(peer::Move move, std::span<const double> boundary, std::span<c
     for (auto* list : {move.mutable_curve()->mutable_corrector(), move.mutable_curve()->mutable_tangent()}) {
       place({list->data(), list->data() + list->size()}, list);
     }
-  }
-  if (!switches) {
-    move.mutable_curve()->set_switching_rank(0);
   }
   return move;
 }
@@ -192,9 +189,8 @@ Task<CheckedPoint> Coordinator::step_in_lockstep(const CurvePoint& from, double 
 Task<CheckedPoint> Coordinator::ask_in_lockstep(Position position, peer::Move move,
                                                 std::optional<std::size_t> only_party) {
   Answer own;
-  if (position.area) {
-    const bool switches = only_party.value_or(parties_->others.size()) == parties_->others.size();
-    solver::step_in_lockstep(*position.area, placed(move, position.boundary, parties_->own_x_nodes, switches), own);
+  if (position.area && only_party.value_or(parties_->others.size()) == parties_->others.size()) {
+    solver::step_in_lockstep(*position.area, placed(move, position.boundary, parties_->own_x_nodes), own);
   }
   return ask(std::move(position), {.move = std::move(move), .only_switcher = only_party}, std::move(own));
 }
@@ -228,7 +224,7 @@ Task<CheckedPoint> Coordinator::predict_limits(const CurvePoint& from, double sh
   curve.set_length(share - from->at.parameter);
   curve.set_switching_rank(change.rank);
   curve.set_to_other_limit(change.to_other_limit);
-  return ask_in_lockstep(from->at, std::move(move), change.party);
+  return ask_in_lockstep(from->at, std::move(move), change.rank > 0 ? std::optional(change.party) : std::nullopt);
 }
 
 Task<CheckedPoint> Coordinator::conclude(const CheckedPoint& point) {
@@ -290,12 +286,11 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
   EquivalentList areas = before.areas();
   std::vector<std::shared_ptr<Equivalent>> moved(areas.size());
   for (std::size_t party = 0; party < areas.size(); ++party) {
-    if (!request.only_unknown || !areas[party]->part) {
+    if (request.only_switcher.value_or(party) == party && (!request.only_unknown || !areas[party]->part)) {
       areas[party] = moved[party] = std::make_shared<Equivalent>(*areas[party]);
     }
     if (moved[party] && request.move) {
-      peer::Move move = placed(*request.move, position.boundary, parties_->others[party].x_nodes,
-                               request.only_switcher.value_or(party) == party);
+      peer::Move move = placed(*request.move, position.boundary, parties_->others[party].x_nodes);
       // With one seed, the first plants of all areas would draw the same.
       move.set_draw(move.draw() == 0 ? 0 : move.draw() + ((party + 1) << 32));
       moved[party]->path = extended(*moved[party], parties_->others[party].scope, std::move(move));

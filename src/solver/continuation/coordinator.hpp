@@ -82,7 +82,8 @@ class Coordinator {
   Task<CheckedPoint> step_in_lockstep(const CurvePoint& from, double share, peer::NewtonStep step);
   /// Has every area take its part in one step along the curve. It fails if that would pass a reactive limit.
   Task<CheckedPoint> step_along_curve(const CurvePoint& from, const CurveStep& step);
-  /// Nothing moves. Each area says whether Newton's step to `share` would break a limit rule, and one plant may switch.
+  /// Nothing moves. Each area says whether Newton's step to `share` would break a limit rule, or one plant
+  /// switches, and only its area is asked.
   Task<CheckedPoint> predict_limits(const CurvePoint& from, double share, PlantSwitch change = {});
   /// Has the areas conclude at a point where they were not asked to. It may exceed the budget.
   Task<CheckedPoint> conclude(const CheckedPoint& point);
