@@ -52,6 +52,8 @@ inline constexpr double sag_toward_nose_pu = 0.2;
 /// Below this voltage, so does a fall to this share, since limits that the outage reaches bring the nose nearer.
 inline constexpr double lowest_vm_pu = 0.7;
 inline constexpr double slight_sag = 0.95;
+/// In a small area with a series capacitor, so does a move of this much once a plant has switched.
+inline constexpr double far_among_limits_pu = 0.05;
 /// A dark island drifts with the steps. Its lost line's current is added to the live end's and taken out again, which
 /// would round that bus's residual away if the drift had no bound.
 inline constexpr double wildest_dark_vm_pu = 10;
@@ -208,6 +210,11 @@ inline constexpr double same_distance_share = 1e-3;
 /// A step in lockstep moves a voltage by this much at most, and the share by this much.
 inline constexpr double lockstep_step = 0.03;
 inline constexpr double lockstep_share = 0.25;
+/// Where the voltages run away, no limit is left to meet and the curve is all but straight in ln V. A step may then
+/// move them by this part of their excess over the highest plausible, and reaches 20 pu in forty exchanges.
+inline constexpr double runaway_step = 0.2;
+/// Past this they rise without bound, and the fallback needs the exchanges that are left.
+inline constexpr double highest_followed_vm_pu = 250;
 /// It must end nearer to the curve than this part of its length.
 inline constexpr double lockstep_bend = 0.1;
 /// A step that is this part of the longest, and turns the tangent round, has passed a nose. Without the turn it takes
@@ -225,6 +232,8 @@ inline constexpr double longest_slack_switchback = 0.04;
 /// It tries this many sets of limit states at a time, the nearest first.
 inline constexpr int switchback_breadth = 12;
 inline constexpr int switchback_exchanges = 32;
+/// The limit rules have a band, so a nose that is this near the whole outage may as well lie just beyond it.
+inline constexpr double doubtful_share = 1e-4;
 
 /// Rounds of switching inside one step, all together and then one plant at a time.
 inline constexpr int joint_switching_rounds = 10;

@@ -53,6 +53,33 @@ TEST(LargerNetworks, AreSolvedThoughTheContinuationStalls) {
   }
 }
 
+// The audit allows `undetermined` where there is no solution, and an ordinary root where the curve runs away.
+std::unique_ptr<Solve> solve_kept(const std::string& name) {
+  const RandomStudy study = read_kept_case(TIELINE_SOURCE_DIR "/tests/solver/cases/" + name).study;
+  return Federation(study.grid, study.outages, study.conditions).solve();
+}
+
+TEST(RareCurves, AreFollowedToTheirEndThoughTheVoltagesRunAway) {
+  const AreaReport report = solve_kept("curve-runs-away/174000855.m")->report("busbar-127");
+  EXPECT_NEAR(std::ranges::max(report.buses, {}, &BusReport::vm_pu).vm_pu, 12.114, 1e-3);
+}
+
+TEST(RareCurves, CollapseWhereAVoltageFallsToZero) {
+  EXPECT_EQ(solve_kept("voltage-falls-to-zero/174000996.m")->outage("busbar-109").no_solution(), peer::REASON_COLLAPSE);
+}
+
+TEST(RareCurves, ReachTheirNoseThoughAPlantWasSwitchedTooEarly) {
+  EXPECT_EQ(solve_kept("switched-too-early/174004984.m")->outage("busbar-28").no_solution(), peer::REASON_COLLAPSE);
+}
+
+// The curve ends within the band of the limit rules, and the only other root is at 0.42 pu.
+TEST(RareCurves, GiveNoDistantRootForANoseAtTheWholeOutage) {
+  RandomStudy study = random_study(70'633'722);
+  std::erase_if(study.outages, [](const grid::Outage& outage) { return outage.id != "busbar-37"; });
+  const auto run = Federation(study.grid, study.outages, study.conditions).solve();
+  EXPECT_EQ(run->outage("busbar-37").no_solution(), peer::REASON_UNDETERMINED);
+}
+
 class RareNetwork : public ::testing::TestWithParam<std::filesystem::path> {};
 
 TEST_P(RareNetwork, SatisfiesTheRulesAndMatchesTheCentralSolver) {

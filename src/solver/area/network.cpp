@@ -232,6 +232,10 @@ Plant plant_without(const Network& network, Node bus, std::span<const int> lost)
   return plant;
 }
 
+bool has_series_capacitor(const Network& network) {
+  return std::ranges::any_of(network.lines, [](const Line& line) { return line.live && line.y_tt.imag() > 0; });
+}
+
 bool is_small(const Network& network) {
   return network.bus_count() <= continuation::small_area_buses;
 }

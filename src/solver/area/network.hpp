@@ -142,5 +142,6 @@ struct State {
 
 /// Too small for its work to matter.
 bool is_small(const Network& network);
+bool has_series_capacitor(const Network& network);
 
 }  // namespace tieline::solver

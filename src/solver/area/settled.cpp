@@ -121,9 +121,7 @@ void Settled::describe(std::span<const Complex> voltages) {
   const Network& network = base_->network;
   *equivalent_.mutable_outline() = Pieces(network).outline(model_grid(), false);
   equivalent_.mutable_outline()->set_is_small(is_small(network));
-  const auto is_capacitive = [](const Line& line) { return line.live && line.y_tt.imag() > 0; };
-  equivalent_.mutable_outline()->set_has_series_capacitor(is_small(network) &&
-                                                          std::ranges::any_of(network.lines, is_capacitive));
+  equivalent_.mutable_outline()->set_has_series_capacitor(is_small(network) && has_series_capacitor(network));
   const SlackRange range = slack_range_of(network);
   equivalent_.mutable_slack_range()->set_least(range.least);
   equivalent_.mutable_slack_range()->set_most(range.most);

@@ -1,12 +1,15 @@
 #include "solver/continuation/area_path.hpp"
 
 #include <cmath>
+#include <cstring>
 #include <numbers>
 #include <numeric>
 
 #include "base/check.hpp"
+#include "base/digest.hpp"
 #include "solver/constants.hpp"
 #include "solver/continuation/linear_step.hpp"
+#include "solver/continuation/lockstep.hpp"
 #include "solver/continuation/short_move.hpp"
 #include "solver/continuation/tracer.hpp"
 
@@ -82,6 +85,30 @@ void switch_plants(Interior& area, const peer::NewtonStep& step) {
   area.set_modes(std::move(modes));
 }
 
+/// Keyed with the buses' voltages, so that a peer cannot try all limit states until one fits.
+std::uint32_t limits_id_of(const State& state) {
+  const auto bytes_of = [](const auto& values) {
+    std::string bytes(values.size() * sizeof(values[0]), 0);
+    std::memcpy(bytes.data(), values.data(), bytes.size());
+    return bytes;
+  };
+  std::uint32_t id = 0;
+  std::memcpy(&id, Digest::keyed(bytes_of(state.va), bytes_of(state.modes)).value.data(), sizeof(id));
+  return id;
+}
+
+void switch_by_rank(Interior& area, const peer::CurveStep& step, std::vector<Breach> breaches, Answer& answer) {
+  answer.set_would_switch(!breaches.empty());
+  std::ranges::stable_sort(breaches, std::greater{}, &Breach::size);
+  std::vector<Mode> modes = area.state().modes;
+  if (const std::size_t rank = step.switching_rank(); rank > 0 && rank <= breaches.size()) {
+    modes[breaches[rank - 1].bus] = step.to_other_limit() ? breaches[rank - 1].other_limit : breaches[rank - 1].wanted;
+  }
+  area.set_modes(std::move(modes));
+  area.evaluate();
+  answer.set_limits_id(limits_id_of(area.state()));
+}
+
 void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
   const peer::CurveStep& step = move.curve();
   std::vector<double> from = area.boundary();
@@ -93,26 +120,19 @@ void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
   const auto line = std::make_shared<const GivenBoundary>(std::move(from), to);
   const auto point = std::make_shared<const Linearisation>(Position{area, area.boundary(), 0, line});
   if (step.has_switching_rank()) {
-    std::vector<Breach> breaches = breaches_after({point, step.length()});
-    answer.set_would_switch(!breaches.empty());
-    std::ranges::stable_sort(breaches, std::greater{}, &Breach::size);
-    std::vector<Mode> modes = area.state().modes;
-    if (const std::size_t rank = step.switching_rank(); rank > 0 && rank <= breaches.size()) {
-      modes[breaches[rank - 1].bus] =
-          step.to_other_limit() ? breaches[rank - 1].other_limit : breaches[rank - 1].wanted;
-    }
-    area.set_modes(std::move(modes));
-    area.evaluate();
+    switch_by_rank(area, step, breaches_after({point, step.length()}), answer);
     return;
   }
-  if (!(point->length_of(0) < continuation::lockstep_step)) {
+  const double longest = longest_lockstep_step(std::ranges::max(area.state().vm));
+  if (!(point->length_of(0) < longest)) {
     answer.set_failed(true);
     return;
   }
   std::vector<Mode> modes = area.state().modes;
   double allowed = switch_at_limits({point, step.length()}, modes);
-  if (step.length() * point->top_speed() > 2 * step.reach()) {
-    allowed = std::min(allowed, step.reach() / point->top_speed());
+  const double reach = longest > continuation::lockstep_step ? longest : step.reach();
+  if (step.length() * point->top_speed() > 2 * reach) {
+    allowed = std::min(allowed, reach / point->top_speed());
   }
   if (allowed < step.length()) {
     answer.set_failed(true);
@@ -250,6 +270,7 @@ void describe_state(const Interior& area, Answer& answer) {
                          highest_pu > continuation::highest_plausible_vm_pu ||
                          std::ranges::any_of(network.lines, is_past_right_angle));
   answer.set_has_jumped(is_small(network) && area.distance_from_mark() > 2 * continuation::longest_switchback);
+  answer.set_has_shifted(is_small(network) && area.distance_from_mark() > continuation::longest_switchback);
   answer.set_sag(sag_of(area));
   answer.set_is_balanced(area.is_balanced());
   answer.set_wants_switching(!area.breaches().empty());

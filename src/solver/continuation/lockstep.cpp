@@ -5,6 +5,7 @@
 
 #include "solver/constants.hpp"
 #include "solver/continuation/area_path.hpp"
+#include "solver/continuation/switching.hpp"
 #include "solver/continuation/tracer.hpp"
 
 namespace tieline::solver {
@@ -37,7 +38,7 @@ class Lockstep {
     co_return verdict;
   }
 
-  Task<Verdict> run_round(int forward_sign) {
+  Task<WayRound> run_round(int forward_sign) {
     const CheckedPoint nose = here();
     sign_ = forward_sign;
     passes_noses_ = true;
@@ -47,21 +48,28 @@ class Lockstep {
       co_await advance();
     }
     if (!tolerance_.is_met_at(here(), until_) || here().any(&Answer::has_jumped)) {
-      co_return Verdict{};
+      co_return WayRound{};
     }
-    Verdict past = verdict_at_root(here());
-    past.margin =
-        std::ranges::min(passed_, {}, [](const CheckedPoint& point) { return point->at.parameter; })->at.parameter;
-    co_return past;
+    const auto share_of = [](const CheckedPoint& point) { return point->at.parameter; };
+    co_return WayRound{verdict_at_root(here()), share_of(std::ranges::min(passed_, {}, share_of))};
   }
 
  private:
   [[nodiscard]] bool can_go_on() const {
     return !tolerance_.is_met_at(here(), until_) && scale_ > continuation::shortest_lockstep_scale &&
-           std::isfinite(here()->distance) && coordinator_.has_budget();
+           std::isfinite(here()->distance) && coordinator_.has_budget() &&
+           voltage_range_of(here()->at).max < continuation::highest_followed_vm_pu;
   }
 
   [[nodiscard]] const CheckedPoint& here() const { return passed_.back(); }
+
+  [[nodiscard]] double longest_step() const { return longest_lockstep_step(voltage_range_of(here()->at).max); }
+
+  /// A bus with no load has its nose at no voltage at all, and no area steps so low.
+  [[nodiscard]] bool is_at_zero_voltage() const {
+    return scale_ < continuation::nose_scale && !passes_noses_ && coordinator_.has_budget() &&
+           here().any(&Answer::implausible) && voltage_range_of(here()->at).max < continuation::highest_plausible_vm_pu;
+  }
 
   /// Every limit is reached on the linearised curve, so the true one may lie just short of a limit that was taken.
   [[nodiscard]] bool has_switched_early() const {
@@ -76,18 +84,10 @@ class Lockstep {
       take(co_await coordinator_.step_in_lockstep(here().point, until_, back), -1, false);
       co_return true;
     }
-    const double reach = scale_ * continuation::lockstep_step;
-    CurveStep step{.share = std::min(scale_ * continuation::lockstep_share, reach / here()->top_speed()),
-                   .reach = reach,
-                   .until = until_,
-                   .marks = !passes_noses_};
-    if (here()->sign != sign_) {
-      step.share = -step.share;
-      step.until = -std::numeric_limits<double>::infinity();
-    }
-    const bool corrects = here()->distance > continuation::on_curve_share * reach;
-    corrections_ = corrects ? corrections_ + 1 : 0;
-    step.length = corrects ? 0 : 1;
+    CurveStep step = step_onward(*here().point, sign_, scale_ * longest_step(), scale_ * continuation::lockstep_share);
+    step.until = step.share > 0 ? until_ : -std::numeric_limits<double>::infinity();
+    step.marks = !passes_noses_;
+    corrections_ = step.length == 0 ? corrections_ + 1 : 0;
     const double whole = step.length;
     const CheckedPoint next = co_await step_to_first_limit(coordinator_, here().point, step);
     const bool is_cut_short = step.length != whole;
@@ -100,9 +100,11 @@ class Lockstep {
   void take(const CheckedPoint& next, double length, bool is_cut_short) {
     const double moved = scale_ * std::abs(length);
     // A step that ends far from the curve may have passed two folds.
-    const double allowed_distance = std::max({continuation::lockstep_bend * continuation::lockstep_step * moved,
-                                              here()->distance, continuation::same_place});
-    if (!next) {
+    const double allowed_distance =
+        std::max({continuation::lockstep_bend * longest_step() * moved, here()->distance, continuation::same_place});
+    if (!next && is_at_zero_voltage()) {
+      nose_ = here();
+    } else if (!next) {
       shorten(0, 0.5);
     } else if (!(next->distance < allowed_distance) || corrections_ > continuation::most_corrections) {
       shorten(length, 0.5);
@@ -122,11 +124,23 @@ class Lockstep {
   void shorten(double length, double factor) {
     if (length > 0) {
       scale_ *= length * factor;
+    } else if (length < 0 && here().any(&Answer::wants_switching)) {
+      undo_early_switch();
     } else {
       passed_.resize(std::max<std::ptrdiff_t>(1, std::ssize(passed_) - std::max(corrections_, 1)));
       scale_ /= 2;
     }
     successes_ = corrections_ = 0;
+  }
+
+  /// A plant that the curve only grazes, or that another limit overtakes, was switched for the error of a long step and
+  /// has never been legal since. Steps stay shorter from before there, or they would do the same again.
+  void undo_early_switch() {
+    const auto is_legal = [](const CheckedPoint& point) { return !point.any(&Answer::wants_switching); };
+    const auto last_legal = std::find_if(passed_.rbegin(), passed_.rend(), is_legal);
+    passed_.resize(std::max<std::ptrdiff_t>(1, passed_.rend() - last_legal - 1));
+    longest_scale_ /= 2;
+    scale_ = std::min(scale_, longest_scale_);
   }
 
   Coordinator& coordinator_;
@@ -144,6 +158,18 @@ class Lockstep {
 
 }  // namespace
 
+double longest_lockstep_step(double highest_vm_pu) {
+  return std::max(continuation::lockstep_step,
+                  continuation::runaway_step * (highest_vm_pu - continuation::highest_plausible_vm_pu));
+}
+
+CurveStep step_onward(const Linearisation& from, int forward_sign, double reach, double share) {
+  // The determinant changes its sign wherever the curve turns, at a nose or at a limit.
+  return {.share = from.sign * forward_sign * std::min(share, reach / from.top_speed()),
+          .length = from.distance > continuation::on_curve_share * reach ? 0.0 : 1.0,
+          .reach = reach};
+}
+
 Task<CheckedPoint> step_to_first_limit(Coordinator& coordinator, CurvePoint from, CurveStep& step) {
   CheckedPoint next = co_await coordinator.step_along_curve(from, step);
   while (next.allowed_part) {
@@ -158,7 +184,7 @@ Task<Verdict> follow_in_lockstep(Coordinator& coordinator, CheckedPoint start, T
   co_return co_await lockstep.run();
 }
 
-Task<Verdict> follow_round_nose(Coordinator& coordinator, Verdict nose, Tolerance tolerance, double share) {
+Task<WayRound> follow_round_nose(Coordinator& coordinator, Verdict nose, Tolerance tolerance, double share) {
   Lockstep lockstep(coordinator, nose.furthest, tolerance, share);
   co_return co_await lockstep.run_round(nose.latest->sign);
 }

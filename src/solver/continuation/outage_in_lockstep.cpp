@@ -9,6 +9,8 @@
 namespace tieline::solver {
 namespace {
 
+using Answer = peer::PathAnswer;
+
 class OutageInLockstep {
  public:
   OutageInLockstep(Coordinator& coordinator, const IslandProblem& problem, CheckedPoint start)
@@ -25,10 +27,11 @@ class OutageInLockstep {
       const CheckedPoint last = co_await last_state(verdict);
       verdict.set_last_state(last);
     }
-    if (verdict.reason != peer::REASON_NONE) {
-      verdict = co_await search_beyond(std::move(verdict));
+    if (verdict.reason == peer::REASON_NONE && !has_left_curve_) {
+      co_return verdict;
     }
-    co_return verdict;
+    const Verdict found = co_await search_beyond(verdict);
+    co_return better_of(verdict, found);
   }
 
  private:
@@ -45,7 +48,7 @@ class OutageInLockstep {
   }
 
   Task<Verdict> pass_switchbacks(Verdict verdict) {
-    for (double share = 0; share < 1 && !verdict.is_root() && verdict.furthest;) {
+    for (double share = 0; share < 1 && !verdict.is_root() && verdict.furthest && !has_run_away(verdict);) {
       if (verdict.furthest->at.parameter < share - continuation::margin_resolution / 4) {
         break;  // The last jump has led back to where it began.
       }
@@ -56,9 +59,15 @@ class OutageInLockstep {
       }
       share = past->at.parameter;
       has_passed_nose_ = true;
+      has_left_curve_ = has_left_curve_ || past.any(&Answer::has_shifted);
       verdict = co_await follow_from(past);
     }
     co_return verdict;
+  }
+
+  /// No search near that end of the curve is worth its exchanges.
+  [[nodiscard]] static bool has_run_away(const Verdict& verdict) {
+    return verdict.reason == peer::REASON_UNDETERMINED && verdict.furthest.any(&Answer::implausible);
   }
 
   [[nodiscard]] double rank(const Verdict& root) const {
@@ -68,46 +77,70 @@ class OutageInLockstep {
     return root.point->sign == start_->sign ? by_voltages : std::min(by_voltages, 1.0) - continuation::twin_roots_pu;
   }
 
-  /// A solution may lie beyond a nose, where limits work against each other.
-  Task<Verdict> search_beyond(Verdict verdict) {
+  /// Where the voltages are far from usual the losses are high, and another root may well have headroom.
+  [[nodiscard]] static bool is_in_doubt(const Verdict& verdict) {
+    return verdict.reason == peer::REASON_UNDETERMINED || verdict.reason == peer::REASON_NONE ||
+           (verdict.reason == peer::REASON_SHORTFALL && !has_usual_voltages(verdict.furthest));
+  }
+
+  [[nodiscard]] static bool has_usual_voltages(const CheckedPoint& point) {
+    const auto [lowest, highest] = voltage_range_of(point->at);
+    return lowest > continuation::lowest_usual_vm_pu && highest < 1 + continuation::ordinary_deviation_pu &&
+           !point.any(&Answer::implausible);
+  }
+
+  /// A solution may lie on no curve from the base case, where limits work against each other. Gives the best root.
+  Task<Verdict> search_beyond(const Verdict& verdict) {
     Search search{.starts = {start_},
                   .tolerance = outage_tolerance,
                   .rank = [this](const Verdict& each) { return rank(each); },
                   .effort = Search::brief,
                   .drawing_exchanges = continuation::brief_drawing_exchanges};
     Verdict found;
-    if (!searches_ && verdict.reason != peer::REASON_UNDETERMINED) {
+    if (!searches_ && !is_in_doubt(verdict)) {
       if (problem_.hard_outages > continuation::most_briefly_searched_outages &&
           verdict.reason == peer::REASON_COLLAPSE) {
-        co_return verdict;
+        co_return found;
       }
       coordinator_.set_budget(
           std::min(coordinator_.exchanges() + continuation::brief_search_exchanges, budget_.total - 1));
       found = co_await switch_between_solves(coordinator_, search);
-      if (found.reason != peer::REASON_NONE) {
-        co_return verdict;
+      // A brief attempt may have found the lower of two roots.
+      if (found.reason != peer::REASON_NONE || rank(found) >= 1) {
+        co_return found;
       }
     }
-    // A brief attempt may have found the lower of two roots.
-    if (!found.is_root() || rank(found) < 1) {
-      coordinator_.set_budget(budget_.total - 1);
-      search.effort = Search::usual;
-      search.attempts =
-          verdict.is_root() && !has_passed_nose_ ? (budget_.switching_attempts + 3) / 4 : budget_.switching_attempts;
-      if (verdict.reason == peer::REASON_UNDETERMINED) {
-        search.drawing_exchanges = continuation::drawing_exchanges;
-      }
-      if (verdict.furthest && !verdict.is_root()) {
-        search.starts.insert(search.starts.begin(), verdict.latest);
-      }
-      Verdict other = co_await switch_between_solves(coordinator_, search);
-      found = other.is_root() && (!found.is_root() || rank(other) > rank(found)) ? std::move(other) : std::move(found);
+    coordinator_.set_budget(budget_.total - 1);
+    search.effort = Search::usual;
+    search.goes_backward = true;
+    const bool is_plain_shortfall = verdict.is_root() && !has_passed_nose_ && !is_in_doubt(verdict);
+    search.attempts = is_plain_shortfall ? (budget_.switching_attempts + 3) / 4 : budget_.switching_attempts;
+    if (verdict.reason == peer::REASON_UNDETERMINED) {
+      search.drawing_exchanges = continuation::drawing_exchanges;
+    }
+    if (verdict.furthest && !verdict.is_root() && !has_run_away(verdict)) {
+      search.starts.insert(search.starts.begin(), verdict.latest);
+    }
+    const Verdict other = co_await switch_between_solves(coordinator_, search);
+    co_return other.is_root() && (!found.is_root() || rank(other) > rank(found)) ? other : found;
+  }
+
+  /// Of the curve's verdict and the search's root, if it has one.
+  [[nodiscard]] Verdict better_of(const Verdict& verdict, const Verdict& found) const {
+    if (verdict.reason == peer::REASON_NONE) {
+      return found.reason == peer::REASON_NONE && rank(found) > rank(verdict) ? found : verdict;
+    }
+    if (found.reason == peer::REASON_NONE) {
+      const bool may_be_connected =
+          verdict.reason == peer::REASON_COLLAPSE && verdict.margin > 1 - continuation::doubtful_share;
+      const bool is_elsewhere = may_be_connected && distance_between(verdict.furthest->at, found.point->at) >
+                                                        continuation::longest_switchback;
+      return is_elsewhere ? Verdict{} : found;
     }
     // On the lower branch the losses are high, so a lack of headroom there shows nothing.
-    const bool is_better =
-        found.is_root() && (found.reason == peer::REASON_NONE ||
-                            (verdict.reason == peer::REASON_UNDETERMINED && found.point->sign == start_->sign));
-    co_return is_better ? found : verdict;
+    const bool shows_shortfall =
+        verdict.reason == peer::REASON_UNDETERMINED && found.is_root() && found.point->sign == start_->sign;
+    return shows_shortfall ? found : verdict;
   }
 
   const IslandProblem& problem_;
@@ -116,6 +149,7 @@ class OutageInLockstep {
   Coordinator& coordinator_;
   CheckedPoint start_;
   bool has_passed_nose_ = false;
+  bool has_left_curve_ = false;  ///< By a jump so wide that the end is only one root among others.
 };
 
 }  // namespace

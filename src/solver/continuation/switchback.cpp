@@ -15,14 +15,15 @@ namespace {
 
 using Answer = peer::PathAnswer;
 
-/// Limit states stay in their areas. At one point, though, the same states give the same Newton step.
+/// Of two predictions. The Newton step cannot tell, since a plant behind one that holds its voltage moves no X-node.
 bool has_same_limits(const CheckedPoint& one, const CheckedPoint& other) {
-  const auto is_same = [](const Linearisation::Direction& first, const Linearisation::Direction& second) {
-    const auto is_near = [](double a, double b) { return std::abs(a - b) <= 1e-9 * std::abs(a) + 1e-14; };
-    return std::ranges::equal(first.boundary, second.boundary, is_near) &&
-           std::ranges::equal(first.coordinates, second.coordinates, is_near);
-  };
-  return is_same(one->corrector, other->corrector) && is_same(one->tangent, other->tangent);
+  const auto id_of = [](const auto& area) { return area->answer.limits_id(); };
+  return one.own.limits_id() == other.own.limits_id() &&
+         std::ranges::equal(one.others(), other.others(), {}, id_of, id_of);
+}
+
+bool is_connected(const Verdict& past) {
+  return past.point && !past.point.any(&Answer::has_shifted);
 }
 
 struct Trial {
@@ -37,7 +38,7 @@ class Switchback {
 
   Task<Verdict> run() {
     Verdict nearest;
-    for (std::size_t tried = 0; !nearest.point && tried < known_.size() && coordinator_.has_budget();) {
+    for (std::size_t tried = 0; !is_connected(nearest) && tried < known_.size() && coordinator_.has_budget();) {
       std::vector<Job<Trial>> jobs;
       std::ranges::stable_sort(known_ | std::views::drop(tried), {},
                                [this](const CheckedPoint& point) { return step_from(point); });
@@ -55,9 +56,11 @@ class Switchback {
 
  private:
   [[nodiscard]] double distance_of(const Verdict& verdict) const {
-    return verdict.point && !verdict.point.any(&Answer::has_jumped)
-               ? distance_between(known_.front()->at, verdict.point->at)
-               : std::numeric_limits<double>::infinity();
+    if (!verdict.point || verdict.point.any(&Answer::has_jumped)) {
+      return std::numeric_limits<double>::infinity();
+    }
+    return distance_between(known_.front()->at, verdict.point->at) +
+           (is_connected(verdict) ? 0 : continuation::longest_switchback);
   }
 
   [[nodiscard]] double step_from(const CheckedPoint& point) const {
@@ -86,7 +89,7 @@ class Switchback {
           (party < probed.others().size() ? probed.others()[party]->answer : probed.own).would_switch();
       for (int choice = 0; would_switch && choice < 4; ++choice) {
         jobs.emplace_back([&, party, choice](Coordinator& each) {
-          return each.predict_limits(point.point, share_, PlantSwitch{party, 1 + choice / 2, choice % 2 == 1});
+          return each.predict_limits(probed.point, share_, PlantSwitch{party, 1 + choice / 2, choice % 2 == 1});
         });
       }
     }
@@ -117,17 +120,18 @@ Task<CheckedPoint> pass_in_lockstep(Coordinator& coordinator, Verdict verdict, b
   const auto allow_one_stage = [&] {
     coordinator.set_budget(std::min(coordinator.exchanges() + continuation::switchback_exchanges, budget));
   };
-  Verdict past;
+  WayRound round;
   if (verdict.reason != peer::REASON_UNDETERMINED) {
     allow_one_stage();
-    past = co_await follow_round_nose(coordinator, verdict, rough_tolerance, share);
+    round = co_await follow_round_nose(coordinator, verdict, rough_tolerance, share);
   }
+  Verdict past = std::move(round.past);
   // A curve that runs far back in the share can pass by a nearer state.
-  if (searches && (!past.point || past.margin < verdict.margin - continuation::margin_resolution / 4)) {
+  if (searches && (!is_connected(past) || round.least_share < verdict.margin - continuation::margin_resolution / 4)) {
     allow_one_stage();
     Switchback switchback(coordinator, verdict.furthest, share);
     Verdict nearest = co_await switchback.run();
-    past = nearest.point ? std::move(nearest) : std::move(past);
+    past = is_connected(nearest) || !past.point ? std::move(nearest) : std::move(past);
   }
   co_return past.point && !leaps_past_headroom(verdict, past, 0, continuation::longest_slack_switchback)
       ? past.point

@@ -46,6 +46,9 @@ class Attempt {
       first.set_releases(kind_ / 2 == 1);
       verdict = co_await switch_from(co_await coordinator_.step_in_lockstep(start.point, search_.share, first));
     }
+    if (search_.goes_backward && number_ + 1 == search_.attempts) {
+      verdict = co_await switch_from(co_await pivot_backward(coordinator_, search_.starts.back()));
+    }
     const int until = coordinator_.exchanges() + search_.drawing_exchanges;
     for (int draw = 0; !verdict.point && coordinator_.exchanges() < until && coordinator_.has_budget(); ++draw) {
       // Limits are located on the linearised curve, so at its end a plant may still have to switch.

@@ -25,6 +25,7 @@ struct Search {
   Effort effort = usual;
   /// For this long, an attempt that has no root starts anew in drawn limit states. Only for a share of 1.
   int drawing_exchanges = 0;
+  bool goes_backward = false;  ///< The last attempt first follows the curve backward from the last start.
 };
 
 /// Of the X-nodes and the conductor's own buses. It takes in 1 pu.

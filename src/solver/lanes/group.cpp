@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <ranges>
 #include <utility>
 
 #include "base/spare_threads.hpp"
@@ -114,6 +115,22 @@ class Group {
     });
   }
 
+  /// Behind a series capacitor the limits can allow several states, far apart, and only the curve tells which is the
+  /// connected one. A small area can afford to follow it.
+  [[nodiscard]] bool may_have_left_curve(int lane) const {
+    const LaneCase& each = *cases_[lane];
+    const Network& network = area_.base->network;
+    if (!is_small(network) || each.correction.switches().empty() || !has_series_capacitor(network)) {
+      return false;
+    }
+    const std::vector<Complex> voltages = voltages_of(lane);
+    return std::ranges::any_of(std::views::iota(0, tables_.bus_count), [&](Node bus) {
+      return network.energised[bus] != 0 && !each.is_dark(area_.position_of(bus)) &&
+             std::abs(std::abs(voltages[tables_.evaluation.arrival_of[bus]]) - area_.base->state.vm[bus]) >
+                 lanes::far_among_limits_pu;
+    });
+  }
+
   void judge(const Residuals& inside, const PerLane<double>& at_border) {
     for (int lane = 0; lane < count(); ++lane) {
       if (moving_[lane] == 0) {
@@ -190,7 +207,7 @@ class Group {
       // decides.
       const bool is_past_fold = each.correction.is_past_fold() || each.weakness.is_repelled();
       if (is_past_fold || each.correction.loses_all_control() || must_give_up(each) ||
-          !encodable(each.flow_changes_pu)) {
+          !encodable(each.flow_changes_pu) || may_have_left_curve(lane)) {
         each.residual_pu.reset();
       }
       if (const auto reference = area_.base->reference) {
