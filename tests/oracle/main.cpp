@@ -76,7 +76,10 @@ void write_outage(const std::string& id, const grid::Grid& after, Physics physic
     state = solve_centrally(after, physics, &base);
     state = state && state->is_plausible() ? state : std::nullopt;
   }
-  write(id, state, curve.share, curve.may_lack_headroom());
+  // The losses rise steeply over the last step to a nose, which is not taken.
+  constexpr double last_step_pu = 0.01;
+  const auto spare_pu = [&] { return WholeNetwork(after, physics, curve.state.islands).spare(curve.state.slack); };
+  write(id, state, curve.share, curve.lacks_headroom || (!curve.is_complete() && spare_pu() < last_step_pu));
 }
 
 void write_states(const Options& options) {

@@ -37,7 +37,7 @@ TEST(CentralCurve, EndsAtTheNose) {
   const Curve curve = curve_of(two_lines(300), branch_outage(1));
   EXPECT_NEAR(curve.share, (250.0 - 150) / 150, 2e-4);
   EXPECT_NEAR(curve.state.vm[1], std::sqrt(0.5), 0.01);
-  EXPECT_FALSE(curve.may_lack_headroom());
+  EXPECT_FALSE(curve.lacks_headroom);
 }
 
 TEST(CentralCurve, StaysOnTheUpperBranchJustShortOfTheNose) {
@@ -78,15 +78,18 @@ TEST(CentralCurve, ResumesOnlyFromAStateThatHolds) {
   EXPECT_EQ(end_from(0.85), 0);
 }
 
-Audit survey_of_forged(double load_mw, peer::Reason reason, float margin = 0) {
-  const SmallGrid grid = two_lines(load_mw);
-  const std::vector outages{branch_outage(1)};
+Audit survey_of_forged(const SmallGrid& grid, const grid::Outage& outage, peer::Reason reason, float margin = 0) {
+  const std::vector outages{outage};
   const auto run = Federation(grid, outages).solve();
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): nothing else may change a result.
-  auto& result = const_cast<peer::OutageResult&>(run->outage("branch-1"));
+  auto& result = const_cast<peer::OutageResult&>(run->outage(outage.id));
   result.set_no_solution(reason);
   result.set_margin(margin);
   return survey(*run, grid, outages, {});
+}
+
+Audit survey_of_forged(double load_mw, peer::Reason reason, float margin = 0) {
+  return survey_of_forged(two_lines(load_mw), branch_outage(1), reason, margin);
 }
 
 TEST(Audit, HoldsACollapseToItsMargin) {
@@ -100,6 +103,21 @@ TEST(Audit, CatchesAFalseCollapseOrShortfall) {
   for (const peer::Reason reason : {peer::REASON_COLLAPSE, peer::REASON_SHORTFALL}) {
     EXPECT_THAT(survey_of_forged(249, reason, 0.99F).faults, ElementsAre(HasSubstr("continuation solves it")));
   }
+}
+
+/// The two lines carry 500 MW at most, which is at 0.5 of the loss of the second unit. Neither PMAX covers all of it.
+TEST(Audit, TellsACollapseFromAShortfallByWhichComesFirst) {
+  const auto faults_of = [](double pmax_mw, peer::Reason reason) {
+    SmallGrid grid = two_lines(700, pmax_mw);
+    grid.generators[0].pg_mw = 300;
+    grid.unit(2, 400);
+    grid.bus(2).type = grid::BusType::pq;
+    return survey_of_forged(grid, unit_outage(2), reason, 0.5F).faults;
+  };
+  EXPECT_THAT(faults_of(505, peer::REASON_COLLAPSE), IsEmpty());
+  EXPECT_THAT(faults_of(505, peer::REASON_SHORTFALL), ElementsAre(HasSubstr("with headroom to spare")));
+  EXPECT_THAT(faults_of(475, peer::REASON_SHORTFALL), IsEmpty());
+  EXPECT_THAT(faults_of(475, peer::REASON_COLLAPSE), ElementsAre(HasSubstr("the headroom ends at 0.43")));
 }
 
 TEST(Audit, CountsAnUndeterminedOutageAndDemandsItIfItIsSolvable) {

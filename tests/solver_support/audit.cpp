@@ -176,12 +176,18 @@ void judge_collapse(const Solve& run, const Case& each, const Reported& base, co
   require(!curve.is_complete(), "a collapse at {:.3f}, but the curve does not turn back: the units lack the headroom",
           margin);
   const bool is_later = margin > curve.share + margin_tolerance;
+  const auto require_headroom = [&](const Curve& to_nose) {
+    require(!to_nose.lacks_headroom || margin <= to_nose.last_with_headroom + margin_tolerance,
+            "a collapse at {:.3f}, but the headroom ends at {:.3f}", margin, std::max(to_nose.last_with_headroom, 0.0));
+  };
+  require_headroom(curve);
   Steps wide = with_wide_jumps;
   wide.far_enough = margin - margin_tolerance;
   require(is_later ? follow_outage(each.grid, each.physics, base.state, base.outputs, wide).share >= wide.far_enough
                    : margin >= curve.share - margin_tolerance,
           "a collapse at {:.3f}, but the curve ends at {:.3f}", margin, curve.share);
   const Curve stored = stored_curve(run, each, base, steps);
+  require_headroom(stored);
   const double share = run.last_share(each.name);
   // At share 0 the last state is the base solution, whose curve has just been judged.
   require(!stored.is_complete() || (share == 0 && !is_later),
@@ -295,9 +301,9 @@ Audit judge_outage(const Solve& run, const std::string& id, const Reported& base
   if (result.no_solution() == peer::REASON_COLLAPSE) {
     judge_collapse(run, each, base, curve, steps, audit);
   } else if (result.no_solution() == peer::REASON_SHORTFALL) {
-    require(curve.may_lack_headroom() || follow(with_wide_jumps).lacks_headroom,
-            "a shortfall, but the curve turns back at {:.3f} with {:.3f} pu of headroom to spare", curve.share,
-            curve.spare_pu);
+    // An outage that would also use up the headroom is a collapse if the curve turns back before it has.
+    require(curve.lacks_headroom || follow(with_wide_jumps).lacks_headroom,
+            "a shortfall, but the curve turns back at {:.3f} with headroom to spare", curve.share);
   }
   return audit;
 }

@@ -13,7 +13,7 @@
 namespace tieline::solver::testing {
 namespace {
 
-constexpr double shortest_step = 1e-4;
+constexpr double shortest_jump = 1e-4;
 constexpr double rad_per_pu = 2.5;
 /// At the end of the headroom, no step may move the slack further.
 constexpr double most_slack_move = 0.02;
@@ -45,16 +45,6 @@ class Homotopy {
     }
   }
 
-  /// What `slack` grows to once the injections that are left at `share` have gone.
-  [[nodiscard]] std::vector<double> final_slack(std::vector<double> slack, double share) const {
-    for (std::size_t bus = 0; bus < ends_.size(); ++bus) {
-      if (ends_[bus].energised) {
-        slack[network.islands.of_bus[bus]] += (1 - share) * injections_[bus].real();
-      }
-    }
-    return slack;
-  }
-
   WholeNetwork network;
 
  private:
@@ -63,11 +53,27 @@ class Homotopy {
   std::vector<double> offsets_;
 };
 
+/// Beside a fold in the slack or in the voltages, Newton's method must start beyond it.
+struct Lead {
+  double slack_pu = 0;
+  double vm_pu = 0;
+
+  [[nodiscard]] CentralState from(CentralState state) const {
+    for (double& slack : state.slack) {
+      slack += slack_pu;
+    }
+    for (std::size_t bus = 0; bus < state.vm.size(); ++bus) {
+      state.vm[bus] += state.energised[bus] ? vm_pu : 0;
+    }
+    return state;
+  }
+};
+
 /// Behind a series capacitor a plant lowers its voltage by making more, so the curve doubles back from one of its
 /// limits to the other and then goes on. That is no collapse if the voltages hardly move. This tries each limit state
 /// of the plants that stopped the curve, and of those that their switching would upset.
 bool pass_switchback(const WholeNetwork& network, Newton& newton, const CentralState& last, const grid::Grid& grid,
-                     Steps steps, CentralState& next, bool tries_all_plants = false) {
+                     Steps steps, CentralState& next, Lead lead = {}, bool tries_all_plants = false) {
   std::deque<std::vector<int>> waiting{last.limit};
   std::set<std::vector<int>> seen{last.limit};
   const auto try_each_limit = [&](std::size_t bus) {
@@ -80,7 +86,7 @@ bool pass_switchback(const WholeNetwork& network, Newton& newton, const CentralS
     }
   };
   for (int tried = 0; tried < steps.limit_states && !waiting.empty(); ++tried, waiting.pop_front()) {
-    next = last;
+    next = lead.from(last);
     next.limit = waiting.front();
     const bool is_solved = newton.solve(next);
     const auto breaches = is_solved ? newton.breaches(next) : decltype(newton.breaches(next))();
@@ -102,28 +108,27 @@ std::optional<double> jump(Homotopy& homotopy, Newton& newton, const Curve& curv
                            CentralState& next) {
   struct Attempt {
     double jump_pu = Steps().jump_pu;
-    double slack_lead_pu = 0;  ///< Beside a fold in the slack, Newton's method must start beyond it.
+    Lead lead;
     bool tries_all_plants = false;
   };
   std::vector<Attempt> attempts(1);
   if (steps.jump_share > 0 && !curve.lacks_headroom) {
     for (const double jump_pu : {Steps().jump_pu, steps.jump_pu}) {
       for (const double lead_pu : {0.0, 0.03, 0.1, 0.3, -0.03, -0.1, -0.3}) {
-        attempts.push_back({jump_pu, lead_pu});
+        attempts.push_back({jump_pu, {.slack_pu = lead_pu}});
       }
-      attempts.push_back({jump_pu, 0, true});
+      for (const double lead_pu : {0.01, -0.01}) {
+        attempts.push_back({jump_pu, {.vm_pu = lead_pu}});
+      }
+      attempts.push_back({jump_pu, {}, true});
     }
   }
-  for (const auto& [jump_pu, slack_lead_pu, tries_all_plants] : attempts) {
+  for (const auto& [jump_pu, lead, tries_all_plants] : attempts) {
     const Steps each{.jump_pu = jump_pu, .limit_states = tries_all_plants ? steps.limit_states : Steps().limit_states};
-    CentralState start = curve.state;
-    for (double& slack : start.slack) {
-      slack += slack_lead_pu;
-    }
-    for (double length = shortest_step; length <= std::max(shortest_step, steps.jump_share); length *= 5) {
+    for (double length = shortest_jump; length <= std::max(shortest_jump, steps.jump_share); length *= 5) {
       const double share = std::min(1.0, curve.share + length);
       homotopy.move_to(share);
-      if (pass_switchback(homotopy.network, newton, start, grid, each, next, tries_all_plants)) {
+      if (pass_switchback(homotopy.network, newton, curve.state, grid, each, next, lead, tries_all_plants)) {
         return share;
       }
     }
@@ -137,15 +142,15 @@ Curve follow(Homotopy homotopy, Curve curve, const grid::Grid& grid, Steps steps
   Newton careful(homotopy.network, {.iterations = most_iterations, .setbacks = 1});
   Newton hasty(homotopy.network, {.hasty = true, .iterations = most_iterations, .setbacks = 0, .failures = 1});
   bool may_grow = true;
-  for (double step = steps.share; !curve.is_complete() && step > shortest_step / 2;) {
+  for (double step = steps.share; !curve.is_complete() && step > steps.shortest_share / 2;) {
     double share = std::min(1.0, curve.share + step);
     homotopy.move_to(share);
     CentralState next = curve.state;
     // Only careful steps may end the curve.
-    Newton& newton = next.vm.size() >= least_buses_for_haste && step > 4 * shortest_step ? hasty : careful;
+    Newton& newton = next.vm.size() >= least_buses_for_haste && step > 4 * shortest_jump ? hasty : careful;
     const bool is_smooth = newton.solve_with_limits(next) && is_near(curve.state, next, grid, steps.move_pu);
     bool holds = is_smooth;
-    if (!holds && step <= shortest_step && curve.share < steps.far_enough) {
+    if (!holds && step <= steps.shortest_share && curve.share < steps.far_enough) {
       const std::optional<double> landing = jump(homotopy, newton, curve, grid, steps, next);
       holds = landing.has_value();
       share = landing.value_or(share);
@@ -161,11 +166,11 @@ Curve follow(Homotopy homotopy, Curve curve, const grid::Grid& grid, Steps steps
       continue;
     }
     curve.lacks_headroom = spare_pu(next.slack) < 0;
+    curve.last_with_headroom = curve.lacks_headroom ? curve.last_with_headroom : share;
     curve.share = share;
     curve.state = std::move(next);
     step = std::exchange(may_grow, true) ? std::min(steps.share, 2 * step) : step;
   }
-  curve.spare_pu = spare_pu(homotopy.final_slack(curve.state.slack, curve.share));
   return curve;
 }
 
@@ -201,7 +206,7 @@ Curve follow_outage(const grid::Grid& after, Physics physics, const CentralState
                     Steps steps) {
   WholeNetwork network(after, physics, surviving_islands(after, base.islands));
   if (!network.is_balanced()) {
-    return {.state = base, .lacks_headroom = true, .spare_pu = -1};
+    return {.state = base, .lacks_headroom = true, .last_with_headroom = -1};
   }
   auto [homotopy, start] = outage_homotopy(std::move(network), after, base, outputs);
   return follow(std::move(homotopy), {.state = std::move(start)}, after, steps);
@@ -233,7 +238,8 @@ std::optional<Curve> resume_outage(const grid::Grid& after, Physics physics, con
         claimed.slack[network.islands.of_bus[bus]] += (made[bus] - site.scheduled).real();
       }
     }
-    Curve curve{.share = std::max(0.0, share - back), .state = claimed};
+    const double from = std::max(0.0, share - back);
+    Curve curve{.share = from, .state = claimed, .last_with_headroom = from};
     // A state that held has headroom. One without it can have much the same voltages, on another part of the curve.
     if ((newton.solve_with_limits(curve.state) ||
          pass_switchback(network, newton, claimed, after, steps, curve.state)) &&

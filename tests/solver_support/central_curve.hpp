@@ -17,29 +17,25 @@ struct Steps {
   /// Where the curve turns back, it goes on from any legal state that is this near, and up to this much further on.
   double jump_pu = 0.02;
   double jump_share = 0;
-  int limit_states = 30;  ///< That are tried there.
-  double far_enough = 1;  ///< No jump is made from this share on, nor any wide one from past the headroom.
+  int limit_states = 30;         ///< That are tried there.
+  double shortest_share = 1e-4;  ///< Where no longer step leads on, the curve has turned back.
+  double far_enough = 1;         ///< No jump is made from this share on, nor any wide one from past the headroom.
 };
 
 constexpr Steps fewest_steps{.share = 1};
-/// An ordinary step can land on a branch that passes close by.
-constexpr Steps finest_steps{.share = 0.002, .move_pu = 0.002};
+/// An ordinary step can land on a branch that passes close by, and takes a steep stretch of the curve for a nose.
+constexpr Steps finest_steps{.share = 0.002, .move_pu = 0.002, .shortest_share = 1e-8};
 /// How small a jump is no collapse is a matter of definition. The product's bound lies between this and the above.
 constexpr Steps with_wide_jumps{
     .share = 0.01, .move_pu = 0.005, .jump_pu = 0.06, .jump_share = 0.2, .limit_states = 30000};
 
 /// Past the end of their headroom the units all move on, so that a nose can be told from a shortfall.
 struct Curve {
-  double share = 0;             ///< 1, or else where it turns back.
-  CentralState state;           ///< At `share`.
-  bool lacks_headroom = false;  ///< At `share`.
+  double share = 0;               ///< 1, or else where it turns back.
+  CentralState state;             ///< At `share`.
+  bool lacks_headroom = false;    ///< At `share`.
+  double last_with_headroom = 0;  ///< A share. It is -1 if no unit takes up an island's imbalance.
 
-  /// The headroom that would be left at share 1, were the losses to stay as at `share`.
-  double spare_pu = 0;
-
-  /// Also by share 1. The losses rise steeply over the last step to a nose, which is not taken, so 0.01 pu is too
-  /// little.
-  [[nodiscard]] bool may_lack_headroom() const { return lacks_headroom || (!is_complete() && spare_pu < 0.01); }
   [[nodiscard]] bool is_complete() const { return share == 1; }
   [[nodiscard]] bool is_solved() const { return is_complete() && !lacks_headroom; }
 };

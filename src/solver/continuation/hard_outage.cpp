@@ -89,6 +89,13 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
     OutageInLongSteps outage(coordinator, start);
     verdict = co_await outage.solve();
   }
+  // Where no unit can move either way, the headroom has ended before any nose.
+  const auto is_fixed = [](const peer::PathAnswer& area) {
+    return area.slack_range().least() == area.slack_range().most();
+  };
+  if (verdict.reason == peer::REASON_COLLAPSE && start.all(is_fixed)) {
+    co_return Verdict{peer::REASON_SHORTFALL};
+  }
   if (verdict.reason != peer::REASON_NONE && verdict.reason != peer::REASON_COLLAPSE) {
     co_return verdict;
   }
