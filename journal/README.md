@@ -18,7 +18,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Small networks in lockstep](small-networks-in-lockstep.md) | How is a leap to another legal state ruled out? |
 | [A fallback with a memory](a-fallback-with-a-memory.md) | How do 16 attempts find the legal states that the lottery and the relaxation found? |
 | [Pivoting from drawn limit states](pivoting-from-drawn-limit-states.md) | Why did random switches refuse 97 base cases in a million, and what replaced them? |
-| [The last state that held](the-last-state-that-held.md) | Why did it lie past the nose, and what does correcting it cost? |
+| [The last state that held](the-last-state-that-held.md) | Why did it lie past the nose, what does correcting it cost, and how do several islands come to one share? |
 | [The base case's ladder](base-case-ladder.md) | What is tried, and in what order, before a snapshot is refused? |
 | [Cycles of reactive limits](cycles-of-reactive-limits.md) | How is a cycle seen and left when no one sees all plants? |
 | [Outages as corrections](outages-as-corrections.md) | How do 3,000 outages share one factorisation? |

@@ -315,3 +315,29 @@ has an older one in its status, or omits the last event.
 wrong: such runs already allow `diverged` for any other snapshot, and the oracle solves none of the 21 in the record that failed. The new
 one is as strict elsewhere, and still asks every replica for the refusal and for the newest solution. It cannot itself tell a true
 `diverged` from a false one.
+
+## A shortfall or a collapse
+
+The audit took a `shortfall` wherever the whole outage would have used up the headroom, even if the curve turned back long before.
+The solver never used that allowance. Now each verdict must be the one that the curve meets first. The table counts the verdicts of
+10,000 networks, from seeds 80,000,000 and 180,000,000, whose curves turn back. It is computed from where each curve and its headroom
+end, with 200 limit states tried at a jump, and grants a forged collapse a true last state.
+
+| Forgery | Made | Passed before | Now |
+|---|--:|--:|--:|
+| A shortfall in place of a collapse | 1,258 | 191 | 63 |
+| A collapse in place of a shortfall | 918 | 626 | 195 |
+
+What still passes is true both ways. In 56 and 170 cases the curve turns back at a limit, and a jump of under 0.06 pu leads on to the end
+of the headroom; the interface does not say how small a jump is no collapse. In the others the headroom ends within 0.05 of the
+nose, which is the accuracy of a margin. The stricter audit newly faulted 5 verdicts of the solver, all collapses of a part with no
+unit that shares the slack. Those are cured.
+
+Two claims that the oracle was wrong were checked by a reader who had not made them. Both stand, and in both the oracle now shows the
+way itself, by states that obey the equations and the rules.
+
+| Change | Was the oracle wrong? | As strict? |
+|---|---|---|
+| The finest steps may shrink to 1e-8 of the outage, not 1e-4 | Yes. In 170030083, `busbar-92`, the curve is steep at 0.33 pu and has no fold. Steps that all go forward, and move no voltage by over 0.002 pu, reach the solver's state. | Yes. No step moves further than before, and a jump is as long as it was. |
+| A wide jump also starts Newton's method 0.01 pu above and below | Yes. In 70541380, `branch-39`, a limit lies just past a fold, and Newton's method from that corner went to the wrong side. A legal state lies 0.003 pu away, and its curve ends at the solver's margin. | Yes. Only the start moves. The landing is still measured from the last state on the curve. |
+| `CentralCurve.EndsAtTheNose` asks for `lacks_headroom` | No. The projection that it asked for is gone. | Yes. `Audit.TellsACollapseFromAShortfallByWhichComesFirst` forges both swaps. |

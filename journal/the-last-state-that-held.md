@@ -30,3 +30,27 @@ In that study three collapses kept an uncorrected point, since the steps back me
 
 The cluster's test of the share had been loosened to 0.05 past the nose. It now demands a share before the nose, and the
 closed form to 1e-3 in place of 1e-2.
+
+## Several islands
+
+An outage that takes out a DC line reaches both its islands. They were solved one after another, and the first with no
+solution gave the verdict and the only stored state. The others read back as in the base case, with the line still running,
+so the whole was no solution: 30 cases in 300,000 random networks with DC lines. The verdict also depended on the islands'
+order, since a collapse at 0.9 in the first hid one at 0.2 in the second, or a shortfall before it.
+
+| Option | For | Against |
+|---|---|---|
+| Store nothing more, and solve the other islands when they are read | No exchange | An island with ties cannot be solved by one center, and an earlier nose stays hidden |
+| Give each method a share at which to stop | No new problem to pose | Lockstep has one, but the long steps, the fallback, pivoting and an area that conducts itself all end at 1 |
+| **Pose a smaller outage.** The scope names a share, and each area makes the injections that are left at that share a part of its loads | No method changes. A read was already able to solve at a stored share | An island that was solved before the collapse was found is solved again |
+
+Only the third was built. The conductor keeps the least share that has held, and solves each island whose result is for another
+share, until all agree. An island that then collapses lowers the share again; one that lacks the headroom makes the outage a
+shortfall. An outage in one island takes no more exchanges than before.
+
+Solving the islands side by side would save exchanges, but a center in two of them would keep both states under one answer, of
+which only one might be final.
+
+Of the two such faults in 30,000 networks from seed 170,000,000, this cured one. The other, 170024102, looked the same and was
+not: the part that survived had no unit that shares the slack, so its curve began past the headroom and met a limit at 0.008.
+An island in which no unit can move now reports a shortfall in place of any collapse.
