@@ -163,6 +163,9 @@ void Interior::find_powers() {
   for (std::size_t bus = 0; ramp_ != 1 && bus < problem_->relief.size(); ++bus) {
     powers_[bus] -= (1 - ramp_) * problem_->relief[bus];
   }
+  if (droops_) {
+    droops_->subtract_outputs(*network_, state_.vm, powers_);
+  }
   find_residuals();
   evaluated_.reset();
 }
@@ -249,6 +252,29 @@ void Interior::set_modes(std::vector<Mode> modes) {
   find_residuals();
 }
 
+void Interior::advance_droops() {
+  if (droops_) {
+    auto next = std::make_shared<Droops>(*droops_);
+    next->advance(*network_, state_.vm);
+    droops_ = std::move(next);
+  } else {
+    std::vector<double> drawn(network_->bus_count());
+    for (Node bus = 0; bus < network_->bus_count(); ++bus) {
+      drawn[bus] = reactive(bus);
+    }
+    droops_ = std::make_shared<const Droops>(*network_, drawn);
+    std::ranges::fill(state_.modes, Mode::scheduled);
+  }
+  tangent_ = {};
+}
+
+void Interior::end_droops() {
+  if (droops_) {
+    std::exchange(droops_, nullptr)->give_modes(state_.modes);
+    tangent_ = {};
+  }
+}
+
 std::vector<Pair> Interior::residuals_by_share() const {
   if (problem_->ramped) {
     std::vector<Pair> slopes(residuals_.size());
@@ -318,8 +344,16 @@ Interior Interior::restarted(std::uint64_t draw) const {
 
 BorderedLu::RowFiller Interior::jacobian_rows(bool divided) const {
   const std::span<const Pair> residuals = evaluated_ ? *evaluated_ : residuals_;
-  return solver::jacobian_rows(*problem_->layout, *network_, state_, voltages_, problem_->anchor,
-                               residuals.first(divided ? residuals.size() : 0));
+  BorderedLu::RowFiller rows = solver::jacobian_rows(*problem_->layout, *network_, state_, voltages_, problem_->anchor,
+                                                     residuals.first(divided ? residuals.size() : 0));
+  if (!droops_) {
+    return rows;
+  }
+  return [this, rows = std::move(rows)](int position, std::span<Block> blocks) {
+    rows(position, blocks);
+    const Pattern& pattern = *problem_->layout->pattern;
+    blocks[pattern.diagonal_slots()[position]].q_by_magnitude += droops_->gain_at(pattern.node_at(position));
+  };
 }
 
 void Interior::refactor(bool divided) {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "proto/peer.pb.h"
+#include "solver/area/droop.hpp"
 #include "solver/area/equations.hpp"
 #include "solver/area/limits.hpp"
 #include "solver/area/slack.hpp"
@@ -96,6 +97,12 @@ class Interior {
   /// While on, a plant that is at a limit now never breaches its other one.
   void stop_at_set_points(bool on);
   void set_modes(std::vector<Mode> modes);
+  /// Null unless the plants droop. They then count as `scheduled`, and the equations are not the true ones.
+  [[nodiscard]] const std::shared_ptr<const Droops>& droops() const { return droops_; }
+  /// The plants begin to droop or, if they do, end one step and begin the next. `evaluate` must follow.
+  void advance_droops();
+  /// They take the limit states that they have reached. `evaluate` must follow.
+  void end_droops();
   /// By node: dF by the share. Empty if the share changes nothing.
   [[nodiscard]] std::vector<Pair> residuals_by_share() const;
   /// By bus: `reactive` to first order, after a `step` by node and one of the share.
@@ -144,6 +151,7 @@ class Interior {
   double ramp_ = 1;
   int orientation_ = 1;
   std::shared_ptr<const std::vector<Mode>> modes_left_;  ///< Set by `stop_at_set_points`.
+  std::shared_ptr<const Droops> droops_;
 
   std::vector<Complex> voltages_;
   std::vector<Complex> powers_;  ///< By node: S, less the relief.

@@ -239,10 +239,15 @@ void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
   } else if (step.length() > 0) {
     area.refactor(!step.undivided());
     take_newton_step(area, boundary_of(move), step.length(), answer);
+    if (step.droops() && !answer.failed()) {
+      area.advance_droops();
+      area.evaluate();
+    }
   } else {
+    area.end_droops();
     area.place(boundary_of(move));
     area.evaluate();
-    switch_plants(area, step);
+    step.droops() ? area.advance_droops() : switch_plants(area, step);
     area.evaluate();
   }
   if (!answer.failed()) {
@@ -272,8 +277,8 @@ void describe_state(const Interior& area, Answer& answer) {
   answer.set_has_jumped(is_small(network) && area.distance_from_mark() > 2 * continuation::longest_switchback);
   answer.set_has_shifted(is_small(network) && area.distance_from_mark() > continuation::longest_switchback);
   answer.set_sag(sag_of(area));
-  answer.set_is_balanced(area.is_balanced());
-  answer.set_wants_switching(!area.breaches().empty());
+  answer.set_is_balanced(area.is_balanced() && !area.droops());
+  answer.set_wants_switching(area.droops() ? !area.droops()->is_at_rest() : !area.breaches().empty());
 
   double overdrawn_pu = 0;
   for (const Unit& unit : network.units) {

@@ -2,6 +2,7 @@
 
 #include "solver/constants.hpp"
 #include "solver/continuation/method.hpp"
+#include "solver/continuation/relaxation.hpp"
 #include "solver/continuation/switching.hpp"
 #include "solver/sort_unique.hpp"
 
@@ -70,9 +71,12 @@ class BaseCase {
       starts_.push_back(co_await follow_from(problem_.start(Start::LAST_SOLUTION), false, base_tolerance));
     }
     if (!is_settled()) {
+      co_await relax_from(starts_.front());
+    }
+    if (!is_settled()) {
       co_await follow_from_no_load();
     }
-    if (!is_settled() && (problem_.is_small || !best_.is_root())) {
+    if (problem_.is_small && !is_settled()) {
       co_await fall_back(std::max(budget_.total - coordinator_.exchanges(), continuation::base_fallback_exchanges));
     } else if (problem_.is_small && sag_of(best_.point) > 0) {
       co_await fall_back(continuation::brief_search_exchanges);
@@ -133,6 +137,14 @@ class BaseCase {
     co_return true;
   }
 
+  Task<bool> relax_from(CheckedPoint start) {
+    if (start) {
+      coordinator_.set_budget(coordinator_.exchanges() + relaxation::most_exchanges);
+      consider(co_await relax(coordinator_, std::move(start), base_tolerance));
+    }
+    co_return true;
+  }
+
   Task<bool> fall_back(int exchanges) {
     coordinator_.set_budget(coordinator_.exchanges() + exchanges);
     std::vector<CheckedPoint> starts(1);
@@ -144,7 +156,7 @@ class BaseCase {
                           .attempts = budget_.switching_attempts,
                           .tolerance = base_tolerance,
                           .rank = rank_as_base_case,
-                          .drawing_exchanges = problem_.is_small ? continuation::drawing_exchanges : 0};
+                          .drawing_exchanges = continuation::drawing_exchanges};
       consider(co_await switch_between_solves(coordinator_, search));
     }
     co_return true;

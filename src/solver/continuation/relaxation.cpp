@@ -1,0 +1,45 @@
+#include "solver/continuation/relaxation.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "solver/constants.hpp"
+#include "solver/continuation/switching.hpp"
+
+namespace tieline::solver {
+namespace {
+
+using Answer = peer::PathAnswer;
+
+Task<CheckedPoint> step_from(Coordinator& coordinator, const CheckedPoint& from, double length) {
+  peer::NewtonStep step;
+  step.set_length(length);
+  step.set_droops(true);
+  return coordinator.step_in_lockstep(from.point, 1, std::move(step));
+}
+
+}  // namespace
+
+Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
+  CheckedPoint here = co_await step_from(coordinator, start, 0);
+  double allowed = 1;
+  for (int long_steps = 0;
+       here && std::isfinite(here->distance) && long_steps < relaxation::most_long_steps && coordinator.has_budget();) {
+    const double corrector = here->length_of(0);
+    if (here.all(&Answer::is_near) && corrector < continuation::same_place && !here.any(&Answer::wants_switching)) {
+      co_return co_await solve_briefly(coordinator, std::move(here), 1, tolerance);
+    }
+    CheckedPoint next =
+        co_await step_from(coordinator, here, allowed * std::min(1.0, relaxation::longest_step / corrector));
+    long_steps += next && next.all(&Answer::is_near) ? 0 : 1;
+    if (next) {
+      here = std::move(next);
+      allowed = 1;
+    } else {
+      allowed *= (next.allowed_length > 0 ? next.allowed_length : 1) / 2;
+    }
+  }
+  co_return Verdict{};
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,14 @@
+#pragma once
+
+// The plants move gradually toward their setpoints, as in area/droop.hpp, while all areas take Newton steps in lockstep
+// on the whole case. Any number of plants reach or leave their limits in one exchange, so it takes about as many
+// exchanges in a network of any size. It finds a legal state, but not always the one that is connected to its start.
+
+#include "solver/continuation/continuation.hpp"
+
+namespace tieline::solver {
+
+/// From the voltages of `start` to a root at a share of 1, which is not concluded.
+Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance);
+
+}  // namespace tieline::solver
