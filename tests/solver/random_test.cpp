@@ -68,7 +68,8 @@ TEST(RareCurves, CollapseWhereAVoltageFallsToZero) {
   EXPECT_EQ(solve_kept("voltage-falls-to-zero/174000996.m")->outage("busbar-109").no_solution(), peer::REASON_COLLAPSE);
 }
 
-TEST(RareCurves, ReachTheirNoseThoughAPlantWasSwitchedTooEarly) {
+TEST(RareCurves, ReachTheirEndThoughAPlantWasSwitchedTooEarly) {
+  EXPECT_EQ(solve_kept("switched-too-early/174001354.m")->outage("busbar-10").no_solution(), peer::REASON_SHORTFALL);
   EXPECT_EQ(solve_kept("switched-too-early/174004984.m")->outage("busbar-28").no_solution(), peer::REASON_COLLAPSE);
 }
 

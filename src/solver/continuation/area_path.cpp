@@ -330,7 +330,7 @@ PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
     assign(next.answer.mutable_balanced_flows(), balanced);
   }
   assign(next.answer.mutable_by_slack(), reduced.flows(ReducedArea::by_slack));
-  if (!area.problem().relief.empty() || area.problem().ramped) {
+  if (!next.area.problem().relief.empty() || next.area.problem().ramped) {
     assign(next.answer.mutable_by_share(), reduced.flows(ReducedArea::by_share));
   }
   const Precision precision = is_small(area.network()) && !move.wants_updates()

@@ -312,7 +312,7 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
   }
   auto after = std::make_shared<Equivalents>(parties_, std::move(areas), &before);
   if (request.relieves) {
-    after->relieve();
+    after->relieve(position.area ? position.area->tie_flows() : std::vector<double>());
   }
   position.condition = std::move(after);
   if (position.area) {

@@ -242,8 +242,9 @@ bool Equivalents::rises_with_set_points() const {
   return true;
 }
 
-void Equivalents::relieve() {
+void Equivalents::relieve(std::span<const double> own_flows) {
   Matrix sums(2 * parties_->x_count, 1);
+  add_column(own_flows, 1, parties_->own_x_nodes, 0, sums);
   for (const auto& area : areas_) {
     add_column(area->answer.balanced_flows(), 1, area->part->x_nodes, 0, sums);
   }

@@ -68,7 +68,7 @@ class Equivalents final : public BoundaryCondition {
   /// With no area of the conductor's own: whether every X-node rises when all setpoints do.
   [[nodiscard]] bool rises_with_set_points() const;
   /// From now on, injections at the X-nodes cancel their present mismatches at a share of 0.
-  void relieve();
+  void relieve(std::span<const double> own_flows);
 
  private:
   /// The factors of the system of the conductor's own X-nodes, and what its own area's part in them came from.

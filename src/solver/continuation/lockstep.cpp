@@ -27,7 +27,7 @@ class Lockstep {
       const auto is_clear = [this](const CheckedPoint& point) {
         return point->nearest_parameter() <= nose_->nearest_parameter() - continuation::last_state_clearance;
       };
-      verdict = {here().any(&Answer::overdrawn) ? peer::REASON_SHORTFALL : peer::REASON_COLLAPSE,
+      verdict = {nose_.any(&Answer::overdrawn) ? peer::REASON_SHORTFALL : peer::REASON_COLLAPSE,
                  *std::find_if(passed_.rbegin(), passed_.rend() - 1, is_clear),
                  std::max(nose_->nearest_parameter(), 0.0)};
     } else if (tolerance_.is_met_at(here(), until_)) {
@@ -102,11 +102,13 @@ class Lockstep {
     // A step that ends far from the curve may have passed two folds.
     const double allowed_distance =
         std::max({continuation::lockstep_bend * longest_step() * moved, here()->distance, continuation::same_place});
+    const bool limit_is_far_behind = is_cut_short && length <= -1 && here().any(&Answer::wants_switching);
     if (!next && is_at_zero_voltage()) {
       nose_ = here();
     } else if (!next) {
       shorten(0, 0.5);
-    } else if (!(next->distance < allowed_distance) || corrections_ > continuation::most_corrections) {
+    } else if (!(next->distance < allowed_distance) || limit_is_far_behind ||
+               corrections_ > continuation::most_corrections) {
       shorten(length, 0.5);
     } else if (next->sign == sign_ || passes_noses_) {
       passed_.push_back(next);

@@ -112,7 +112,7 @@ class OutageInLockstep {
     }
     coordinator_.set_budget(budget_.total - 1);
     search.effort = Search::usual;
-    search.goes_backward = true;
+    search.goes_backward = is_in_doubt(verdict);
     const bool is_plain_shortfall = verdict.is_root() && !has_passed_nose_ && !is_in_doubt(verdict);
     search.attempts = is_plain_shortfall ? (budget_.switching_attempts + 3) / 4 : budget_.switching_attempts;
     if (verdict.reason == peer::REASON_UNDETERMINED) {

@@ -18,7 +18,7 @@ using Answer = peer::PathAnswer;
 /// Of two predictions. The Newton step cannot tell, since a plant behind one that holds its voltage moves no X-node.
 bool has_same_limits(const CheckedPoint& one, const CheckedPoint& other) {
   const auto id_of = [](const auto& area) { return area->answer.limits_id(); };
-  return one.own.limits_id() == other.own.limits_id() &&
+  return (!one->at.area || one->at.area->state().modes == other->at.area->state().modes) &&
          std::ranges::equal(one.others(), other.others(), {}, id_of, id_of);
 }
 
