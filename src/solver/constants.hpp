@@ -181,6 +181,8 @@ inline constexpr double on_curve_share = 0.2;
 inline constexpr double parameter_weight = 0.1;
 /// A start from which the tangent moves a voltage further than this is no guide to a base case.
 inline constexpr double farthest_start = 0.4;
+/// Newton's method takes a smaller flow that circulates at the start in its stride, as a flat start has at every tap.
+inline constexpr double least_circulating_pu = 5;
 /// A voltage that falls by less than this part of a rise in the setpoints is taken to stand still.
 inline constexpr double slight_fall = 0.05;
 /// A nose is bracketed to this share of the outage. The middle is then good to 0.05, with room for the equivalents.

@@ -4,6 +4,7 @@
 
 #include "solver_support/audit.hpp"
 #include "solver_support/random_grids.hpp"
+#include "synth/synth.hpp"
 
 namespace tieline::solver::testing {
 namespace {
@@ -24,6 +25,52 @@ TEST_P(TangledPlants, AreRelaxedToALegalState) {
 INSTANTIATE_TEST_SUITE_P(Seeds, TangledPlants,
                          ::testing::Values(71'000'020, 71'000'033, 71'000'063, 71'000'093, 71'000'233, 71'000'244,
                                            71'000'274, 71'000'286, 71'000'293, 71'000'307, 71'000'333, 71'000'342));
+
+grid::Grid five_areas() {
+  synth::Options options;
+  options.areas = 5;
+  options.buses = 2500;
+  options.ties = 40;
+  options.contingencies = 1;
+  return synth::make_study(options).grid;
+}
+
+/// The lines with the largest angles across them, of the ties or of the others.
+std::vector<grid::Branch> most_opened(const grid::Grid& grid, bool ties, std::size_t count) {
+  std::vector<grid::Branch> lines;
+  std::ranges::copy_if(grid.branches, std::back_inserter(lines), [&](const grid::Branch& each) {
+    return (grid.buses[each.from].area != grid.buses[each.to].area) == ties && each.circuit.tap == 1;
+  });
+  std::ranges::stable_sort(lines, std::greater{}, [&](const grid::Branch& each) {
+    return std::abs(grid.buses[each.from].va_deg - grid.buses[each.to].va_deg);
+  });
+  lines.resize(count);
+  return lines;
+}
+
+class ABreakerThatCloses : public ::testing::TestWithParam<std::tuple<bool, double>> {};
+
+TEST_P(ABreakerThatCloses, AcrossTheLastSolutionCostsFewExchanges) {
+  const auto [is_tie, x_pu] = GetParam();
+  const grid::Grid open = five_areas();
+  for (const grid::Branch& line : most_opened(open, is_tie, 6)) {
+    SCOPED_TRACE(line.element);
+    grid::Grid grid = open;
+    const int index = static_cast<int>(grid.branches.size());
+    grid.branches.push_back({index + 1, line.from, line.to, {.x_pu = x_pu}});
+    grid.branches.back().circuit.in_service = false;
+    const Federation federation(grid, {});
+    ASSERT_EQ(federation.solve()->base().refusal(), peer::REASON_NONE);
+    const grid::Snapshot closing{{{grid::Field::branch_status, index, 1}}};
+    const auto run = federation.solve(closing);
+    ASSERT_EQ(run->base().refusal(), peer::REASON_NONE);
+    EXPECT_THAT(audit(*run, grid::with_snapshot(grid, closing), {}, {}).faults, ::testing::IsEmpty());
+    EXPECT_LE(run->base_case.exchanges, 7);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(WithinAnAreaOrOnATie, ABreakerThatCloses,
+                         ::testing::Combine(::testing::Bool(), ::testing::Values(1e-3, 1e-4, 0)));
 
 }  // namespace
 }  // namespace tieline::solver::testing
