@@ -297,6 +297,14 @@ inline constexpr double weak_surroundings_pu = 2;
 /// With fewer X-nodes, a base case sends a new Jacobian however little it has moved.
 inline constexpr int fewest_x_nodes_to_keep = 12;
 
+/// A large island's outage travels rounded. The X-node voltages are so fine that no flow moves by more than this, a
+/// hundredth of the tolerance.
+inline constexpr double voltage_rounding_pu = 1e-7;
+/// Flows are counts of 2 to this power. Near a nose their error is magnified a thousand times in the next step.
+inline constexpr int flow_exponent = -30;
+/// A slope only steers, so the largest of its list keeps this many bits. That is still finer than a Jacobian.
+inline constexpr int slope_bits = 16;
+
 /// A bus gave way if it moves at least this part as fast as the fastest one at the nose, and has moved this far.
 inline constexpr double giving_way_share = 0.5;
 inline constexpr double giving_way_distance = 0.02;
@@ -338,6 +346,10 @@ struct Budget {
 };
 inline constexpr Budget large_budget{26, 28, 1};
 inline constexpr Budget small_budget{150, 188, 16};
+/// Between centers, for an outage of a large island. The lanes may have used the rest of its 5 MB.
+inline constexpr std::int64_t outage_bytes = 4'700'000;
+/// Where the Jacobians are so large that they would not fit in that, it may send each twice.
+inline constexpr int outage_bytes_per_entry = 2;
 /// A base case follows up to four paths, which must leave the fallback its part.
 inline constexpr int base_path_exchanges = 28;
 /// Each round of switching takes about four, and a hundred tangled plants take many rounds. A case with no solution

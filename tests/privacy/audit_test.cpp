@@ -7,6 +7,7 @@
 
 #include <bit>
 
+#include "solver/continuation/path_code.hpp"
 #include "solver/lanes/bit_stream.hpp"
 
 namespace tieline::privacy {
@@ -79,6 +80,17 @@ TEST_F(Forged, BytesThatNothingExplains) {
   peer::Response::GetReflection()->MutableUnknownFields(&response)->AddVarint(1000, 1);
   EXPECT_THAT(findings(),
               ElementsAre(HasSubstr("not tie flows"), HasSubstr("no digest"), HasSubstr("outside the schema")));
+}
+
+TEST_F(Forged, RoundedLists) {
+  peer::RoundedFlows& flows = *response.mutable_answer()->mutable_path()->mutable_rounded_flows();
+  *flows.mutable_flows() = solver::round_to(-30, std::array{0.5, 0.25});
+  EXPECT_THAT(findings(), ElementsAre());
+  flows.mutable_flows()->mutable_counts()->push_back('x');
+  *flows.mutable_balancing() = solver::round_to(-30, std::array{load_mw / 100, -load_mw / 100});
+  *flows.mutable_by_slack() = solver::round_to(-30, std::vector<double>(7));
+  EXPECT_THAT(findings(), ElementsAre(HasSubstr("balancing: a marked value"), HasSubstr("by_slack: more entries"),
+                                      HasSubstr("flows: bytes that are not counts")));
 }
 
 TEST_F(Forged, AListThatOutgrowsTheTies) {

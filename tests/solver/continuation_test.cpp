@@ -263,8 +263,8 @@ TEST(JacobianUpdates, OfLowRankStandInForWholeJacobiansAndLocateTheNose) {
   const Tap tap = [&](CenterId, const peer::Question& question, const peer::Answer& answer) {
     const peer::PathAnswer& path = answer.path();
     wholes += question.path().outage() != 0 && path.has_jacobian() ? 1 : 0;
-    updates += path.update().directions().empty() ? 0 : 1;
-    EXPECT_LE(path.update().directions_size(), 4 * path.flows_size()) << "one feeder has changed";
+    updates += path.update().scales().empty() ? 0 : 1;
+    EXPECT_LE(path.update().scales_size(), 4) << "one feeder has changed";
   };
   const auto run = solve(grid, grid.outages, {.tap = &tap});
   EXPECT_GE(updates, feeder_count);

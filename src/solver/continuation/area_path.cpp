@@ -295,7 +295,7 @@ bool is_solved(const Answer& answer) {
 }
 
 PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
-  PathPoint next{area, jacobian, {}, history};
+  PathPoint next{area, jacobian, {}, history, {move.boundary().begin(), move.boundary().end()}};
   if (move.has_newton() || move.has_curve()) {
     step_in_lockstep(next.area, move, next.answer);
   } else if (move.restarts()) {
@@ -322,13 +322,7 @@ PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
 
   const ReducedArea reduced(next.area, next.area.state().slack);
   assign(next.answer.mutable_flows(), next.area.tie_flows());
-  std::vector<double> balanced = reduced.flows(ReducedArea::residuals);
-  if (move.wants_updates() && next.answer.is_balanced()) {
-    std::ranges::transform(balanced, next.answer.flows(), balanced.begin(), std::minus{});
-    assign(next.answer.mutable_balancing_flows(), balanced);
-  } else {
-    assign(next.answer.mutable_balanced_flows(), balanced);
-  }
+  assign(next.answer.mutable_balanced_flows(), reduced.flows(ReducedArea::residuals));
   assign(next.answer.mutable_by_slack(), reduced.flows(ReducedArea::by_slack));
   if (!next.area.problem().relief.empty() || next.area.problem().ramped) {
     assign(next.answer.mutable_by_share(), reduced.flows(ReducedArea::by_share));

@@ -26,6 +26,7 @@ struct PathPoint {
   std::shared_ptr<const KnownJacobian> jacobian;
   peer::PathAnswer answer;  ///< Without the whole Jacobian, or what concludes a solve.
   UpdateHistory history;
+  std::vector<double> asked_boundary;  ///< Of the move that led here.
 
   /// A base case converges further than an outage, and so sends whole Jacobians in place of updates.
   [[nodiscard]] PathPoint after(const peer::Move& move, bool is_base_case) const;

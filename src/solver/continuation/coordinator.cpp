@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "solver/area/jacobian.hpp"
 #include "solver/continuation/area_path.hpp"
+#include "solver/continuation/path_code.hpp"
 #include "solver/continuation/tracer.hpp"
 
 namespace tieline::solver {
@@ -30,22 +32,23 @@ peer::Move placed(peer::Move move, std::span<const double> boundary, std::span<c
   return move;
 }
 
-std::shared_ptr<const Path> extended(const Equivalent& area, const peer::Scope& scope, peer::Move move) {
+std::shared_ptr<const Path> extended(const Equivalent& area, const Parties::Party& party, peer::Move move) {
+  if (party.voltage_exponent) {
+    round_voltages(move, *party.voltage_exponent);
+  }
   move.set_id(area.path ? area.path->move.id() : 0);
-  const std::string origin = area.path ? "" : scope.SerializeAsString() + '/' + area.start.SerializeAsString();
+  const std::string origin = area.path ? "" : party.scope.SerializeAsString() + '/' + area.start.SerializeAsString();
   move.set_id(std::hash<std::string>{}(origin + move.SerializeAsString()));
   return std::make_shared<const Path>(Path{area.path, std::move(move)});
 }
 
 void record(const peer::Answer& given, std::span<const int> x_nodes, Equivalent& area) {
-  area.answer = given.path();
+  const Answer before = std::exchange(area.answer, given.path());
+  restore(area.answer, 2 * x_nodes.size(), before);
   area.answer_id = AnswerId{given.id()};
   const auto& boundary = area.answer.boundary().empty() ? area.path->move.boundary() : area.answer.boundary();
   check(boundary.size() == 2 * std::ssize(x_nodes) + 2, "an answer covers its area's live halves");
   area.boundary.assign(boundary.begin(), boundary.end());
-  for (int row = 0; row < area.answer.balancing_flows_size(); ++row) {
-    area.answer.add_balanced_flows(area.answer.flows().at(row) + area.answer.balancing_flows(row));
-  }
   if (area.answer.has_jacobian()) {
     area.part = std::make_shared<const BoundaryPart>(BoundaryPart{
         {x_nodes.begin(), x_nodes.end()}, unpack(area.answer.jacobian(), static_cast<int>(x_nodes.size()))});
@@ -102,6 +105,12 @@ void describe_nose(const Linearisation& point, std::span<const int> x_nodes, pee
   question.mutable_tangent()->Assign(tangent.begin(), tangent.end());
   // To a power of two, since the fastest may be a bus of the conductor's own.
   question.set_fastest(std::exp2(std::floor(std::log2(static_cast<float>(point.top_speed())))));
+}
+
+// It keeps room for the exchanges under way, the next, the one that concludes, and one more in case those are longer.
+bool Coordinator::has_budget() const {
+  const std::int64_t reserve = (traffic_->under_way + 3) * traffic_->last_bytes;
+  return exchanges_ < budget_ && traffic_->bytes + reserve <= parties_->most_bytes;
 }
 
 Coordinator Coordinator::on(Channel& channel) const {
@@ -232,9 +241,13 @@ Task<CheckedPoint> Coordinator::predict_limits(const CurvePoint& from, double sh
 
 Task<CheckedPoint> Coordinator::conclude(const CheckedPoint& point) {
   budget_ = exchanges_ + 1;
-  const Request request{.concludes = true, .nose = point->at.parameter == 1 ? nullptr : point.point};
+  Request request{.concludes = true, .nose = point->at.parameter == 1 ? nullptr : point.point, .is_last = true};
   const bool is_asked = std::ranges::all_of(point.others(), [](const auto& area) { return area->path != nullptr; });
-  return is_asked ? ask(point->at, request, {}) : check_before_nose(point.point);
+  if (!is_asked) {
+    request.move = plain_move();
+    request.nose = point.point;
+  }
+  return ask(point->at, request, {});
 }
 
 peer::PathQuestion Coordinator::question_for(std::size_t party, const Equivalent& area, const Request& request,
@@ -257,13 +270,25 @@ peer::PathQuestion Coordinator::question_for(std::size_t party, const Equivalent
   } else {
     *question.mutable_start() = area.start;
   }
-  std::for_each(links.rbegin(), links.rend(), [&](const Path* link) { *question.add_moves() = link->move; });
+  const std::optional<int> exponent = parties_->others[party].voltage_exponent;
+  for (const Path* link : std::views::reverse(links)) {
+    peer::Move& move = *question.add_moves() = link->move;
+    if (exponent) {
+      const auto& before = (link->earlier ? link->earlier->move : peer::Move::default_instance()).boundary();
+      shorten(move, *exponent, {before.data(), before.data() + before.size()});
+    }
+  }
+  if (exponent) {
+    shorten(question);
+    question.set_known_flows(digest_of_flows(area.answer));
+  }
   return question;
 }
 
 /// A null area is not asked. A replica that lacks the path so far is asked again, with all of it.
 Task<PerCenter<peer::Answer>> Coordinator::exchange(const EquivalentList& areas, const Request& request) {
   PerCenter<peer::Answer> answers;
+  std::int64_t bytes = 0;
   for (const bool whole_path : {false, true}) {
     for (std::size_t party = 0; party < areas.size(); ++party) {
       const CenterId center = parties_->others[party].center;
@@ -271,18 +296,30 @@ Task<PerCenter<peer::Answer>> Coordinator::exchange(const EquivalentList& areas,
         *channel_->questions[center].mutable_path() = question_for(party, *areas[party], request, whole_path);
       }
     }
+    for (const auto& [center, question] : channel_->questions) {
+      bytes += whole_path ? 0 : static_cast<std::int64_t>(question.ByteSizeLong());
+    }
     if (!channel_->questions.empty()) {
+      ++traffic_->under_way;
       co_await channel_->exchange();
+      --traffic_->under_way;
       for (const auto& [center, answer] : *channel_->answers) {
         answers[center] = answer;
       }
     }
   }
+  for (const auto& [center, answer] : answers) {
+    const auto jacobian = static_cast<std::int64_t>(answer.path().jacobian().ByteSizeLong());
+    bytes += static_cast<std::int64_t>(answer.ByteSizeLong()) - jacobian;
+    traffic_->bytes += jacobian;
+  }
+  traffic_->bytes += bytes;
+  traffic_->last_bytes = bytes;
   co_return answers;
 }
 
 Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer own) {
-  if (!has_budget() || own.failed()) {
+  if (!(has_budget() || request.is_last) || own.failed()) {
     co_return failure_among(own, {}).value_or(CheckedPoint{});
   }
   const Equivalents& before = equivalents_at(position);
@@ -296,7 +333,7 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
       peer::Move move = placed(*request.move, position.boundary, parties_->others[party].x_nodes);
       // With one seed, the first plants of all areas would draw the same.
       move.set_draw(move.draw() == 0 ? 0 : move.draw() + ((party + 1) << 32));
-      moved[party]->path = extended(*moved[party], parties_->others[party].scope, std::move(move));
+      moved[party]->path = extended(*moved[party], parties_->others[party], std::move(move));
     }
   }
   exchanges_ += request.only_unknown && std::ranges::count(moved, nullptr) == std::ssize(moved) ? 0 : 1;

@@ -66,7 +66,8 @@ class Coordinator {
   void set_budget(int exchanges) { budget_ = exchanges; }
   /// Counts the exchanges of others that ran beside each other on its channel.
   void catch_up(int exchanges) { exchanges_ = exchanges; }
-  [[nodiscard]] bool has_budget() const { return exchanges_ < budget_; }
+  /// Of exchanges, and of the bytes that the parties allow.
+  [[nodiscard]] bool has_budget() const;
 
   /// From now on, the other areas' plants switch by one state in each exchange at most.
   void stop_at_set_points() { stops_at_set_points_ = true; }
@@ -96,6 +97,14 @@ class Coordinator {
     CurvePoint nose;
     bool relieves = false;
     std::optional<std::size_t> only_switcher;
+    bool is_last = false;  ///< The budget has kept room for it.
+  };
+
+  /// Of all coordinators that run beside each other. A question that is repeated for a replica does not count.
+  struct Traffic {
+    std::int64_t bytes = 0;
+    std::int64_t last_bytes = 0;  ///< Of one exchange, without its whole Jacobians, which seldom come twice.
+    int under_way = 0;
   };
 
   Task<CheckedPoint> ask(Position position, Request request, peer::PathAnswer own);
@@ -113,6 +122,7 @@ class Coordinator {
   bool stops_at_set_points_ = false;
   int exchanges_ = 0;
   int budget_ = 0;
+  std::shared_ptr<Traffic> traffic_ = std::make_shared<Traffic>();
 };
 
 /// Which way the voltages run at a nose that lies ahead of `point`, for an area with these X-nodes.

@@ -7,6 +7,7 @@
 // The Jacobians J are reduced to the conductor's own X-nodes once. The updates U V^T and the flows are reduced once for
 // each exchange, so a step between exchanges solves only a system of the conductor's own X-nodes.
 
+#include <limits>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -23,12 +24,14 @@ struct Parties {
     CenterId center{};
     peer::Scope scope;
     std::vector<int> x_nodes;
+    std::optional<int> voltage_exponent;  ///< Set if its questions and answers travel rounded.
   };
 
   std::vector<Party> others;
   std::vector<int> own_x_nodes;
   int x_count = 0;
   bool send_updates = false;  ///< A whole Jacobian would have all of a large island reduced again.
+  std::int64_t most_bytes = std::numeric_limits<std::int64_t>::max();  ///< Of all questions and answers of a solve.
 };
 
 /// The moves that an area has made, from the last one back.

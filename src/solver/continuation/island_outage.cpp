@@ -1,9 +1,11 @@
 #include "solver/continuation/island_outage.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "solver/constants.hpp"
 #include "solver/continuation/method.hpp"
+#include "solver/continuation/path_code.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -32,6 +34,29 @@ bool is_small(const OwnerView& view) {
          std::ranges::all_of(view.equivalents, [](const auto& each) { return each.second.outline().is_small(); });
 }
 
+/// The most that a move of one of its X-nodes changes a flow: of the area, or through the tie to a neighbour whose
+/// voltage is rounded otherwise.
+double stiffness_of(const BoundaryPart& part, const Interconnection& whole) {
+  double stiffness_pu = 0;
+  for (int row = 0; row < part.jacobian.rows(); ++row) {
+    const double* own = part.jacobian[row] + row / 2 * 2;
+    stiffness_pu = std::max(
+        {stiffness_pu, std::abs(own[0]), std::abs(own[1]), whole.x_nodes[part.x_nodes[row / 2]].admittance_pu});
+  }
+  return stiffness_pu;
+}
+
+/// A large island's questions and answers are rounded, and counted against a budget.
+void ration_bytes(Parties& parties, const Interconnection& whole) {
+  std::int64_t entries = 0;
+  for (Parties::Party& party : parties.others) {
+    const BoundaryPart& part = whole.parts.at(party.center);
+    party.voltage_exponent = voltage_exponent(stiffness_of(part, whole));
+    entries += std::int64_t{part.jacobian.rows()} * part.jacobian.columns();
+  }
+  parties.most_bytes = std::max(continuation::outage_bytes, continuation::outage_bytes_per_entry * entries);
+}
+
 std::shared_ptr<const Parties> parties_of(const OwnerView& view, const Island& main) {
   const Interconnection& whole = *view.interconnection;
   auto parties = std::make_shared<Parties>(
@@ -44,6 +69,9 @@ std::shared_ptr<const Parties> parties_of(const OwnerView& view, const Island& m
     } else {
       parties->others.push_back({center, main.scopes.at(center), std::move(x_nodes)});
     }
+  }
+  if (parties->send_updates) {
+    ration_bytes(*parties, whole);
   }
   return parties;
 }

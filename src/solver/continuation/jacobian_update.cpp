@@ -4,9 +4,9 @@
 #include <numeric>
 #include <random>
 
-#include "base/check.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/constants.hpp"
+#include "solver/continuation/path_code.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -17,10 +17,9 @@ double length_of(std::span<const double> vector) {
   return std::sqrt(std::transform_reduce(vector.begin(), vector.end(), vector.begin(), 0.0));
 }
 
-using Counts = google::protobuf::RepeatedField<std::int32_t>;
+using Counts = std::vector<double>;
 
-/// The largest counts that take one byte and two on the wire. Rounded directions are as good as any, but an error in
-/// the flows is a false injection.
+/// Rounded directions are as good as any, but an error in the flows is a false injection.
 constexpr int most_direction_count = 63;
 constexpr int most_flow_count = 8191;
 
@@ -29,13 +28,13 @@ double add_rounded(std::span<const double> values, int most_count, Counts& count
   const auto size = [](double value) { return std::abs(value); };
   const double unit = size(std::ranges::max(values, {}, size)) / most_count;
   for (const double value : values) {
-    counts.Add(std::isnormal(unit) ? static_cast<std::int32_t>(std::lrint(value / unit)) : 0);
+    counts.push_back(std::isnormal(unit) ? std::nearbyint(value / unit) : 0);
   }
   return unit;
 }
 
 Matrix as_rows(const Counts& counts, int size) {
-  Matrix rows(counts.size() / size, size);
+  Matrix rows(static_cast<int>(counts.size()) / size, size);
   std::ranges::copy(counts, rows[0]);
   return rows;
 }
@@ -114,10 +113,12 @@ class Directions {
     if (directions.empty()) {
       return;
     }
+    Counts counts;
     for (const std::vector<double>& direction : directions) {
-      add_rounded(direction, most_direction_count, *update.mutable_directions());
+      add_rounded(direction, most_direction_count, counts);
     }
-    const Matrix rounded = without_turns(as_rows(update.directions(), size_));
+    *update.mutable_directions() = round_to(0, counts);
+    const Matrix rounded = without_turns(as_rows(std::exchange(counts, {}), size_));
     const Matrix products = flows_along(directions);
     Matrix flows(count(), size_);
     Matrix overlaps(count(), count());
@@ -132,9 +133,10 @@ class Directions {
     }
     DenseLu(std::move(overlaps)).solve(flows.view());
     for (int index = 0; index < count(); ++index) {
-      const double unit = add_rounded({flows[index], flows[index + 1]}, most_flow_count, *update.mutable_flows());
+      const double unit = add_rounded({flows[index], flows[index + 1]}, most_flow_count, counts);
       update.add_scales(static_cast<float>(unit));
     }
+    *update.mutable_flows() = round_to(0, counts);
   }
 
  private:
@@ -205,12 +207,12 @@ bool find_update(const ReducedArea& area, const KnownJacobian& known, UpdateHist
 }  // namespace
 
 LowRank unpack(const peer::JacobianUpdate& update, int size) {
-  check(update.flows_size() == update.scales_size() * size && update.directions_size() == update.flows_size(),
-        "an update covers its area's live halves");
-  if (update.flows().empty()) {
+  const std::size_t count = static_cast<std::size_t>(update.scales_size()) * size;
+  if (count == 0) {
     return {};
   }
-  LowRank change{as_rows(update.flows(), size), without_turns(as_rows(update.directions(), size))};
+  LowRank change{as_rows(restore(update.flows(), count), size),
+                 without_turns(as_rows(restore(update.directions(), count), size))};
   for (int index = 0; index < update.scales_size(); ++index) {
     std::for_each_n(change.flows[index], size, [&](double& flow) { flow *= update.scales(index); });
   }

@@ -1,6 +1,7 @@
 #include "solver/continuation/path_cache.hpp"
 
 #include "base/check.hpp"
+#include "solver/continuation/path_code.hpp"
 
 namespace tieline::solver {
 
@@ -20,10 +21,18 @@ std::optional<PathPoint> PathCache::reach(const peer::PathQuestion& question, co
     }
   }
   for (; point && !point->answer.failed() && done < question.moves_size(); ++done) {
-    point = point->after(question.moves(done), question.outage() == 0);
+    peer::Move move = question.moves(done);
+    restore(move, point->asked_boundary);
+    point = point->after(move, question.outage() == 0);
     keep(question.moves(done).id(), *point);
   }
   return point;
+}
+
+peer::PathAnswer PathCache::answer_at(std::uint64_t id) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = points_.find(id);
+  return found == points_.end() ? peer::PathAnswer() : found->second.answer;
 }
 
 std::optional<PathPoint> PathCache::find(std::uint64_t id) {

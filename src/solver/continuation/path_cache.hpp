@@ -18,6 +18,8 @@ class PathCache {
   /// The end of the question's path, evaluated and factored unless it has failed. Nothing if the question continues a
   /// path that is not here.
   std::optional<PathPoint> reach(const peer::PathQuestion& question, const std::function<PathPoint()>& start);
+  /// Empty if that move is not here.
+  peer::PathAnswer answer_at(std::uint64_t id);
 
  private:
   /// What is kept for as long as it is among the newest: `fewest` entries, and more while they fit in `most_bytes`.

@@ -2,6 +2,7 @@
 
 #include "solver/constants.hpp"
 #include "solver/continuation/method.hpp"
+#include "solver/continuation/path_code.hpp"
 #include "solver/continuation/tracer.hpp"
 
 namespace tieline::solver {
@@ -24,8 +25,13 @@ Reply PathServer::answer(const peer::PathQuestion& question, AnswerId id) const 
       *answer.mutable_jacobian() = point->jacobian->sent;
     }
     if (question.concludes() && is_solved(answer)) {
-      reply.detail = conclude_(point->area, question, answer);
+      peer::PathQuestion whole = question;
+      restore(whole);
+      reply.detail = conclude_(point->area, whole, answer);
       answer.set_has_concluded(true);
+    }
+    if (question.has_known_flows()) {
+      shorten(answer, cache_.answer_at(question.after()), question.known_flows());
     }
   }
   reply.answer.set_id(raw(id));

@@ -8,9 +8,11 @@
 #include <array>
 #include <bit>
 #include <charconv>
+#include <cmath>
 #include <vector>
 
 #include "base/digest.hpp"
+#include "solver/continuation/path_code.hpp"
 #include "solver/lanes/boundary_code.hpp"
 
 namespace tieline::privacy {
@@ -71,7 +73,8 @@ std::string name_of(const Field& field) {
 
 bool holds_digests(const Field& field) {
   static const std::set<std::string> codes{"BatchQuestion.boundaries", "BatchQuestion.exponents",
-                                           "BatchQuestion.flow_bits", "BatchAnswer.corrections", "Jacobian.rounded"};
+                                           "BatchQuestion.flow_bits",  "BatchAnswer.corrections",
+                                           "Jacobian.rounded",         "Rounded.counts"};
   return field.cpp_type() == Field::CPPTYPE_STRING && !codes.contains(name_of(field));
 }
 
@@ -98,6 +101,8 @@ void Audit::walk(const Message& message, std::size_t envelope_bytes) {
     largest_bytes_[name] = std::max(largest_bytes_[name], envelope_bytes);
     if (field->is_repeated()) {
       inspect_list(message, *field);
+    } else if (field->message_type() == peer::Rounded::descriptor()) {
+      inspect_counts(*field, dynamic_cast<const peer::Rounded&>(reflection.GetMessage(message, field)));
     }
     for (int index = 0; index < (field->is_repeated() ? reflection.FieldSize(message, field) : 1); ++index) {
       if (field->cpp_type() != Field::CPPTYPE_MESSAGE) {
@@ -227,6 +232,25 @@ void Audit::inspect_rounded(const std::string& bytes) {
     fits = writer.finish() == bytes;
   }
   expect(fits, "Jacobian.rounded", "bytes that are not a Jacobian");
+}
+
+void Audit::inspect_counts(const Field& field, const peer::Rounded& rounded) {
+  const std::string name = name_of(field);
+  const bool is_update = field.containing_type() == peer::JacobianUpdate::descriptor();
+  if (rounded.size() > (is_update ? 4 * halves_ * halves_ : 2 * halves_ + 2)) {
+    expect(false, name, "more entries than ties and outages explain");
+    return;
+  }
+  const std::vector<double> values = solver::restore(rounded, rounded.size());
+  expect(solver::round_to(rounded.exponent(), values).counts() == rounded.counts(), name, "bytes that are not counts");
+  // Only a fine unit leaves enough of a mark to tell it from chance.
+  constexpr double finest_match = 1e-8;
+  const double unit = std::ldexp(1, rounded.exponent());
+  const auto is_marked = [&](double value) {
+    return marks_.has_integer(std::llrint(value / unit)) ||
+           (unit < finest_match * std::abs(value) && marks_.has_value(value, unit / std::abs(value)));
+  };
+  expect(std::ranges::count_if(values, is_marked) < telling_matches, name, "a marked value");
 }
 
 void Audit::inspect_corrections(const peer::Response& response) {

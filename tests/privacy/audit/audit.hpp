@@ -46,6 +46,7 @@ class Audit {
   void inspect_digest(const std::string& field, std::string_view bytes);
   void inspect_boundaries(const peer::BatchQuestion& question);
   void inspect_rounded(const std::string& bytes);
+  void inspect_counts(const Field& field, const peer::Rounded& rounded);
   void inspect_corrections(const peer::Response& response);
   void expect(bool holds, std::string_view field, std::string_view problem);
 
