@@ -23,6 +23,7 @@ def options() -> argparse.ArgumentParser:
     parser.add_argument("--checks", type=positive, default=2, help="snapshots whose answers to check (%(default)s)")
     parser.add_argument("--sample", type=int, default=12, help="outages to check in each (%(default)s)")
     parser.add_argument("--read-snapshots", type=int, default=10, help="more, to time reads under (%(default)s)")
+    parser.add_argument("--memory-snapshots", type=int, default=0, help="more, to find the peak in (%(default)s)")
     parser.add_argument("--keep", type=Path, help="a new folder in which to keep the federation and its logs")
     parser.add_argument("--retain-gb", type=float, help="each replica's limit on solutions, to spare the disk")
     return parser
@@ -42,6 +43,7 @@ def benchmark(arguments: argparse.Namespace, scratch: Path) -> Figures:
         figures |= run.time_snapshots(arguments.snapshots)
         every_outage = "--contingencies=all" in arguments.split
         figures |= run.check_answers(rules, every_outage, arguments.checks, arguments.sample)
+        figures |= run.sample_memory(arguments.memory_snapshots) if arguments.memory_snapshots > 0 else {}
         figures |= run.time_reads(arguments.read_snapshots) if arguments.read_snapshots > 0 else {}
         return figures | run.time_new_models() | run.time_idling()
 

@@ -104,6 +104,17 @@ class Run:
             "memory_mb": memory_mb,
         }
 
+    def sample_memory(self, snapshots: int) -> Figures:
+        """Replicas give memory back between stages, so the most that they hold together shows only meanwhile."""
+        with ThreadPoolExecutor(1) as pool:
+            publishing = pool.submit(lambda: [self.publish_next() for _ in range(snapshots)])
+            most = 0
+            while not publishing.done():
+                most = max(most, sum(map(Replica.anonymous_bytes, self.federation.replicas)))
+                time.sleep(0.05)
+            publishing.result()
+        return {"peak_memory_mb": most / 1e6}
+
     def time_new_models(self) -> Figures:
         """Every center loads a new model, and submits a snapshot for it at once."""
         old = {area["model_version"] for area in self.publications[self.published()[-1]].solution["areas"]}

@@ -133,6 +133,10 @@ class Replica:
         """Pages that processes share are divided among them."""
         return 1024 * int(Path(f"/proc/{self.pid}/smaps_rollup").read_text().split("\nPss:")[1].split()[0])
 
+    def anonymous_bytes(self) -> int:
+        """Without its files. Unlike `memory_bytes`, asking does not hold the process up."""
+        return 1024 * int(Path(f"/proc/{self.pid}/status").read_text().split("\nRssAnon:")[1].split()[0])
+
     def sent_bytes(self) -> float:
         text = self.succeed("GET", "/metrics").body.decode()
         samples = re.findall(r"^tieline_federation_sent_bytes_total\b.* (\S+)$", text, re.M)

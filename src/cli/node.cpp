@@ -42,7 +42,7 @@ void restart_with_tuned_heap(const std::filesystem::path& config_file, unsigned 
   }
   const std::string tunables = fmt::format(
       "glibc.malloc.arena_max={}:glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold={}:glibc.malloc.trim_threshold={}",
-      (threads + threads_per_arena - 1) / threads_per_arena, 32 << 20, 256 << 20);
+      (threads + threads_per_arena - 1) / threads_per_arena, 8 << 20, 256 << 20);
   setenv(variable, tunables.c_str(), 0);
   replace_this_process(own_command({"node", "--config", config_file}));
 }

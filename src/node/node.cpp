@@ -56,6 +56,7 @@ Node::Node(NodeConfig config)
                {runtime_, *disk_, transport_->peers(), transport_->siblings()}) {
   metrics_.certificate_expiry_s.Set(std::chrono::system_clock::to_time_t(*expiry(config_.certificate_pem)));
   replica_.subscribe(reporter());
+  watch_long_snapshots({}, 0);
 }
 
 std::vector<std::string> Node::warnings() {
@@ -88,6 +89,27 @@ Transport::Delivery Node::delivery() {
           .from_sibling = receive};
 }
 
+void Node::review_heap() {
+  // By then the snapshot's memory has been freed, and its solution read.
+  constexpr auto delay = std::chrono::milliseconds(50);
+  if (heap_.is_swollen(resident_bytes())) {
+    metrics_.count("heap_trimmed");
+    runtime_.after(delay, [this] { runtime_.compute(Urgency::background, trim_heap, [] {}); });
+  }
+}
+
+void Node::watch_long_snapshots(SnapshotId oldest, int seconds) {
+  // A shorter one would only fault the same pages in again.
+  constexpr int least_seconds = 2;
+  runtime_.after(std::chrono::seconds(1), [=, this] {
+    const std::vector<round::Pending> pending = replica_.rounds().all_pending();
+    const SnapshotId now = pending.empty() ? SnapshotId{} : pending.front().snapshot;
+    const int age = !pending.empty() && now == oldest ? seconds + 1 : 0;
+    const Task go_on = [=, this] { watch_long_snapshots(now, age); };
+    age < least_seconds ? go_on() : runtime_.compute(Urgency::background, trim_heap_if_much_is_free, go_on);
+  });
+}
+
 Replica::Observer Node::reporter() {
   return {.ready =
               [this] {
@@ -108,6 +130,7 @@ Replica::Observer Node::reporter() {
                   forecast_.sample(runtime_.now(), room->available);
                 }
                 log_timeline(timeline);
+                review_heap();
               },
           .counted = [this](std::string_view event) { metrics_.count(event); },
           .histories_compared =

@@ -5,6 +5,7 @@
 
 #include "node/config.hpp"
 #include "node/disk_forecast.hpp"
+#include "node/heap.hpp"
 #include "node/metrics.hpp"
 #include "node/replica.hpp"
 #include "node/threaded_runtime.hpp"
@@ -32,12 +33,16 @@ class Node {
  private:
   [[nodiscard]] Transport::Delivery delivery();
   [[nodiscard]] Replica::Observer reporter();
+  void review_heap();
+  /// Once a second. `oldest` was pending the last time, and had been so for `seconds`.
+  void watch_long_snapshots(SnapshotId oldest, int seconds);
 
   NodeConfig config_;
   Metrics metrics_;
   KnownCertificates certificates_;
   ThreadedRuntime runtime_;
   DiskForecast forecast_;
+  HeapWatch heap_;
   store::ArchiveReader archive_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<Transport> transport_;

@@ -63,6 +63,9 @@ class Driver : public std::enable_shared_from_this<Driver> {
       call.preferred = last->second;
     } else if (center == site_.self.center) {
       call.preferred = site_.self.index;
+    } else if (!question.batch().assumed().empty() && !site_.liveness.lagging({center, 0})) {
+      // A proposal needs the reduced equivalents. The home of the first batch has them, and its siblings may be spared.
+      call.preferred = 0;
     }
     *call.request.mutable_common()->mutable_question() = std::move(question);
     details_.report_unused(center, *call.request.mutable_common());

@@ -20,7 +20,12 @@ void Lead::serve(const Duty& duty) {
     center::Response response;
     peer::NamedManifest& named = *response.mutable_common()->mutable_manifest();
     named.set_digest(joined->digest);
-    *named.mutable_manifest() = joined->copies.at(duty.from().center);
+    *named.mutable_manifest()->mutable_outages() = joined->whole.outages();
+    for (const peer::UsedAnswer& used : joined->whole.used()) {
+      if (CenterId{used.center()} == duty.from().center) {
+        *named.mutable_manifest()->add_used() = used;
+      }
+    }
     solve_.site.post.respond(duty, std::move(response));
   });
 }
@@ -91,10 +96,7 @@ void Lead::finish() {
     parts.push_back(batches_.finished(batch));
   }
   solve_.scope.compute(
-      Urgency::critical,
-      [parts = std::move(parts), solver = solver_, membership = solve_.site.membership] {
-        return share(join(parts, *solver, membership));
-      },
+      Urgency::critical, [parts = std::move(parts), solver = solver_] { return share(join(parts, *solver)); },
       [this](auto joined) {
         solve_.reached("outages");
         solve_.outages_finished();
@@ -103,8 +105,8 @@ void Lead::finish() {
 }
 
 Lead::Joined Lead::join(const std::vector<std::shared_ptr<const peer::Manifest>>& parts,
-                        const solver::AreaSolver& solver, const Membership& membership) {
-  const peer::Manifest whole = merged(parts);
+                        const solver::AreaSolver& solver) {
+  peer::Manifest whole = merged(parts);
   std::vector<solver::OutageKey> listed(solver.keys().begin(), solver.keys().end());
   std::vector<solver::OutageKey> covered;
   for (const peer::OutageResult& outage : whole.outages()) {
@@ -115,14 +117,7 @@ Lead::Joined Lead::join(const std::vector<std::shared_ptr<const peer::Manifest>>
   std::ranges::sort(covered);
   check(listed == covered, "the batches cover every outage exactly once");
 
-  Joined joined{.digest = Digest::of(whole.SerializeAsString()).bytes()};
-  for (const Center& center : membership.centers) {
-    *joined.copies[center.id].mutable_outages() = whole.outages();
-  }
-  for (const peer::UsedAnswer& used : whole.used()) {
-    *joined.copies.at(CenterId{used.center()}).add_used() = used;
-  }
-  return joined;
+  return {Digest::of(whole.SerializeAsString()).bytes(), std::move(whole)};
 }
 
 }  // namespace tieline::round

@@ -19,8 +19,7 @@ class Lead {
  private:
   struct Joined {
     std::string digest;
-    /// As each center gets it: with only its own answers.
-    solver::PerCenter<peer::Manifest> copies;
+    peer::Manifest whole;
   };
 
   struct Worker {
@@ -28,8 +27,7 @@ class Lead {
     int running = 0;
   };
 
-  static Joined join(const std::vector<std::shared_ptr<const peer::Manifest>>& parts, const solver::AreaSolver& solver,
-                     const Membership& membership);
+  static Joined join(const std::vector<std::shared_ptr<const peer::Manifest>>& parts, const solver::AreaSolver& solver);
 
   void start(std::shared_ptr<const solver::AreaSolver> solver);
   void dispatch();

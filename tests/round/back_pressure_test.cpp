@@ -93,6 +93,21 @@ TEST(BackPressure, AReplicaReducesOnlyForABatchOrAProposal) {
   }
 }
 
+TEST(BackPressure, ProposalsAreAskedOfTheReplicaThatHasReducedForItsBatch) {
+  Federation federation(1, {.buses = 480, .outages = 150, .ties_per_center = 20});
+  std::map<bool, int> by_first_replica;
+  federation.on_first(
+      [&](ReplicaId, ReplicaId to, const peer::RoundMessage& sent) {
+        by_first_replica[to.index == 0] += sent.request().question().batch().assumed().empty() ? 0 : 1;
+        return false;
+      },
+      {});
+  for (int snapshot = 1; snapshot <= 3; ++snapshot) {
+    federation.publish(snapshot);
+  }
+  EXPECT_GT(by_first_replica[true], 4 * by_first_replica[false]);
+}
+
 TEST(BackPressure, AnAnswererDeclinesWhatOneAskerPilesUp) {
   constexpr int copies = 100;
   Federation federation(1, {});

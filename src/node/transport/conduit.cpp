@@ -160,7 +160,7 @@ void Conduit::take_frame(const std::shared_ptr<Session>& session, std::optional<
   if (current && frame->has_notice()) {
     events_.noticed(frame->notice());
   }
-  const auto envelopes = current ? session->inbox.take(std::move(*frame)) : std::nullopt;
+  auto envelopes = current ? session->inbox.take(std::move(*frame)) : std::nullopt;
   if (!envelopes) {
     if (session == session_) {
       close();
@@ -168,8 +168,8 @@ void Conduit::take_frame(const std::shared_ptr<Session>& session, std::optional<
     session->ended();
     return;
   }
-  for (const std::string& envelope : *envelopes) {
-    events_.received(envelope);
+  for (std::string& envelope : *envelopes) {
+    events_.received(std::move(envelope));
   }
   read(session);
 }

@@ -23,7 +23,7 @@ class Conduit {
     std::function<void(bool connected)> changed;
     /// The peer of an open connection has become far, or near.
     std::function<void(bool far, Duration round_trip)> moved;
-    std::function<void(const std::string& envelope)> received;
+    std::function<void(std::string envelope)> received;
     std::function<void(const wire::Notice&)> noticed;
     std::function<void(const wire::Frame&)> sent;
     std::function<void(std::size_t envelopes)> dropped;

@@ -115,8 +115,11 @@ class ServiceLink final : public Link<Envelope> {
     }
   }
 
-  void deliver(ReplicaId from, const std::string& serialised) {
-    if (Envelope envelope; parse(serialised, envelope)) {
+  // A seal is tens of MB, and the vault makes its own copy, so the bytes are freed first.
+  void deliver(ReplicaId from, std::string serialised) {
+    Envelope envelope;
+    const bool is_readable = parse(std::exchange(serialised, {}), envelope);
+    if (is_readable) {
       receive_(from, std::move(envelope));
     } else {
       wiring_.metrics.count("unreadable_message");
@@ -160,7 +163,7 @@ class ServiceLink final : public Link<Envelope> {
   Conduit::Events events(ReplicaId peer) {
     return {.changed = [this, peer](bool connected) { note_change(peer, connected); },
             .moved = [this, peer](bool far, Duration round_trip) { note_move(peer, far, round_trip); },
-            .received = [this, peer](const std::string& serialised) { deliver(peer, serialised); },
+            .received = [this, peer](std::string serialised) { deliver(peer, std::move(serialised)); },
             .noticed = [this, peer](const wire::Notice& notice) { wiring_.notices->receive(peer, notice); },
             .sent = [this, peer](const wire::Frame& frame) { count_sent(peer, frame); },
             .dropped = [this](std::size_t envelopes) { wiring_.metrics.dropped_messages.Increment(envelopes); },
