@@ -322,6 +322,8 @@ inline constexpr int drawing_exchanges = 64;
 inline constexpr int brief_drawing_exchanges = 24;
 /// A brief search for a root beyond a nose, or for one with less sag, takes no more than this.
 inline constexpr int brief_search_exchanges = 40;
+/// A full one beyond a nose takes no more than this. At a true collapse the drawn curves would use up any budget.
+inline constexpr int search_exchanges = 64;
 /// An area draws a share of its plants to start at a limit, from this to all. With all holding their voltages, a series
 /// capacitor between two would send every curve the same wrong way.
 inline constexpr double least_share_at_limits = 0.2;

@@ -71,6 +71,16 @@ void take_newton_step(Interior& area, std::span<const double> boundary, double l
   answer.set_allowed_length(stride > longest_stride ? static_cast<float>(longest_stride / stride) : 0);
 }
 
+void flatten(Interior& area) {
+  std::vector<Pair> step(area.network().bus_count());
+  for (Node bus = 0; bus < std::ssize(step); ++bus) {
+    if (area.network().energised[bus] != 0) {
+      step[bus] = {-area.state().va[bus], 1 - area.state().vm[bus]};
+    }
+  }
+  area.take(step, 1);
+}
+
 void switch_plants(Interior& area, const peer::NewtonStep& step) {
   std::vector<Mode> modes = area.state().modes;
   if (step.releases()) {
@@ -245,6 +255,9 @@ void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
     }
   } else {
     area.end_droops();
+    if (step.flattens()) {
+      flatten(area);
+    }
     area.place(boundary_of(move));
     area.evaluate();
     step.droops() ? area.advance_droops() : switch_plants(area, step);

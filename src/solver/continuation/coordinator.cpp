@@ -189,6 +189,9 @@ Task<CheckedPoint> Coordinator::step_in_lockstep(const CurvePoint& from, double 
   for (std::size_t row = 0; row < position.boundary.size(); ++row) {
     position.boundary[row] += step.length() > 0 ? step.length() * from->corrector.boundary[row] : 0;
   }
+  for (std::size_t row = 0; step.flattens() && row < position.boundary.size(); ++row) {
+    position.boundary[row] = static_cast<double>(row % 2);
+  }
   if (double& slack = position.boundary.rbegin()[1]; step.droops()) {
     slack = slack_range_.value().toward(from->at.boundary.rbegin()[1], slack);
   }

@@ -68,7 +68,7 @@ class Lockstep {
   /// A bus with no load has its nose at no voltage at all, and no area steps so low.
   [[nodiscard]] bool is_at_zero_voltage() const {
     return scale_ < continuation::nose_scale && !passes_noses_ && coordinator_.has_budget() &&
-           here().any(&Answer::implausible) && voltage_range_of(here()->at).max < continuation::highest_plausible_vm_pu;
+           voltage_range_of(here()->at).min < continuation::lowest_plausible_vm_pu;
   }
 
   /// Every limit is reached on the linearised curve, so the true one may lie just short of a limit that was taken.

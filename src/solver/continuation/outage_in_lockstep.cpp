@@ -110,9 +110,10 @@ class OutageInLockstep {
         co_return found;
       }
     }
-    coordinator_.set_budget(budget_.total - 1);
+    const int enough = is_in_doubt(verdict) ? budget_.total : coordinator_.exchanges() + continuation::search_exchanges;
+    coordinator_.set_budget(std::min(enough, budget_.total - 1));
     search.effort = Search::usual;
-    search.goes_backward = is_in_doubt(verdict);
+    search.tries_flat_start = is_in_doubt(verdict);
     const bool is_plain_shortfall = verdict.is_root() && !has_passed_nose_ && !is_in_doubt(verdict);
     search.attempts = is_plain_shortfall ? (budget_.switching_attempts + 3) / 4 : budget_.switching_attempts;
     if (verdict.reason == peer::REASON_UNDETERMINED) {

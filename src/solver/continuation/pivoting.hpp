@@ -12,7 +12,4 @@ namespace tieline::solver {
 /// share of 1, or none.
 Task<CheckedPoint> pivot_from_drawn_states(Coordinator& coordinator, const CheckedPoint& from, std::uint64_t draw);
 
-/// The same along the curve of `from` itself, the other way. If that lies on a lower branch, this leads round its nose.
-Task<CheckedPoint> pivot_backward(Coordinator& coordinator, const CheckedPoint& from);
-
 }  // namespace tieline::solver

@@ -41,13 +41,12 @@ class Attempt {
   Task<Verdict> run() {
     const CheckedPoint& start = search_.starts[number_ % search_.starts.size()];
     Verdict verdict;
-    if (kind_ < textbook_kinds) {
+    const bool starts_flat = search_.tries_flat_start && number_ + 1 == search_.attempts;
+    if (kind_ < textbook_kinds || starts_flat) {
       peer::NewtonStep first = plain_step(0);
-      first.set_releases(kind_ / 2 == 1);
+      first.set_releases(kind_ / 2 == 1 || starts_flat);
+      first.set_flattens(starts_flat);
       verdict = co_await switch_from(co_await coordinator_.step_in_lockstep(start.point, search_.share, first));
-    }
-    if (search_.goes_backward && number_ + 1 == search_.attempts) {
-      verdict = co_await switch_from(co_await pivot_backward(coordinator_, search_.starts.back()));
     }
     const int until = coordinator_.exchanges() + search_.drawing_exchanges;
     for (int draw = 0; !verdict.point && coordinator_.exchanges() < until && coordinator_.has_budget(); ++draw) {

@@ -25,7 +25,7 @@ struct Search {
   Effort effort = usual;
   /// For this long, an attempt that has no root starts anew in drawn limit states. Only for a share of 1.
   int drawing_exchanges = 0;
-  bool goes_backward = false;  ///< The last attempt first follows the curve backward from the last start.
+  bool tries_flat_start = false;  ///< The last attempt does, since the base case may itself lie on a lower branch.
 };
 
 /// Of the X-nodes and the conductor's own buses. It takes in 1 pu.
