@@ -333,6 +333,12 @@ of the headroom; the interface does not say how small a jump is no collapse. In 
 nose, which is the accuracy of a margin. The stricter audit newly faulted 5 verdicts of the solver, all collapses of a part with no
 unit that shares the slack. Those are cured.
 
+The first form of the rule was too strict. In 15,000 more networks it faulted five true shortfalls, all of curves that cannot take a first
+step. In four (170031349) the units have no room either way, so the message "with headroom to spare" was false. In 170034181 a lone bus is left with 11 MW of load, a
+PMAX of 6 MW and its plant at a reactive limit, where any voltage holds. That was the oracle's fault, which the looser rule had hidden: the curve runs
+to the setpoint at a share of 0, and goes on from there. The oracle now starts such a bus at its setpoint, and a curve that ends at 0 in an island
+where no unit can move lacks headroom. The table was computed before that.
+
 Two claims that the oracle was wrong were checked by a reader who had not made them. Both stand, and in both the oracle now shows the
 way itself, by states that obey the equations and the rules.
 

@@ -123,3 +123,29 @@ Those repeats are still not counted in an outage's budget. If they were, a repli
   would make it two.
 - With 31 areas and well over a thousand ties, each exchange is 30 calls, and each replica with a batch holds a reduction of tens of MB.
 - The trial read of the owner's last state is a tenth of its time.
+
+## The searches of a small network
+
+`case300` in five areas has one series capacitor, so each of its 54 collapses was searched in full: 696 MB and 34 CPU-s. The first guess was
+whole Jacobians, or whole paths sent again. It was the count of questions, nearly 9,000 for a collapse.
+
+| Step | Questions | MB | Of that, Jacobians |
+|---|--:|--:|--:|
+| Limit states tried at a switchback | 343,000 | 405 | 62 |
+| Drawn starts | 81,000 | 168 | 114 |
+| Newton's steps and switches of the fallback | 47,000 | 92 | 61 |
+| The curves themselves | 11,000 | 25 | 14 |
+| Steps from drawn starts | 2,700 | 5 | 2 |
+
+The last row showed a fault: 20,163 of 20,167 draws ended within a step. Their injections left out the conductor's own tie flows, so a start
+was not on its curve. With that cured the draws are followed, and cost 250 MB more.
+
+| Option | `case300` | Verdicts |
+|---|---|---|
+| **Ask only the area whose plant switches**, since nothing moves in the others | 696 to 445 MB, before that cure | The same in 15,201 hard outages |
+| Stop both searches at 5 MB | 708 to 263 MB. In networks of 140 buses, a collapse fell from 65 MB to 15 | **One false collapse** in 304: 82000022 with `--more-buses 120`, `generator-81`, whose switchback is passed only after some tens of MB |
+| Beyond any shown collapse, make only the attempts that 5 MB allow, and at least two | 692 to 298 MB | The same counts in 109,000 hard outages |
+| **The same, only among more than four hard outages** | 692 to 348 MB, and 41 to 27 CPU-s | Likewise. A lone collapse keeps its 16 attempts, which rare roots need |
+
+So a collapse of a small network is still not within 5 MB. The search at a switchback decides whether the curve ends at all, and cannot be
+cut short without false verdicts. With 100 ties, the curve alone takes more, at a whole Jacobian for each step.

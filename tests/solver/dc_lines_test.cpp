@@ -133,7 +133,7 @@ void expect_one_last_state(const Solve& run, double second_load_mw, double margi
 TEST(DcLines, EveryIslandOfACollapseIsKeptAtTheSameShare) {
   for (const auto& [load_mw, margin] : {std::pair(450.0, 0.5), {550, 0.5}, {600, 0.5}, {650, 0.25}}) {
     SCOPED_TRACE(load_mw);
-    for_every_cut(two_infeeds(600, load_mw), [&](const SmallGrid& grid) {
+    for_every_cut(two_infeeds(600, load_mw), [load_mw = load_mw, margin = margin](const SmallGrid& grid) {
       expect_one_last_state(*solve(grid, {both_infeeds}), load_mw, margin, 0.005);
     });
   }
@@ -157,7 +157,7 @@ TEST(DcLines, OfACollapseAndAShortfallInTwoIslandsTheEarlierIsTheVerdict) {
     for (const auto& [pmax_mw, reason] : {std::pair(300.0, peer::REASON_SHORTFALL), {400, peer::REASON_COLLAPSE}}) {
       SmallGrid whole = is_first_short ? two_infeeds(450, 600) : two_infeeds(600, 450);
       whole.generators[is_first_short ? 1 : 2].pmax_mw = pmax_mw;
-      for_every_cut(whole, [&](const SmallGrid& grid) {
+      for_every_cut(whole, [reason = reason](const SmallGrid& grid) {
         EXPECT_EQ(solve(grid, {both_infeeds})->outage("both").no_solution(), reason);
       });
     }

@@ -45,6 +45,17 @@ class Homotopy {
     }
   }
 
+  /// Whether it changes an island in which no unit can move either way.
+  [[nodiscard]] bool has_no_headroom() const {
+    return std::ranges::any_of(network.slacks, [this](const Slack& slack) {
+      const auto is_changed = [&](std::size_t bus) {
+        return network.islands.of_bus[bus] == slack.island && std::abs(injections_[bus].real()) > 10 * band_pu;
+      };
+      return slack.headroom(1) == 0 && slack.headroom(-1) == 0 &&
+             std::ranges::any_of(std::views::iota(std::size_t{0}, ends_.size()), is_changed);
+    });
+  }
+
   WholeNetwork network;
 
  private:
@@ -171,6 +182,8 @@ Curve follow(Homotopy homotopy, Curve curve, const grid::Grid& grid, Steps steps
     curve.state = std::move(next);
     step = std::exchange(may_grow, true) ? std::min(steps.share, 2 * step) : step;
   }
+  // A curve that turns back at once takes no step that could show it.
+  curve.lacks_headroom = curve.lacks_headroom || (curve.share == 0 && homotopy.has_no_headroom());
   return curve;
 }
 
@@ -182,6 +195,18 @@ std::pair<Homotopy, CentralState> outage_homotopy(WholeNetwork network, const gr
     if (const WholeNetwork::Source& source = network.sources[index]; source.runs) {
       made[source.bus] += outputs[index];
       start.slack[network.islands.of_bus[source.bus]] += (outputs[index] - source.scheduled).real();
+    }
+  }
+  // At a bus with no admittance, whose plant is at a limit, any voltage holds. The curve first runs to the setpoint.
+  std::vector<bool> has_admittance(after.buses.size());
+  for (const WholeNetwork::Entry& entry : network.entries) {
+    has_admittance[entry.row] = has_admittance[entry.row] || entry.admittance != 0.0;
+  }
+  for (std::size_t bus = 0; bus < has_admittance.size(); ++bus) {
+    if (const WholeNetwork::Site& site = network.sites[bus];
+        site.energised && site.set_point && start.limit[bus] != 0 && !has_admittance[bus]) {
+      start.vm[bus] = *site.set_point;
+      start.limit[bus] = 0;
     }
   }
   return {Homotopy(std::move(network), start, made), start};

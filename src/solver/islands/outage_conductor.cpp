@@ -229,6 +229,7 @@ class OutageStudy {
   Task<Step> solve() {
     co_await take_out_dc_lines();
     std::vector<Target> targets;
+    targets.reserve(effects_.size() + far_untied_lines_.size());
     for (const auto& [number, effect] : effects_) {
       targets.push_back({.island = number});
     }
