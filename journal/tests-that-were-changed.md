@@ -339,6 +339,12 @@ PMAX of 6 MW and its plant at a reactive limit, where any voltage holds. That wa
 to the setpoint at a share of 0, and goes on from there. The oracle now starts such a bus at its setpoint, and a curve that ends at 0 in an island
 where no unit can move lacks headroom. The table was computed before that.
 
+That showed a fault of the solver, in 170051264: it could take the same vertical stretch for a nose, and report a collapse at 0. It too now starts
+such a bus at its setpoint.
+
+A last state at a share of 0 now passes if it is the base solution to 1e-5 pu. In 170051260, `busbar-2`, one island loses all that held its voltage,
+so the oracle's Newton step is singular. That had passed only because the other island was not solved again, and so had no residual at all.
+
 Two claims that the oracle was wrong were checked by a reader who had not made them. Both stand, and in both the oracle now shows the
 way itself, by states that obey the equations and the rules.
 

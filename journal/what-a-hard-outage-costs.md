@@ -145,7 +145,8 @@ was not on its curve. With that cured the draws are followed, and cost 250 MB mo
 | **Ask only the area whose plant switches**, since nothing moves in the others | 696 to 445 MB, before that cure | The same in 15,201 hard outages |
 | Stop both searches at 5 MB | 708 to 263 MB. In networks of 140 buses, a collapse fell from 65 MB to 15 | **One false collapse** in 304: 82000022 with `--more-buses 120`, `generator-81`, whose switchback is passed only after some tens of MB |
 | Beyond any shown collapse, make only the attempts that 5 MB allow, and at least two | 692 to 298 MB | The same counts in 109,000 hard outages |
-| **The same, only among more than four hard outages** | 692 to 348 MB, and 41 to 27 CPU-s | Likewise. A lone collapse keeps its 16 attempts, which rare roots need |
+| The same, only among more than four hard outages | 692 to 348 MB, and 41 to 27 CPU-s | Likewise, but the kept case 855994 **loses three roots** beyond noses, and one even with eight attempts |
+| **Stop the search beyond a shown nose after 64 exchanges** | 692 to 583 MB | The kept cases pass |
 
 So a collapse of a small network is still not within 5 MB. The search at a switchback decides whether the curve ends at all, and cannot be
 cut short without false verdicts. With 100 ties, the curve alone takes more, at a whole Jacobian for each step.

@@ -242,6 +242,7 @@ std::optional<Curve> resume_outage(const grid::Grid& after, Physics physics, con
                                    Steps steps) {
   auto [homotopy, claimed] =
       outage_homotopy(WholeNetwork(after, physics, surviving_islands(after, base.islands)), after, base, outputs);
+  const CentralState start = claimed;
   const WholeNetwork& network = homotopy.network;
   homotopy.move_to(share);
   for (std::size_t bus = 0; bus < voltages.size(); ++bus) {
@@ -276,7 +277,11 @@ std::optional<Curve> resume_outage(const grid::Grid& after, Physics physics, con
       }
     }
   }
-  return std::nullopt;
+  // The start holds even if the equations are singular there, so that Newton's method can confirm nothing.
+  constexpr double same_state_pu = 1e-5;
+  return share < finest_steps.shortest_share && is_near(start, claimed, after, same_state_pu)
+             ? std::optional(Curve{.state = start})
+             : std::nullopt;
 }
 
 std::optional<Curve> follow_loading(const grid::Grid& grid, Physics physics, const Islands& islands) {

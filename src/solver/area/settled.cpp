@@ -45,6 +45,25 @@ std::vector<double> flows_by_slack(const BaseSolution& base, std::span<const int
   return flows;
 }
 
+/// At a bus that is left with no admittance, and its plant at a limit, any voltage holds and the equations are
+/// singular. The curve runs to the setpoint before the share can move, so it starts there.
+void release_lone_plants(Problem& problem) {
+  const Network& network = *problem.network;
+  std::vector<std::uint8_t> has_line(network.node_count());
+  for (const Line& line : network.lines) {
+    has_line[line.from] |= line.live ? 1 : 0;
+    has_line[line.to] |= line.live ? 1 : 0;
+  }
+  for (Node bus = 0; bus < network.bus_count(); ++bus) {
+    Mode& mode = problem.start.modes[bus];
+    if (network.energised[bus] != 0 && has_line[bus] == 0 && network.buses[bus].shunt == 0.0 &&
+        (mode == Mode::at_q_max || mode == Mode::at_q_min)) {
+      mode = Mode::holding;
+      problem.start.vm[bus] = network.buses[bus].plant.set_point;
+    }
+  }
+}
+
 /// Makes the reliefs that are left at `share` a part of the network, so that the path ends there.
 void end_at(double share, Problem& problem) {
   auto network = std::make_shared<Network>(*problem.network);
@@ -195,6 +214,7 @@ PathPoint Settled::start(const Change& change, const peer::Scope& scope) const {
     problem->base_sign = base_->factors.sign();
   } else {
     problem = pose(change, &scope);
+    release_lone_plants(*problem);
     relieve(*problem);
     if (scope.has_share()) {
       end_at(scope.share(), *problem);
