@@ -89,19 +89,56 @@ at an illegal state, and was asked about the same point twenty times. An area th
 alone, and reports a nose if the sign changes there. That by itself cured neither of two samples, since the area had already left the curve.
 With the conductor also halving the way to such a point, both became collapses in 1.2 and 1.6 CPU-s, and 6 of the 19 were left.
 
+## The last wrong answers, by kind
+
+A fresh million at `5b27991` gave 42 faults, where the first had 408. Thirty were one limit of last states across DC lines. With
+those left from earlier runs, 15 seeds had a wrong outage. Each was traced step by step beside the oracle, and most first guesses were wrong.
+
+| Seeds | Cause | Cure |
+|---|---|---|
+| 70216107, 70142594, 170219936 | The search for a switchback told limit states apart by their Newton step. A plant behind a bus that holds its voltage moves no X-node, so the one legal state was dropped as already known | Each area names its limit states by a keyed digest |
+| 70154526 | The search ended at the first state within 0.04 pu, although another lay 0.005 pu away | It goes on until it has one within 0.02 pu |
+| 63552420, 65339298, 70418642, 70664999 | A jump of 0.02 to 0.04 pu led to a sunk root, which was taken for the connected one | After such a jump the fallback's roots compete |
+| 70219268 | Among five hard outages, a shortfall at 0.31 pu got one brief attempt | One at unusual voltages gets the whole search |
+| 60825468, 63439508 | The base case itself lies on a branch of high losses, so every attempt from it lacks headroom | One attempt starts flat |
+| 70280534 | The lanes ended in other limit states, beside a series capacitor | They hand on a move of 0.05 pu with a switch, in a small area with one. `case300` cut five ways then has 78 hard outages for 60, at 0.13 CPU-s more |
+| 70633722 | The curve ends within 1e-5 of the whole outage, inside the band of the limit rules | No distant root may stand in. It is `undetermined` |
+| 170030083 | The oracle's: an inflection at 0.33 pu, too steep for its shortest step. With 1e-8 it reaches our state | The oracle's steps |
+| 70541380 | The oracle's: a limit just past a fold, where its Newton's method took the wrong side. From 0.01 pu higher it jumps 0.003 pu, and ends at our margin | The oracle's jump |
+
+What lost:
+
+| Tried | Result |
+|---|---|
+| Switching every plant at the nose, not only those that break a rule | It cured none of the first three, which is how the true cause came out. With the digest it added no cure, broke one kept case, and took states other than the oracle's from 11 to 22 |
+| Following the outage's curve backward, in place of the flat start | It found one of the two roots |
+
+## Curves that did not end
+
+In 24,000 fresh networks, 89 curves used up their budget or their step length. The search then had as few as 38 exchanges, and half of its
+attempts started from the useless end. That left 42 `undetermined`, of which the oracle solves one. Now 15 are, and it solves none.
+
+| Kind | Of 89 | Cure |
+|---|--:|---|
+| The voltages run away, since no plant holds one | 32 | Steps grow by a fifth of the excess over 1.5 pu. The connected state is reported, as at 12 pu, where an ordinary root was. No search starts from such an end |
+| A voltage falls to zero | 29 | That is the nose of a bus with no load |
+| The error of a long step misplaces a limit that the curve only grazes. The next step goes back to it, and so on in a circle | 28 | A limit that lies over a quarter of a step behind has the way from before it taken again, in steps that stay half as long. Most then take 11 to 25 exchanges in place of 150 |
+
+I took the last kind for five cases at first. The fallback had solved the others, with a root that need not be the connected one.
+Switching the plant back in place failed: the state was then too far from the curve, and it made 8 more kept outages
+`undetermined`. Going back without keeping the steps short went round in a circle.
+
+The 15 are singular or all but so: the curve is vertical at a share of 0, and the sign there is rounding. Where one bus is left with its plant at a limit,
+the curve now starts from the setpoint. Disbelieving every such nose was tried first, and made 24 of 1,500 noses `undetermined`.
+
+Pivoting had hardly worked in an outage. The relief at the X-nodes left out the conductor's own flows, and an untouched area gave no tangent after
+a restart, so 20,163 of 20,167 draws on `case300` died at once. Mending that found 2 more roots behind 1,500 noses, but every true collapse then
+used its whole budget: 10,117 exchanges on `case300`, for 7,561. A limit of 64 for that search keeps both roots, at 7,690. So does 48, and 32 does not.
+
 ## Where it stands
 
-A fresh million at `5b27991` gave 42 faults, where the first had 408; 30 of them are one old limit of last states across DC lines.
-The larger random networks gave 267 in 1.9 million cases, so the large networks' method is where to look next.
-
-| Seed and outage | Fault | First guess |
-|---|---|---|
-| 70633722 `busbar-37` | 0.42 pu, where the curve leads to 1.0 | A nose within 1e-4 of the whole outage is believed, and the search then finds a low root |
-| 70280534 `generator-14` | Another legal state, 0.045 pu lower | The lanes solved it |
-| 70154526 `generator-7`, 63552420 `branch-45`, 65339298 `branch-23` | Another legal state than the oracle's | A jump lands in other limit states, and no search competes with it |
-| 70418642 `branch-3`, 70664999 `generator-1`, 170030083 `busbar-92` | Below plain Newton's root | Not looked at |
-| 60825468 `branch-16`, 63439508 `branch-5`, 70219268 `busbar-3` | `shortfall`, where plain Newton has a root | The fallback's attempts all end at one root |
-| `--more-buses 250`, 71,000,000 on | False collapses, refused base cases | Switchbacks, and plants across ties of no impedance. Lockstep and pivoting handle both, but need more than 40 exchanges |
+The larger random networks (`--more-buses 250`, 71,000,000 on) gave 267 faults in 1.9 million cases at `5b27991`: false collapses and refused base
+cases, from switchbacks and from plants across ties of no impedance. Lockstep and pivoting handle both, but need more than 40 exchanges.
 
 Calling areas of up to 400 buses small was tried, and not kept. It took 60 of those refused base cases to 20, and 57 false collapses to 2,
 but it only moves the edge. It also spreads the searches' cost: one collapse of `case1888rte` in seven areas went from 3 exchanges to 142, with

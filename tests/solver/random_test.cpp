@@ -73,6 +73,15 @@ TEST(RareCurves, ReachTheirEndThoughAPlantWasSwitchedTooEarly) {
   EXPECT_EQ(solve_kept("switched-too-early/174004984.m")->outage("busbar-28").no_solution(), peer::REASON_COLLAPSE);
 }
 
+TEST(RareCurves, DoNotCircleRoundALimitThatTheyGraze) {
+  EXPECT_LT(solve_kept("switched-too-early/74008499.m")->hard_outages.at("branch-1").exchanges, 60);
+}
+
+// One bus is left, with its plant at a limit, so no equation holds its voltage.
+TEST(RareCurves, RunToTheSetpointOfALoneBus) {
+  EXPECT_EQ(solve_kept("no-plant-regulates/174006013.m")->outage("generator-13").no_solution(), peer::REASON_SHORTFALL);
+}
+
 // The curve ends within the band of the limit rules, and the only other root is at 0.42 pu.
 TEST(RareCurves, GiveNoDistantRootForANoseAtTheWholeOutage) {
   RandomStudy study = random_study(70'633'722);

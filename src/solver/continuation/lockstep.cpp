@@ -102,13 +102,13 @@ class Lockstep {
     // A step that ends far from the curve may have passed two folds.
     const double allowed_distance =
         std::max({continuation::lockstep_bend * longest_step() * moved, here()->distance, continuation::same_place});
-    const bool limit_is_far_behind = is_cut_short && length <= -1 && here().any(&Answer::wants_switching);
-    if (!next && is_at_zero_voltage()) {
+    if (is_cut_short && length < -continuation::longest_step_back) {
+      retrace();
+    } else if (!next && is_at_zero_voltage()) {
       nose_ = here();
     } else if (!next) {
       shorten(0, 0.5);
-    } else if (!(next->distance < allowed_distance) || limit_is_far_behind ||
-               corrections_ > continuation::most_corrections) {
+    } else if (!(next->distance < allowed_distance) || corrections_ > continuation::most_corrections) {
       shorten(length, 0.5);
     } else if (next->sign == sign_ || passes_noses_) {
       passed_.push_back(next);
@@ -127,7 +127,7 @@ class Lockstep {
     if (length > 0) {
       scale_ *= length * factor;
     } else if (length < 0 && here().any(&Answer::wants_switching)) {
-      undo_early_switch();
+      retrace();
     } else {
       passed_.resize(std::max<std::ptrdiff_t>(1, std::ssize(passed_) - std::max(corrections_, 1)));
       scale_ /= 2;
@@ -135,14 +135,15 @@ class Lockstep {
     successes_ = corrections_ = 0;
   }
 
-  /// A plant that the curve only grazes, or that another limit overtakes, was switched for the error of a long step and
-  /// has never been legal since. Steps stay shorter from before there, or they would do the same again.
-  void undo_early_switch() {
+  /// The error of a long step has misplaced a limit that the curve only grazes, or that another overtakes. Steps stay
+  /// shorter from before there, or they would do the same again.
+  void retrace() {
     const auto is_legal = [](const CheckedPoint& point) { return !point.any(&Answer::wants_switching); };
     const auto last_legal = std::find_if(passed_.rbegin(), passed_.rend(), is_legal);
     passed_.resize(std::max<std::ptrdiff_t>(1, passed_.rend() - last_legal - 1));
     longest_scale_ /= 2;
     scale_ = std::min(scale_, longest_scale_);
+    successes_ = corrections_ = 0;
   }
 
   Coordinator& coordinator_;

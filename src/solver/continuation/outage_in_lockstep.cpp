@@ -20,7 +20,12 @@ class OutageInLockstep {
         start_(std::move(start)) {}
 
   Task<Verdict> solve() {
-    Verdict verdict = co_await follow_from(start_);
+    const CheckedPoint released = co_await release_lone_bus();
+    Verdict verdict = co_await follow_from(released ? released : start_);
+    if (released && verdict.furthest->nearest_parameter() < continuation::doubtful_share) {
+      // The plant is back at its limit at once, so it cannot make what the bus needs at any voltage.
+      co_return Verdict{peer::REASON_COLLAPSE, start_};
+    }
     verdict = co_await pass_switchbacks(std::move(verdict));
     if (verdict.reason == peer::REASON_COLLAPSE) {
       coordinator_.set_budget(budget_.total - 1);
@@ -38,6 +43,24 @@ class OutageInLockstep {
   Task<Verdict> follow_from(CheckedPoint point) {
     coordinator_.set_budget(budget_.continuation);
     return follow_in_lockstep(coordinator_, std::move(point), outage_tolerance);
+  }
+
+  /// No equation holds the voltage of a bus that is left alone with its plant at a limit. The curve is vertical, and
+  /// the determinant's sign is that of its rounding. This gives the curve's end at the setpoint, or nothing in other
+  /// cases.
+  Task<CheckedPoint> release_lone_bus() {
+    if (start_->top_speed() * continuation::doubtful_share < 1 || start_.any(&Answer::holds_voltage)) {
+      co_return CheckedPoint{};
+    }
+    coordinator_.set_budget(budget_.continuation);
+    peer::NewtonStep step;
+    step.set_releases(true);
+    const CheckedPoint holding = co_await coordinator_.step_in_lockstep(start_.point, 0, step);
+    if (!holding) {
+      co_return holding;
+    }
+    const Verdict held = co_await solve_briefly(coordinator_, holding, 0, rough_tolerance);
+    co_return held.point&& held.point.any(&Answer::holds_voltage) ? held.point : CheckedPoint{};
   }
 
   Task<CheckedPoint> last_state(const Verdict& collapse) {
