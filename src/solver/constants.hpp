@@ -248,6 +248,11 @@ inline constexpr double longest_switchback = 0.03;
 inline constexpr int switchback_regimes = 12;
 inline constexpr int small_areas_switchback_regimes = 60;
 inline constexpr double flat_tangent = 0.1;
+/// In long steps, a nose with a flatter tangent is probed for a switchback. A modest network can afford to doubt more.
+inline constexpr double steep_tangent = 0.25;
+inline constexpr double modest_steep_tangent = 0.6;
+/// A tangent that moves no voltage by this much over the whole outage shows no collapse by itself.
+inline constexpr double least_believed_tangent = 0.02;
 /// Most solves end within this many exchanges, sooner if other areas' plants may go from one limit to the other in one.
 inline constexpr int free_switching_exchanges = 4;
 /// A smaller error in the units' response to the slack is left to the next step's corrector.
@@ -292,6 +297,9 @@ inline constexpr double negligible_update = 0.1;
 inline constexpr int remembered_steps = 8;
 /// It leaves out those along which the step has changed by less than this, as is so in most distant areas.
 inline constexpr double negligible_along_a_step = 0.03;
+/// A plant beside a short tie changes the Jacobian by more than this when it switches. What an update misses of that
+/// would outweigh the whole rest of the area.
+inline constexpr double stiffest_update_pu = 100;
 /// A whole Jacobian has the conductor reduce the boundary system again, which costs more than an update of this rank.
 inline constexpr int affordable_rank = 32;
 /// It judges that as if the rest of the interconnection were this weak at each X-node, which errs toward sending more.
@@ -350,6 +358,9 @@ struct Budget {
 };
 inline constexpr Budget large_budget{26, 28, 1};
 inline constexpr Budget small_budget{150, 188, 16};
+/// For an outage in long steps, those of the lanes included, and how many of them its last state may need.
+inline constexpr int outage_exchanges = 40;
+inline constexpr int last_state_exchanges = 2;
 /// Between centers, for an outage of a large island. The lanes may have used the rest of its 5 MB.
 inline constexpr std::int64_t outage_bytes = 4'700'000;
 /// Where the Jacobians are so large that they would not fit in that, it may send each twice.
@@ -371,6 +382,8 @@ inline constexpr int small_group_window = 32;
 /// Up to this many buses in each area and ties in all, a network's work does not matter.
 inline constexpr int small_area_buses = 100;
 inline constexpr int small_network_ties = 100;
+/// Up to this many buses in each area, it can still afford lockstep at a few noses.
+inline constexpr int modest_area_buses = 500;
 
 }  // namespace tieline::solver::continuation
 

@@ -107,8 +107,8 @@ TEST(BaseCase, VectorGroupsInAMeshOnlyTurnTheLowerSideFromAFlatStart) {
   }
 }
 
-/// Hangs unloaded buses on one bus, until its area no longer counts as small.
-void enlarge(grid::Grid& grid, int bus, int added = continuation::small_area_buses) {
+/// Hangs unloaded buses on one bus, until its area counts as large.
+void enlarge(grid::Grid& grid, int bus, int added = continuation::modest_area_buses) {
   for (int count = 0; count < added; ++count) {
     grid.buses.push_back({.number = 100000 + count, .area = grid.buses[bus].area, .base_kv = grid.buses[bus].base_kv});
     const int element = static_cast<int>(grid.branches.size()) + 1;
@@ -121,7 +121,8 @@ constexpr int feeder_count = 40;
 /// In area 1, two lines of 0.8 pu lead from the plant to each substation. From there a tie of 0.2 pu feeds a load in
 /// area 2. Each outage takes one of the two lines, and leaves a feeder that delivers 50 MW at most.
 struct Feeders : SmallGrid {
-  explicit Feeders(int enlarged_bus = 2, int added = continuation::small_area_buses) : SmallGrid(1 + 2 * feeder_count) {
+  explicit Feeders(int enlarged_bus = 2, int added = continuation::modest_area_buses)
+      : SmallGrid(1 + 2 * feeder_count) {
     double total_mw = 0;
     for (int feeder = 0; feeder < feeder_count; ++feeder) {
       const int substation = 2 + 2 * feeder;
@@ -181,6 +182,42 @@ TEST(HardOutages, EndTheSameWhenSpareThreadsTakeAGroupsMembers) {
   expect_same_outages(*Federation(grid, grid.outages).solve(), *shared, grid.outages);
 }
 
+/// One outage of a random network of about 300 buses, with more of them added to its first area.
+RandomStudy one_outage_of(int seed, const std::string& id, int added_buses) {
+  RandomStudy study = random_study(seed, 250);
+  std::erase_if(study.outages, [&](const grid::Outage& outage) { return outage.id != id; });
+  enlarge(study.grid, 0, added_buses);
+  study.conditions.lanes = false;
+  return study;
+}
+
+void expect_solved(int seed, const std::string& id, int added_buses) {
+  const RandomStudy study = one_outage_of(seed, id, added_buses);
+  const auto run = Federation(study.grid, study.outages, study.conditions).solve();
+  EXPECT_EQ(run->outage(id).no_solution(), peer::REASON_NONE) << seed;
+  EXPECT_THAT(audit(*run, study.grid, study.outages, study.conditions).faults, ::testing::IsEmpty()) << seed;
+}
+
+TEST(HardOutages, OfALargeNetworkAreSolvedThoughAPlantSwitchesBesideAStiffTie) {
+  expect_solved(71'000'040, "generator-119", continuation::modest_area_buses);
+  expect_solved(71'000'166, "branch-110", continuation::modest_area_buses);
+}
+
+TEST(HardOutages, OfALargeNetworkPassASwitchbackByRelaxation) {
+  expect_solved(71'001'270, "generator-113", continuation::modest_area_buses);
+}
+
+TEST(HardOutages, OfALargeNetworkAreNoCollapseAtASwitchbackThatIsNotPassed) {
+  const RandomStudy study = one_outage_of(71'000'103, "branch-408", continuation::modest_area_buses);
+  const auto run = Federation(study.grid, study.outages, study.conditions).solve();
+  EXPECT_NE(run->outage("branch-408").no_solution(), peer::REASON_COLLAPSE);
+}
+
+TEST(HardOutages, OfAModestNetworkPassASwitchbackInLockstep) {
+  expect_solved(71'000'720, "generator-15", 0);
+  expect_solved(71'001'156, "busbar-109", 0);
+}
+
 TEST(HardOutages, StayInTheirBudgetOfExchanges) {
   const auto most_exchanges = [](const RandomStudy& study) {
     int most = 0;
@@ -196,6 +233,9 @@ TEST(HardOutages, StayInTheirBudgetOfExchanges) {
       read_kept_case(TIELINE_SOURCE_DIR "/tests/solver/cases/base-solution-near-its-nose/9915666.m");
   EXPECT_THAT(std::max(most_exchanges(study), most_exchanges(near_nose.study)),
               ::testing::AllOf(::testing::Gt(150), ::testing::Le(200)));
+  RandomStudy modest = study;
+  enlarge(modest.grid, 0, continuation::small_area_buses);
+  EXPECT_THAT(most_exchanges(modest), ::testing::AllOf(::testing::Gt(40), ::testing::Le(200)));
   enlarge(study.grid, 0);
   EXPECT_THAT(most_exchanges(study), ::testing::AllOf(::testing::Gt(20), ::testing::Le(40)));
 }

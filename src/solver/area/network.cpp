@@ -236,6 +236,10 @@ bool has_series_capacitor(const Network& network) {
   return std::ranges::any_of(network.lines, [](const Line& line) { return line.live && line.y_tt.imag() > 0; });
 }
 
+bool is_modest(const Network& network) {
+  return network.bus_count() <= continuation::modest_area_buses;
+}
+
 bool is_small(const Network& network) {
   return network.bus_count() <= continuation::small_area_buses;
 }

@@ -142,6 +142,8 @@ struct State {
 
 /// Too small for its work to matter.
 bool is_small(const Network& network);
+/// It can afford lockstep at a few noses.
+bool is_modest(const Network& network);
 bool has_series_capacitor(const Network& network);
 
 }  // namespace tieline::solver

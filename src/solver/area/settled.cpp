@@ -140,7 +140,8 @@ void Settled::describe(std::span<const Complex> voltages) {
   const Network& network = base_->network;
   *equivalent_.mutable_outline() = Pieces(network).outline(model_grid(), false);
   equivalent_.mutable_outline()->set_is_small(is_small(network));
-  equivalent_.mutable_outline()->set_has_series_capacitor(is_small(network) && has_series_capacitor(network));
+  equivalent_.mutable_outline()->set_is_modest(is_modest(network));
+  equivalent_.mutable_outline()->set_has_series_capacitor(is_modest(network) && has_series_capacitor(network));
   const SlackRange range = slack_range_of(network);
   equivalent_.mutable_slack_range()->set_least(range.least);
   equivalent_.mutable_slack_range()->set_most(range.most);

@@ -258,6 +258,9 @@ void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
     if (step.flattens()) {
       flatten(area);
     }
+    if (step.droops()) {
+      area.mark();
+    }
     area.place(boundary_of(move));
     area.evaluate();
     step.droops() ? area.advance_droops() : switch_plants(area, step);
@@ -265,6 +268,8 @@ void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
   }
   if (!answer.failed()) {
     area.refactor(!step.undivided());
+    answer.set_has_jumped(area.distance_from_mark() > 2 * continuation::longest_switchback);
+    answer.set_has_shifted(area.distance_from_mark() > continuation::longest_switchback);
   }
 }
 
@@ -287,8 +292,6 @@ void describe_state(const Interior& area, Answer& answer) {
   answer.set_implausible(lowest_pu < continuation::lowest_plausible_vm_pu ||
                          highest_pu > continuation::highest_plausible_vm_pu ||
                          std::ranges::any_of(network.lines, is_past_right_angle));
-  answer.set_has_jumped(is_small(network) && area.distance_from_mark() > 2 * continuation::longest_switchback);
-  answer.set_has_shifted(is_small(network) && area.distance_from_mark() > continuation::longest_switchback);
   answer.set_sag(sag_of(area));
   answer.set_is_balanced(area.is_balanced() && !area.droops());
   answer.set_wants_switching(area.droops() ? !area.droops()->is_at_rest() : !area.breaches().empty());

@@ -1,75 +1,84 @@
 #include "solver/continuation/last_state.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/outage_in_lockstep.hpp"
-#include "solver/continuation/switchback.hpp"
-#include "solver/continuation/switching.hpp"
+#include "solver/continuation/relaxation.hpp"
 
 namespace tieline::solver {
 namespace {
 
+using Answer = peer::PathAnswer;
+
+bool is_flat_nose(const Verdict& verdict, double steep_tangent) {
+  return verdict.reason == peer::REASON_COLLAPSE && verdict.furthest->top_speed() < steep_tangent;
+}
+
 class OutageInLongSteps {
  public:
-  OutageInLongSteps(Coordinator& coordinator, CheckedPoint start)
-      : coordinator_(coordinator), start_(std::move(start)) {}
+  OutageInLongSteps(Coordinator& coordinator, const IslandProblem& problem, CheckedPoint start)
+      : coordinator_(coordinator),
+        problem_(problem),
+        budget_(continuation::outage_exchanges - problem.handover.exchanges - 1),
+        start_(std::move(start)) {}
 
   Task<Verdict> solve() {
+    coordinator_.set_budget(budget_ - continuation::last_state_exchanges);
     Verdict verdict = co_await follow_from(start_);
-    // Where the voltages hardly move with the outage, a nose may be a mere switchback.
-    if (verdict.reason == peer::REASON_COLLAPSE && verdict.furthest->length_of(1) < 2 * continuation::flat_tangent) {
-      verdict = co_await pass_switchbacks(std::move(verdict));
+    if (problem_.is_modest && is_in_doubt(verdict)) {
+      co_return co_await solve_in_lockstep(coordinator_, problem_, start_);
     }
-    coordinator_.set_budget(budget_.total - 1);
+    verdict = co_await pass_switchbacks(std::move(verdict));
+    coordinator_.set_budget(budget_);
     if (verdict.reason == peer::REASON_COLLAPSE) {
       const CheckedPoint last = co_await last_state_that_holds(coordinator_, start_, verdict);
       verdict.set_last_state(last);
     }
     if (verdict.reason == peer::REASON_UNDETERMINED) {
-      verdict = co_await fall_back(std::move(verdict));
+      verdict = co_await fall_back(coordinator_);
     }
     co_return verdict;
   }
 
  private:
   Task<Verdict> follow_from(CheckedPoint point) {
-    coordinator_.set_budget(budget_.continuation);
     return follow_curve(coordinator_, std::move(point), outage_tolerance,
-                        [this](Coordinator& each) { return solve_from_base(each); });
+                        [this](Coordinator& each) { return fall_back(each); });
   }
 
-  /// Past a fold, the root may be the lower one.
-  Task<Verdict> solve_from_base(Coordinator& coordinator) const {
-    const Verdict found = co_await solve_briefly(coordinator, start_, 1, outage_tolerance);
-    const bool is_before_fold = found.point && found.point->sign == start_->sign;
-    co_return is_before_fold ? found : Verdict{};
+  /// Past a fold the root may be the lower one, unless its voltages are much as they were.
+  Task<Verdict> fall_back(Coordinator& coordinator) const {
+    const Verdict found = co_await relax(coordinator, start_, outage_tolerance);
+    co_return found.point && (found.point->sign == start_->sign || !found.point.any(&Answer::has_jumped)) ? found
+                                                                                                          : Verdict{};
   }
 
+  [[nodiscard]] bool is_in_doubt(const Verdict& verdict) const {
+    return verdict.reason == peer::REASON_UNDETERMINED || is_flat_nose(verdict, continuation::modest_steep_tangent) ||
+           (verdict.reason == peer::REASON_COLLAPSE &&
+            distance_between(start_->at, verdict.furthest->at) < continuation::giving_way_distance);
+  }
+
+  /// Where the voltages hardly move, a solution may lie just beyond the bracket of a nose.
   Task<Verdict> pass_switchbacks(Verdict verdict) {
-    for (double share = 0; share < 1 && !verdict.is_root() && verdict.furthest;) {
+    for (double share = 0; is_flat_nose(verdict, continuation::steep_tangent);) {
       if (verdict.furthest->at.parameter < share - continuation::margin_resolution / 4) {
         break;  // The last jump has led back to where it began.
       }
-      const CheckedPoint past = co_await leap_past_nose(coordinator_, verdict);
-      if (!past) {
+      share = std::min(1.0, verdict.furthest->nearest_parameter() + 2 * continuation::margin_accuracy);
+      const Verdict past =
+          co_await relax_nearby(coordinator_, verdict.furthest, share, share == 1 ? outage_tolerance : rough_tolerance);
+      if (past.reason != peer::REASON_NONE) {
         break;
       }
-      share = past->at.parameter;
-      verdict = co_await follow_from(past);
+      verdict = co_await follow_from(past.point);
     }
-    co_return verdict;
+    // If no voltage moves at all, it is more likely a switchback that was missed.
+    co_return is_flat_nose(verdict, continuation::least_believed_tangent) && verdict.folded.empty() ? Verdict{}
+                                                                                                    : verdict;
   }
 
-  Task<Verdict> fall_back(Verdict verdict) {
-    const Search search{.starts = {verdict.furthest ? verdict.latest : start_},
-                        .tolerance = outage_tolerance,
-                        .rank = [](const Verdict&) { return 1.0; }};
-    const Verdict found = co_await switch_between_solves(coordinator_, search);
-    // On the lower branch the losses are high, so a lack of headroom there shows nothing.
-    co_return found.is_root() && (found.reason == peer::REASON_NONE || found.point->sign == start_->sign) ? found
-                                                                                                          : verdict;
-  }
-
-  continuation::Budget budget_ = continuation::large_budget;
   Coordinator& coordinator_;
+  const IslandProblem& problem_;
+  int budget_;  ///< What the lanes have left, but for the exchange that concludes.
   CheckedPoint start_;
 };
 
@@ -77,7 +86,7 @@ class OutageInLongSteps {
 
 Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, OutageKey key) {
   Coordinator coordinator(channel, problem.parties, key);
-  coordinator.set_budget(continuation::large_budget.continuation);
+  coordinator.set_budget(continuation::outage_exchanges);
   const CheckedPoint start = co_await coordinator.begin(problem.start(peer::PathStart::LAST_SOLUTION));
   if (!start) {
     co_return Verdict{};
@@ -86,7 +95,7 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
   if (problem.is_small) {
     verdict = co_await solve_in_lockstep(coordinator, problem, start);
   } else {
-    OutageInLongSteps outage(coordinator, start);
+    OutageInLongSteps outage(coordinator, problem, start);
     verdict = co_await outage.solve();
   }
   // Where no unit can move either way, the headroom has ended before any nose.

@@ -29,9 +29,13 @@ std::shared_ptr<const Equivalent> at_base_solution(const OwnerView& view, const 
   return std::make_shared<const Equivalent>(std::move(area));
 }
 
-bool is_small(const OwnerView& view) {
+bool all_areas_are(const OwnerView& view, bool (peer::Outline::*size)() const) {
   return std::ssize(view.interconnection->x_nodes) <= continuation::small_network_ties &&
-         std::ranges::all_of(view.equivalents, [](const auto& each) { return each.second.outline().is_small(); });
+         std::ranges::all_of(view.equivalents, [&](const auto& each) { return (each.second.outline().*size)(); });
+}
+
+bool is_small(const OwnerView& view) {
+  return all_areas_are(view, &peer::Outline::is_small);
 }
 
 /// The most that a move of one of its X-nodes changes a flow: of the area, or through the tie to a neighbour whose
@@ -150,7 +154,7 @@ Task<IslandOutcome> leave_to_another(Channel& channel, const Settled& area, Outa
 }  // namespace
 
 Task<IslandOutcome> solve_island_outage(Channel& channel, const OwnerView& view, OutageKey key, const Change& change,
-                                        Island main, double share, int hard_outages) {
+                                        Island main, double share, Handover handover) {
   const Settled& area = *view.area;
   const CenterId owner = area.base()->solver->center();
   const bool is_anothers = main.live_ties.empty() && !main.scopes.at(owner).has_whole_island();
@@ -184,7 +188,8 @@ Task<IslandOutcome> solve_island_outage(Channel& channel, const OwnerView& view,
   };
   const bool has_capacitor = std::ranges::any_of(
       view.equivalents, [](const auto& each) { return each.second.outline().has_series_capacitor(); });
-  const IslandProblem problem{parties, is_small(view), start, hard_outages, has_capacitor};
+  const IslandProblem problem{parties,  is_small(view), start,
+                              handover, has_capacitor,  all_areas_are(view, &peer::Outline::is_modest)};
   const Verdict verdict = co_await solve_outage(channel, problem, key);
 
   Conclusion conclusion(owner, key, verdict.reason, share, verdict.margin,

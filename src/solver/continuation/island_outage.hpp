@@ -1,5 +1,6 @@
 #pragma once
 
+#include "solver/continuation/method.hpp"
 #include "solver/continuation/owner_view.hpp"
 #include "solver/island.hpp"
 #include "solver/task.hpp"
@@ -20,6 +21,6 @@ struct IslandOutcome {
 /// The owner's area is evaluated in place, so questions go only to the others. `change` may be empty, and the owner may
 /// have no energised bus here, as when it loses a DC line that ends in this island.
 Task<IslandOutcome> solve_island_outage(Channel& channel, const OwnerView& view, OutageKey key, const Change& change,
-                                        Island main, double share, int hard_outages);
+                                        Island main, double share, Handover handover);
 
 }  // namespace tieline::solver

@@ -69,6 +69,14 @@ class Directions {
 
   [[nodiscard]] int count() const { return static_cast<int>(found_.size()) - 1; }
 
+  [[nodiscard]] double largest_change() const {
+    double largest = 0;
+    for (int row = 0; row < size_; ++row) {
+      largest = std::max(largest, std::abs(change_[row][row]));
+    }
+    return largest;
+  }
+
   [[nodiscard]] Vectors found() const { return {found_.begin() + 1, found_.end()}; }
 
   /// Unless the others all but span it.
@@ -181,6 +189,9 @@ class Directions {
 bool find_update(const ReducedArea& area, const KnownJacobian& known, UpdateHistory& history,
                  peer::JacobianUpdate& update) {
   Directions directions(area, known);
+  if (directions.largest_change() > continuation::stiffest_update_pu) {
+    return false;
+  }
   const std::shared_ptr<const BorderedLu>& factors = area.area().tangent().factors;
   if (history.searched.lock() == factors) {
     for (const std::vector<double>& direction : history.directions) {

@@ -10,14 +10,21 @@
 
 namespace tieline::solver {
 
+/// What went before an outage's continuation: in its batch, and in surveys and other islands.
+struct Handover {
+  int hard_outages = 1;
+  int exchanges = 0;
+};
+
 /// One island's equations, as their conductor sees them.
 struct IslandProblem {
   std::shared_ptr<const Parties> parties;
   bool is_small = false;  ///< Too small for its work to matter.
   /// At a share of 0. An outage has only the first kind of start.
   std::function<Position(peer::PathStart::Kind)> start;
-  int hard_outages = 1;              ///< Of the outage's batch, so far.
+  Handover handover;
   bool has_series_capacitor = true;  ///< Or may have.
+  bool is_modest = false;            ///< It can afford lockstep at a few noses.
 };
 
 inline constexpr Tolerance outage_tolerance{continuation::outage_tie_tolerance_pu, continuation::last_boundary_step};

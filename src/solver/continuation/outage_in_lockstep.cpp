@@ -15,7 +15,7 @@ class OutageInLockstep {
  public:
   OutageInLockstep(Coordinator& coordinator, const IslandProblem& problem, CheckedPoint start)
       : problem_(problem),
-        searches_(problem.has_series_capacitor || problem.hard_outages <= continuation::most_searched_outages),
+        searches_(problem.has_series_capacitor || problem.handover.hard_outages <= continuation::most_searched_outages),
         coordinator_(coordinator),
         start_(std::move(start)) {}
 
@@ -32,7 +32,8 @@ class OutageInLockstep {
       const CheckedPoint last = co_await last_state(verdict);
       verdict.set_last_state(last);
     }
-    if (verdict.reason == peer::REASON_NONE && !has_left_curve_) {
+    if ((verdict.reason == peer::REASON_NONE && !has_left_curve_) ||
+        (verdict.reason == peer::REASON_COLLAPSE && !problem_.is_small)) {
       co_return verdict;
     }
     const Verdict found = co_await search_beyond(verdict);
@@ -121,7 +122,7 @@ class OutageInLockstep {
                   .drawing_exchanges = continuation::brief_drawing_exchanges};
     Verdict found;
     if (!searches_ && !is_in_doubt(verdict)) {
-      if (problem_.hard_outages > continuation::most_briefly_searched_outages &&
+      if (problem_.handover.hard_outages > continuation::most_briefly_searched_outages &&
           verdict.reason == peer::REASON_COLLAPSE) {
         co_return found;
       }

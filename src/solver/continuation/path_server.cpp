@@ -49,7 +49,9 @@ Reply PathServer::solve_alone(const peer::PathQuestion& question) const {
                           position.condition = std::make_shared<const Equivalents>(parties, EquivalentList(), nullptr);
                           return position;
                         }};
-  problem.is_small = is_small(problem.start(peer::PathStart::LAST_SOLUTION).area->network());
+  const Position start = problem.start(peer::PathStart::LAST_SOLUTION);
+  problem.is_small = is_small(start.area->network());
+  problem.is_modest = is_modest(start.area->network());
   Script<Verdict> script;
   const Verdict verdict = script
                               .advance({},

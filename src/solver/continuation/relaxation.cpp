@@ -11,27 +11,28 @@ namespace {
 
 using Answer = peer::PathAnswer;
 
-Task<CheckedPoint> step_from(Coordinator& coordinator, const CheckedPoint& from, double length) {
+Task<CheckedPoint> step_from(Coordinator& coordinator, const CheckedPoint& from, double share, double length) {
   peer::NewtonStep step;
   step.set_length(length);
   step.set_droops(true);
-  return coordinator.step_in_lockstep(from.point, 1, std::move(step));
+  return coordinator.step_in_lockstep(from.point, share, std::move(step));
 }
 
-}  // namespace
-
-Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
-  CheckedPoint here = co_await step_from(coordinator, start, 0);
+Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, double share, Tolerance tolerance, bool stays_near) {
+  CheckedPoint here = co_await step_from(coordinator, start, share, 0);
   double allowed = 1;
   for (int long_steps = 0;
        here && std::isfinite(here->distance) && long_steps < relaxation::most_long_steps && coordinator.has_budget();) {
     const double corrector = here->length_of(0);
     if (here.all(&Answer::is_near) && corrector < continuation::same_place && !here.any(&Answer::wants_switching)) {
-      co_return co_await solve_briefly(coordinator, std::move(here), 1, tolerance);
+      co_return co_await solve_briefly(coordinator, std::move(here), share, tolerance);
     }
     CheckedPoint next =
-        co_await step_from(coordinator, here, allowed * std::min(1.0, relaxation::longest_step / corrector));
+        co_await step_from(coordinator, here, share, allowed * std::min(1.0, relaxation::longest_step / corrector));
     long_steps += next && next.all(&Answer::is_near) ? 0 : 1;
+    if (stays_near && (!next || next.any(&Answer::has_jumped))) {
+      break;
+    }
     if (next) {
       here = std::move(next);
       allowed = 1;
@@ -40,6 +41,16 @@ Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, Tolerance tole
     }
   }
   co_return Verdict{};
+}
+
+}  // namespace
+
+Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
+  return relax(coordinator, std::move(start), 1, tolerance, false);
+}
+
+Task<Verdict> relax_nearby(Coordinator& coordinator, CheckedPoint start, double share, Tolerance tolerance) {
+  return relax(coordinator, std::move(start), share, tolerance, true);
 }
 
 }  // namespace tieline::solver

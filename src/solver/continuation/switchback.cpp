@@ -107,9 +107,10 @@ double slack_of(const std::vector<double>& boundary) {
 }
 
 /// The equations go on past the headroom, where no network does, so a leap of the slack to there passes no nose.
-bool leaps_past_headroom(const Verdict& nose, const Verdict& past, double expected, double allowed) {
-  const double leap = slack_of(past.point->at.boundary) - slack_of(nose.furthest->at.boundary) - expected;
-  return past.reason == peer::REASON_SHORTFALL && nose.reason == peer::REASON_COLLAPSE && std::abs(leap) > allowed;
+bool leaps_past_headroom(const Verdict& nose, const Verdict& past) {
+  const double leap = slack_of(past.point->at.boundary) - slack_of(nose.furthest->at.boundary);
+  return past.reason == peer::REASON_SHORTFALL && nose.reason == peer::REASON_COLLAPSE &&
+         std::abs(leap) > continuation::longest_slack_switchback;
 }
 
 }  // namespace
@@ -133,25 +134,7 @@ Task<CheckedPoint> pass_in_lockstep(Coordinator& coordinator, Verdict verdict, b
     Verdict nearest = co_await switchback.run();
     past = is_connected(nearest) || !past.point ? std::move(nearest) : std::move(past);
   }
-  co_return past.point && !leaps_past_headroom(verdict, past, 0, continuation::longest_slack_switchback)
-      ? past.point
-      : CheckedPoint{};
-}
-
-Task<CheckedPoint> leap_past_nose(Coordinator& coordinator, Verdict verdict) {
-  const CheckedPoint& from = verdict.furthest;
-  // A longer jump could pass the next nose as well, although the margin is then out by more than its accuracy.
-  const double share = std::min(1.0, from->nearest_parameter() + continuation::margin_accuracy);
-  const double step = share - from->at.parameter;
-  const Verdict past = co_await solve_briefly(coordinator, from, share, rough_tolerance);
-  if (!past.point) {
-    co_return CheckedPoint{};
-  }
-  const double by_tangent = step * slack_of(past.point->tangent.boundary);
-  const bool is_near =
-      distance_between(from->at, past.point->at) <= from->length_of(step) + continuation::longest_switchback;
-  co_return is_near && !leaps_past_headroom(verdict, past, by_tangent, std::abs(by_tangent)) ? past.point
-                                                                                             : CheckedPoint{};
+  co_return past.point && !leaps_past_headroom(verdict, past) ? past.point : CheckedPoint{};
 }
 
 }  // namespace tieline::solver

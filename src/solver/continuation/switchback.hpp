@@ -11,7 +11,4 @@ namespace tieline::solver {
 /// nose and, if that fails and it `searches`, tries other limit states in the linear model there.
 Task<CheckedPoint> pass_in_lockstep(Coordinator& coordinator, Verdict verdict, bool searches);
 
-/// The same for a large network, which can afford only one brief attempt of the fallback.
-Task<CheckedPoint> leap_past_nose(Coordinator& coordinator, Verdict verdict);
-
 }  // namespace tieline::solver

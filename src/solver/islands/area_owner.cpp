@@ -54,20 +54,22 @@ class WholeBatch final : public Conductor {
 /// Lets the hard outages that a conductor hands on share their exchanges, in a few groups that each take one thread.
 class Grouping final : public Conductor {
  public:
-  Grouping(std::shared_ptr<Conductor> batch, std::size_t window) : batch_(std::move(batch)), window_(window) {}
+  Grouping(std::shared_ptr<Conductor> batch, std::size_t window, int exchanges = 0)
+      : batch_(std::move(batch)), window_(window), so_far_{0, exchanges} {}
 
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override {
     Step step = batch_->advance(answers, own_id);
     std::vector<std::vector<std::shared_ptr<Conductor>>> groups(continuation::hard_outage_groups);
     const auto is_hard = [](const auto& each) { return dynamic_cast<OutageConductor*>(each.get()) != nullptr; };
-    hard_so_far_ += static_cast<int>(std::ranges::count_if(step.offshoots, is_hard));
+    so_far_.exchanges += answers.empty() ? 0 : 1;
+    so_far_.hard_outages += static_cast<int>(std::ranges::count_if(step.offshoots, is_hard));
     std::size_t hard = 0;
     for (std::shared_ptr<Conductor>& offshoot : std::exchange(step.offshoots, {})) {
       if (auto* outage = dynamic_cast<OutageConductor*>(offshoot.get())) {
-        outage->set_hard_outages(hard_so_far_);
+        outage->set_handover(so_far_);
         groups[hard++ % groups.size()].push_back(std::move(offshoot));
       } else {
-        step.offshoots.push_back(std::make_shared<Grouping>(std::move(offshoot), window_));
+        step.offshoots.push_back(std::make_shared<Grouping>(std::move(offshoot), window_, so_far_.exchanges));
       }
     }
     for (std::size_t group = 0; group < std::min(hard, groups.size()); ++group) {
@@ -80,7 +82,7 @@ class Grouping final : public Conductor {
  private:
   std::shared_ptr<Conductor> batch_;
   std::size_t window_;
-  int hard_so_far_ = 0;
+  Handover so_far_;
 };
 
 }  // namespace

@@ -83,12 +83,12 @@ Task<bool> find_survivor(Channel& channel, Effect& effect, const TieSet& lost_ti
 class OutageStudy {
  public:
   /// `asked` is kept at the number of the island that the channel's questions are about.
-  OutageStudy(const IslandMap& map, OutageKey key, int hard_outages, Channel& channel, std::uint32_t& asked)
+  OutageStudy(const IslandMap& map, OutageKey key, const Handover& handover, Channel& channel, std::uint32_t& asked)
       : map_(map),
         area_(map.area()),
         self_(area_.whole().solver->center()),
         key_(key),
-        hard_outages_(hard_outages),
+        handover_(handover),
         channel_(channel),
         asked_(asked) {
     peer::OutageResult& result = *step_.finished.add_outages();
@@ -255,7 +255,7 @@ class OutageStudy {
     const Effect& effect = effects_.at(number);
     asked_ = number;
     IslandOutcome outcome =
-        co_await solve_island_outage(channel_, *effect.view, key_, effect.change, effect.main, share_, hard_outages_);
+        co_await solve_island_outage(channel_, *effect.view, key_, effect.change, effect.main, share_, handover_);
     mark_island(outcome.step.detail, number);
     if (area_.find(number) == nullptr) {
       leave_owner_out(outcome.step);
@@ -345,7 +345,7 @@ class OutageStudy {
   const SettledArea& area_;
   CenterId self_;
   OutageKey key_;
-  int hard_outages_;
+  const Handover& handover_;  ///< It counts this study's exchanges too.
   Channel& channel_;
   std::uint32_t& asked_;
   TieSet lost_ties_;
@@ -357,8 +357,8 @@ class OutageStudy {
   Step step_;
 };
 
-Task<Step> study(const IslandMap& map, int outage, int hard_outages, Channel& channel, std::uint32_t& asked) {
-  OutageStudy study(map, map.area().whole().solver->keys()[outage], hard_outages, channel, asked);
+Task<Step> study(const IslandMap& map, int outage, const Handover& handover, Channel& channel, std::uint32_t& asked) {
+  OutageStudy study(map, map.area().whole().solver->keys()[outage], handover, channel, asked);
   co_return co_await study.own(outage);
 }
 
@@ -370,10 +370,11 @@ OutageConductor::OutageConductor(std::shared_ptr<const IslandMap> map, int outag
 Step OutageConductor::advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) {
   script_.channel.own_id = own_id;
   std::optional<Step> last =
-      script_.advance(answers, [this] { return study(*map_, outage_, hard_outages_, script_.channel, island_); });
+      script_.advance(answers, [this] { return study(*map_, outage_, handover_, script_.channel, island_); });
   if (last) {
     return std::move(*last);
   }
+  ++handover_.exchanges;
   Step step{std::exchange(script_.channel.questions, {})};
   for (auto& [center, question] : step.questions) {
     for_each_question(question, [this](peer::Question& each) { each.set_island(island_); });
@@ -398,7 +399,8 @@ Reply answer_untied_outage(std::shared_ptr<const SettledArea> area, const peer::
   const IslandMap map(std::move(area), {});
   Script<Step> script;
   std::uint32_t asked = 0;
-  OutageStudy study(map, OutageKey{question.outage()}, 1, script.channel, asked);
+  const Handover handover;
+  OutageStudy study(map, OutageKey{question.outage()}, handover, script.channel, asked);
   Step step = script.advance({}, [&] { return study.untied(question); }).value();
   Reply reply{.detail = std::move(step.detail)};
   reply.answer.set_id(raw(id));

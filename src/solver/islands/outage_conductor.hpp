@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "solver/continuation/method.hpp"
 #include "solver/islands/island_map.hpp"
 
 namespace tieline::solver {
@@ -11,13 +12,13 @@ class OutageConductor final : public Conductor {
  public:
   OutageConductor(std::shared_ptr<const IslandMap> map, int outage);
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override;
-  /// Before the first step: how many hard outages its batch has so far.
-  void set_hard_outages(int count) { hard_outages_ = count; }
+  /// Before the first step.
+  void set_handover(Handover handover) { handover_ = handover; }
 
  private:
   std::shared_ptr<const IslandMap> map_;
   int outage_;
-  int hard_outages_ = 1;
+  Handover handover_;
   std::uint32_t island_ = 0;  ///< The one that is being asked about.
   Script<Step> script_;
 };

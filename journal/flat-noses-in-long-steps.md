@@ -1,0 +1,59 @@
+# Flat noses and stalls in long steps
+
+## The problem
+
+Random networks of about 300 buses get the large networks' method, and it was far less sure on them than lockstep is on small
+ones: 130 false collapses in 8,822, and 913 solvable cases left `undetermined` in 1.86 million. Version 0.3.0 solved those that were sampled.
+
+The figures below are for one list: up to four unsolved outages from each of 2,500 networks (`--random 71000000 2500 --more-buses 250`).
+It began with 37 false collapses and 178 missed solutions.
+
+## The missed solutions were no fault of the method
+
+I took them for cycling limits, and meant to cure them with lockstep. But lockstep solved them in 13 exchanges with whole Jacobians,
+and in 47, if at all, with low-rank updates. Long steps with whole Jacobians solved most of them too.
+
+A plant beside a tie of 1e-4 pu changes its area's Jacobian by 1e4 pu when it switches. An update is exact along its
+directions, which are rounded to six bits and are those of Z E, not of E's rows. What it misses of 1e4 outweighs the rest of the area.
+
+| Each by itself, then kept | Missed, of 178 | Cost on `europe-13k`, `strained-62k` and `west-10k` |
+|---|--:|---|
+| Whole Jacobians always | 40 | Not affordable |
+| Whole if a diagonal entry has changed by 3,000 pu; 1,000; 300 | 55; 55; 50 | None that could be measured |
+| By 100 pu. Kept | 35 | |
+| Then the relaxation as the fallback, in place of switching between solves | 18 | |
+| Then the exchanges that the lanes did not use: up to 40, where it was 28 | 4 | |
+
+The last showed that a survey's exchanges had never counted against an outage's 40. They do now.
+
+## The false collapses are flat
+
+In all 60 collapses that lockstep turned into solutions, no voltage had moved by 0.03 pu at the nose, and in 57 the tangent was under
+0.04 pu for the whole outage. They are switchbacks behind series capacitors.
+
+| At a flat nose | False collapses left | Exchanges at a true one |
+|---|--:|--:|
+| One brief attempt of the fallback just beyond it, as before | 25 | 9 here, 10 to 23 on drawn studies |
+| Relaxation from the base state to the whole outage | 8 to 10 | 13 to 15 |
+| Relaxation from the nose to 0.1 beyond, given up once a voltage has moved | 11 | 2 to 4 |
+| Lockstep from the nose and its search of limit states, within 40 exchanges | 6 | 31, and 5 CPU-s on `strained-62k` |
+| The same within 200 | 2 | 49 |
+| Lockstep from the base state, within 200 | 1 | 57 |
+| That with the search beyond a nose, as small networks have | 1 | 130, and 28 MB |
+
+Real networks have flat noses too, and they are true: 125 of 400 collapses on four drawn studies have a tangent under 0.2, and
+15 have one from 0.026 to 0.047. No method turned one of them into a solution. So lockstep is out of the question there, and
+the old attempt was three quarters of one study's exchanges.
+
+## What was kept
+
+- **Large networks** probe a flat nose by the short relaxation. One drawn study's collapses went from 3,386 exchanges to under 700.
+  A nose that is not passed, and whose tangent is under 0.02, is `undetermined` unless another area has met a fold of its own.
+- **Modest networks,** with up to 500 buses in an area, take long steps first. A flat nose or a stall then gets lockstep from the
+  base state, within 200 exchanges. Most of their outages never pay for it, which is why calling them small had lost.
+
+## Wrong guesses
+
+- That a bracket far behind the base case, at a share of -0.45, explained one false collapse. Refusing such brackets only found another at -0.07.
+  The curve turns at the base state there, and the test for a nose that nothing has moved toward catches it.
+- That one class of size would do for both. It does not: the sure method costs ten times the exchanges, and real studies have hundreds of flat noses.
