@@ -15,6 +15,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [The boundary system](boundary-system.md) | Why merge neighbouring areas, and not factor it whole? |
 | [Thousands of ties](thousands-of-ties.md) | Why did a large case cut at random take so long? |
 | [One continuation in place of the ladder](one-continuation-for-the-ladder.md) | How is a collapse shown in two exchanges, and not in hundreds? It replaces the ladder, descents, relaxation and lottery below. |
+| [Flat noses and stalls in long steps](flat-noses-in-long-steps.md) | How does a large network tell a switchback from a collapse, and why did its continuation stall? |
 | [Small networks in lockstep](small-networks-in-lockstep.md) | How is a leap to another legal state ruled out? |
 | [A fallback with a memory](a-fallback-with-a-memory.md) | How do 16 attempts find the legal states that the lottery and the relaxation found? |
 | [Pivoting from drawn limit states](pivoting-from-drawn-limit-states.md) | Why did random switches refuse 97 base cases in a million, and what replaced them? |
