@@ -57,3 +57,10 @@ the old attempt was three quarters of one study's exchanges.
 - That a bracket far behind the base case, at a share of -0.45, explained one false collapse. Refusing such brackets only found another at -0.07.
   The curve turns at the base state there, and the test for a nose that nothing has moved toward catches it.
 - That one class of size would do for both. It does not: the sure method costs ten times the exchanges, and real studies have hundreds of flat noses.
+
+## A flip of the sign is a switchback only if it is flat
+
+A full audit of one drawn study (seed 16, `case_ACTIVSg10k`, `branch-9262`) found a published lower root: 0.80 pu, where the curve leads to 0.90.
+The determinant had changed its sign with no area past a fold and no turn of the tangent, which the continuation took for a limit behind a
+series capacitor. It had never asked how far the voltages had moved. Now such a point counts only within the length of a switchback from the last state
+that held, and otherwise the step is taken again, shorter. That outage takes 9 exchanges where it took 7. Sampled audits had missed it.

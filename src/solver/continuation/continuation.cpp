@@ -239,6 +239,10 @@ class Continuation {
     if (is_past_nose) {
       return held_ && take_beyond(checked, share);
     }
+    // The voltages hardly move across such a limit. After a longer way, the point may be on the lower branch.
+    if (checked->sign != sign_ && distance_between(held_->at, checked->at) > 2 * continuation::longest_switchback) {
+      return back_off(share);
+    }
     // An area that has found no legal state twice at one boundary has passed a limit that ends its curve.
     if (held_ && is_unsettled(checked) && is_unsettled(here_)) {
       return back_off(std::midpoint(held_->nearest_parameter(), share), true);
