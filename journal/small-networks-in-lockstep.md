@@ -129,7 +129,8 @@ Switching the plant back in place failed: the state was then too far from the cu
 `undetermined`. Going back without keeping the steps short went round in a circle.
 
 The 15 are singular or all but so: the curve is vertical at a share of 0, and the sign there is rounding. Where one bus is left with its plant at a limit,
-the curve now starts from the setpoint. Disbelieving every such nose was tried first, and made 24 of 1,500 noses `undetermined`.
+the curve now starts from the setpoint. Disbelieving every such nose was tried first, and made 24 of 1,500 noses `undetermined`. Calling it a collapse
+whenever the curve from there made no way gave a false one within 20,000 networks (74025087), so that curve is judged as any other.
 
 Pivoting had hardly worked in an outage. The relief at the X-nodes left out the conductor's own flows, and an untouched area gave no tangent after
 a restart, so 20,163 of 20,167 draws on `case300` died at once. Mending that found 2 more roots behind 1,500 noses, but every true collapse then

@@ -77,8 +77,8 @@ TEST(RareCurves, DoNotCircleRoundALimitThatTheyGraze) {
   EXPECT_LT(solve_kept("switched-too-early/74008499.m")->hard_outages.at("branch-1").exchanges, 60);
 }
 
-// One bus is left, with its plant at a limit, so no equation holds its voltage.
-TEST(RareCurves, RunToTheSetpointOfALoneBus) {
+// What is left has its plant at a limit, and no equation gives its voltage.
+TEST(RareCurves, RunToTheSetpointFromAVerticalStart) {
   EXPECT_EQ(solve_kept("no-plant-regulates/174006013.m")->outage("generator-13").no_solution(), peer::REASON_SHORTFALL);
 }
 

@@ -20,12 +20,8 @@ class OutageInLockstep {
         start_(std::move(start)) {}
 
   Task<Verdict> solve() {
-    const CheckedPoint released = co_await release_lone_bus();
+    const CheckedPoint released = co_await leave_vertical_start();
     Verdict verdict = co_await follow_from(released ? released : start_);
-    if (released && verdict.furthest->nearest_parameter() < continuation::doubtful_share) {
-      // The plant is back at its limit at once, so it cannot make what the bus needs at any voltage.
-      co_return Verdict{peer::REASON_COLLAPSE, start_};
-    }
     verdict = co_await pass_switchbacks(std::move(verdict));
     if (verdict.reason == peer::REASON_COLLAPSE) {
       coordinator_.set_budget(budget_.total - 1);
@@ -46,10 +42,10 @@ class OutageInLockstep {
     return follow_in_lockstep(coordinator_, std::move(point), outage_tolerance);
   }
 
-  /// No equation holds the voltage of a bus that is left alone with its plant at a limit. The curve is vertical, and
-  /// the determinant's sign is that of its rounding. This gives the curve's end at the setpoint, or nothing in other
-  /// cases.
-  Task<CheckedPoint> release_lone_bus() {
+  /// No equation gives the voltage of a few buses with no flow between them, if their plants are at limits. The curve
+  /// is vertical, and the determinant's sign is that of its rounding. This gives its end at the setpoints, or else
+  /// nothing.
+  Task<CheckedPoint> leave_vertical_start() {
     if (start_->top_speed() * continuation::doubtful_share < 1 || start_.any(&Answer::holds_voltage)) {
       co_return CheckedPoint{};
     }
