@@ -100,7 +100,7 @@ void Node::review_heap() {
 
 void Node::watch_long_snapshots(SnapshotId oldest, int seconds) {
   // A shorter one would only fault the same pages in again.
-  constexpr int least_seconds = 2;
+  constexpr int least_seconds = 3;
   runtime_.after(std::chrono::seconds(1), [=, this] {
     const std::vector<round::Pending> pending = replica_.rounds().all_pending();
     const SnapshotId now = pending.empty() ? SnapshotId{} : pending.front().snapshot;

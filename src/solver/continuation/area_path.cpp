@@ -61,6 +61,15 @@ void set_slack_range(Interior& area, const peer::Move& move) {
   area.evaluate();
 }
 
+/// Most areas of a large island hardly move in a step, and then their factors serve the next one as well.
+void renew_factors(Interior& area, const peer::Move& move) {
+  const Tangent& tangent = area.tangent();
+  if (!move.wants_updates() || move.has_curve() || move.newton().droops() || !tangent.factors ||
+      !(area.distance_from(*tangent.state) < continuation::conductor_refactor_distance)) {
+    area.refactor(!move.newton().undivided());
+  }
+}
+
 /// Says in `answer` if the step is too long to trust.
 void take_newton_step(Interior& area, std::span<const double> boundary, double length, Answer& answer) {
   const double stride = area.follow(boundary, length);
@@ -247,7 +256,7 @@ void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
   if (move.has_curve()) {
     step_along_curve(area, move, answer);
   } else if (step.length() > 0) {
-    area.refactor(!step.undivided());
+    renew_factors(area, move);
     take_newton_step(area, boundary_of(move), step.length(), answer);
     if (step.droops() && !answer.failed()) {
       area.advance_droops();
@@ -267,7 +276,7 @@ void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
     area.evaluate();
   }
   if (!answer.failed()) {
-    area.refactor(!step.undivided());
+    renew_factors(area, move);
     answer.set_has_jumped(area.distance_from_mark() > 2 * continuation::longest_switchback);
     answer.set_has_shifted(area.distance_from_mark() > continuation::longest_switchback);
   }
