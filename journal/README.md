@@ -75,6 +75,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Bytes and queues on a wide-area link](bytes-and-queues-on-a-wide-area-link.md) | Where does the time go when links are slow? |
 | [One pace for all connections](one-pace-for-all-connections.md) | Why did 189 kB take 363 ms on an idle link? |
 | [After a cut](after-a-cut.md) | Why was a replica silent for seconds on a network that had healed? |
+| [Bytes and memory by design](bytes-and-memory-by-design.md) | How does an outage stay within 5 MB, and why did a federation keep growing? |
 | [The heap and the workers' priority](heap-and-worker-priority.md) | Which allocator, and who yields to whom? |
 | [Retiring a key](retiring-a-key.md) | How does an old key stop working, with no pause and no list to hand out? |
 | [An agreed clock](an-agreed-clock.md) | What does a replica with a wrong clock take for the time? |
