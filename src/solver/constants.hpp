@@ -393,7 +393,7 @@ namespace tieline::solver::relaxation {
 
 /// In its first step a plant's voltage droops by this much over its reactive range. That outweighs most series
 /// capacitors, and leaves a strained network nearly all its support.
-inline constexpr double first_droop_pu = 0.02;
+inline constexpr double first_droop_pu = 0.05;
 /// A wider range, or one with no limit, counts as this.
 inline constexpr double widest_range_pu = 100;
 /// A plant that keeps returning to a limit leaves it with its gain halved up to this many times.
@@ -404,7 +404,7 @@ inline constexpr double least_overshoot_pu = 1e-5;
 inline constexpr double highest_gain_pu = 1e7;
 /// The most that a step moves a voltage which the conductor sees. Only the end counts, so that is far.
 inline constexpr double longest_step = 2 * continuation::longest_step;
-/// Newton's method is near a solution after a few long steps, if there is one. Twice as many solve one more in 1,000.
+/// It gives up when its long steps outnumber its short ones by this, as they soon do where there is no solution.
 inline constexpr int most_long_steps = 10;
 /// It takes about 15 exchanges, and over 40 in one tangled network of 500.
 inline constexpr int most_exchanges = 80;

@@ -29,7 +29,7 @@ Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, double share, 
     }
     CheckedPoint next =
         co_await step_from(coordinator, here, share, allowed * std::min(1.0, relaxation::longest_step / corrector));
-    long_steps += next && next.all(&Answer::is_near) ? 0 : 1;
+    long_steps = std::max(0, long_steps + (next && next.all(&Answer::is_near) ? -1 : 1));
     if (stays_near && (!next || next.any(&Answer::has_jumped))) {
       break;
     }
