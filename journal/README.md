@@ -20,6 +20,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [A fallback with a memory](a-fallback-with-a-memory.md) | How do 16 attempts find the legal states that the lottery and the relaxation found? |
 | [Pivoting from drawn limit states](pivoting-from-drawn-limit-states.md) | Why did random switches refuse 97 base cases in a million, and what replaced them? |
 | [The last state that held](the-last-state-that-held.md) | Why did it lie past the nose, what does correcting it cost, and how do several islands come to one share? |
+| [Relaxing a base case](relaxing-a-base-case.md) | Why was one solvable base case in 30 refused, and why did a closing breaker cost up to 70 exchanges? |
 | [The base case's ladder](base-case-ladder.md) | What is tried, and in what order, before a snapshot is refused? |
 | [Cycles of reactive limits](cycles-of-reactive-limits.md) | How is a cycle seen and left when no one sees all plants? |
 | [Outages as corrections](outages-as-corrections.md) | How do 3,000 outages share one factorisation? |

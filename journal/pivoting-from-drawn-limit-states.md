@@ -93,7 +93,7 @@ budget. Of 300 (`--random 64000000 300 --more-buses 250`):
 | 150, eight attempts, with draws | 5 | Not run |
 
 Pivoting takes two exchanges for each plant that switches, so it does not arrive. These networks need a method that switches
-many plants in one step, and they are the largest gap that is left.
+many plants in one step, which [the relaxation](relaxing-a-base-case.md) now is.
 
 ## What remains
 

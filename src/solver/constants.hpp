@@ -367,8 +367,7 @@ inline constexpr std::int64_t outage_bytes = 4'700'000;
 inline constexpr int outage_bytes_per_entry = 2;
 /// A base case follows up to four paths, which must leave the fallback its part.
 inline constexpr int base_path_exchanges = 28;
-/// Each round of switching takes about four, and a hundred tangled plants take many rounds. A case with no solution
-/// stops sooner, when Newton's method fails.
+/// A small network's fallback has at least this many, for its rounds of switching and its draws.
 inline constexpr int base_fallback_exchanges = 80;
 /// With no series capacitor a curve hardly ever goes on past a nose, so only this many outages of a batch search there.
 /// Up to the second number, each makes one brief attempt, which still takes more exchanges than finding the nose did.
