@@ -68,6 +68,9 @@ The refusals' means include small networks, which search in full. The fallback a
 network's base case no longer runs it. The curve stays first, since it keeps to the last solution's branch and its folds name
 the suspects.
 
+On the bad day `pocket`, every method finds the same root, and it fails the test for the upper branch. Relaxing there took 36
+exchanges for 20. So a large network with a doubtful root relaxes only if the path from no load finds none.
+
 Relaxing on the way up from no load failed: 292 of 1,000. That path ramps the taps, and a step with no predictor drives 1e5 pu
 through a link of no impedance.
 
@@ -107,6 +110,8 @@ Counting flows from 1 pu, not 5, also moves a flat start at ordinary taps. It ga
 cut of `case_ACTIVSg10k` to 47.
 
 ## What remains
+
+On 4,000 networks from seed 74,000,000, which played no part in the design, no base case was falsely refused or wrong.
 
 - 63404630 is refused. Its curve ends at a share above 0.9999, so it has a solution only within the oracle's wider band.
 - 65100904 is refused. It has no reactive limits, and plants hold their voltages across three series capacitors. The curve folds at

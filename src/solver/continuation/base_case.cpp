@@ -70,11 +70,16 @@ class BaseCase {
     if (!is_settled()) {
       starts_.push_back(co_await follow_from(problem_.start(Start::LAST_SOLUTION), false, base_tolerance));
     }
-    if (!is_settled()) {
+    // If a root from that start is in doubt, the relaxation mostly finds it again, and no load is the better witness.
+    const bool relaxes_first = problem_.is_small || !best_.is_root();
+    if (!is_settled() && relaxes_first) {
       co_await relax_from(starts_.front());
     }
     if (!is_settled()) {
       co_await follow_from_no_load();
+    }
+    if (!is_settled() && !relaxes_first && !last_.is_root()) {
+      co_await relax_from(starts_.front());
     }
     if (problem_.is_small && !is_settled()) {
       co_await fall_back(std::max(budget_.total - coordinator_.exchanges(), continuation::base_fallback_exchanges));
