@@ -64,3 +64,9 @@ A full audit of one drawn study (seed 16, `case_ACTIVSg10k`, `branch-9262`) foun
 The determinant had changed its sign with no area past a fold and no turn of the tangent, which the continuation took for a limit behind a
 series capacitor. It had never asked how far the voltages had moved. Now such a point counts only within the length of a switchback from the last state
 that held, and otherwise the step is taken again, shorter. That outage takes 9 exchanges where it took 7. Sampled audits had missed it.
+
+## Only with a series capacitor
+
+The second reader measured the modest class on public cases loaded toward collapse. `case2869pegase` in eight areas took 67 CPU-s and 199 MB where
+long steps alone took 18 and 49, and lockstep changed no verdict. That case has no series capacitor, and so no switchback. A flat nose now goes to
+lockstep only if some area has one. With the modest class off, the list above ends at 7 false collapses and 12 missed solutions; with it, at none of either.

@@ -353,3 +353,9 @@ way itself, by states that obey the equations and the rules.
 | The finest steps may shrink to 1e-8 of the outage, not 1e-4 | Yes. In 170030083, `busbar-92`, the curve is steep at 0.33 pu and has no fold. Steps that all go forward, and move no voltage by over 0.002 pu, reach the solver's state. | Yes. No step moves further than before, and a jump is as long as it was. |
 | A wide jump also starts Newton's method 0.01 pu above and below | Yes. In 70541380, `branch-39`, a limit lies just past a fold, and Newton's method from that corner went to the wrong side. A legal state lies 0.003 pu away, and its curve ends at the solver's margin. | Yes. Only the start moves. The landing is still measured from the last state on the curve. |
 | `CentralCurve.EndsAtTheNose` asks for `lacks_headroom` | No. The projection that it asked for is gone. | Yes. `Audit.TellsACollapseFromAShortfallByWhichComesFirst` forges both swaps. |
+
+## The oracle's tolerance at runaway voltages
+
+At 21.9 pu beside a link of no impedance (seed 174043179, `busbar-118`), the oracle's Newton method could not reach its fixed tolerance, and
+faulted a state that is right. Above 1.5 pu the tolerance now grows with the square of the highest voltage. A second reader, who did not propose it,
+agreed: powers and their rounding grow likewise, so the error allowed in the voltages' ratios stays the same, and below 1.5 pu nothing changes.

@@ -58,7 +58,9 @@ bool Newton::solve(CentralState& state) {
   int setbacks = 0;
   for (int iteration = 0; iteration < effort_.iterations && std::ranges::min(state.vm) > 0.05; ++iteration) {
     std::vector<double> step = shortages(state);
-    if (std::ranges::all_of(step, [&](double value) { return std::abs(value) < tolerance_; })) {
+    // The rounding of a power grows with the square of the voltages, which a curve that runs away takes to 250 pu.
+    const double allowed = tolerance_ * std::pow(std::max(1.0, std::ranges::max(state.vm) / 1.5), 2);
+    if (std::ranges::all_of(step, [&](double value) { return std::abs(value) < allowed; })) {
       return true;
     }
     const double largest = std::max(std::ranges::max(step), -std::ranges::min(step));

@@ -52,8 +52,11 @@ class OutageInLongSteps {
   }
 
   [[nodiscard]] bool is_in_doubt(const Verdict& verdict) const {
-    return verdict.reason == peer::REASON_UNDETERMINED || is_flat_nose(verdict, continuation::modest_steep_tangent) ||
-           (verdict.reason == peer::REASON_COLLAPSE &&
+    if (verdict.reason != peer::REASON_COLLAPSE) {
+      return verdict.reason == peer::REASON_UNDETERMINED;
+    }
+    return problem_.has_series_capacitor &&
+           (is_flat_nose(verdict, continuation::modest_steep_tangent) ||
             distance_between(start_->at, verdict.furthest->at) < continuation::giving_way_distance);
   }
 
