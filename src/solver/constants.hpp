@@ -350,14 +350,11 @@ inline constexpr double shortest_radius = 1e-3;
 /// An island is solved again each time that another, which the outage also reaches, is found to collapse sooner.
 inline constexpr int most_solves_of_an_island = 4;
 
-/// Exchanges in a row, for the continuation and then for both methods. The lanes may have used 12 of an outage's 40.
-struct Budget {
-  int continuation = 0;
-  int total = 0;
-  int switching_attempts = 0;  ///< Side by side.
-};
-inline constexpr Budget large_budget{26, 28, 1};
-inline constexpr Budget small_budget{150, 188, 16};
+/// Exchanges in a row in lockstep: for the curves, and with the fallback. The lanes may have used 12 of 200.
+inline constexpr int lockstep_curve_exchanges = 150;
+inline constexpr int lockstep_exchanges = 188;
+/// Of the fallback, side by side.
+inline constexpr int switching_attempts = 16;
 /// For an outage in long steps, those of the lanes included, and how many of them its last state may need.
 inline constexpr int outage_exchanges = 40;
 inline constexpr int last_state_exchanges = 2;

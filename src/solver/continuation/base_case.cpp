@@ -57,9 +57,7 @@ std::vector<CenterId> most_changed(const Parties& parties, const CheckedPoint& s
 class BaseCase {
  public:
   BaseCase(Channel& channel, const IslandProblem& problem)
-      : problem_(problem),
-        budget_(problem.is_small ? continuation::small_budget : continuation::large_budget),
-        coordinator_(channel, problem.parties, {}) {}
+      : problem_(problem), coordinator_(channel, problem.parties, {}) {}
 
   Task<Verdict> solve() {
     // Most snapshots are so near the last solution that Newton's method can start at the end of the curve.
@@ -82,7 +80,8 @@ class BaseCase {
       co_await relax_from(starts_.front());
     }
     if (problem_.is_small && !is_settled()) {
-      co_await fall_back(std::max(budget_.total - coordinator_.exchanges(), continuation::base_fallback_exchanges));
+      co_await fall_back(
+          std::max(continuation::lockstep_exchanges - coordinator_.exchanges(), continuation::base_fallback_exchanges));
     } else if (problem_.is_small && sag_of(best_.point) > 0) {
       co_await fall_back(continuation::brief_search_exchanges);
     }
@@ -114,8 +113,7 @@ class BaseCase {
 
   /// Gives the start, and leaves the verdict in `last_`.
   Task<CheckedPoint> follow_from(Position position, bool restarts, Tolerance tolerance) {
-    coordinator_.set_budget(coordinator_.exchanges() +
-                            std::min(budget_.continuation, continuation::base_path_exchanges));
+    coordinator_.set_budget(coordinator_.exchanges() + continuation::base_path_exchanges);
     CheckedPoint start = co_await coordinator_.begin(std::move(position), restarts);
     last_ = {};
     const bool is_guide = restarts || tolerance.step != base_tolerance.step ||
@@ -158,7 +156,7 @@ class BaseCase {
     std::erase_if(starts, [](const CheckedPoint& start) { return !start; });
     if (!starts.empty()) {
       const Search search{.starts = std::move(starts),
-                          .attempts = budget_.switching_attempts,
+                          .attempts = continuation::switching_attempts,
                           .tolerance = base_tolerance,
                           .rank = rank_as_base_case,
                           .drawing_exchanges = continuation::drawing_exchanges};
@@ -182,7 +180,6 @@ class BaseCase {
   }
 
   const IslandProblem& problem_;
-  continuation::Budget budget_;
   Coordinator coordinator_;
   std::vector<CheckedPoint> starts_;
   Verdict last_;

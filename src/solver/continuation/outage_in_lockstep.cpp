@@ -24,7 +24,7 @@ class OutageInLockstep {
     Verdict verdict = co_await follow_from(released ? released : start_);
     verdict = co_await pass_switchbacks(std::move(verdict));
     if (verdict.reason == peer::REASON_COLLAPSE) {
-      coordinator_.set_budget(budget_.total - 1);
+      coordinator_.set_budget(continuation::lockstep_exchanges - 1);
       const CheckedPoint last = co_await last_state(verdict);
       verdict.set_last_state(last);
     }
@@ -38,7 +38,7 @@ class OutageInLockstep {
 
  private:
   Task<Verdict> follow_from(CheckedPoint point) {
-    coordinator_.set_budget(budget_.continuation);
+    coordinator_.set_budget(continuation::lockstep_curve_exchanges);
     return follow_in_lockstep(coordinator_, std::move(point), outage_tolerance);
   }
 
@@ -49,7 +49,7 @@ class OutageInLockstep {
     if (start_->top_speed() * continuation::doubtful_share < 1 || start_.any(&Answer::holds_voltage)) {
       co_return CheckedPoint{};
     }
-    coordinator_.set_budget(budget_.continuation);
+    coordinator_.set_budget(continuation::lockstep_curve_exchanges);
     peer::NewtonStep step;
     step.set_releases(true);
     const CheckedPoint holding = co_await coordinator_.step_in_lockstep(start_.point, 0, step);
@@ -72,7 +72,7 @@ class OutageInLockstep {
       if (verdict.furthest->at.parameter < share - continuation::margin_resolution / 4) {
         break;  // The last jump has led back to where it began.
       }
-      coordinator_.set_budget(budget_.continuation);
+      coordinator_.set_budget(continuation::lockstep_curve_exchanges);
       const CheckedPoint past = co_await pass_in_lockstep(coordinator_, verdict, problem_.has_series_capacitor);
       if (!past) {
         break;
@@ -122,20 +122,22 @@ class OutageInLockstep {
           verdict.reason == peer::REASON_COLLAPSE) {
         co_return found;
       }
-      coordinator_.set_budget(
-          std::min(coordinator_.exchanges() + continuation::brief_search_exchanges, budget_.total - 1));
+      coordinator_.set_budget(std::min(coordinator_.exchanges() + continuation::brief_search_exchanges,
+                                       continuation::lockstep_exchanges - 1));
       found = co_await switch_between_solves(coordinator_, search);
       // A brief attempt may have found the lower of two roots.
       if (found.reason != peer::REASON_NONE || rank(found) >= 1) {
         co_return found;
       }
     }
-    const int enough = is_in_doubt(verdict) ? budget_.total : coordinator_.exchanges() + continuation::search_exchanges;
-    coordinator_.set_budget(std::min(enough, budget_.total - 1));
+    const int enough = is_in_doubt(verdict) ? continuation::lockstep_exchanges
+                                            : coordinator_.exchanges() + continuation::search_exchanges;
+    coordinator_.set_budget(std::min(enough, continuation::lockstep_exchanges - 1));
     search.effort = Search::usual;
     search.tries_flat_start = is_in_doubt(verdict);
     const bool is_plain_shortfall = verdict.is_root() && !has_passed_nose_ && !is_in_doubt(verdict);
-    search.attempts = is_plain_shortfall ? (budget_.switching_attempts + 3) / 4 : budget_.switching_attempts;
+    search.attempts =
+        is_plain_shortfall ? (continuation::switching_attempts + 3) / 4 : continuation::switching_attempts;
     if (verdict.reason == peer::REASON_UNDETERMINED) {
       search.drawing_exchanges = continuation::drawing_exchanges;
     }
@@ -165,7 +167,6 @@ class OutageInLockstep {
   }
 
   const IslandProblem& problem_;
-  continuation::Budget budget_ = continuation::small_budget;
   bool searches_;
   Coordinator& coordinator_;
   CheckedPoint start_;
