@@ -71,6 +71,9 @@ Those trims cost 1.4 million page faults a snapshot, and most of the huge pages.
 
 `strained-62k` was being trimmed near its end for little gain, so trims now begin after three seconds in place of two.
 
+Over 80 snapshots on a busy machine, the most that `europe-13k` held in each ten was 4.7, 4.8, 4.9, 4.9, 5.0, 5.1, 5.1 and
+5.1 GB. A replica may rise to a quarter above its usual size before it trims, which would explain that. No longer run was made.
+
 Not built: a smaller window of batches, which a wide area needs as it is; and a seal in pieces, with the details on disk
 until then. Only that would make memory independent of the list's length.
 
