@@ -23,9 +23,10 @@ using Duration = std::chrono::steady_clock::duration;
 using WallTime = std::chrono::system_clock::time_point;
 using Task = std::function<void()>;
 
-/// Waiting work starts in this order, except that a few workers may take a read before a batch. A hard outage has
-/// a longer chain of exchanges ahead of it than a batch, but other centers wait for what is critical.
-enum class Urgency { critical, hard_outage, batch, read, background };
+/// Waiting work starts in this order, except that a few workers may take a read before a batch. A snapshot waits
+/// for its longest chain of exchanges, so the steps of a long one, both at its owner and in the areas that it asks, go
+/// before those of other batches.
+enum class Urgency { critical, long_chain, batch, read, background };
 
 class Runtime {
  public:

@@ -43,7 +43,7 @@ void log_timeline(const round::Timeline& timeline) {
 Node::Node(NodeConfig config)
     : config_(std::move(config)),
       certificates_(config_),
-      runtime_(config_.threads),
+      runtime_(config_.threads, core_use, 1),
       archive_(config_.archive_link),
       disk_(store::open_disk(config_.data_dir, runtime_.poster(), &archive_)),
       transport_(Transport::start(config_, metrics_, delivery())),

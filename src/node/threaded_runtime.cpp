@@ -11,9 +11,9 @@
 namespace tieline::node {
 namespace {
 
-constexpr std::array batches_first{Urgency::critical, Urgency::hard_outage, Urgency::batch, Urgency::read,
+constexpr std::array batches_first{Urgency::critical, Urgency::long_chain, Urgency::batch, Urgency::read,
                                    Urgency::background};
-constexpr std::array reads_first{Urgency::critical, Urgency::read, Urgency::hard_outage, Urgency::batch,
+constexpr std::array reads_first{Urgency::critical, Urgency::read, Urgency::long_chain, Urgency::batch,
                                  Urgency::background};
 
 bool can_wait(Urgency urgency) {
@@ -28,9 +28,13 @@ std::mt19937_64 seeded() {
 
 }  // namespace
 
-ThreadedRuntime::ThreadedRuntime(unsigned workers, std::function<CoreUse()> core_use)
-    : random_(seeded()), core_use_(std::move(core_use)), reading_first_(workers / 3), most_reading_((workers + 1) / 2) {
-  for (unsigned index = 0; index < workers; ++index) {
+ThreadedRuntime::ThreadedRuntime(unsigned workers, std::function<CoreUse()> core_use, unsigned reserved)
+    : random_(seeded()),
+      core_use_(std::move(core_use)),
+      reading_first_(workers / 3),
+      most_reading_((workers + 1) / 2),
+      most_unhurried_(workers) {
+  for (unsigned index = 0; index < workers + reserved; ++index) {
     workers_.emplace_back([this] { work(); });
   }
 }
@@ -83,14 +87,19 @@ void ThreadedRuntime::run() {
   join_workers();
 }
 
+bool ThreadedRuntime::may_start(Urgency urgency) const {
+  return (urgency < Urgency::batch || unhurried_ < most_unhurried_) && (!can_wait(urgency) || reading_ < most_reading_);
+}
+
 std::optional<ThreadedRuntime::Job> ThreadedRuntime::next_job() {
   std::unique_lock lock(mutex_);
   while (!stopping_) {
     for (const Urgency urgency : reading_ < reading_first_ ? reads_first : batches_first) {
-      if (auto& queue = waiting_.at(raw(urgency)); !queue.empty() && (!can_wait(urgency) || reading_ < most_reading_)) {
+      if (auto& queue = waiting_.at(raw(urgency)); !queue.empty() && may_start(urgency)) {
         Job job = std::move(queue.front());
         queue.pop_front();
         reading_ += can_wait(urgency) ? 1 : 0;
+        unhurried_ += urgency >= Urgency::batch ? 1 : 0;
         return job;
       }
     }
@@ -111,10 +120,14 @@ void ThreadedRuntime::work() {
     if (job->done) {
       post(std::move(job->done));
     }
-    if (can_wait(job->urgency)) {
+    if (job->urgency >= Urgency::batch) {
       const std::scoped_lock lock(mutex_);
-      --reading_;
-      wake_.notify_one();
+      --unhurried_;
+      reading_ -= can_wait(job->urgency) ? 1 : 0;
+      // This worker may take something more urgent next, and leave its place to another.
+      if (std::ranges::any_of(waiting_, [](const auto& queue) { return !queue.empty(); })) {
+        wake_.notify_one();
+      }
     }
   }
 }

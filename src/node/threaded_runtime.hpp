@@ -21,7 +21,8 @@ namespace tieline::node {
 class ThreadedRuntime final : public Runtime, private SpareThreads {
  public:
   /// No more workers help with a loop than there are idle cores: one that lost its core would hold the loop up.
-  explicit ThreadedRuntime(unsigned workers, std::function<CoreUse()> core_use = node::core_use);
+  /// The `reserved` ones come on top, so that what is more urgent than a batch need not wait for one to end.
+  explicit ThreadedRuntime(unsigned workers, std::function<CoreUse()> core_use = node::core_use, unsigned reserved = 0);
   ~ThreadedRuntime() override { join_workers(); }
 
   [[nodiscard]] Instant now() const override { return std::chrono::steady_clock::now(); }
@@ -52,6 +53,7 @@ class ThreadedRuntime final : public Runtime, private SpareThreads {
 
   void lend(int most, const Task& help) override;
   void work();
+  [[nodiscard]] bool may_start(Urgency urgency) const;
   std::optional<Job> next_job();
   void join_workers();
 
@@ -67,7 +69,9 @@ class ThreadedRuntime final : public Runtime, private SpareThreads {
   unsigned reading_ = 0;                    ///< Workers that have a read or background work.
   /// While fewer have, a read goes before the batches: a long list of outages leaves no gap for seconds on end.
   unsigned reading_first_;
-  unsigned most_reading_;  ///< The rest stay free for the next snapshot.
+  unsigned most_reading_;   ///< The rest stay free for the next snapshot.
+  unsigned unhurried_ = 0;  ///< Workers that have a batch, or something less urgent.
+  unsigned most_unhurried_;
   bool stopping_ = false;
   std::vector<std::jthread> workers_;
 };

@@ -6,6 +6,14 @@
 #include "solver/results.hpp"
 
 namespace tieline::round {
+namespace {
+
+/// The first batch has the outages of the furthest reach, which need the most exchanges.
+Urgency urgency_of(std::uint32_t batch) {
+  return batch == 0 ? Urgency::long_chain : Urgency::batch;
+}
+
+}  // namespace
 
 peer::Manifest merged(const std::vector<std::shared_ptr<const peer::Manifest>>& parts) {
   peer::Manifest whole;
@@ -21,11 +29,11 @@ void Batches::serve(const Duty& duty) {
     const Scope& scope = *(batches_[batch].scope = std::make_unique<Scope>(solve_.site.runtime));
     owner_.when(scope.guard([this, batch, &scope](const auto& owner) {
       scope.compute(
-          Urgency::batch, [owner, batch] { return owner->conduct(batch); },
+          urgency_of(batch), [owner, batch] { return owner->conduct(batch); },
           [this, batch](auto conductor) {
             batches_[batch].own_conductor = conductor;
             batches_[batch].conductors = 1;
-            conduct(batch, std::move(conductor), Urgency::batch);
+            conduct(batch, std::move(conductor), false);
           });
     }));
   }
@@ -60,28 +68,29 @@ std::shared_ptr<const peer::Manifest> Batches::finished(std::uint32_t batch) con
   return found == batches_.end() ? nullptr : found->second.manifest.get();
 }
 
-void Batches::conduct(std::uint32_t batch, std::shared_ptr<solver::Conductor> conductor, Urgency urgency) {
+void Batches::conduct(std::uint32_t batch, std::shared_ptr<solver::Conductor> conductor, bool is_offshoot) {
   run(solve_.site, *batches_[batch].scope, solve_.details,
       {.stamp = solve_.stamp(),
        .conductor = std::move(conductor),
-       .urgency = urgency,
-       .stepped = [this, batch, urgency](solver::Step& step, const Delegates&) { stepped(batch, urgency, step); },
+       .urgency = is_offshoot ? Urgency::long_chain : urgency_of(batch),
+       .stepped = [this, batch, is_offshoot](solver::Step& step,
+                                             const Delegates&) { stepped(batch, is_offshoot, step); },
        .lost = solve_.lost});
 }
 
-void Batches::stepped(std::uint32_t batch, Urgency urgency, solver::Step& step) {
+void Batches::stepped(std::uint32_t batch, bool is_offshoot, solver::Step& step) {
   Batch& running = batches_[batch];
   if (step.finished.outages_size() > 0) {
     running.parts.push_back(share(std::move(step.finished)));
   }
-  if (step.questions.empty() && urgency == Urgency::hard_outage) {
+  if (step.questions.empty() && is_offshoot) {
     --running.running_offshoots;
     --running_offshoots_;
   }
   for (auto& offshoot : step.offshoots) {
     ++running.conductors;
     if (offshoot == running.own_conductor.lock()) {
-      conduct(batch, std::move(offshoot), Urgency::batch);
+      conduct(batch, std::move(offshoot), false);
     } else {
       solve_.site.post.count("hard_outage");
       waiting_.push_back({batch, std::move(offshoot)});
@@ -102,7 +111,7 @@ void Batches::start_offshoots() {
   for (; !waiting_.empty() && running_offshoots_ < offshoot_window; waiting_.pop_front()) {
     ++running_offshoots_;
     ++batches_[waiting_.front().batch].running_offshoots;
-    conduct(waiting_.front().batch, std::move(waiting_.front().conductor), Urgency::hard_outage);
+    conduct(waiting_.front().batch, std::move(waiting_.front().conductor), true);
   }
 }
 

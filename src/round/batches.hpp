@@ -48,8 +48,8 @@ class Batches {
     std::shared_ptr<solver::Conductor> conductor;
   };
 
-  void conduct(std::uint32_t batch, std::shared_ptr<solver::Conductor> conductor, Urgency urgency);
-  void stepped(std::uint32_t batch, Urgency urgency, solver::Step& step);
+  void conduct(std::uint32_t batch, std::shared_ptr<solver::Conductor> conductor, bool is_offshoot);
+  void stepped(std::uint32_t batch, bool is_offshoot, solver::Step& step);
   void start_offshoots();
   void finish(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest);
 

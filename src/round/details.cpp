@@ -28,6 +28,13 @@ std::optional<std::string> Details::pack(const std::optional<center::Detail>& de
   return detail ? std::optional(detail->SerializeAsString()) : std::nullopt;
 }
 
+Urgency Details::urgency_of(const peer::Request& request) {
+  if (request.stamp().base().empty()) {
+    return Urgency::critical;
+  }
+  return request.can_wait() ? Urgency::batch : Urgency::long_chain;
+}
+
 std::vector<ReplicaId> Details::keepers(const peer::Stamp& stamp) const {
   std::vector<ReplicaId> siblings(site_.post.siblings().begin(), site_.post.siblings().end());
   // Every replica settles from the base case's detail, and far siblings all build the seal.

@@ -53,7 +53,7 @@ class Details {
     const solver::AnswerId id{site_.runtime.random()};
     auto question = duty.keep(duty->common().question());
     scope.compute(
-        Urgency::critical,
+        urgency_of(duty->common()),
         [area = std::move(area), question, id] {
           solver::Reply reply = area->answer(*question, id);
           return std::pair(std::move(reply.answer), pack(reply.detail));
@@ -72,6 +72,7 @@ class Details {
     Lost lost;
   };
 
+  static Urgency urgency_of(const peer::Request& request);
   void give(const Duty& duty, const peer::Question& question, solver::AnswerId id,
             std::pair<peer::Answer, std::optional<std::string>> reply);
   void pass_on_unused(const peer::Request& request);

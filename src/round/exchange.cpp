@@ -3,6 +3,9 @@
 namespace tieline::round {
 namespace {
 
+/// A batch that needs more has few outages left, and they may need many.
+constexpr int usual_exchanges = 2;
+
 /// It lives as long as one of its calls or computations does.
 class Driver : public std::enable_shared_from_this<Driver> {
  public:
@@ -46,6 +49,9 @@ class Driver : public std::enable_shared_from_this<Driver> {
         details_.note_unused(center, answer);
       }
     }
+    if (!advanced.step.questions.empty() && ++exchanges_ > usual_exchanges) {
+      exchange_.urgency = std::min(exchange_.urgency, Urgency::long_chain);
+    }
     asked_ = advanced.step.questions.size();
     for (auto& [center, question] : advanced.step.questions) {
       ask(center, std::move(question));
@@ -68,6 +74,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
       call.preferred = 0;
     }
     *call.request.mutable_common()->mutable_question() = std::move(question);
+    call.request.mutable_common()->set_can_wait(exchange_.urgency == Urgency::batch);
     details_.report_unused(center, *call.request.mutable_common());
     site_.calls.start(scope_, exchange_.stamp, std::move(call));
   }
@@ -87,6 +94,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
   const Scope& scope_;
   Details& details_;
   Exchange exchange_;
+  int exchanges_ = 0;
   std::size_t asked_ = 0;
   std::vector<Result> results_;
   /// Answers about outages that no step has used so far, and who gave them.

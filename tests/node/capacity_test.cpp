@@ -20,6 +20,8 @@ class CapacityTest : public ::testing::Test {
     return capacity_.bytes_per_s();
   }
 
+  [[nodiscard]] double burst_bytes() const { return capacity_.burst_bytes(); }
+
  private:
   Capacity::Reading totals_;
   Capacity capacity_;
@@ -42,6 +44,16 @@ TEST_F(CapacityTest, FallsWhenTheLinkOverflowsAndRecoversAfterwards) {
   deliver(12e6, 0, 100ms);
   EXPECT_LT(deliver(1e6, 0.3, 1s), 1e6);
   EXPECT_NEAR(deliver(1e6, 0, 200ms), 1e6, 1e3);
+}
+
+TEST_F(CapacityTest, AllowsSmallerBurstsForLongAfterAnOverflow) {
+  deliver(12e6, 0, 100ms);
+  const double whole = burst_bytes();
+  deliver(12e6, 0.3, 40ms);
+  deliver(12e6, 0, 30s);
+  EXPECT_LT(burst_bytes(), 0.6 * whole);
+  deliver(12e6, 0, 30min);
+  EXPECT_EQ(burst_bytes(), whole);
 }
 
 }  // namespace

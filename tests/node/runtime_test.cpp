@@ -140,5 +140,20 @@ TEST(ThreadedRuntime, ATimerNeverFiresEarlyOrBeforeTheCallReturns) {
   EXPECT_GE(runtime.now() - began, std::chrono::milliseconds(20));
 }
 
+TEST(ThreadedRuntime, ReservedWorkerTakesALongChainButNoBatch) {
+  ThreadedRuntime runtime(1, core_use, 1);
+  std::promise<void> chain_has_run;
+  std::atomic<bool> first_has_ended = false;
+  const auto first = [&] {
+    chain_has_run.get_future().wait();
+    first_has_ended = true;
+  };
+  runtime.compute(Urgency::batch, first, [] {});
+  runtime.compute(Urgency::batch, [&] { EXPECT_TRUE(first_has_ended); }, [&] { runtime.stop(); });
+  runtime.after(std::chrono::milliseconds(20),
+                [&] { runtime.compute(Urgency::long_chain, [&] { chain_has_run.set_value(); }, [] {}); });
+  runtime.run();
+}
+
 }  // namespace
 }  // namespace tieline::node

@@ -10,10 +10,23 @@ constexpr double least_bytes_per_s = 25e3;
 constexpr double overflow_share = 0.05;
 constexpr std::int64_t overflow_bytes = 4500;
 constexpr double kept_after_overflow = 0.75;
+/// A link's buffer commonly holds about this long a burst. Three siblings' bursts together fit that of 100 Mbit/s.
+constexpr double burst_s = 0.064;
+constexpr double most_burst_bytes = 200e3;
+/// An overflow halves the burst. It costs a snapshot more than bursts gain, so they come back slowly.
+constexpr double burst_recovery_s = 1800;
 
 }  // namespace
 
+double Capacity::burst_bytes() const {
+  return burst_share_ * std::min(most_burst_bytes, burst_s * bytes_per_s_);
+}
+
 void Capacity::note(Reading reading, Duration span) {
+  if (!readings_.empty()) {
+    const std::chrono::duration<double> passed = reading.at - readings_.back().at;
+    burst_share_ = std::min(1.0, burst_share_ + passed.count() / burst_recovery_s);
+  }
   readings_.push_back(reading);
   while (readings_.size() > 1 && reading.at - readings_[1].at >= span) {
     readings_.pop_front();
@@ -29,6 +42,7 @@ void Capacity::note(Reading reading, Duration span) {
   if (resent > overflow_bytes && static_cast<double>(resent) > overflow_share * delivered) {
     bytes_per_s_ = std::max(least_bytes_per_s, std::min(kept_after_overflow * bytes_per_s_, delivered_per_s_));
     delivered_per_s_ = 0;
+    burst_share_ /= 2;
     readings_ = {reading};
   }
   bytes_per_s_ = std::max(bytes_per_s_, delivered_per_s_);

@@ -21,11 +21,14 @@ class Capacity {
   /// Readings should come several times in a `span` while anything is under way.
   void note(Reading reading, Duration span);
   [[nodiscard]] double bytes_per_s() const { return bytes_per_s_; }
+  /// What may leave at once after a quiet spell, in the hope that the link is faster or that its buffer holds it.
+  [[nodiscard]] double burst_bytes() const;
 
  private:
   std::deque<Reading> readings_;
   double bytes_per_s_ = 3e6;
   double delivered_per_s_ = 0;  ///< The most since the last overflow.
+  double burst_share_ = 1;
 };
 
 }  // namespace tieline::node

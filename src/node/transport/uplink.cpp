@@ -57,10 +57,13 @@ void Uplink::read_sockets(Instant now) {
 
 double Uplink::load() const {
   double rate = 0;
+  double flying_bytes = 0;
   for (const auto& [conduit, state] : busy_) {
     rate += static_cast<double>(state.flying_bytes) / Seconds(state.least_round_trip + queue).count();
+    flying_bytes += static_cast<double>(state.flying_bytes);
   }
-  return rate / capacity_.bytes_per_s();
+  const double beyond_burst = std::max(0.0, 1 - capacity_.burst_bytes() / std::max(flying_bytes, 1.0));
+  return beyond_burst * rate / capacity_.bytes_per_s();
 }
 
 Conduit* Uplink::next_in_turn(std::size_t frame_bytes) const {
@@ -89,10 +92,11 @@ void Uplink::serve() {
     }
     TcpState& state = busy_.at(conduit);
     const double pace = capacity_.bytes_per_s() * (1 + Seconds(queue) / std::max(state.least_round_trip, queue));
-    const std::size_t bytes = conduit->send(frame_bytes, pace);
+    const std::size_t bytes = conduit->send(frame_bytes, pace + capacity_.burst_bytes() / Seconds(queue).count());
     state.flying_bytes += static_cast<std::int64_t>(bytes);
-    free_at_ = std::max(free_at_, now) +
-               std::chrono::round<Duration>(Seconds(static_cast<double>(bytes + packet_overhead_bytes) / pace));
+    const auto time_for = [pace](double size) { return std::chrono::round<Duration>(Seconds(size / pace)); };
+    free_at_ = std::max(free_at_, now - time_for(capacity_.burst_bytes())) +
+               time_for(static_cast<double>(bytes + packet_overhead_bytes));
   }
   std::erase_if(busy_, [](const auto& each) {
     return !each.first->can_send() && each.second.flying_bytes + each.second.unsent_bytes + each.second.lost_bytes == 0;

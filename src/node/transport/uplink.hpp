@@ -15,6 +15,7 @@ namespace tieline::node {
 /// Left to itself each TCP connection sends a burst's share at once. Together they overflow the link's buffer, and each
 /// concludes that its path is slow, which then holds up its next long message. So frames leave one at a time, a little
 /// faster than the link's capacity, and only while less than a round trip and a short queue's worth is under way.
+/// A snapshot waits mostly for lone bursts, too short to show the capacity, so one of a safe size is not held back.
 class Uplink {
  public:
   explicit Uplink(boost::asio::io_context& loop) : timer_(loop) {}
@@ -27,7 +28,7 @@ class Uplink {
   void wake_at(Instant when);
   void serve();
   void read_sockets(Instant now);
-  /// The rate at which bytes are under way, as a share of the capacity.
+  /// The rate at which bytes beyond one burst are under way, as a share of the capacity.
   [[nodiscard]] double load() const;
   /// Null if none may send now.
   [[nodiscard]] Conduit* next_in_turn(std::size_t frame_bytes) const;
