@@ -70,3 +70,9 @@ that held, and otherwise the step is taken again, shorter. That outage takes 9 e
 The second reader measured the modest class on public cases loaded toward collapse. `case2869pegase` in eight areas took 67 CPU-s and 199 MB where
 long steps alone took 18 and 49, and lockstep changed no verdict. That case has no series capacitor, and so no switchback. A flat nose now goes to
 lockstep only if some area has one. With the modest class off, the list above ends at 7 false collapses and 12 missed solutions; with it, at none of either.
+
+That cured one outage and not its kind. 4,000 fresh networks of 300 buses had five more with a wrong root, up to 0.34 pu away, and some with the right sign:
+Newton's method had passed two folds, or the move lay deep in another area, where the conductor cannot see it. What all had in common was one point past a
+fold on the way. So a root that has strayed is no longer believed. A modest network takes it to lockstep, which gave the connected state in all five. A large
+one goes again in steps of a quarter, and then to the relaxation: four connected states and one `undetermined`. On drawn studies 3 of 200 solvable
+hard outages stray, and take 7 more exchanges each.

@@ -171,7 +171,9 @@ namespace tieline::solver::continuation {
 
 /// No step moves a voltage by more. Two roots that are nearer than this are told apart by the determinant's sign.
 inline constexpr double longest_step = 0.1;
-/// A small network can afford shorter ones.
+/// A root that was reached by way of a fold is sought again, in steps of this share at most.
+inline constexpr double careful_share = 0.25;
+/// A small network can afford shorter steps.
 inline constexpr double small_networks_step = 0.04;
 /// An angle across a line bends the equations a third as much as a magnitude does.
 inline constexpr double angle_weight = 1.0 / 3;

@@ -213,6 +213,14 @@ TEST(HardOutages, OfALargeNetworkAreNoCollapseAtASwitchbackThatIsNotPassed) {
   EXPECT_NE(run->outage("branch-408").no_solution(), peer::REASON_COLLAPSE);
 }
 
+TEST(HardOutages, ThatComeBackFromPastAFoldEndInTheConnectedState) {
+  for (const int added_buses : {0, continuation::modest_area_buses}) {
+    expect_solved(81'000'074, "branch-334", added_buses);
+    expect_solved(81'000'818, "generator-133", added_buses);
+    expect_solved(81'001'530, "branch-238", added_buses);
+  }
+}
+
 TEST(HardOutages, OfAModestNetworkPassASwitchbackInLockstep) {
   expect_solved(71'000'720, "generator-15", 0);
   expect_solved(71'001'156, "busbar-109", 0);

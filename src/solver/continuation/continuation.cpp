@@ -23,8 +23,12 @@ std::vector<double> step_between(const Linearisation& from, const Linearisation&
 
 class Continuation {
  public:
-  Continuation(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance)
-      : coordinator_(&coordinator), tolerance_(tolerance), sign_(start->sign), here_(std::move(start)) {
+  Continuation(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, double widest_share)
+      : coordinator_(&coordinator),
+        tolerance_(tolerance),
+        widest_share_(widest_share),
+        sign_(start->sign),
+        here_(std::move(start)) {
     if (here_->at.parameter < 1) {
       held_ = here_;
     }
@@ -53,6 +57,7 @@ class Continuation {
     }
     verdict.furthest = held_;
     verdict.latest = here_;
+    verdict.has_strayed = has_strayed_;
     verdict.folded = std::move(folded_);
     co_return verdict;
   }
@@ -119,7 +124,7 @@ class Continuation {
       return 1;
     }
     const double from = held_->nearest_parameter();
-    const double until = std::min(1.0, from + longest_share_);
+    const double until = std::min(1.0, from + std::min(longest_share_, widest_share_));
     if (!suspected_nose_) {
       return until;
     }
@@ -221,6 +226,7 @@ class Continuation {
       return std::abs(each / checked->distance - 1) < continuation::same_distance_share;
     });
     distances_.push_back(checked->distance);
+    has_strayed_ = has_strayed_ || checked->sign != sign_;
     const std::optional<double> fold = note_folds(checked);
     if (checked->sign != sign_ && held_ && fold) {
       return take_fold(share, *fold);
@@ -362,12 +368,14 @@ class Continuation {
   Coordinator* coordinator_;
   const int first_exchange_ = coordinator_->exchanges();
   Tolerance tolerance_;
+  double widest_share_;
   int sign_;
   CheckedPoint here_;  ///< The newest point that is not past a nose.
   CurvePoint previous_;
   int reversals_ = 0;
   std::vector<double> distances_;  ///< Of the points checked. One that comes again shows a cycle.
   bool is_repeated_ = false;
+  bool has_strayed_ = false;
   struct Progress {
     double reached = 0;
     double distance = std::numeric_limits<double>::infinity();
@@ -410,8 +418,9 @@ Verdict verdict_at_root(CheckedPoint point) {
   return {point.any(&Answer::overdrawn) ? peer::REASON_SHORTFALL : peer::REASON_NONE, std::move(point)};
 }
 
-Task<Verdict> follow_curve(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, Job<Verdict> fallback) {
-  Continuation continuation(coordinator, std::move(start), tolerance);
+Task<Verdict> follow_curve(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, Job<Verdict> fallback,
+                           double widest_share) {
+  Continuation continuation(coordinator, std::move(start), tolerance, widest_share);
   if (std::optional<Verdict> verdict = co_await continuation.run(coordinator, fallback != nullptr)) {
     co_return std::move(*verdict);
   }

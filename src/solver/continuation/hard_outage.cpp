@@ -12,6 +12,11 @@ bool is_flat_nose(const Verdict& verdict, double steep_tangent) {
   return verdict.reason == peer::REASON_COLLAPSE && verdict.furthest->top_speed() < steep_tangent;
 }
 
+/// From past a fold, Newton's method can come back onto another branch.
+bool may_have_left_curve(const Verdict& verdict) {
+  return verdict.is_root() && verdict.has_strayed;
+}
+
 class OutageInLongSteps {
  public:
   OutageInLongSteps(Coordinator& coordinator, const IslandProblem& problem, CheckedPoint start)
@@ -26,6 +31,10 @@ class OutageInLongSteps {
     if (problem_.is_modest && is_in_doubt(verdict)) {
       co_return co_await solve_in_lockstep(coordinator_, problem_, start_);
     }
+    if (may_have_left_curve(verdict)) {
+      verdict = co_await follow_from(start_, continuation::careful_share);
+      verdict = may_have_left_curve(verdict) ? Verdict{} : std::move(verdict);
+    }
     verdict = co_await pass_switchbacks(std::move(verdict));
     coordinator_.set_budget(budget_);
     if (verdict.reason == peer::REASON_COLLAPSE) {
@@ -39,9 +48,10 @@ class OutageInLongSteps {
   }
 
  private:
-  Task<Verdict> follow_from(CheckedPoint point) {
-    return follow_curve(coordinator_, std::move(point), outage_tolerance,
-                        [this](Coordinator& each) { return fall_back(each); });
+  Task<Verdict> follow_from(CheckedPoint point, double widest_share = 1) {
+    return follow_curve(
+        coordinator_, std::move(point), outage_tolerance, [this](Coordinator& each) { return fall_back(each); },
+        widest_share);
   }
 
   /// Past a fold the root may be the lower one, unless its voltages are much as they were.
@@ -53,7 +63,7 @@ class OutageInLongSteps {
 
   [[nodiscard]] bool is_in_doubt(const Verdict& verdict) const {
     if (verdict.reason != peer::REASON_COLLAPSE) {
-      return verdict.reason == peer::REASON_UNDETERMINED;
+      return verdict.reason == peer::REASON_UNDETERMINED || may_have_left_curve(verdict);
     }
     return problem_.has_series_capacitor &&
            (is_flat_nose(verdict, continuation::modest_steep_tangent) ||

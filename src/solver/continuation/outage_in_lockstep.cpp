@@ -75,6 +75,11 @@ class OutageInLockstep {
       coordinator_.set_budget(continuation::lockstep_curve_exchanges);
       const CheckedPoint past = co_await pass_in_lockstep(coordinator_, verdict, problem_.has_series_capacitor);
       if (!past) {
+        // A flat nose is a collapse only if the search for a way past it was not cut short.
+        coordinator_.set_budget(continuation::lockstep_curve_exchanges);
+        if (!coordinator_.has_budget() && verdict.furthest->top_speed() < continuation::steep_tangent) {
+          verdict.reason = peer::REASON_UNDETERMINED;
+        }
         break;
       }
       share = past->at.parameter;
