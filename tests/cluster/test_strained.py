@@ -1,5 +1,6 @@
 """A small strained study, drawn from public cases, against the central oracle."""
 
+import subprocess
 from collections import Counter
 from dataclasses import replace
 from pathlib import Path
@@ -25,6 +26,17 @@ def test_every_snapshot_is_published_and_every_verdict_is_the_oracles(program, t
     assert outcomes.keys() <= {"equal", "collapse", "shortfall"}
     assert outcomes["equal"] == 60
     assert outcomes["collapse"] >= 3
+
+
+def test_a_long_step_across_a_limit_does_not_land_on_the_lower_root(program, tmp_path):
+    """The determinant changes its sign with no area past a fold. That root is at 0.80 pu, the right one at 0.90."""
+    about = draw_study(CASES, program.path.with_name("central_states"), (2000, 62_000), 16, tmp_path)
+    assert about.startswith("10000 buses, 16 areas, 2808 outages, loads up by 12%"), "another study was drawn"
+    options = ["--snapshots=1", "--only=branch-9262", "--audit=all", "--each"]
+    command = [program.path.with_name("solve_study"), tmp_path, *options]
+    audit = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert audit.returncode == 0, audit.stdout + audit.stderr
+    assert "branch-9262, REASON_NONE" in audit.stdout
 
 
 def test_a_piece_finds_a_neighbour_though_one_area_has_only_lower_voltages():

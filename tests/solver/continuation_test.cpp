@@ -203,6 +203,11 @@ TEST(HardOutages, OfALargeNetworkAreSolvedThoughAPlantSwitchesBesideAStiffTie) {
   expect_solved(71'000'166, "branch-110", continuation::modest_area_buses);
 }
 
+TEST(HardOutages, OfALargeNetworkAreSolvedThoughTheContinuationStalls) {
+  expect_solved(64'000'016, "branch-246", continuation::modest_area_buses);
+  expect_solved(64'000'050, "branch-10", continuation::modest_area_buses);
+}
+
 TEST(HardOutages, OfALargeNetworkPassASwitchbackByRelaxation) {
   expect_solved(71'001'270, "generator-113", continuation::modest_area_buses);
 }

@@ -41,7 +41,7 @@ INSTANTIATE_TEST_SUITE_P(WithIslandsAndDcLines, RandomNetworks,
                          ::testing::Range(first_seed_with_features / seeds_per_test,
                                           first_seed_with_features / seeds_per_test + 12));
 
-// Too large for lockstep. The continuation leaps back and forth over a plant beside a stiff tie, or a unit's PMAX.
+// Modest ones. The continuation leaps back and forth over a plant beside a stiff tie, or a unit's PMAX.
 TEST(LargerNetworks, AreSolvedThoughTheContinuationStalls) {
   for (const auto& [seed, id] : {std::pair(64'000'016, "branch-246"), std::pair(64'000'050, "branch-10")}) {
     RandomStudy study = random_study(seed, 250);
