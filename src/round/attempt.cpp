@@ -10,6 +10,7 @@ Attempt::Attempt(Solve solve, const Attempt* earlier) : solve_(std::move(solve))
     owner_.set(earlier->owner_.get());
     batches_.inherit(earlier->batches_);
   }
+  settled_.when([this](const auto& settled) { equivalents_.offer(settled->equivalent()); });
   if (!settled_.get()) {
     solve_.area.open(solve_.scope.guard([this](const auto& open) { settle(open->area_case); }));
   }
@@ -77,8 +78,8 @@ void Attempt::serve(const Duty& duty) {
     batches_.serve(duty);
   } else if (common.has_question()) {
     serve_question(duty);
-  } else if (common.has_equivalent()) {
-    serve_equivalent(duty);
+  } else if (common.has_equivalent() && solve_.site.membership.find(CenterId{common.equivalent().center()}) != nullptr) {
+    equivalents_.serve(duty);
   } else if (common.has_manifest()) {
     lead_.serve(duty);
   } else if (common.has_seal()) {
@@ -97,14 +98,6 @@ void Attempt::serve_question(const Duty& duty) {
     // A proposal is solved against the other areas' equivalents.
     own_when_ready();
     owner_.when(answer);
-  }
-}
-
-void Attempt::serve_equivalent(const Duty& duty) {
-  if (const CenterId author{duty->common().equivalent().center()}; author == solve_.site.self.center) {
-    settled_.when([this, duty](const auto& settled) { equivalents_.respond(duty, settled->equivalent()); });
-  } else if (solve_.site.membership.find(author) != nullptr) {
-    equivalents_.serve(duty);
   }
 }
 

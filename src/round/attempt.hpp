@@ -30,7 +30,6 @@ class Attempt {
   void own_when_ready();
   void own(std::shared_ptr<const solver::AreaBase> settled, std::shared_ptr<const Equivalents::All> others);
   void serve_question(const Duty& duty);
-  void serve_equivalent(const Duty& duty);
 
   Solve solve_;
   Later<solver::AreaBase> settled_;

@@ -2,9 +2,18 @@
 
 #include <algorithm>
 
+#include "base/check.hpp"
 #include "round/relay_tree.hpp"
+#include "solver/area/jacobian.hpp"
 
 namespace tieline::round {
+namespace {
+
+int x_count_of(const peer::Equivalent& equivalent) {
+  return equivalent.voltages_size() / 2;
+}
+
+}  // namespace
 
 void Equivalents::gather(const std::function<void(All)>& done) {
   const Site& site = solve_.site;
@@ -18,8 +27,8 @@ void Equivalents::gather(const std::function<void(All)>& done) {
     if (center.id == site.self.center) {
       continue;
     }
-    known_[center.id].when([all, wanted, done, id = center.id](const auto& equivalent) {
-      all->emplace(id, equivalent);
+    known_[center.id].when([all, wanted, done, id = center.id](const auto& forms) {
+      all->emplace(id, forms->whole);
       if (all->size() == wanted) {
         done(std::move(*all));
       }
@@ -32,16 +41,66 @@ void Equivalents::gather(const std::function<void(All)>& done) {
   }
 }
 
-void Equivalents::serve(const Duty& duty) {
-  const CenterId author{duty->common().equivalent().center()};
-  fetch(author);
-  known_[author].when([this, duty](const auto& equivalent) { respond(duty, *equivalent); });
+std::shared_ptr<const peer::Equivalent> Equivalents::earlier(CenterId author) const {
+  const auto found = earlier_.find(author);
+  return found == earlier_.end() || found->second->jacobian().rounded().empty() ? nullptr : found->second;
 }
 
-void Equivalents::respond(const Duty& duty, const peer::Equivalent& equivalent) const {
-  center::Response response;
-  *response.mutable_common()->mutable_equivalent() = equivalent;
-  solve_.site.post.respond(duty, std::move(response));
+void Equivalents::keep(CenterId author, Forms forms) {
+  if (!known_[author].get()) {
+    solve_.site.last_equivalents[author] = forms.whole;
+    known_[author].set(share(std::move(forms)));
+  }
+}
+
+void Equivalents::offer(const peer::Equivalent& own) {
+  const CenterId self = solve_.site.self.center;
+  const auto whole = share(own);
+  const auto last = earlier(self);
+  if (!solve_.site.peers.reaches_far() || !last || own.jacobian().rounded().empty() || x_count_of(*last) != x_count_of(own)) {
+    keep(self, {whole});
+    return;
+  }
+  solve_.scope.compute(
+      Urgency::critical,
+      [whole, last] {
+        peer::Equivalent change = *whole;
+        *change.mutable_jacobian() = solver::change_from(last->jacobian(), whole->jacobian(), x_count_of(change));
+        return change.ByteSizeLong() < whole->ByteSizeLong() ? share(std::move(change)) : nullptr;
+      },
+      [this, self, whole](auto change) { keep(self, {whole, std::move(change)}); });
+}
+
+void Equivalents::take(CenterId author, std::shared_ptr<const peer::Equivalent> given) {
+  if (!given->jacobian().has_changed_from()) {
+    keep(author, {std::move(given)});
+    return;
+  }
+  check(earlier(author) != nullptr, "a change goes only to a replica that has named what it holds");
+  solve_.site.post.count("equivalent_as_change");
+  solve_.scope.compute(
+      Urgency::critical,
+      [given, last = earlier(author)] {
+        peer::Equivalent whole = *given;
+        *whole.mutable_jacobian() = solver::with_change(last->jacobian(), given->jacobian(), x_count_of(whole));
+        return share(std::move(whole));
+      },
+      [this, author, given](auto whole) { keep(author, {std::move(whole), given}); });
+}
+
+void Equivalents::serve(const Duty& duty) {
+  const CenterId author{duty->common().equivalent().center()};
+  if (author != solve_.site.self.center) {
+    fetch(author);
+  }
+  known_[author].when([this, duty](const auto& forms) {
+    const peer::WantEquivalent& wanted = duty->common().equivalent();
+    const bool knows = forms->change && wanted.has_known_jacobian() &&
+                       wanted.known_jacobian() == forms->change->jacobian().changed_from();
+    center::Response response;
+    *response.mutable_common()->mutable_equivalent() = knows ? *forms->change : *forms->whole;
+    solve_.site.post.respond(duty, std::move(response));
+  });
 }
 
 std::uint32_t Equivalents::fetcher_at(CenterId center, CenterId author) const {
@@ -62,9 +121,14 @@ void Equivalents::fetch(CenterId author) {
 
 void Equivalents::ask(ReplicaId holder, CenterId author) {
   Calls::Call call{.center = holder.center, .preferred = holder.index, .done = [this, author](const Result& result) {
-                     known_[author].set(result.keep(result->common().equivalent()));
+                     take(author, result.keep(result->common().equivalent()));
                    }};
   call.request.mutable_common()->mutable_equivalent()->set_center(raw(author));
+  const Site& site = solve_.site;
+  const bool is_far = holder.center == site.self.center ? site.liveness.siblings_far() : site.peers.reaches_far();
+  if (const auto last = earlier(author); last && is_far) {
+    call.request.mutable_common()->mutable_equivalent()->set_known_jacobian(last->jacobian().id());
+  }
   solve_.call(std::move(call));
 }
 

@@ -7,26 +7,37 @@
 namespace tieline::round {
 
 /// Brings every other center's equivalent to this replica. Each crosses the wide area once: siblings divide the
-/// centers among them, and fetch the rest from each other.
+/// centers among them, and fetch the rest from each other. A far replica that has the last one is sent only
+/// the change, in under half the bytes.
 class Equivalents {
  public:
   using All = solver::PerCenter<std::shared_ptr<const peer::Equivalent>>;
 
-  explicit Equivalents(const Solve& solve) : solve_(solve) {}
+  explicit Equivalents(const Solve& solve) : solve_(solve), earlier_(solve.site.last_equivalents) {}
 
   void gather(const std::function<void(All)>& done);
-  /// A request for one that this replica passes on: to a sibling, or down a relay tree.
+  void offer(const peer::Equivalent& own);
+  /// A request for this center's, or for one that this replica passes on: to a sibling, or down a relay tree.
   void serve(const Duty& duty);
-  void respond(const Duty& duty, const peer::Equivalent& equivalent) const;
 
  private:
+  struct Forms {
+    std::shared_ptr<const peer::Equivalent> whole;
+    std::shared_ptr<const peer::Equivalent> change;  ///< May be null.
+  };
+
   /// The replica of `center` that brings in the equivalent of `author`.
   [[nodiscard]] std::uint32_t fetcher_at(CenterId center, CenterId author) const;
+  /// Null unless it has a rounded Jacobian.
+  [[nodiscard]] std::shared_ptr<const peer::Equivalent> earlier(CenterId author) const;
+  void keep(CenterId author, Forms forms);
+  void take(CenterId author, std::shared_ptr<const peer::Equivalent> given);
   void fetch(CenterId author);
   void ask(ReplicaId holder, CenterId author);
 
   const Solve& solve_;
-  solver::PerCenter<Later<peer::Equivalent>> known_;
+  All earlier_;
+  solver::PerCenter<Later<Forms>> known_;
 };
 
 }  // namespace tieline::round

@@ -39,6 +39,8 @@ struct Site : Rounds::Context {
   Liveness liveness;
   Calls calls;
   std::string agreed_settings = settings_digest(membership, settings);
+  /// The newest of each center, this one too. The next are sent as changes from them.
+  solver::PerCenter<std::shared_ptr<const peer::Equivalent>> last_equivalents;
   Instant started_at;
   bool closing = false;
 };

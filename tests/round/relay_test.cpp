@@ -65,5 +65,22 @@ TEST(RelayTree, SurvivesTheLossOfAReplicaThatIsAskedToRelay) {
   }
 }
 
+TEST(Equivalents, GoAsChangesOnlyToReplicasThatHaveTheLast) {
+  Federation federation(1, many_ties());
+  spread_out(federation);
+  federation.publish(1);
+  EXPECT_EQ(federation.counted("equivalent_as_change"), 0);
+  federation.publish(2);
+  const auto with_all = federation.counted("equivalent_as_change");
+  EXPECT_GT(with_all, 0);
+  federation.each_replica_of(CenterId{1}, &Machine::crash);
+  federation.each_replica_of(CenterId{1}, &Machine::restart);
+  ASSERT_TRUE(federation.await_ready(20s));
+  federation.publish(3);
+  EXPECT_THAT(federation.counted("equivalent_as_change") - with_all,
+              ::testing::AllOf(::testing::Gt(0), ::testing::Lt(with_all)));
+  federation.audit(3);
+}
+
 }  // namespace
 }  // namespace tieline::round::testing

@@ -51,6 +51,39 @@ void read_rounded_row(BitReader& reader, int row, std::span<std::int64_t> counts
   target[2 * counts.size()] = get_float(reader);
 }
 
+/// Adds `sign` times the earlier counts, in the steps of `given`, to its own.
+peer::Jacobian shifted(const peer::Jacobian& given, int sign, const peer::Jacobian& earlier, int x_count) {
+  constexpr double largest_count = 1 << (most_bits + 2);
+  BitReader reader(given.rounded());
+  BitReader earlier_reader(earlier.rounded());
+  BitWriter writer;
+  std::vector<std::int64_t> counts(x_count);
+  std::vector<std::int64_t> earlier_counts(x_count);
+  for (int row = 0; row < 2 * x_count; ++row) {
+    const float step = get_float(reader);
+    const double ratio = static_cast<double>(get_float(earlier_reader)) / step;
+    put_float(writer, step);
+    for (int part = 0; part < 2; ++part) {
+      reader.get_run(counts);
+      earlier_reader.get_run(earlier_counts);
+      for (int x_node = 0; x_node < x_count; ++x_node) {
+        const double count = ratio * static_cast<double>(earlier_counts[x_node]);
+        counts[x_node] += sign * static_cast<std::int64_t>(std::abs(count) < largest_count ? count : 0);
+      }
+      writer.put_run(counts);
+    }
+    for (int sum = 0; sum < 2; ++sum) {
+      put_float(writer, get_float(reader));
+      get_float(earlier_reader);
+    }
+  }
+  check(reader.at_end() && earlier_reader.at_end(), "a change is between rounded Jacobians of one size");
+  peer::Jacobian result;
+  result.set_id(given.id());
+  result.set_rounded(writer.finish());
+  return result;
+}
+
 }  // namespace
 
 void add_boundary_jacobian(const BorderedLu& factors, std::span<const int> ties, std::span<const double> by_slack,
@@ -127,6 +160,17 @@ peer::Jacobian rounded(const peer::Jacobian& packed, int x_count) {
   result.set_id(packed.id());
   result.set_rounded(writer.finish());
   return result;
+}
+
+peer::Jacobian change_from(const peer::Jacobian& earlier, const peer::Jacobian& whole, int x_count) {
+  peer::Jacobian change = shifted(whole, -1, earlier, x_count);
+  change.set_changed_from(earlier.id());
+  return change;
+}
+
+peer::Jacobian with_change(const peer::Jacobian& earlier, const peer::Jacobian& change, int x_count) {
+  check(change.changed_from() == earlier.id(), "a change is from the Jacobian that its receiver named");
+  return shifted(change, 1, earlier, x_count);
 }
 
 Matrix unpack(const peer::Jacobian& packed, int x_count) {
