@@ -7,10 +7,11 @@ function(tieline_add_folders parent)
   endforeach()
 endfunction()
 
-# The library tieline_NAME: every source under the current folder but main.cpp. Further arguments are linked.
+# The library tieline_NAME: every source under the current folder but main.cpp and operator_new.cpp, which
+# belong to a program. Further arguments are linked.
 function(tieline_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
-  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  list(FILTER sources EXCLUDE REGEX "/(main|operator_new)\\.cpp$")
   add_library(tieline_${name} STATIC ${sources})
   target_include_directories(tieline_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(tieline_${name} PUBLIC ${ARGN})
