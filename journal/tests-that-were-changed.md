@@ -359,3 +359,38 @@ way itself, by states that obey the equations and the rules.
 At 21.9 pu beside a link of no impedance (seed 174043179, `busbar-118`), the oracle's Newton method could not reach its fixed tolerance, and
 faulted a state that is right. Above 1.5 pu the tolerance now grows with the square of the highest voltage. A second reader, who did not propose it,
 agreed: powers and their rounding grow likewise, so the error allowed in the voltages' ratios stays the same, and below 1.5 pu nothing changes.
+
+## Modest networks
+
+`ed9abe7` lets a network with at most 100 ties, and no area over 500 buses, take 200 exchanges for an outage. The tests' `enlarge` went
+from 100 buses to 500. Someone who did not make the change read it.
+
+**For large networks the tests are as strict.** The same networks are held to the same 40 exchanges. But every network of 101 to 500 buses in an
+area has left that bound, and the two seeds of `LargerNetworks` became modest with no change to their test. They now run as large networks too, and pass.
+
+**The class is no fair reading of "too small for its work to matter".** On an ordinary day it costs nothing, but nothing bounds how many
+outages of a snapshot go to lockstep. These are all single outages, from `solve_study CASE --areas N --load-factor F --each`; CPU times are from
+busy, unlike machines. The last column is `ed9abe7` with `modest_area_buses` at 100.
+
+| Case, areas, load | Collapses | `ed9abe7` | `7e56568` | As a large network |
+|---|--:|---|---|---|
+| case_ACTIVSg2000, 6, 1.1 | 8 | 4 MB, 0.8 CPU-s | 4 MB, 0.7 s | 4 MB, 0.5 s |
+| case1354pegase, 8, 1.183 | 174 | 50 MB, 9 s | 8 MB, 2 s | 8 MB, 2 s |
+| case2869pegase, 8, 1.112 | 505 | 199 MB, 67 s | 54 MB, 31 s | 49 MB, 18 s |
+| case1951rte, 6, 1.11 | 39 | | 133 MB, 59 s | |
+| case1951rte, 6, 1.12 | 201 | | **850 MB, 493 s** | 11 MB, 5 s |
+
+`7e56568` doubts a nose only where there is a series capacitor, which the PEGASE cases lack. case1951rte has some: at 1.12, 198 outages take over
+40 exchanges, and the dearest sends 7.5 MB, which is past the budget of 5. No test holds a modest network's outage to its bytes. In none of these did lockstep
+solve more outages. It turned 7 and 3 `undetermined` into collapses, and once a collapse into `undetermined`. Its gain is on the random networks.
+
+The same reader went through the changes to the oracle and the audit since `c2c9d35`.
+
+| Change | Looser? |
+|---|---|
+| Shortfall or collapse by which comes first; all states of a collapse at one share | No, stricter. `EndsAtTheNose` lost only the projection that is gone. |
+| Finest steps of 1e-8; wide jumps from 0.01 pu above and below | More verdicts pass, but only by way of legal states within the same distances. |
+| A lone bus starts at its setpoint | No. With no admittance its equations hold at any voltage, so every state on the way is legal. |
+| A curve that ends at 0 lacks headroom if no unit can move | No. The old rule passed that shortfall too, since under 0.01 pu was spare. |
+| The base solution passes as a last state at share 0 | Yes, and rightly: it is audited itself, must match to 1e-5 pu, and the margin is still held to the oracle's curve. |
+| Newton's tolerance grows with the square of the highest voltage, from 1.5 pu (`7e56568`) | Yes, for runaway states alone. At 250 pu it is 3e-4 pu, at every bus of every island, so the distance from an exact solution says little there. The audit's own check of the equations is as it was. |
