@@ -5,6 +5,7 @@
 #include <google/protobuf/wire_format_lite.h>
 
 #include <algorithm>
+#include <deque>
 #include <tuple>
 
 #include "base/check.hpp"
@@ -45,13 +46,42 @@ bool for_each_item(std::string_view message, Visit visit) {
   return true;
 }
 
-/// Adds the states and findings of `detail` that have one of the `keys`.
-void pick(std::string_view detail, const std::vector<std::uint64_t>& keys, std::vector<SerialisedItem>& states,
-          std::vector<SerialisedItem>& findings) {
+template <typename Message>
+Message parse(std::string_view bytes) {
+  Message message;
+  check(message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())), "a detail can be read");
+  return message;
+}
+
+/// Adds those of `bare` that have one of the `keys`, and writes their bytes to `room`.
+void pick_bare(const center::BareStates& bare, const std::vector<std::uint64_t>& keys, std::string& room,
+               std::vector<SerialisedItem>& states) {
+  constexpr std::size_t most_framing_bytes = 40;
+  room.resize(bare.boundaries().size() + bare.keys_size() * (bare.exponents().size() + most_framing_bytes));
+  char* next = room.data();
+  center::OutageState state;
+  state.set_island(bare.island());
+  state.mutable_batch()->set_exponents(bare.exponents());
+  std::size_t start = 0;
+  for (int index = 0; index < bare.keys_size(); start += bare.sizes(index++)) {
+    if (std::ranges::binary_search(keys, bare.keys(index))) {
+      state.set_key(bare.keys(index));
+      state.mutable_batch()->mutable_boundary()->assign(bare.boundaries(), start, bare.sizes().at(index));
+      states.push_back({state.key(), {next, state.ByteSizeLong()}});
+      next = reinterpret_cast<char*>(state.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(next)));
+    }
+  }
+}
+
+/// Adds the states and findings of `detail` that have one of the `keys`. Some of their bytes go in `rooms`.
+void pick(std::string_view detail, const std::vector<std::uint64_t>& keys, std::deque<std::string>& rooms,
+          std::vector<SerialisedItem>& states, std::vector<SerialisedItem>& findings) {
   const auto earlier = std::ssize(states);
   const bool is_whole = for_each_item(detail, [&](int field, const SerialisedItem& item) {
-    if ((field == center::Detail::kStatesFieldNumber || field == center::Detail::kFindingsFieldNumber) &&
-        std::ranges::binary_search(keys, item.key)) {
+    if (field == center::Detail::kBareStatesFieldNumber) {
+      pick_bare(parse<center::BareStates>(item.bytes), keys, rooms.emplace_back(), states);
+    } else if ((field == center::Detail::kStatesFieldNumber || field == center::Detail::kFindingsFieldNumber) &&
+               std::ranges::binary_search(keys, item.key)) {
       (field == center::Detail::kStatesFieldNumber ? states : findings).push_back(item);
     }
   });
@@ -81,13 +111,6 @@ std::string join_states(std::span<const SerialisedItem> states) {
     }
   }
   return joined;
-}
-
-template <typename Message>
-Message parse(std::string_view bytes) {
-  Message message;
-  check(message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())), "a detail can be read");
-  return message;
 }
 
 /// All the untied islands have one answer, which stands under the first of their numbers.
@@ -193,11 +216,12 @@ AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<cons
     }
   }
 
+  std::deque<std::string> rooms;
   std::vector<SerialisedItem> states;
   std::vector<SerialisedItem> findings;
   for (auto& [answer, keys] : wanted) {
     sort_unique(keys);
-    pick(find(answer), keys, states, findings);
+    pick(find(answer), keys, rooms, states, findings);
   }
   std::ranges::stable_sort(states, {}, &SerialisedItem::key);
   std::ranges::stable_sort(findings, {}, &SerialisedItem::key);

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <hwy/targets.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <random>
 
@@ -32,6 +34,58 @@ TEST(BitStream, RunsOfEverySizeComeBackExactly) {
     EXPECT_EQ(read, run);
   }
   EXPECT_TRUE(reader.at_end());
+}
+
+/// Columns of very different sizes, with zeros and outliers. `expected` gets their strings from a BitWriter.
+ColumnCounts random_counts(std::mt19937_64& random, PackedColumns& expected) {
+  ColumnCounts counts(static_cast<int>(random() % 30), static_cast<int>(1 + random() % 40));
+  for (int column = 0; column < counts.columns(); ++column) {
+    BitWriter writer;
+    counts.heads[column] = static_cast<float>(random());
+    writer.put(std::bit_cast<std::uint32_t>(counts.heads[column]), 32);
+    for (int run = 0; run < 2; ++run) {
+      const auto usual_bits = random() % (random() % 4 == 0 ? 51 : 6);
+      std::vector<std::int64_t> values(counts.run_length());
+      for (int index = 0; index < counts.run_length(); ++index) {
+        const auto bits = random() % 50 == 0 ? random() % 51 : usual_bits;
+        values[index] = bits == 0 ? 0 : static_cast<std::int64_t>(random()) >> (64 - bits);
+        counts.row(run, index)[column] = static_cast<double>(values[index]);
+      }
+      writer.put_run(values);
+    }
+    expected.bytes += writer.finish();
+    expected.sizes.push_back(writer.finish().size());
+  }
+  return counts;
+}
+
+TEST(ColumnCode, IsTheBitStreamsInEveryInstructionSet) {
+  std::mt19937_64 random(3);
+  for (const auto target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    for (int trial = 0; trial < 300; ++trial) {
+      PackedColumns expected;
+      const ColumnCounts counts = random_counts(random, expected);
+      const PackedColumns packed = pack_columns(counts);
+      EXPECT_TRUE(packed.bytes == expected.bytes && packed.sizes == expected.sizes) << hwy::TargetName(target);
+      const ColumnCounts read = unpack_columns(expected.bytes, expected.sizes, counts.run_length());
+      EXPECT_EQ(read.heads, counts.heads);
+      for (int row = 0; row < 2 * counts.run_length(); ++row) {
+        const double* given = counts.row(row % 2, row / 2);
+        EXPECT_TRUE(std::equal(given, given + counts.columns(), read.row(row % 2, row / 2))) << hwy::TargetName(target);
+      }
+    }
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST(BoundaryGrid, NamesTheColumnsThatItsCodeCannotHold) {
+  Matrix boundaries(5, 5);
+  boundaries[0][0] = 3.9;
+  boundaries[0][1] = 4.1;
+  boundaries[3][2] = std::nan("");
+  boundaries[4][4] = 1e4;
+  EXPECT_EQ(BoundaryGrid(std::string{20, 46}).round_each(boundaries), (std::vector{1, 2, 4}));
 }
 
 // Both owners of a tie must evaluate the very same voltage, whatever else their questions hold.

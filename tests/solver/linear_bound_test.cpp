@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <functional>
 #include <random>
 
 #include "solver/area/flow_sketch.hpp"
@@ -55,13 +56,14 @@ std::optional<LinearBound::Proved> prove(const LaneArea& area, const std::vector
   return proved.places.empty() ? std::nullopt : std::optional(std::move(proved));
 }
 
-/// The largest multiple of `direction` that is proved.
-std::vector<double> edge_along(const LaneArea& area, const std::vector<double>& direction, double tie_weight) {
+/// The largest multiple of `direction` that `holds`.
+std::vector<double> edge_along(const std::vector<double>& direction,
+                               const std::function<bool(const std::vector<double>&)>& holds) {
   std::vector<double> edge(direction.size());
   for (double size = 0, step = 0.5; step > 1e-9; step /= 2) {
     std::vector<double> boundary = direction;
     std::ranges::for_each(boundary, [&](double& value) { value *= size + step; });
-    if (prove(area, boundary, tie_weight)) {
+    if (holds(boundary)) {
       size += step;
       edge = std::move(boundary);
     }
@@ -135,6 +137,30 @@ double expect_solved(const LaneArea& area, const std::vector<double>& boundary, 
   return mismatch_pu;
 }
 
+/// At the edge of the faint questions, the true flows are within the slip of the prediction. Gives their share of it.
+double expect_faint(const LaneArea& area, const std::vector<double>& direction, double tie_weight) {
+  const double slip_pu = 5e-6 / tie_weight;
+  const auto column_of = [](const std::vector<double>& boundary) {
+    return from_columns(static_cast<int>(boundary.size()), 1, std::array{boundary}, std::identity{});
+  };
+  const auto is_faint = [&](const std::vector<double>& boundary) {
+    return !area.linear_bound().prove_faint(column_of(boundary), std::array{0}, tie_weight, slip_pu).places.empty();
+  };
+  const std::vector<double> edge = edge_along(direction, is_faint);
+  if (!is_faint(edge)) {
+    return 0;
+  }
+  EXPECT_TRUE(prove(area, edge, tie_weight));
+  Matrix predicted(static_cast<int>(edge.size()) - 1, 1);
+  area.prediction.add_to(predicted, column_of(edge));
+  double worst_pu = 0;
+  for (int row = 0; const double flow : flow_changes_of(area.base->network, linear_state(area, edge), *area.base)) {
+    worst_pu = std::max(worst_pu, std::abs(flow - predicted[row++][0]));
+  }
+  EXPECT_LT(worst_pu, slip_pu);
+  return worst_pu / slip_pu;
+}
+
 /// Some inputs or all, of sizes that differ widely, and a common turn.
 std::vector<double> random_direction(const LaneArea& area, std::mt19937& random) {
   std::normal_distribution<double> normal;
@@ -153,6 +179,7 @@ class LinearBounds : public ::testing::TestWithParam<Limit> {};
 TEST_P(LinearBounds, WhatIsProvedHoldsInTheTrueEquations) {
   int edges = 0;
   double worst_pu = 0;
+  double worst_slip = 0;
   for (int seed = 0; seed < 30; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
@@ -167,7 +194,10 @@ TEST_P(LinearBounds, WhatIsProvedHoldsInTheTrueEquations) {
       for (int draw = 0; draw < 16 && island != nullptr && !island->base->lanes()->live_ties.empty(); ++draw) {
         const LaneArea& area = *island->base->lanes();
         const double tie_weight = std::array{1, 1, 4, 256}.at(draw % 4);
-        const std::vector<double> edge = edge_along(area, random_direction(area, random), tie_weight);
+        const std::vector<double> direction = random_direction(area, random);
+        worst_slip = std::max(worst_slip, expect_faint(area, direction, tie_weight));
+        const std::vector<double> edge =
+            edge_along(direction, [&](const auto& each) { return prove(area, each, tie_weight).has_value(); });
         if (const auto proved = prove(area, edge, tie_weight)) {
           worst_pu = std::max(worst_pu, expect_solved(area, edge, *proved, tie_weight));
           ++edges;
@@ -176,6 +206,7 @@ TEST_P(LinearBounds, WhatIsProvedHoldsInTheTrueEquations) {
     }
   }
   EXPECT_GT(edges, 750);
+  EXPECT_GT(worst_slip, 0.3) << "nor is that on the slip";
   EXPECT_GT(worst_pu, interior_tolerance_pu / 2) << "the bound is not far too cautious";
 }
 

@@ -147,6 +147,9 @@ void mark_island(std::optional<center::Detail>& detail, std::uint32_t number) {
   for (center::OutageState& state : *detail->mutable_states()) {
     state.set_island(number);
   }
+  for (center::BareStates& states : *detail->mutable_bare_states()) {
+    states.set_island(number);
+  }
   for (center::OutageFindings& findings : *detail->mutable_findings()) {
     findings.set_island(number);
   }

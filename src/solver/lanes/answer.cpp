@@ -15,7 +15,20 @@ namespace {
 /// Far below what a read allows the reference bus.
 constexpr double turn_quantum_rad = 0x1p-24;
 
-/// Matrices have a column for each of the question's keys. A key's position is its *place*.
+/// `all` without `some`. Both are in order.
+std::vector<int> others(std::span<const int> all, std::span<const int> some) {
+  std::vector<int> rest;
+  std::ranges::set_difference(all, some, std::back_inserter(rest));
+  return rest;
+}
+
+std::vector<int> first_numbers(std::size_t count) {
+  std::vector<int> numbers(count);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  return numbers;
+}
+
+/// A key's position in the question is its *place*. The matrices have a *column* for each of `places_`.
 class BatchAnswerer {
  public:
   BatchAnswerer(const LaneArea& area, const peer::BatchQuestion& question)
@@ -23,32 +36,39 @@ class BatchAnswerer {
         question_(question),
         count_(question.keys_size()),
         grid_(question.exponents(), question.flow_bits()),
-        boundaries_(grid_.unpack_each(question.boundaries())),
-        predictions_(boundaries_.rows() - 1, count_),
-        flow_changes_(predictions_.rows(), count_),
+        places_(first_numbers(count_)),
+        boundaries_(
+            grid_.unpack_each(question.boundaries(), {question.sizes().data(), std::size_t(question.sizes_size())})),
+        starts_(count_),
+        is_plain_(count_, !area.live_ties.empty()),
         opened_(count_),
         is_loose_(count_),
         has_failed_(count_) {
     check(boundaries_.columns() == count_, "each outage has a boundary");
-    area.prediction.add_to(predictions_, boundaries_);
+    std::exclusive_scan(question.sizes().begin(), question.sizes().end(), starts_.begin(), std::size_t{0});
     for (const peer::TieInOutage& each : question.opened()) {
       opened_.at(each.outage()).push_back(each.tie());
+      is_plain_[each.outage()] = false;
     }
     for (const std::uint32_t place : question.loose()) {
       is_loose_.at(place) = true;
+      is_plain_[place] = false;
+    }
+    for (const peer::Corrections& assumed : question.assumed()) {
+      is_plain_.at(assumed.outage()) = false;
     }
     answer_.set_without_prediction(question.equivalent() != area.prediction.fingerprint());
     answer_.set_reference_turn_by_slack(area.turn_by_slack);
     answer_.mutable_reference_turns_rad()->Resize(area.base->reference ? count_ : 0, 0);
-    detail_.mutable_states()->Reserve(count_);
   }
 
   Reply reply(AnswerId id) {
-    std::vector<int> places(count_);
-    std::iota(places.begin(), places.end(), 0);
-    const std::vector<int> proved = prove(places);
-    std::erase_if(places, [&](int place) { return std::ranges::binary_search(proved, place); });
-    evaluate(places);
+    leave_out_the_faint();
+    predictions_ = flow_changes_ = Matrix(boundaries_.rows() - 1, boundaries_.columns());
+    if (!places_.empty()) {
+      area_.prediction.add_to(predictions_, boundaries_);
+      evaluate(others(first_numbers(places_.size()), prove()));
+    }
     write_corrections();
     Reply reply{{}, std::move(detail_)};
     reply.answer.set_id(raw(id));
@@ -64,24 +84,57 @@ class BatchAnswerer {
     }
   }
 
-  /// Answers those that the linear bound covers, and gives their places.
-  std::vector<int> prove(std::vector<int> places) {
-    std::erase_if(places, [this](int place) { return is_loose_[place] || !opened_[place].empty(); });
-    for (const peer::Corrections& assumed : question_.assumed()) {
-      std::erase(places, static_cast<int>(assumed.outage()));
+  [[nodiscard]] std::string_view packed_at(int place) const {
+    return std::string_view(question_.boundaries()).substr(starts_[place], question_.sizes(place));
+  }
+
+  [[nodiscard]] std::vector<int> plain_columns() const {
+    std::vector<int> columns = first_numbers(places_.size());
+    std::erase_if(columns, [this](int column) { return !is_plain_[places_[column]]; });
+    return columns;
+  }
+
+  // So near the base solution a read meets no other root, and needs no sketch of the flows.
+  void record(const LinearBound::Proved& proved) {
+    if (proved.places.empty()) {
+      return;
     }
-    if (places.empty() || area_.live_ties.empty()) {
+    center::BareStates& states = *detail_.add_bare_states();
+    states.set_exponents(grid_.exponents());
+    for (std::size_t index = 0; index < proved.places.size(); ++index) {
+      const int place = places_[proved.places[index]];
+      states.add_keys(question_.keys(place));
+      states.add_sizes(question_.sizes(place));
+      states.mutable_boundaries()->append(packed_at(place));
+      set_reference_turn(place, proved.reference_turns_rad[index]);
+    }
+  }
+
+  /// Their corrections are zero.
+  void leave_out_the_faint() {
+    const std::vector<int> plain = plain_columns();
+    if (plain.empty() || answer_.without_prediction()) {
+      return;
+    }
+    const LinearBound::Proved faint =
+        area_.linear_bound().prove_faint(boundaries_, plain, grid_.largest_weight(), grid_.least_flow_pu(false));
+    if (!faint.places.empty()) {
+      record(faint);
+      places_ = others(places_, faint.places);
+      boundaries_ = columns_of(boundaries_, places_);
+    }
+  }
+
+  /// Answers those that the linear bound covers, and gives their columns.
+  std::vector<int> prove() {
+    std::vector<int> plain = plain_columns();
+    if (plain.empty()) {
       return {};
     }
     LinearBound::Proved proved =
-        area_.linear_bound().prove(boundaries_, predictions_, std::move(places), grid_.largest_weight());
+        area_.linear_bound().prove(boundaries_, predictions_, std::move(plain), grid_.largest_weight());
     set_columns(proved.flow_changes_pu, proved.places, flow_changes_);
-    for (std::size_t index = 0; index < proved.places.size(); ++index) {
-      const int place = proved.places[index];
-      // So near the base solution a read meets no other root, and needs no sketch of the flows.
-      add_batch_state(detail_, OutageKey{question_.keys(place)}, grid_, question_.boundaries(place));
-      set_reference_turn(place, proved.reference_turns_rad[index]);
-    }
+    record(proved);
     return std::move(proved.places);
   }
 
@@ -100,13 +153,11 @@ class BatchAnswerer {
         cases.back().weakness.note_loose();
       }
     }
-    to_columns(columns_of(boundaries_, places), cases, &LaneCase::boundary);
     return cases;
   }
 
   /// A group runs until its slowest case ends, and a larger disturbance takes longer.
-  [[nodiscard]] std::vector<LaneCase*> by_disturbance(std::span<LaneCase> cases, std::span<const int> places) const {
-    const Matrix predictions = columns_of(predictions_, places);
+  static std::vector<LaneCase*> by_disturbance(std::span<LaneCase> cases, const Matrix& predictions) {
     std::vector<double> sizes = column_products(predictions, predictions);
     std::vector<LaneCase*> order;
     for (int index = 0; index < std::ssize(cases); ++index) {
@@ -119,15 +170,19 @@ class BatchAnswerer {
     return order;
   }
 
-  void evaluate(std::span<const int> places) {
+  void evaluate(std::span<const int> columns) {
+    std::vector<int> places(columns.size());
+    std::ranges::transform(columns, places.begin(), [this](int column) { return places_[column]; });
     std::vector<LaneCase> cases = cases_at(places);
-    solve_in_lanes(area_, area_.held, grid_, by_disturbance(cases, places));
-    propose(area_, grid_, question_, {places, cases, predictions_}, answer_);
+    to_columns(columns_of(boundaries_, columns), cases, &LaneCase::boundary);
+    const Matrix predictions = columns_of(predictions_, columns);
+    solve_in_lanes(area_, area_.held, grid_, by_disturbance(cases, predictions));
+    propose(area_, grid_, question_, {places, cases, predictions}, answer_);
     for (std::size_t index = 0; index < cases.size(); ++index) {
       LaneCase& each = cases[index];
       const int place = places[index];
       if (each.residual_pu) {
-        each.record(area_, grid_, question_.boundaries(place), detail_);
+        each.record(area_, grid_, std::string(packed_at(place)), detail_);
       } else {
         has_failed_[place] = true;
       }
@@ -142,7 +197,7 @@ class BatchAnswerer {
       set_reference_turn(place, each.reference_turn_rad);
     }
     set_columns(from_columns(flow_changes_.rows(), static_cast<int>(cases.size()), cases, &LaneCase::flow_changes_pu),
-                places, flow_changes_);
+                columns, flow_changes_);
   }
 
   void write_corrections() {
@@ -153,15 +208,18 @@ class BatchAnswerer {
     const std::vector<double> sizes = column_products(corrections, corrections);
     BitWriter writer;
     std::vector<double> flows(corrections.rows());
-    for (int place = 0; place < count_; ++place) {
-      if (has_failed_[place] || !encodable(std::array{std::sqrt(sizes[place])})) {
+    for (int place = 0, next = 0; place < count_; ++place) {
+      const bool is_faint = next == corrections.columns() || places_[next] != place;
+      const int column = is_faint ? -1 : next++;
+      const double size = is_faint ? 0 : std::sqrt(sizes[column]);
+      if (has_failed_[place] || !encodable(std::array{size})) {
         answer_.add_failed(place);
         writer.put_zeros();
-      } else if (grid_.rounds_away(std::sqrt(sizes[place]), is_loose_[place])) {
+      } else if (size < grid_.least_flow_pu(is_loose_[place])) {
         writer.put_zeros();
       } else {
         for (int row = 0; row < corrections.rows(); ++row) {
-          flows[row] = corrections[row][place];
+          flows[row] = corrections[row][column];
         }
         grid_.put_flows(writer, flows, is_loose_[place]);
       }
@@ -173,9 +231,12 @@ class BatchAnswerer {
   const peer::BatchQuestion& question_;
   int count_;
   BoundaryGrid grid_;
+  std::vector<int> places_;
   Matrix boundaries_;
   Matrix predictions_;  ///< The changes of the flows by the equivalent.
   Matrix flow_changes_;
+  std::vector<std::size_t> starts_;  ///< Of the packed boundary, by place, as are the next four.
+  std::vector<bool> is_plain_;       ///< It may be proved.
   std::vector<std::vector<std::uint32_t>> opened_;
   std::vector<bool> is_loose_;
   std::vector<bool> has_failed_;

@@ -14,8 +14,9 @@ namespace tieline::solver {
 struct Attempt {
   /// What one exchange found.
   struct Trial {
-    std::vector<double> voltages;  ///< z without the slack, and then the turn of the reference bus.
-    double gap_pu = 0;       ///< The most by which the c_a were out, weighted. But for rounding, that is the mismatch.
+    std::vector<double>
+        voltages;       ///< z without the slack, and then the turn of the reference bus. Not kept if the first closes.
+    double gap_pu = 0;  ///< The most by which the c_a were out, weighted. But for rounding, that is the mismatch.
     double gap_norm_pu = 0;  ///< The root of the sum of all their squares.
   };
 
@@ -24,8 +25,7 @@ struct Attempt {
   std::pair<int, double> effort;  ///< What is expected, so that like outages share a group: iterations, then strain.
   std::vector<int> dark_x_nodes;
   bool is_islanding = false;
-  std::vector<double> corrections;  ///< The sum of the c_a, by row of the interconnection, as are the next two.
-  std::vector<double> boundary;     ///< z, rounded.
+  std::vector<double> corrections;  ///< The sum of the c_a, by row of the interconnection, as is the next.
   std::vector<double> answered;     ///< The sum of the c_a at z.
   AreaCorrections by_area;
   bool starts_from_memory = false;

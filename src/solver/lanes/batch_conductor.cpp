@@ -46,16 +46,17 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
       if (exchanges_ == 0) {
         weigh_efforts();
       }
-      solve_own_area(attempts_);
+      boundaries_ = solve_own_area(attempts_);
       if (exchanges_ == 0) {
         restart_the_misled();
       }
+      drop_failed_boundaries();
       hand_on_failures(step);
       if (attempts_.empty()) {
         break;
       }
       mark_loose(*owner_, attempts_);
-      step.questions = questions_for(*owner_, attempts_);
+      step.questions = questions_for(*owner_, attempts_, boundaries_);
       ask_for_proposals(*owner_, attempts_, step.questions);
       ++exchanges_;
       if (owner_->others.empty()) {
@@ -142,8 +143,8 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     return attempt;
   }
 
-  /// Finds each attempt's boundary.
-  void solve_own_area(Attempts attempts) const {
+  /// Gives each attempt's z, rounded, as a column.
+  [[nodiscard]] Matrix solve_own_area(Attempts attempts) const {
     const int count = static_cast<int>(attempts.size());
     Matrix whole(owner_->row_count(), count);
     bool any = false;
@@ -176,31 +177,43 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     add_kink(whole, owner_->reduced_kink, area_.base->state.slack, own[own.rows() - 1]);
     scatter(own, own_rows, whole);
     owner_->reduction->expand(whole);
-    to_columns(whole, attempts, &Attempt::boundary);
     for (const auto& attempt : attempts) {
-      attempt->failed = !attempt->own.residual_pu || !encodable(attempt->boundary);
-      if (!attempt->failed) {
-        owner_->grid.round(attempt->boundary);
-      }
+      attempt->failed = !attempt->own.residual_pu;
     }
+    for (const int place : owner_->grid.round_each(whole)) {
+      attempts[place]->failed = true;
+    }
+    return whole;
   }
 
   /// What an earlier snapshot left may be the reason why the owner failed.
   void restart_the_misled() {
-    std::vector<std::unique_ptr<Attempt>*> places;
+    std::vector<int> places;
     std::vector<std::unique_ptr<Attempt>> fresh;
-    for (auto& attempt : attempts_) {
-      if (attempt->failed && attempt->starts_from_memory) {
-        owner_->memory.forget(attempt->outage, attempt->own.iterations);
-        places.push_back(&attempt);
-        fresh.push_back(attempt_at(attempt->outage, owner_->general.local_change(attempt->outage).value()));
+    for (int place = 0; place < std::ssize(attempts_); ++place) {
+      if (const Attempt& attempt = *attempts_[place]; attempt.failed && attempt.starts_from_memory) {
+        owner_->memory.forget(attempt.outage, attempt.own.iterations);
+        places.push_back(place);
+        fresh.push_back(attempt_at(attempt.outage, owner_->general.local_change(attempt.outage).value()));
       }
     }
     if (!fresh.empty()) {
-      solve_own_area(fresh);
+      set_columns(solve_own_area(fresh), places, boundaries_);
     }
     for (std::size_t index = 0; index < fresh.size(); ++index) {
-      *places[index] = std::move(fresh[index]);
+      attempts_[places[index]] = std::move(fresh[index]);
+    }
+  }
+
+  void drop_failed_boundaries() {
+    std::vector<int> places;
+    for (int place = 0; place < std::ssize(attempts_); ++place) {
+      if (!attempts_[place]->failed) {
+        places.push_back(place);
+      }
+    }
+    if (places.size() < attempts_.size()) {
+      boundaries_ = columns_of(boundaries_, places);
     }
   }
 
@@ -220,7 +233,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
       const bool may_be_slow = exchanges_ > 1 || attempt->own.is_far_reaching();
       attempt->by_area.answered.assign(may_be_slow ? owner_->others_rows : 0, 0);
     }
-    judge_answers(*owner_, *model_, answers, exchanges_, attempts_);
+    judge_answers(*owner_, *model_, answers, exchanges_, attempts_, std::exchange(boundaries_, {}));
     read_proposals(*owner_, answers, attempts_);
     std::vector<std::uint32_t> finished;
     for (auto& attempt : attempts_) {
@@ -279,6 +292,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
   std::span<const int> outages_;
   std::optional<LinearModel> model_;
   std::vector<std::unique_ptr<Attempt>> attempts_;
+  Matrix boundaries_;  ///< Their z, while an exchange is under way.
   bool admitted_ = false;
   int exchanges_ = 0;
 };

@@ -11,11 +11,6 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr int order_bits = 6;
-constexpr std::uint64_t all_zero = (1 << order_bits) - 1;
-/// A word that starts at a byte holds this many bits from any position in that byte.
-constexpr int sure_bits = 56;
-
 std::uint64_t low_bits(std::uint64_t bits, int count) {
   return bits & ((std::uint64_t{1} << count) - 1);
 }
@@ -81,7 +76,7 @@ void BitWriter::put(std::uint64_t bits, int count) {
 }
 
 void BitWriter::put_zeros() {
-  put(all_zero, order_bits);
+  put(all_zero_order, order_bits);
 }
 
 void BitWriter::put_run(std::span<const std::int64_t> values) {
@@ -127,7 +122,7 @@ std::uint64_t BitReader::get(int count) {
 }
 
 bool BitReader::skip_zeros() {
-  const bool is_zero = low_bits(peek(bytes_, position_), order_bits) == all_zero;
+  const bool is_zero = low_bits(peek(bytes_, position_), order_bits) == all_zero_order;
   position_ += is_zero ? order_bits : 0;
   return is_zero;
 }

@@ -11,6 +11,11 @@
 
 namespace tieline::solver {
 
+inline constexpr int order_bits = 6;
+inline constexpr std::uint64_t all_zero_order = (1 << order_bits) - 1;
+/// A word that starts at a byte holds this many bits from any position in that byte.
+inline constexpr int sure_bits = 56;
+
 class BitWriter {
  public:
   /// `count` is at most 32.

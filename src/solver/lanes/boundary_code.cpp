@@ -1,11 +1,12 @@
 #include "solver/lanes/boundary_code.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <boost/container/small_vector.hpp>
 #include <cmath>
+#include <numeric>
 
 #include "base/check.hpp"
+#include "solver/algebra/wide_loops.hpp"
 #include "solver/constants.hpp"
 
 namespace tieline::solver {
@@ -16,6 +17,7 @@ constexpr double voltage_step_pu = 3e-5;
 constexpr double least_stiffness_pu = 25;
 constexpr int owners_extra_bits = 4;
 constexpr int most_bits = 46;
+constexpr double largest_value = 1e3;
 /// Steps are in single precision, so a finer flow could not be reached.
 constexpr int most_flow_bits = 8;
 
@@ -26,9 +28,10 @@ std::span<std::int64_t> span_of(Counts& counts) {
   return {counts.data(), counts.size()};
 }
 
-/// Without SSE4, std::llrint is a library call.
-std::int64_t nearest(double value) {
-  return static_cast<std::int64_t>(value + std::copysign(0.5, value));
+/// For sizes under 2^51. Without SSE4, std::rint is a library call.
+double nearest(double value) {
+  constexpr double all_whole = 0x1.8p52;
+  return value + all_whole - all_whole;
 }
 
 }  // namespace
@@ -70,89 +73,105 @@ char BoundaryGrid::exponent_for(double stiffness_pu, bool is_owners) {
 
 void BoundaryGrid::round(std::span<double> boundary) const {
   for (std::size_t row = 0; row + 1 < boundary.size(); ++row) {
-    boundary[row] = static_cast<double>(nearest(boundary[row] * per_unit_[row / 2])) * quanta_[row / 2];
+    boundary[row] = nearest(boundary[row] * per_unit_[row / 2]) * quanta_[row / 2];
   }
   boundary.back() = static_cast<float>(boundary.back());
 }
 
-// Halves round away from zero.
-inline std::int64_t BoundaryGrid::on_grid_of(std::size_t x_node, std::int64_t count) const {
-  const int finer = x_node == 0 ? 0 : exponents_[x_node] - exponents_[x_node - 1];
-  const int up = std::clamp(finer, 0, most_bits);
-  const int down = std::clamp(-finer, 0, most_bits);
-  const std::int64_t half = (std::int64_t{1} << down) / 2;
-  return ((count << up) + half - (count < 0 && down > 0 ? 1 : 0)) >> down;
+std::vector<int> BoundaryGrid::round_each(Matrix& boundaries) const {
+  const int count = boundaries.columns();
+  const double finest = per_unit_.empty() ? 1 : std::ranges::max(per_unit_);
+  const double limit = std::min(largest_value, ColumnCounts::limit / 4 / finest);
+  std::vector<double> excesses(count);
+  run_wide([&, count, limit] {
+    for (int row = 0; row < 2 * x_count(); ++row) {
+      const double per_unit = per_unit_[row / 2];
+      const double quantum = quanta_[row / 2];
+      double* values = boundaries[row];
+      for (int column = 0; column < count; ++column) {
+        excesses[column] = std::abs(values[column]) < limit ? excesses[column] : 1;
+        values[column] = nearest(values[column] * per_unit) * quantum;
+      }
+    }
+  });
+  std::vector<int> too_large;
+  for (int column = 0; column < count; ++column) {
+    double& slack = boundaries[2 * x_count()][column];
+    if (excesses[column] == 0 && std::abs(slack) < largest_value) {
+      slack = static_cast<float>(slack);
+    } else {
+      too_large.push_back(column);
+    }
+  }
+  return too_large;
+}
+
+// No count is so large that the excess could change anything but a half.
+double BoundaryGrid::per_unit_after(int x_node) const {
+  return x_node == 0 ? 0 : per_unit_[x_node] * (1 + 1 / ColumnCounts::limit);
 }
 
 // An area mostly turns as a whole, so each angle is given against the one before it.
-std::string BoundaryGrid::pack(std::span<const double> boundary) const {
-  Counts angles(quanta_.size(), boost::container::default_init);
-  Counts magnitudes(quanta_.size(), boost::container::default_init);
-  std::int64_t previous = 0;
-  for (std::size_t x_node = 0; x_node < quanta_.size(); ++x_node) {
-    const std::int64_t angle = nearest(boundary[2 * x_node] * per_unit_[x_node]);
-    angles[x_node] = angle - on_grid_of(x_node, previous);
-    magnitudes[x_node] = nearest(boundary[2 * x_node + 1] * per_unit_[x_node]);
-    previous = angle;
-  }
-  BitWriter writer;
-  writer.put(std::bit_cast<std::uint32_t>(static_cast<float>(boundary.back())), 32);
-  writer.put_run(span_of(angles));
-  writer.put_run(span_of(magnitudes));
-  return writer.finish();
-}
-
-std::vector<double> BoundaryGrid::unpack(std::string_view bytes) const {
-  std::vector<double> boundary(2 * quanta_.size() + 1);
-  unpack_into(bytes, boundary);
-  return boundary;
-}
-
-void BoundaryGrid::unpack_into(std::string_view bytes, std::span<double> boundary) const {
-  Counts angles(quanta_.size(), boost::container::default_init);
-  Counts magnitudes(quanta_.size(), boost::container::default_init);
-  BitReader reader(bytes);
-  boundary.back() = std::bit_cast<float>(static_cast<std::uint32_t>(reader.get(32)));
-  reader.get_run(span_of(angles));
-  reader.get_run(span_of(magnitudes));
-  check(reader.at_end(), "a boundary covers the area's X-nodes");
-  std::int64_t angle = 0;
-  for (std::size_t x_node = 0; x_node < quanta_.size(); ++x_node) {
-    angle = angles[x_node] + on_grid_of(x_node, angle);
-    boundary[2 * x_node] = static_cast<double>(angle) * quanta_[x_node];
-    boundary[2 * x_node + 1] = static_cast<double>(magnitudes[x_node]) * quanta_[x_node];
-  }
-}
-
-Matrix BoundaryGrid::unpack_each(const google::protobuf::RepeatedPtrField<std::string>& packed) const {
-  // A cache line of columns at a time, which stay in the cache until they are turned.
-  constexpr int together = 8;
-  Matrix boundaries(2 * static_cast<int>(quanta_.size()) + 1, packed.size());
-  Matrix some(together, boundaries.rows());
-  for (int first = 0; first < packed.size(); first += together) {
-    const int count = std::min(together, packed.size() - first);
-    for (int index = 0; index < count; ++index) {
-      unpack_into(packed[first + index], {some[index], some[index + 1]});
+PackedColumns BoundaryGrid::pack_each(View<const double> columns, std::span<const int> rows) const {
+  const int count = columns.columns;
+  ColumnCounts counts(x_count(), count);
+  std::copy_n(columns[rows.back()], count, counts.heads.begin());
+  run_wide([&, count] {
+    for (int x_node = 0; x_node < x_count(); ++x_node) {
+      const double per_unit = per_unit_[x_node];
+      const double per_unit_before = per_unit_after(x_node);
+      const double* before = columns[rows[2 * std::max(x_node - 1, 0)]];
+      const double* angles = columns[rows[2 * x_node]];
+      const double* magnitudes = columns[rows[2 * x_node + 1]];
+      std::transform(angles, angles + count, before, counts.row(0, x_node), [=](double angle, double last) {
+        return nearest(angle * per_unit) - nearest(last * per_unit_before);
+      });
+      std::transform(magnitudes, magnitudes + count, counts.row(1, x_node),
+                     [=](double magnitude) { return nearest(magnitude * per_unit); });
     }
-    for (int row = 0; row < boundaries.rows(); ++row) {
-      for (int index = 0; index < count; ++index) {
-        boundaries[row][first + index] = some[index][row];
-      }
+  });
+  return pack_columns(counts);
+}
+
+Matrix BoundaryGrid::unpack_each(std::string_view bytes, std::span<const std::uint32_t> sizes) const {
+  const ColumnCounts counts = unpack_columns(bytes, sizes, x_count());
+  const int count = counts.columns();
+  Matrix boundaries(2 * x_count() + 1, count);
+  std::ranges::copy(counts.heads, boundaries[2 * x_count()]);
+  run_wide([&, count] {
+    for (int x_node = 0; x_node < x_count(); ++x_node) {
+      const double quantum = quanta_[x_node];
+      const double per_unit_before = per_unit_after(x_node);
+      const double* before = boundaries[x_node == 0 ? 1 : 2 * x_node - 2];
+      std::transform(counts.row(0, x_node), counts.row(0, x_node) + count, before, boundaries[2 * x_node],
+                     [=](double step, double last) { return (step + nearest(last * per_unit_before)) * quantum; });
+      std::transform(counts.row(1, x_node), counts.row(1, x_node) + count, boundaries[2 * x_node + 1],
+                     [=](double magnitude) { return magnitude * quantum; });
     }
-  }
+  });
   return boundaries;
 }
 
+std::string BoundaryGrid::pack(std::span<const double> boundary) const {
+  std::vector<int> rows(boundary.size());
+  std::iota(rows.begin(), rows.end(), 0);
+  return pack_each({boundary.data(), static_cast<int>(rows.size()), 1, 1}, rows).bytes;
+}
+
+std::vector<double> BoundaryGrid::unpack(std::string_view bytes) const {
+  const Matrix boundary = unpack_each(bytes, std::array{static_cast<std::uint32_t>(bytes.size())});
+  return {boundary[0], boundary[boundary.rows()]};
+}
+
 bool encodable(std::span<const double> values) {
-  constexpr double largest = 1e3;
-  return std::ranges::all_of(values, [](double value) { return std::abs(value) < largest; });
+  return std::ranges::all_of(values, [](double value) { return std::abs(value) < largest_value; });
 }
 
 void BoundaryGrid::put_flows(BitWriter& writer, std::span<const double> flows_pu, bool is_loose) const {
   const double per_unit = 1 / quantum_of(is_loose);
   Counts counts(flows_pu.size(), boost::container::default_init);
   for (std::size_t row = 0; row < flows_pu.size(); ++row) {
-    counts[row] = nearest(flows_pu[row] * per_unit * weight_of_row(row));
+    counts[row] = static_cast<std::int64_t>(nearest(flows_pu[row] * per_unit * weight_of_row(row)));
   }
   writer.put_run(span_of(counts));
 }

@@ -5,8 +5,6 @@
 // A boundary is one case's differences from the base solution: angle and magnitude for each X-node of an area, then
 // the slack. The rounded voltage is the question, so its rounding moves the solution a little but hides no mismatch.
 
-#include <google/protobuf/repeated_ptr_field.h>
-
 #include <span>
 #include <string>
 #include <string_view>
@@ -14,6 +12,7 @@
 
 #include "solver/algebra/matrix.hpp"
 #include "solver/lanes/bit_stream.hpp"
+#include "solver/lanes/column_code.hpp"
 
 namespace tieline::solver {
 
@@ -45,23 +44,25 @@ class BoundaryGrid {
   [[nodiscard]] double weight_of_row(std::size_t row) const { return weights_[row / 2]; }
   [[nodiscard]] double largest_weight() const { return largest_weight_; }
   void round(std::span<double> boundary) const;
+  /// The same for each column. Gives those that are too large for their code, or not finite.
+  [[nodiscard]] std::vector<int> round_each(Matrix& boundaries) const;
   /// `unpack` gives back the rounded boundary exactly.
   [[nodiscard]] std::string pack(std::span<const double> boundary) const;
   [[nodiscard]] std::vector<double> unpack(std::string_view bytes) const;
-  /// A column for each.
-  [[nodiscard]] Matrix unpack_each(const google::protobuf::RepeatedPtrField<std::string>& packed) const;
-  /// Whether any flow up to this size is sent as zero.
-  [[nodiscard]] bool rounds_away(double flow_pu, bool is_loose) const {
-    return flow_pu * largest_weight_ < quantum_of(is_loose) / 2;
-  }
+  /// The same for each column, of which the boundary is at `rows`.
+  [[nodiscard]] PackedColumns pack_each(View<const double> columns, std::span<const int> rows) const;
+  [[nodiscard]] Matrix unpack_each(std::string_view bytes, std::span<const std::uint32_t> sizes) const;
+  /// Any smaller flow is sent as zero.
+  [[nodiscard]] double least_flow_pu(bool is_loose) const { return quantum_of(is_loose) / 2 / largest_weight_; }
   void put_flows(BitWriter& writer, std::span<const double> flows_pu, bool is_loose) const;
   void get_flows(BitReader& reader, std::span<double> flows_pu, bool is_loose) const;
 
  private:
   static double quantum_of(bool is_loose) { return is_loose ? fine_flow_quantum_pu : flow_quantum_pu; }
-  void unpack_into(std::string_view bytes, std::span<double> boundary) const;
-  /// A count of the steps of the X-node before `x_node`, as the nearest count of its own.
-  [[nodiscard]] std::int64_t on_grid_of(std::size_t x_node, std::int64_t count) const;
+  [[nodiscard]] int x_count() const { return static_cast<int>(quanta_.size()); }
+  /// Times an angle of the X-node before `x_node`, it rounds to the nearest count of its own, with halves away from
+  /// zero.
+  [[nodiscard]] double per_unit_after(int x_node) const;
 
   std::vector<double> quanta_;
   std::vector<double> per_unit_;

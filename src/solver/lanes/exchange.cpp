@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "solver/algebra/wide_loops.hpp"
 #include "solver/lanes/remaining_error.hpp"
 
 namespace tieline::solver {
@@ -57,7 +58,8 @@ void add_prediction(const Owner::Party& party, const Matrix& boundaries, Matrix&
   scatter(own, flow_rows(party.rows), flows);
 }
 
-void read_flows(const Owner& owner, const Owner::Party& party, const peer::BatchAnswer& answer, Attempts attempts) {
+void read_flows(const Owner& owner, const Owner::Party& party, const peer::BatchAnswer& answer, Attempts attempts,
+                const Matrix& boundaries) {
   BitReader reader(answer.corrections());
   std::vector<double> flows(party.rows.size() - 1);
   for (const auto& attempt : attempts) {
@@ -74,7 +76,7 @@ void read_flows(const Owner& owner, const Owner::Party& party, const peer::Batch
   check(reader.at_end(), "an answer covers its question");
   if (answer.without_prediction()) {
     Matrix predicted(owner.row_count(), static_cast<int>(attempts.size()));
-    add_prediction(party, from_columns(predicted.rows(), predicted.columns(), attempts, &Attempt::boundary), predicted);
+    add_prediction(party, boundaries, predicted);
     zip_columns(predicted.view(), attempts, &Attempt::answered,
                 [](double flow, double& answered) { answered -= flow; });
   }
@@ -105,17 +107,36 @@ double distance(std::span<const double> one, std::span<const double> other) {
                                [](double a, double b) { return std::abs(a - b); });
 }
 
+/// Without its voltages.
 Attempt::Trial trial_of(const Owner& owner, const Attempt& attempt) {
-  Attempt::Trial trial{attempt.boundary};
+  Attempt::Trial trial;
   for (std::size_t row = 0; row < attempt.answered.size(); ++row) {
-    const double gap_pu = std::abs(attempt.answered[row] - attempt.corrections[row]) * owner.grid.weight_of_row(row);
-    trial.gap_pu = std::max(trial.gap_pu, gap_pu);
-    trial.gap_norm_pu += gap_pu * gap_pu;
+    if (attempt.answered[row] != attempt.corrections[row]) {
+      const double gap_pu = std::abs(attempt.answered[row] - attempt.corrections[row]) * owner.grid.weight_of_row(row);
+      trial.gap_pu = std::max(trial.gap_pu, gap_pu);
+      trial.gap_norm_pu += gap_pu * gap_pu;
+    }
   }
   trial.gap_norm_pu = std::sqrt(trial.gap_norm_pu);
-  clear_dark_rows(attempt, trial.voltages);
-  trial.voltages.back() = attempt.own.reference_turn_rad;
   return trial;
+}
+
+/// Gives the last trials of the attempts that have not closed their voltages.
+void note_voltages(Attempts attempts, const Matrix& boundaries) {
+  std::vector<int> places;
+  std::vector<Attempt::Trial*> trials;
+  for (int place = 0; place < std::ssize(attempts); ++place) {
+    if (!attempts[place]->closed_within_pu) {
+      places.push_back(place);
+      trials.push_back(&attempts[place]->last_trial);
+    }
+  }
+  to_columns(columns_of(boundaries, places), trials, &Attempt::Trial::voltages);
+  for (const int place : places) {
+    Attempt& attempt = *attempts[place];
+    clear_dark_rows(attempt, attempt.last_trial.voltages);
+    attempt.last_trial.voltages.back() = attempt.own.reference_turn_rad;
+  }
 }
 
 /// Far out, the mismatches need not be computed. And the last exchange has shown how far closing a gap moves the
@@ -155,14 +176,20 @@ Matrix mismatches_of(const Owner& owner, std::span<Attempt* const> attempts, con
 std::vector<double> worst_of(const Interconnection& whole, const Matrix& mismatches, const Matrix& boundaries) {
   const double unseen = std::numbers::sqrt2 * flow_quantum_pu + whole.base_mismatch_pu;
   std::vector<double> worst(mismatches.columns());
-  for (int row = 0; row + 1 < mismatches.rows(); row += 2) {
-    for (int index = 0; index < mismatches.columns(); ++index) {
-      const double power = std::sqrt(std::norm(Complex(mismatches[row][index], mismatches[row + 1][index])));
-      const double vm = whole.x_nodes[row / 2].vm + boundaries[row + 1][index];
-      const double mismatch = (power + unseen) / std::max(0.0, std::min(vm, 1.0));
-      worst[index] = std::isnan(mismatch) ? mismatch : std::max(worst[index], mismatch);
+  run_wide([&, unseen, count = mismatches.columns()] {
+    for (int row = 0; row + 1 < mismatches.rows(); row += 2) {
+      const double base_vm = whole.x_nodes[row / 2].vm;
+      for (int index = 0; index < count; ++index) {
+        const double active = mismatches[row][index];
+        const double reactive = mismatches[row + 1][index];
+        const double vm = base_vm + boundaries[row + 1][index];
+        const double mismatch = (std::sqrt(active * active + reactive * reactive) + unseen) / std::abs(vm < 1 ? vm : 1);
+        const double so_far = worst[index];
+        // A NaN stays.
+        worst[index] = (mismatch > so_far ? mismatch : so_far) + 0 * mismatch + (vm > 0 ? 0 : 1);
+      }
     }
-  }
+  });
   return worst;
 }
 
@@ -174,9 +201,7 @@ bool is_at_rest(const Owner& owner, const Attempt& attempt) {
 }
 
 void mark_closed(const Owner& owner, const LinearModel& model, std::span<Attempt* const> attempts,
-                 double turn_by_slack) {
-  const Matrix boundaries =
-      from_columns(owner.row_count(), static_cast<int>(attempts.size()), attempts, &Attempt::boundary);
+                 const Matrix& boundaries, double turn_by_slack) {
   const Matrix mismatches = mismatches_of(owner, attempts, boundaries);
   const std::vector<double> worst = worst_of(*owner.interconnection, mismatches, boundaries);
   std::vector<int> places;
@@ -228,29 +253,30 @@ void mark_loose(const Owner& owner, Attempts attempts) {
   }
 }
 
-PerCenter<peer::Question> questions_for(const Owner& owner, Attempts attempts) {
+PerCenter<peer::Question> questions_for(const Owner& owner, Attempts attempts, const Matrix& boundaries) {
   PerCenter<peer::Question> questions;
   for (const Owner::Party& party : owner.others) {
     peer::BatchQuestion& question = *questions[party.center].mutable_batch();
     question.set_exponents(party.grid.exponents());
     question.set_flow_bits(party.grid.flow_bits());
     question.set_equivalent(party.prediction.fingerprint());
-    std::vector<double> boundary(party.rows.size());
+    PackedColumns packed = party.grid.pack_each(boundaries.view(), party.rows);
+    question.set_boundaries(std::move(packed.bytes));
+    question.mutable_sizes()->Assign(packed.sizes.begin(), packed.sizes.end());
+    question.mutable_keys()->Reserve(boundaries.columns());
     for (const auto& attempt : attempts) {
-      std::ranges::transform(party.rows, boundary.begin(), [&](int row) { return attempt->boundary[row]; });
       add_opened_ties(owner, party, *attempt, question);
       if (attempt->own.weakness.is_loose()) {
         question.add_loose(question.keys_size());
       }
       question.add_keys(raw(attempt->own.key));
-      question.add_boundaries(party.grid.pack(boundary));
     }
   }
   return questions;
 }
 
 void judge_answers(const Owner& owner, const LinearModel& model, const PerCenter<peer::Answer>& answers, int exchanges,
-                   Attempts attempts) {
+                   Attempts attempts, const Matrix& boundaries) {
   for (const auto& attempt : attempts) {
     if (exchanges >= lanes::slow_exchanges) {
       attempt->own.weakness.note_in_another_area();
@@ -261,22 +287,37 @@ void judge_answers(const Owner& owner, const LinearModel& model, const PerCenter
   double turn_by_slack = owner.area->turn_by_slack;
   for (const Owner::Party& party : owner.others) {
     turn_by_slack += answers.at(party.center).batch().reference_turn_by_slack();
-    read_flows(owner, party, answers.at(party.center).batch(), attempts);
+    read_flows(owner, party, answers.at(party.center).batch(), attempts, boundaries);
     read_findings(answers.at(party.center).batch(), attempts);
   }
-  std::vector<Attempt*> hopeful;
+  std::vector<Attempt::Trial> lasts;
   for (const auto& attempt : attempts) {
     clear_dark_rows(*attempt, attempt->answered);
-    const Attempt::Trial last = std::exchange(attempt->last_trial, trial_of(owner, *attempt));
+    lasts.push_back(std::exchange(attempt->last_trial, trial_of(owner, *attempt)));
+  }
+  if (exchanges > 1) {
+    note_voltages(attempts, boundaries);
+  }
+  std::vector<Attempt*> hopeful;
+  std::vector<int> places;
+  for (int place = 0; place < std::ssize(attempts); ++place) {
+    Attempt& attempt = *attempts[place];
+    const Attempt::Trial& last = lasts[place];
     if (last.gap_pu > slight_gap_pu) {
-      attempt->looseness.note_exchange(last.gap_pu, distance(last.voltages, attempt->last_trial.voltages));
+      attempt.looseness.note_exchange(last.gap_pu, distance(last.voltages, attempt.last_trial.voltages));
     }
-    if (!attempt->failed && is_fine_enough(owner, *attempt) && may_have_closed(last, attempt->last_trial)) {
-      hopeful.push_back(attempt.get());
+    if (!attempt.failed && is_fine_enough(owner, attempt) && may_have_closed(last, attempt.last_trial)) {
+      hopeful.push_back(&attempt);
+      places.push_back(place);
     }
   }
-  if (!hopeful.empty()) {
-    mark_closed(owner, model, hopeful, turn_by_slack);
+  if (hopeful.size() == attempts.size()) {
+    mark_closed(owner, model, hopeful, boundaries, turn_by_slack);
+  } else if (!hopeful.empty()) {
+    mark_closed(owner, model, hopeful, columns_of(boundaries, places), turn_by_slack);
+  }
+  if (exchanges == 1) {
+    note_voltages(attempts, boundaries);
   }
 }
 

@@ -110,20 +110,13 @@ void LaneCase::write_state(const LaneArea& area, State& state) const {
   }
 }
 
-center::OutageState& add_batch_state(center::Detail& detail, OutageKey key, const BoundaryGrid& grid,
-                                     std::string packed) {
+void LaneCase::record(const LaneArea& area, const BoundaryGrid& grid, std::string packed,
+                      center::Detail& detail) const {
   center::OutageState& state = *detail.add_states();
   state.set_key(raw(key));
   center::BatchState& saved = *state.mutable_batch();
   saved.set_boundary(std::move(packed));
   saved.set_exponents(grid.exponents());
-  return state;
-}
-
-void LaneCase::record(const LaneArea& area, const BoundaryGrid& grid, std::string packed,
-                      center::Detail& detail) const {
-  center::OutageState& state = add_batch_state(detail, key, grid, std::move(packed));
-  center::BatchState& saved = *state.mutable_batch();
   for (const Correction::Switch& each : correction.switches()) {
     saved.add_switches(switch_code(area.tables.regulators[each.plant].bus, each.mode));
   }

@@ -65,8 +65,4 @@ struct LaneCase {
   double reference_turn_rad = 0;
 };
 
-/// Adds what every solved case stores, and gives it.
-center::OutageState& add_batch_state(center::Detail& detail, OutageKey key, const BoundaryGrid& grid,
-                                     std::string packed);
-
 }  // namespace tieline::solver

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "solver/algebra/wide_loops.hpp"
 #include "solver/constants.hpp"
 #include "solver/lanes/lane_area.hpp"
 
@@ -12,7 +13,9 @@ namespace {
 
 Matrix product(View<const double> a, const Matrix& b) {
   Matrix result(a.rows, b.columns());
-  multiply_add(result.view(), 1, a, b.view());
+  if (a.rows > 0) {
+    multiply_add(result.view(), 1, a, b.view());
+  }
   return result;
 }
 
@@ -58,6 +61,40 @@ LinearBound::LinearBound(const LaneArea& area) : area_(area), is_accurate_(has_a
   slack_ = form.slack;
   sort_close_limits(form, find_responses(form));
   measure_base_solution();
+  bound_slip();
+}
+
+// docs/linear-bound.md derives each term.
+void LinearBound::bound_slip() {
+  const Matrix& rounded = area_.base->part.jacobian;
+  const int rows = rounded.rows();
+  for (int first = 0; first < rows; first += 2) {
+    double flow_squared = 0;
+    double by_logarithm = 0;
+    for (const int row : {first, first + 1}) {
+      double error_squared = 0;
+      double by_turn = 0;
+      for (int input = 0; input < flows_.columns(); ++input) {
+        const double exact = flows_[row][input];
+        const double error = input <= rows ? exact - rounded[row][input] : 0;
+        flow_squared += exact * exact / ceiling_[input];
+        error_squared += error * error / ceiling_[input];
+      }
+      for (int input = 0; input < rows; input += 2) {
+        by_turn += rounded[row][input];
+        by_logarithm = std::max(
+            by_logarithm, std::abs(rounded[row][input + 1]) * halves_[input / 2].inverse_vm / ceiling_[input + 1] / 2);
+      }
+      slip_.by_q = std::max(slip_.by_q, std::sqrt(error_squared));
+      slip_.by_turn = std::max(slip_.by_turn, std::abs(by_turn));
+    }
+    const Half& half = halves_[first / 2];
+    const double rise = half.inverse_vm / std::sqrt(ceiling_[first + 1]);
+    const double mutual = std::sqrt(flow_squared) + 2 * rise * std::abs(half.flow);
+    const double bend =
+        2 * rise * (rise * std::abs(half.flow) + mutual) + mutual * mutual * std::abs(half.inverse_mutual) / 2;
+    slip_.by_square = std::max(slip_.by_square, bound::higher_orders * (by_logarithm + bend));
+  }
 }
 
 // Beside a link of almost no impedance its mismatches are far from nothing, and a resonance magnifies them.
@@ -170,11 +207,13 @@ void LinearBound::sort_close_limits(const RemainderForm& form, const Matrix& row
 
 void LinearBound::drop_the_hopeless(const Matrix& predictions, std::vector<int>& places) const {
   std::vector<double> forms(predictions.columns());
-  for (int row = 0; row < predictions.rows(); ++row) {
-    std::transform(
-        forms.begin(), forms.end(), predictions[row], forms.begin(),
-        [weight = halves_[row / 2].by_flow](double form, double flow) { return form + weight * flow * flow; });
-  }
+  run_wide([&] {
+    for (int row = 0; row < predictions.rows(); ++row) {
+      std::transform(
+          forms.begin(), forms.end(), predictions[row], forms.begin(),
+          [weight = halves_[row / 2].by_flow](double form, double flow) { return form + weight * flow * flow; });
+    }
+  });
   std::erase_if(places, [&](int place) { return !(forms[place] < 1); });
 }
 
@@ -183,32 +222,46 @@ LinearBound::Inputs LinearBound::inputs_of(const Matrix& boundaries) const {
   const int count = boundaries.columns();
   Inputs inputs{Matrix(slack_row + 2, count), std::vector<double>(count)};
   const double share = 1.0 / static_cast<double>(halves_.size());
-  for (int row = 0; row < slack_row; row += 2) {
-    std::transform(inputs.turns_rad.begin(), inputs.turns_rad.end(), boundaries[row], inputs.turns_rad.begin(),
-                   [share](double turn, double angle) { return turn + share * angle; });
-  }
-  for (int row = 0; row < slack_row; row += 2) {
-    std::transform(boundaries[row], boundaries[row] + count, inputs.turns_rad.begin(), inputs.values[row],
-                   std::minus{});
-    const double inverse_vm = halves_[row / 2].inverse_vm;
-    std::transform(boundaries[row + 1], boundaries[row + 1] + count, inputs.values[row + 1],
-                   [inverse_vm, vm = 1 / inverse_vm](double change) { return vm * small_log(change * inverse_vm); });
-  }
+  run_wide([&] {
+    for (int row = 0; row < slack_row; row += 2) {
+      std::transform(inputs.turns_rad.begin(), inputs.turns_rad.end(), boundaries[row], inputs.turns_rad.begin(),
+                     [share](double turn, double angle) { return turn + share * angle; });
+    }
+    for (int row = 0; row < slack_row; row += 2) {
+      std::transform(boundaries[row], boundaries[row] + count, inputs.turns_rad.begin(), inputs.values[row],
+                     std::minus{});
+      const double inverse_vm = halves_[row / 2].inverse_vm;
+      std::transform(boundaries[row + 1], boundaries[row + 1] + count, inputs.values[row + 1],
+                     [inverse_vm, vm = 1 / inverse_vm](double change) { return vm * small_log(change * inverse_vm); });
+    }
+  });
   std::copy_n(boundaries[slack_row], count, inputs.values[slack_row]);
   std::transform(boundaries[slack_row], boundaries[slack_row] + count, inputs.values[slack_row + 1],
                  [base = area_.base->state.slack](double change) { return past_zero(base + change, base); });
   return inputs;
 }
 
-std::vector<double> LinearBound::forms_of(const Matrix& inputs, double most_form) const {
+double LinearBound::most_form(double tie_weight) const {
+  return std::min(1 - base_mismatch_pu_ / bound::mismatch_pu,
+                  1 / tie_weight - base_pending_pu_ / bound::pending_flow_pu);
+}
+
+std::vector<double> LinearBound::ceilings_of(const Matrix& inputs) const {
   std::vector<double> forms(inputs.columns());
-  for (int row = 0; row < inputs.rows(); ++row) {
-    std::transform(forms.begin(), forms.end(), inputs[row], forms.begin(),
-                   [weight = ceiling_[row]](double form, double input) { return form + weight * input * input; });
-  }
+  run_wide([&] {
+    for (int row = 0; row < inputs.rows(); ++row) {
+      std::transform(forms.begin(), forms.end(), inputs[row], forms.begin(),
+                     [weight = ceiling_[row]](double form, double input) { return form + weight * input * input; });
+    }
+  });
+  return forms;
+}
+
+std::vector<double> LinearBound::forms_of(const Matrix& inputs, double tie_weight) const {
+  std::vector<double> forms = ceilings_of(inputs);
   std::vector<int> places;
   for (int place = 0; place < inputs.columns(); ++place) {
-    if (forms[place] > most_form) {
+    if (forms[place] > most_form(tie_weight)) {
       places.push_back(place);
     }
   }
@@ -229,18 +282,17 @@ std::vector<double> LinearBound::forms_of(const Matrix& inputs, double most_form
   return forms;
 }
 
-std::vector<int> LinearBound::within_bounds(const Matrix& inputs, double tie_weight) const {
-  const double most_form =
-      std::min(1 - base_mismatch_pu_ / bound::mismatch_pu, 1 / tie_weight - base_pending_pu_ / bound::pending_flow_pu);
-  std::vector<double> forms = forms_of(inputs, most_form);
+std::vector<int> LinearBound::within_bounds(const Matrix& inputs, std::vector<double> forms, double tie_weight) const {
   const int count = inputs.columns();
   const int slack_row = inputs.rows() - 2;
   std::vector<double> sizes(count);
-  for (int row = 0; row <= slack_row; ++row) {
-    const double scale = row < slack_row ? 1 : most_by_slack_;
-    std::transform(sizes.begin(), sizes.end(), inputs[row], sizes.begin(),
-                   [scale](double size, double input) { return std::max(size, scale * std::abs(input)); });
-  }
+  run_wide([&] {
+    for (int row = 0; row <= slack_row; ++row) {
+      const double scale = row < slack_row ? 1 : most_by_slack_;
+      std::transform(sizes.begin(), sizes.end(), inputs[row], sizes.begin(),
+                     [scale](double size, double input) { return std::max(size, scale * std::abs(input)); });
+    }
+  });
   // The form of a question that has failed is infinite.
   const auto demand = [&](const double* values, RemainderForm::Bounds bounds) {
     for (int place = 0; place < count; ++place) {
@@ -252,7 +304,7 @@ std::vector<int> LinearBound::within_bounds(const Matrix& inputs, double tie_wei
   demand(sizes.data(), {0, bound::most_input});
   // The units' distance from their slopes is convex, so a part of the range leaves at most that part of it.
   demand(inputs[slack_row], {slack_.lowest / tie_weight, slack_.highest / tie_weight});
-  const auto holds = [most_form](double form) { return form <= most_form; };
+  const auto holds = [most = most_form(tie_weight)](double form) { return form <= most; };
   double largest = 0;
   for (const double form : forms) {
     largest = holds(form) ? std::max(largest, form) : largest;
@@ -274,20 +326,32 @@ std::vector<int> LinearBound::within_bounds(const Matrix& inputs, double tie_wei
 // At an X-node the first-order change of the flow S is 2 a S + b d. That gives d, and with it the true flow.
 Matrix LinearBound::flow_changes(const Matrix& boundaries, const Matrix& inputs) const {
   Matrix flows = product(flows_.view(), inputs);
-  for (int row = 0; row < flows.rows(); row += 2) {
-    const Half& half = halves_[row / 2];
-    for (int place = 0; place < flows.columns(); ++place) {
-      const Complex first_order =
-          Complex(flows[row][place], flows[row + 1][place]) - 2 * inputs[row + 1][place] * half.inverse_vm * half.flow;
-      const Complex across = first_order * half.inverse_mutual;
-      const Complex mutual = first_order * (1.0 + across * (1.0 / 2 + across * (1.0 / 6)));
-      const double rise = boundaries[row + 1][place] * half.inverse_vm;
-      const Complex change = mutual + rise * (2 + rise) * (half.flow + mutual);
-      flows[row][place] = change.real();
-      flows[row + 1][place] = change.imag();
+  run_wide([&] {
+    for (int row = 0; row < flows.rows(); row += 2) {
+      const Half half = halves_[row / 2];
+      for (int place = 0; place < flows.columns(); ++place) {
+        const Complex first_order = Complex(flows[row][place], flows[row + 1][place]) -
+                                    2 * inputs[row + 1][place] * half.inverse_vm * half.flow;
+        const Complex across = first_order * half.inverse_mutual;
+        const Complex mutual = first_order * (1.0 + across * (1.0 / 2 + across * (1.0 / 6)));
+        const double rise = boundaries[row + 1][place] * half.inverse_vm;
+        const Complex change = mutual + rise * (2 + rise) * (half.flow + mutual);
+        flows[row][place] = change.real();
+        flows[row + 1][place] = change.imag();
+      }
     }
-  }
+  });
   return flows;
+}
+
+std::vector<double> LinearBound::reference_turns(const Inputs& inputs, std::span<const int> places) const {
+  std::vector<double> turns(places.size());
+  if (area_.base->reference) {
+    const Matrix within = product(reference_.view(), inputs.values);
+    std::ranges::transform(places, turns.begin(),
+                           [&](int place) { return inputs.turns_rad[place] + within[0][place]; });
+  }
+  return turns;
 }
 
 LinearBound::Proved LinearBound::prove(const Matrix& boundaries, const Matrix& predictions, std::vector<int> places,
@@ -298,14 +362,32 @@ LinearBound::Proved LinearBound::prove(const Matrix& boundaries, const Matrix& p
   drop_the_hopeless(predictions, places);
   const Matrix tried = columns_of(boundaries, places);
   const Inputs inputs = inputs_of(tried);
-  const std::vector<int> passed = within_bounds(inputs.values, tie_weight);
-  const Matrix values = columns_of(inputs.values, passed);
-  const Matrix turns = product(reference_.view(), values);
-  Proved proved{.flow_changes_pu = flow_changes(columns_of(tried, passed), values)};
-  for (int column = 0; const int place : passed) {
+  const std::vector<int> passed = within_bounds(inputs.values, forms_of(inputs.values, tie_weight), tie_weight);
+  Proved proved{.flow_changes_pu = flow_changes(columns_of(tried, passed), columns_of(inputs.values, passed)),
+                .reference_turns_rad = reference_turns(inputs, passed)};
+  for (const int place : passed) {
     proved.places.push_back(places[place]);
-    proved.reference_turns_rad.push_back(inputs.turns_rad[place] + turns[0][column++]);
   }
+  return proved;
+}
+
+LinearBound::Proved LinearBound::prove_faint(const Matrix& boundaries, std::span<const int> places, double tie_weight,
+                                             double slip_pu) const {
+  if (!is_accurate_) {
+    return {};
+  }
+  const Inputs inputs = inputs_of(boundaries);
+  const std::vector<double> ceilings = ceilings_of(inputs.values);
+  std::vector<double> forms(ceilings.size(), std::numeric_limits<double>::infinity());
+  for (const int place : places) {
+    const double square = ceilings[place];
+    if (slip_.by_q * std::sqrt(square) + slip_.by_square * square + slip_.by_turn * std::abs(inputs.turns_rad[place]) <
+        slip_pu) {
+      forms[place] = square;
+    }
+  }
+  Proved proved{within_bounds(inputs.values, std::move(forms), tie_weight)};
+  proved.reference_turns_rad = reference_turns(inputs, proved.places);
   return proved;
 }
 

@@ -28,6 +28,10 @@ class LinearBound {
   /// tried. A pending flow counts `tie_weight` times.
   [[nodiscard]] Proved prove(const Matrix& boundaries, const Matrix& predictions, std::vector<int> places,
                              double tie_weight) const;
+  /// The same for the *faint* ones, whose flows are also within `slip_pu` of the equivalent's prediction. That takes
+  /// no product with it, and gives no flows.
+  [[nodiscard]] Proved prove_faint(const Matrix& boundaries, std::span<const int> places, double tie_weight,
+                                   double slip_pu) const;
 
  private:
   struct Half {
@@ -43,20 +47,34 @@ class LinearBound {
     std::vector<double> turns_rad;  ///< Those means.
   };
 
+  /// The most by which a true tie flow differs from the prediction, where the ceiling is q^2 <= 1.
+  struct Slip {
+    double by_q = 0;
+    double by_square = 0;
+    double by_turn = 0;
+  };
+
   Matrix find_responses(const RemainderForm& form);
   void sort_close_limits(const RemainderForm& form, const Matrix& rows);
   void measure_base_solution();
+  void bound_slip();
   void drop_the_hopeless(const Matrix& predictions, std::vector<int>& places) const;
   [[nodiscard]] Inputs inputs_of(const Matrix& boundaries) const;
+  [[nodiscard]] double most_form(double tie_weight) const;
+  [[nodiscard]] std::vector<double> ceilings_of(const Matrix& inputs) const;
   /// Or more, where that is small enough.
-  [[nodiscard]] std::vector<double> forms_of(const Matrix& inputs, double most_form) const;
-  [[nodiscard]] std::vector<int> within_bounds(const Matrix& inputs, double tie_weight) const;
+  [[nodiscard]] std::vector<double> forms_of(const Matrix& inputs, double tie_weight) const;
+  /// The `forms` may be too high.
+  [[nodiscard]] std::vector<int> within_bounds(const Matrix& inputs, std::vector<double> forms,
+                                               double tie_weight) const;
+  [[nodiscard]] std::vector<double> reference_turns(const Inputs& inputs, std::span<const int> places) const;
   [[nodiscard]] Matrix flow_changes(const Matrix& boundaries, const Matrix& inputs) const;
 
   const LaneArea& area_;
   bool is_accurate_;
   std::vector<Half> halves_;
   RemainderForm::Bounds slack_;
+  Slip slip_;
   double most_by_slack_ = 0;     ///< The most that a unit of the slack turns a bus.
   double base_mismatch_pu_ = 0;  ///< The largest of the base solution's own.
   double base_pending_pu_ = 0;   ///< The most that those would move a tie flow.

@@ -30,7 +30,7 @@ bool is_worth_solving(const BoundaryGrid& grid, const HeldCases& held, std::size
                       std::span<const double> assumed) {
   double gap_pu = 0;
   for (int row = 0; row < std::ssize(assumed); ++row) {
-    const double correction = held.cases[index].flow_changes_pu[row] - held.predictions[row][held.places[index]];
+    const double correction = held.cases[index].flow_changes_pu[row] - held.predictions[row][index];
     gap_pu = std::max(gap_pu, std::abs(correction - assumed[row]) * grid.weight_of_row(row));
   }
   return held.cases[index].residual_pu && gap_pu > lanes::least_proposal_pu;

@@ -41,7 +41,7 @@ void ask_for_proposals(const Owner& owner, std::span<const std::unique_ptr<Attem
 struct HeldCases {
   std::span<const int> places;  ///< Of the cases among the question's keys, in order.
   std::span<const LaneCase> cases;
-  const Matrix& predictions;  ///< J_a z, for every key.
+  const Matrix& predictions;  ///< J_a z, with a column for each case.
 };
 
 /// At an area that answers.

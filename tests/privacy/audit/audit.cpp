@@ -9,6 +9,7 @@
 #include <bit>
 #include <charconv>
 #include <cmath>
+#include <numeric>
 #include <vector>
 
 #include "base/digest.hpp"
@@ -201,7 +202,12 @@ void Audit::inspect_boundaries(const peer::BatchQuestion& question) {
   expect(question.flow_bits().size() <= exponents.size() && std::ranges::all_of(question.flow_bits(), is_weight),
          "BatchQuestion.flow_bits", "bytes that are not one weight for each X-node");
   const solver::BoundaryGrid grid(exponents);
-  for (const std::string& bytes : question.boundaries()) {
+  std::string_view rest = question.boundaries();
+  expect(std::reduce(question.sizes().begin(), question.sizes().end(), std::size_t{0}) == rest.size(),
+         "BatchQuestion.boundaries", "bytes that belong to no outage");
+  for (const std::uint32_t size : question.sizes()) {
+    const std::string_view bytes = rest.substr(0, size);
+    rest.remove_prefix(bytes.size());
     const std::vector<double> boundary = grid.unpack(bytes);
     expect(grid.pack(boundary) == bytes, "BatchQuestion.boundaries", "bytes that are not X-node voltages");
     for (std::size_t row = 0; row + 1 < boundary.size(); ++row) {

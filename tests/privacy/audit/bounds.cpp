@@ -82,7 +82,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"BaseResult.suspect_centers", centers},
       {"BaseResult.ties", ties},
       {"BatchQuestion.keys", outages},
-      {"BatchQuestion.boundaries", outages},
+      {"BatchQuestion.sizes", outages},
       {"BatchQuestion.opened", outages * halves},
       {"BatchQuestion.loose", outages},
       {"BatchQuestion.assumed", outages},
