@@ -71,8 +71,15 @@ The second reader measured the modest class on public cases loaded toward collap
 long steps alone took 18 and 49, and lockstep changed no verdict. That case has no series capacitor, and so no switchback. A flat nose now goes to
 lockstep only if some area has one. With the modest class off, the list above ends at 7 false collapses and 12 missed solutions; with it, at none of either.
 
+`case1951rte` has such capacitors, and 198 collapses at 1.12 times its load. It took 493 CPU-s and 850 MB, for no other verdict, so the class needed a bound for each snapshot.
+Lockstep is now kept for tangents under 0.1, in batches with up to four hard outages. That case takes 21 CPU-s on a busy machine and 29 MB, against 4 and 6 with no
+lockstep. The list has 1 false collapse again.
+
 That cured one outage and not its kind. 4,000 fresh networks of 300 buses had five more with a wrong root, up to 0.34 pu away, and some with the right sign:
 Newton's method had passed two folds, or the move lay deep in another area, where the conductor cannot see it. What all had in common was one point past a
 fold on the way. So a root that has strayed is no longer believed. A modest network takes it to lockstep, which gave the connected state in all five. A large
 one goes again in steps of a quarter, and then to the relaxation: four connected states and one `undetermined`. On drawn studies 3 of 200 solvable
 hard outages stray, and take 7 more exchanges each.
+
+A full audit of 45 drawn studies found one more (seed 16, snapshot 2, `busbar-77254`): 0.79 pu, where plain Newton has 0.92. Its curve turns back at 0.005, and
+the owner had followed it behind the base case and forward again. That now counts as straying too. The outage ends `undetermined`, since the relaxation finds neither root.

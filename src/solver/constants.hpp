@@ -250,9 +250,8 @@ inline constexpr double longest_switchback = 0.03;
 inline constexpr int switchback_regimes = 12;
 inline constexpr int small_areas_switchback_regimes = 60;
 inline constexpr double flat_tangent = 0.1;
-/// In long steps, a nose with a flatter tangent is probed for a switchback. A modest network can afford to doubt more.
+/// In long steps, a nose with a flatter tangent is probed for a switchback.
 inline constexpr double steep_tangent = 0.25;
-inline constexpr double modest_steep_tangent = 0.6;
 /// A tangent that moves no voltage by this much over the whole outage shows no collapse by itself.
 inline constexpr double least_believed_tangent = 0.02;
 /// Most solves end within this many exchanges, sooner if other areas' plants may go from one limit to the other in one.

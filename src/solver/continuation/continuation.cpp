@@ -41,6 +41,7 @@ class Continuation {
     bool may_go_on = here_->distance < continuation::longest_step;
     while (may_go_on && !is_decided() && coordinator_->has_budget()) {
       may_go_on = co_await advance();
+      may_go_on = may_go_on && (widest_share_ == 1 || !has_strayed_);
       const int idle = may_go_on && !is_decided() && held_ ? idle_exchanges() : 0;
       const bool cycles = idle > 0 && is_repeated_;
       may_go_on = cycles ? back_off(here_->at.parameter, true) : may_go_on;
@@ -226,7 +227,7 @@ class Continuation {
       return std::abs(each / checked->distance - 1) < continuation::same_distance_share;
     });
     distances_.push_back(checked->distance);
-    has_strayed_ = has_strayed_ || checked->sign != sign_;
+    has_strayed_ = has_strayed_ || checked->sign != sign_ || share < 0;
     const std::optional<double> fold = note_folds(checked);
     if (checked->sign != sign_ && held_ && fold) {
       return take_fold(share, *fold);

@@ -17,7 +17,7 @@ struct Verdict {
   CheckedPoint latest;           ///< The last that was not past a nose.
   std::vector<CenterId> folded;  ///< The other areas that met a nose of their own on the way.
   std::vector<CenterId> suspects;
-  bool has_strayed = false;  ///< Some point on the way lay past a fold.
+  bool has_strayed = false;  ///< Some point on the way lay past a fold, or behind the start.
 
   /// Of a collapse, whose margin then claims little more than that state shows. Without one, nothing was shown.
   void set_last_state(CheckedPoint last);
@@ -31,7 +31,8 @@ struct Verdict {
 Verdict verdict_at_root(CheckedPoint point);
 
 /// The curve goes forward from `start`, which is on it or, at a share of 1, near it. Once it has stalled, the
-/// `fallback` runs beside it, and the first solution counts. No step goes further in the share than `widest_share`.
+/// `fallback` runs beside it, and the first solution counts. No step goes further in the share than `widest_share`, and
+/// if that is under 1 it gives up once it has strayed.
 Task<Verdict> follow_curve(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance,
                            Job<Verdict> fallback = {}, double widest_share = 1);
 

@@ -28,12 +28,13 @@ class OutageInLongSteps {
   Task<Verdict> solve() {
     coordinator_.set_budget(budget_ - continuation::last_state_exchanges);
     Verdict verdict = co_await follow_from(start_);
-    if (problem_.is_modest && is_in_doubt(verdict)) {
+    if (problem_.is_modest && problem_.handover.hard_outages <= continuation::most_searched_outages &&
+        is_in_doubt(verdict)) {
       co_return co_await solve_in_lockstep(coordinator_, problem_, start_);
     }
     if (may_have_left_curve(verdict)) {
       verdict = co_await follow_from(start_, continuation::careful_share);
-      verdict = may_have_left_curve(verdict) ? Verdict{} : std::move(verdict);
+      verdict = verdict.has_strayed ? Verdict{} : std::move(verdict);
     }
     verdict = co_await pass_switchbacks(std::move(verdict));
     coordinator_.set_budget(budget_);
@@ -66,8 +67,8 @@ class OutageInLongSteps {
       return verdict.reason == peer::REASON_UNDETERMINED || may_have_left_curve(verdict);
     }
     return problem_.has_series_capacitor &&
-           (is_flat_nose(verdict, continuation::modest_steep_tangent) ||
-            distance_between(start_->at, verdict.furthest->at) < continuation::giving_way_distance);
+           (is_flat_nose(verdict, continuation::flat_tangent) ||
+            distance_between(start_->at, verdict.furthest->at) < continuation::nose_width);
   }
 
   /// Where the voltages hardly move, a solution may lie just beyond the bracket of a nose.
