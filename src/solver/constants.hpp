@@ -14,6 +14,13 @@ namespace tieline::solver::lanes {
 inline constexpr int most_iterations = 40;
 /// A case has failed when its residual has not fallen for this many iterations.
 inline constexpr int patience = 6;
+/// Below these residuals the next evaluation is likely to pass, so it is no draft. An owner's steps gain less.
+inline constexpr double near_at_owner_pu = 4e-4;
+inline constexpr double near_when_held_pu = 4e-3;
+/// A draft rounds a voltage that has turned by half a radian by this much, which admittances make into residuals.
+inline constexpr double draft_rounding_pu = 3e-8;
+/// A shorter step than this, over a whole area, is taken by a draft too roughly for Anderson's method.
+inline constexpr float least_draft_step = 1e-5F;
 /// Switching all regulators together is quick, but can cycle. After this many rounds, only the worst one switches.
 inline constexpr int joint_rounds = 8;
 /// The step is then taken as it is, and the next iteration goes on switching.

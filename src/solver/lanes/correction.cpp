@@ -65,7 +65,7 @@ void Correction::ignore(int plant) {
   ignored_.insert(std::ranges::upper_bound(ignored_, plant), plant);
 }
 
-void Correction::mark(EquationLanes& equations, int lane, double in_base_mode) const {
+void Correction::mark(EquationLanes& equations, int lane, float in_base_mode) const {
   for (const Switch& change : switches_) {
     equations.in_base_mode(change.plant, 0, lane) = in_base_mode;
   }

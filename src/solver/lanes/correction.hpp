@@ -65,7 +65,7 @@ class Correction {
   /// So many plants have switched, past a fold or for so long, that it has given up and corrects no more.
   [[nodiscard]] bool is_exhausted() const { return is_exhausted_; }
   /// Writes this lane of `in_base_mode`, for the regulators that it answers for.
-  void mark(EquationLanes& equations, int lane, double in_base_mode) const;
+  void mark(EquationLanes& equations, int lane, float in_base_mode) const;
   /// The worst error of those regulators at the evaluated state.
   [[nodiscard]] double worst_error(const Voltages& state, int lane) const;
   /// Kernels::predict knows nothing of a lost line at a bus that holds its voltage. This adds it, for the last step.

@@ -45,26 +45,19 @@ class Group {
     if (from_base) {
       sides = start_at_base();
     } else {
-      resume_voltages(tables_, cases_, linear_.scratch, voltages_);
+      resume_voltages(cases_, voltages_);
+      origin_ = Origin::draft;
     }
     for (; std::ranges::count(moving_, 1.0F) > 0; ++iteration_) {
       choose_step(std::exchange(sides, {}));
       take_out_units(area_, cases_, equations_);
-      found_.clear();
       const bool notes_curvature = is_owner() && from_base && iteration_ < lanes::curvature_iterations;
-      if (notes_curvature) {
-        predict_outputs(tables_, cases_, voltages_, linear_);
+      const PerLane<double> residuals = evaluate(moving_, notes_curvature);
+      if (origin_ == Origin::exact) {
+        judge(residuals);
+      } else if (judge_draft(residuals)) {
+        judge(evaluate({}, false));
       }
-      const Residuals inside =
-          kernels_.evaluate(tables_, moving_, from_base && iteration_ == 0, voltages_, equations_, linear_, found_);
-      if (notes_curvature) {
-        note_curvature(tables_, cases_, moving_, inside, voltages_, linear_);
-      }
-      forward_is_due_ = is_settled(inside);
-      if (!forward_is_due_) {
-        kernels_.forward(tables_, linear_);
-      }
-      judge(inside, border_.balance());
     }
     conclude();
   }
@@ -91,7 +84,7 @@ class Group {
   [[nodiscard]] std::vector<Complex> voltages_of(int lane) const {
     std::vector<Complex> voltages(tables_.bus_count);
     for (int bus = 0; bus < tables_.bus_count; ++bus) {
-      voltages[bus] = {voltages_.buses(bus, 0, lane), voltages_.buses(bus, 1, lane)};
+      voltages[bus] = tables_.arrivals[bus].voltage * voltages_.ratio(bus, lane);
     }
     return voltages;
   }
@@ -110,8 +103,8 @@ class Group {
 
   [[nodiscard]] bool moves_weak_bus(int lane) const {
     return std::ranges::any_of(tables_.weak_arrivals, [&](int bus) {
-      const Complex voltage(voltages_.buses(bus, 0, lane), voltages_.buses(bus, 1, lane));
-      return std::abs(std::sqrt(std::norm(voltage)) - 1 / tables_.arrivals[bus].inverse_magnitude) > lanes::felt_pu;
+      return std::abs(std::sqrt(std::norm(voltages_.ratio(bus, lane))) - 1) >
+             lanes::felt_pu * tables_.arrivals[bus].inverse_magnitude;
     });
   }
 
@@ -131,18 +124,79 @@ class Group {
     });
   }
 
-  void judge(const Residuals& inside, const PerLane<double>& at_border) {
+  /// Takes the step in the lanes where `taken` is 1, and gives the worst residual of each lane that is moving.
+  PerLane<double> evaluate(const PerLane<float>& taken, bool notes_curvature) {
+    found_.clear();
+    if (notes_curvature) {
+      predict_outputs(tables_, cases_, voltages_, linear_);
+    }
+    const Residuals inside = (is_drafting_ ? kernels_.draft : kernels_.evaluate)(tables_, taken, origin_, voltages_,
+                                                                                 equations_, linear_, found_);
+    origin_ = is_drafting_ ? Origin::draft : Origin::exact;
+    if (notes_curvature) {
+      note_curvature(tables_, cases_, moving_, inside, voltages_, linear_);
+    }
+    forward_is_due_ = is_settled(inside);
+    if (!forward_is_due_) {
+      kernels_.forward(tables_, linear_);
+    }
+    PerLane<double> residuals = border_.balance();
+    for (int lane = 0; lane < count(); ++lane) {
+      if (moving_[lane] != 0) {
+        residuals[lane] = std::max(
+            {double{inside.largest[lane]}, residuals[lane], cases_[lane]->correction.worst_error(voltages_, lane)});
+      }
+    }
+    return residuals;
+  }
+
+  /// Stops a lane that has failed.
+  void note_progress(int lane, double residual) {
+    if (residual < best_[lane]) {
+      best_[lane] = residual;
+      best_at_[lane] = iteration_;
+    }
+    if (!std::isfinite(residual) || iteration_ == lanes::most_iterations ||
+        iteration_ - best_at_[lane] == lanes::patience || must_give_up(*cases_[lane])) {
+      moving_[lane] = 0;
+    }
+  }
+
+  /// Ends the drafts once the next step is likely to bring every lane within the tolerance. Says if all are there now.
+  bool judge_draft(const PerLane<double>& residuals) {
+    const double near_pu = std::max(is_owner() ? lanes::near_at_owner_pu : lanes::near_when_held_pu,
+                                    tables_.largest_admittance_pu * lanes::draft_rounding_pu);
+    double worst = 0;
+    for (int lane = 0; lane < count(); ++lane) {
+      if (moving_[lane] == 0) {
+        continue;
+      }
+      if (residuals[lane] < near_pu) {
+        // It waits for the others, and its rounding is no sign of a stall.
+        best_at_[lane] = iteration_;
+        ++near_drafts_[lane];
+      }
+      note_progress(lane, std::max(residuals[lane], near_pu));
+      count_iteration(lane);
+      worst = std::max(worst, moving_[lane] != 0 ? residuals[lane] : 0);
+    }
+    is_drafting_ = worst >= near_pu;
+    return worst < interior_tolerance_pu && std::ranges::count(moving_, 1.0F) > 0;
+  }
+
+  void count_iteration(int lane) {
+    cases_[lane]->iterations = std::max(cases_[lane]->iterations, iteration_ + 1 - std::max(near_drafts_[lane] - 1, 0));
+  }
+
+  void judge(const PerLane<double>& residuals) {
     for (int lane = 0; lane < count(); ++lane) {
       if (moving_[lane] == 0) {
         continue;
       }
       LaneCase& each = *cases_[lane];
-      const double residual =
-          std::max({double{inside.largest[lane]}, at_border[lane], each.correction.worst_error(voltages_, lane)});
-      if (residual < best_[lane]) {
-        best_[lane] = residual;
-        best_at_[lane] = iteration_;
-      }
+      const double residual = residuals[lane];
+      note_progress(lane, residual);
+      count_iteration(lane);
       if (residual < interior_tolerance_pu && !each.weakness.is_here() &&
           (moves_weak_bus(lane) || each.correction.lost_support() > lanes::weak_loss_of_support)) {
         each.weakness.note_in_this_area();
@@ -150,11 +204,7 @@ class Group {
       const int passes = each.weakness.is_notable() ? lanes::most_passes : each.least_passes;
       if (residual < interior_tolerance_pu && (residual < lanes::weak_aim_pu || ++passes_[lane] >= passes)) {
         each.residual_pu = residual;
-      }
-      if (each.residual_pu || !std::isfinite(residual) || iteration_ == lanes::most_iterations ||
-          iteration_ - best_at_[lane] == lanes::patience || must_give_up(each)) {
         moving_[lane] = 0;
-        each.iterations = std::max(each.iterations, iteration_ + 1);
       }
     }
   }
@@ -186,7 +236,8 @@ class Group {
       history_.emplace(LaneArray<float, 2>(tables_.node_count + 1, width_),
                        LaneArray<float, 2>(tables_.node_count + 1, width_));
     }
-    const PerLane<float> weaknesses = kernels_.accelerate(tables_, linear_, *history_, first);
+    const PerLane<float> weaknesses =
+        kernels_.accelerate(tables_, linear_, *history_, first, origin_ == Origin::draft ? lanes::least_draft_step : 0);
     for (int lane = 0; lane < count(); ++lane) {
       if (moving_[lane] != 0) {
         cases_[lane]->weakness.note_step(weaknesses[lane]);
@@ -196,12 +247,15 @@ class Group {
 
   /// A lane that has stopped keeps its voltages, so the last evaluation holds for all.
   void conclude() {
+    for (LaneCase* each : cases_) {
+      each->violations.Clear();
+    }
+    if (origin_ != Origin::exact) {
+      return;  // All have failed.
+    }
     border_.conclude();
-    const bool worth_keeping = is_owner() && std::ranges::any_of(cases_, &LaneCase::is_far_reaching);
-    const std::shared_ptr<const KeptVoltages> kept = worth_keeping ? keep_voltages(tables_, voltages_) : nullptr;
     for (int lane = 0; lane < count(); ++lane) {
       LaneCase& each = *cases_[lane];
-      each.violations.Clear();
       each.flow_sketch = sketch_of(each.flow_changes_pu);
       // With nothing left to hold a voltage, or past a fold, the root found could be the low one. The general path
       // decides.
@@ -212,17 +266,20 @@ class Group {
       }
       if (const auto reference = area_.base->reference) {
         const int bus = tables_.evaluation.arrival_of[*reference];
-        const Complex voltage(voltages_.buses(bus, 0, lane), voltages_.buses(bus, 1, lane));
-        each.reference_turn_rad = border_.turn_rad(lane) + std::arg(voltage / tables_.arrivals[bus].voltage);
+        each.reference_turn_rad = border_.turn_rad(lane) + std::arg(voltages_.ratio(bus, lane));
       }
       const bool needs_trial_read =
           each.weakness.of_steps() > lanes::weak_steps ||
           (area_.base->resonates && (is_owner() || each.iterations > reading::few_iterations)) ||
           (is_owner() && is_small(area_.base->network));
       each.trial_voltages = needs_trial_read ? voltages_of(lane) : std::vector<Complex>();
-      each.last_group = kept;
       each.last_lane = lane;
       each.last_turn_rad = border_.turn_rad(lane);
+    }
+    const bool worth_keeping = is_owner() && std::ranges::any_of(cases_, &LaneCase::is_far_reaching);
+    const std::shared_ptr<const KeptVoltages> kept = worth_keeping ? keep_voltages(tables_, voltages_) : nullptr;
+    for (LaneCase* each : cases_) {
+      each->last_group = kept;
     }
     for (const Excess& excess : found_) {
       if (excess.lane < count() && cases_[excess.lane]->residual_pu) {
@@ -248,6 +305,9 @@ class Group {
   PerLane<double> best_{};
   PerLane<int> best_at_{};
   PerLane<int> passes_{};
+  PerLane<int> near_drafts_{};
+  Origin origin_ = Origin::base;
+  bool is_drafting_ = true;
   bool forward_is_due_ = false;
   int iteration_ = 0;
 };

@@ -19,16 +19,13 @@ void gather(std::span<LaneCase* const> cases, LaneArray<Value, 2> KeptVoltages::
 }  // namespace
 
 std::shared_ptr<const KeptVoltages> keep_voltages(const Tables& tables, Voltages& voltages) {
-  LaneArray<float, 2> changes(tables.bus_count, voltages.buses.width());
-  kernels_for(changes.width()).subtract_base(tables, voltages, changes);
-  return std::make_shared<const KeptVoltages>(std::move(changes), std::move(voltages.regulators));
+  kernels_for(voltages.drafts.width()).round_to_draft(tables, voltages);
+  return std::make_shared<const KeptVoltages>(std::move(voltages.drafts), std::move(voltages.regulators));
 }
 
-void resume_voltages(const Tables& tables, std::span<LaneCase* const> cases, LaneArray<float, 2>& scratch,
-                     Voltages& voltages) {
+void resume_voltages(std::span<LaneCase* const> cases, Voltages& voltages) {
   gather(cases, &KeptVoltages::regulators, voltages.regulators);
-  gather(cases, &KeptVoltages::changes, scratch);
-  kernels_for(scratch.width()).add_base(tables, scratch, voltages);
+  gather(cases, &KeptVoltages::drafts, voltages.drafts);
 }
 
 }  // namespace tieline::solver

@@ -8,7 +8,9 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "solver/lanes/draft-inl.hpp"
 #include "solver/lanes/evaluation-inl.hpp"
+#include "solver/lanes/exact-inl.hpp"
 #include "solver/lanes/solves-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
@@ -55,20 +57,10 @@ struct Loops {
     return found;
   }
 
-  static void subtract_base(const Tables& tables, const Voltages& voltages, LaneArray<float, 2>& changes) {
+  static void round_to_draft(const Tables& tables, Voltages& voltages) {
     for (int bus = 0; bus < tables.bus_count; ++bus) {
-      const Complex base = tables.arrivals[bus].voltage;
-      const Phasor voltage = Phasor::load(voltages.buses.data(), bus);
-      Step{Single::narrow(voltage.x - base.real()), Single::narrow(voltage.y - base.imag())}.store(changes.data(), bus);
-    }
-  }
-
-  static void add_base(const Tables& tables, const LaneArray<float, 2>& changes, Voltages& voltages) {
-    for (int bus = 0; bus < tables.bus_count; ++bus) {
-      const Complex base = tables.arrivals[bus].voltage;
-      const Step change = Step::load(changes.data(), bus);
-      Phasor{Real::widen(change.x) + base.real(), Real::widen(change.y) + base.imag()}.store(voltages.buses.data(),
-                                                                                             bus);
+      (Step::load(voltages.drafts.data(), bus) + Step::load(voltages.rests.data(), bus))
+          .store(voltages.drafts.data(), bus);
     }
   }
 
@@ -122,18 +114,18 @@ struct Loops {
     }
   }
 
-  static PerLane<double> overreach(const Tables& tables, const EquationLanes& equations, const LinearLanes& linear) {
-    Real worst = Real::all(0);
+  static PerLane<float> overreach(const Tables& tables, const EquationLanes& equations, const LinearLanes& linear) {
+    Single worst = Single::all(0);
     for (int plant = 0; plant < std::ssize(tables.regulators); ++plant) {
       const Single output = Single::load(linear.outputs.data() + plant * Width);
       const Single beyond = (output - tables.highest[plant]).max(Single::all(tables.lowest[plant]) - output);
-      worst = worst.max(Real::widen(beyond.max(Single::all(0))) *
-                        Real::load(equations.in_base_mode.data() + plant * Width));
+      worst = worst.max(beyond.max(Single::all(0)) * Single::load(equations.in_base_mode.data() + plant * Width));
     }
     return lanes_of(worst);
   }
 
-  static PerLane<float> accelerate(const Tables& tables, LinearLanes& linear, History& history, bool first) {
+  static PerLane<float> accelerate(const Tables& tables, LinearLanes& linear, History& history, bool first,
+                                   float least_mixed) {
     float* steps = linear.steps.data();
     const int rows = tables.node_count + 1;
     if (first) {
@@ -162,7 +154,9 @@ struct Loops {
     PerLane<float> weaknesses{};
     for (int lane = 0; lane < Width; ++lane) {
       constexpr float largest = 5;
-      factors[lane] = sizes[lane] > 0 ? std::clamp(alongs[lane] / sizes[lane], -largest, largest) : 0;
+      factors[lane] = sizes[lane] > 0 && strides[lane] > least_mixed * least_mixed
+                          ? std::clamp(alongs[lane] / sizes[lane], -largest, largest)
+                          : 0;
       constexpr float least_stride = 5e-5F;  // Far above the rounding of the X-nodes.
       weaknesses[lane] = strides[lane] > least_stride * least_stride
                              ? std::copysign(std::sqrt(strides[lane] / sizes[lane]), reliefs[lane])
@@ -181,11 +175,11 @@ struct Loops {
   }
 
   static constexpr Kernels table(decltype(Kernels::superpose) superpose) {
-    return {Evaluation<Width>::run,
+    return {Evaluation<Width, ExactPowers<Width>>::run,
+            Evaluation<Width, DraftPowers<Width>>::run,
             place,
             find_large_sides,
-            subtract_base,
-            add_base,
+            round_to_draft,
             multiply,
             Solves<Width>::forward,
             Solves<Width>::tie_gains,

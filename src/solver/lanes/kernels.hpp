@@ -2,7 +2,7 @@
 
 // The loops over a whole area, each for several outages at once: one outage to a SIMD lane.
 //
-// Voltages and residuals are in double precision. Steps are in single precision: they only steer.
+// An exact evaluation is in double precision. Steps and drafts are in single precision: they only steer.
 
 #include <span>
 #include <vector>
@@ -16,7 +16,7 @@ namespace tieline::solver {
 struct LinearLanes {
   LinearLanes(const Tables& tables, int lanes)
       : width(lanes),
-        halfway(tables.node_count, width),
+        halfway(tables.node_count + 1, width),
         steps(tables.node_count + 1, width),
         scratch(tables.node_count, width),
         outputs(static_cast<int>(tables.lowest.size()), width),
@@ -42,11 +42,23 @@ struct LinearLanes {
 /// Where an area stands under several outages.
 struct Voltages {
   Voltages(const Tables& tables, int width)
-      : buses(tables.bus_count, width), regulators(static_cast<int>(tables.regulators.size()), width) {}
+      : drafts(tables.bus_count, width),
+        rests(tables.bus_count, width),
+        regulators(static_cast<int>(tables.regulators.size()), width) {}
 
-  LaneArray<double, 2> buses;       ///< By arrival: real and imaginary parts.
+  /// After an exact evaluation: a bus's voltage over that in the base solution.
+  [[nodiscard]] Complex ratio(int arrival, int lane) const {
+    const auto part = [&](int index) { return double{drafts(arrival, index, lane)} + rests(arrival, index, lane); };
+    return {1 + part(0), part(1)};
+  }
+
+  LaneArray<float, 2> drafts;       ///< By arrival: the changes from the base solution, as shares of it.
+  LaneArray<float, 2> rests;        ///< What an exact evaluation adds to those.
   LaneArray<double, 2> regulators;  ///< Input and output.
 };
+
+/// Where the buses' voltages stand: at the base solution, or in `drafts`, or in those and `rests`.
+enum class Origin { base, draft, exact };
 
 /// How the outages of a group change one node's equation.
 struct Patch {
@@ -54,6 +66,8 @@ struct Patch {
   struct End {
     Complex by_near;
     Complex by_far;
+    std::complex<float> draft_mutual;
+    std::complex<float> base_power;
     int far_seat = 0;
     PerLane<double> open{};  ///< 1 or 0, as is `dark`.
   };
@@ -70,12 +84,14 @@ struct EquationLanes {
   EquationLanes(const Tables& tables, int width)
       : in_base_mode(static_cast<int>(tables.regulators.size()), width),
         seats(tables.evaluation.seat_count, width),
+        draft_seats(tables.evaluation.seat_count, width),
         flows(tables.tie_count(), width) {}
 
-  LaneArray<double, 1> in_base_mode;  ///< By regulator: 1, or 0 where the lane's correction answers for it.
-  std::vector<Patch> patches;         ///< In order of equation, and then one that is past them all.
+  LaneArray<float, 1> in_base_mode;  ///< By regulator: 1, or 0 where the lane's correction answers for it.
+  std::vector<Patch> patches;        ///< In order of equation, and then one that is past them all.
   PerLane<double> slacks{};
   LaneArray<double, 2> seats;  ///< Voltages. The caller sets the X-nodes'.
+  LaneArray<float, 2> draft_seats;
   LaneArray<double, 2> flows;  ///< Into each half tie, at its X-node.
 };
 
@@ -123,20 +139,22 @@ struct Residuals {
 };
 
 struct Kernels {
-  /// Moves the voltages by `steps`, in the lanes where `moving` is 1, and from their base values if `from_base`.
-  /// Evaluates the true equations there, and leaves the next step's sides in `halfway`.
+  /// Moves the voltages by `steps`, in the lanes where `moving` is 1.
+  /// They must have been drafted. Evaluates the true equations there, and leaves the next step's sides in `halfway`.
   /// Lists in `found` every flow and voltage that is past its threshold, even on a line that the lane has opened.
-  Residuals (*evaluate)(const Tables&, const PerLane<float>& moving, bool from_base, Voltages&, EquationLanes&,
-                        LinearLanes&, std::vector<Excess>& found);
+  using Evaluate = Residuals (*)(const Tables&, const PerLane<float>& moving, Origin from, Voltages&, EquationLanes&,
+                                 LinearLanes&, std::vector<Excess>& found);
+  Evaluate evaluate;
+  /// The same in single precision, at half the cost. It lists nothing, and cannot start from exact voltages.
+  Evaluate draft;
   /// Puts the X-nodes of `ties` and the slack at their base values plus `boundary`, which has a row for each.
   void (*place)(const Tables&, std::span<const int> ties, const double* boundary, EquationLanes&);
   /// After an evaluation: the powers that the buses lack, where they are larger than their lane's `least`. A plant that
   /// held its voltage in the base case lacks the reactive power that it makes beyond its predicted `outputs`.
   std::vector<Side> (*find_large_sides)(const Tables&, const Voltages&, const LinearLanes&,
                                         const PerLane<float>& least);
-  /// Between the buses' voltages and their `changes` from the base solution.
-  void (*subtract_base)(const Tables&, const Voltages&, LaneArray<float, 2>& changes);
-  void (*add_base)(const Tables&, const LaneArray<float, 2>& changes, Voltages&);
+  /// Adds `rests` to `drafts`.
+  void (*round_to_draft)(const Tables&, Voltages&);
   /// `products` = `matrix` times `factors`, in each lane. The matrix is by rows.
   void (*multiply)(std::span<const float> matrix, const LaneArray<float, 1>& factors, LaneArray<float, 1>& products);
   /// Solves forward, in `halfway`.
@@ -154,12 +172,12 @@ struct Kernels {
   /// Fills `outputs` from the trunk's steps, counting from `from` if it is given.
   void (*predict)(const Tables&, const Voltages* from, LinearLanes&);
   /// How far each lane's `outputs` pass a bound.
-  PerLane<double> (*overreach)(const Tables&, const EquationLanes&, const LinearLanes&);
+  PerLane<float> (*overreach)(const Tables&, const EquationLanes&, const LinearLanes&);
   /// Anderson's method of depth one: replaces `steps` with the best mix of it and the step before, and renews the
   /// history. Gives each lane's *weakness*: how many times larger the step before was than the change that it made to
   /// the step proposed. That is 1 where the factors are exact, and 0 if the step was too small to tell. It is negative
-  /// if the step made the next one longer.
-  PerLane<float> (*accelerate)(const Tables&, LinearLanes&, History&, bool first);
+  /// if the step made the next one longer. A lane whose step before was no longer than `least_mixed` is not mixed.
+  PerLane<float> (*accelerate)(const Tables&, LinearLanes&, History&, bool first, float least_mixed);
   /// For one lane: sums `weights` times `columns` onto `start`, into `outputs`, and lists those that pass a bound by
   /// more than `margin`.
   void (*superpose)(const Tables&, const float* start, std::span<const float* const> columns,

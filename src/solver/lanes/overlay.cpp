@@ -21,10 +21,16 @@ std::vector<Patch> patches_of(const LaneArea& area, std::span<LaneCase* const> c
   for (std::size_t lane = 0; lane < cases.size(); ++lane) {
     PerLane<double> open{};
     open[lane] = 1;
+    const auto add_end = [&](Node near, Node far, Complex by_near, Complex by_far) {
+      const Complex mutual = area.tables.turned(by_far, near, far);
+      const Complex power = std::conj(area.tables.turned(by_near, near, near) + mutual);
+      at(near).ends.push_back(
+          {by_near, by_far, std::complex<float>(mutual), std::complex<float>(power), order.seat_of(far), open});
+    };
     for (const int index : cases[lane]->cut_lines) {
       const Line& line = network.lines[index];
-      at(line.from).ends.push_back({line.y_ff, line.y_ft, order.seat_of(line.to), open});
-      at(line.to).ends.push_back({line.y_tt, line.y_tf, order.seat_of(line.from), open});
+      add_end(line.from, line.to, line.y_ff, line.y_ft);
+      add_end(line.to, line.from, line.y_tt, line.y_tf);
     }
     for (const int unit : cases[lane]->change.units) {
       at(network.units[unit].bus);
@@ -85,7 +91,7 @@ void take_out_units(const LaneArea& area, std::span<LaneCase* const> cases, Equa
 
 bool correct_step(const LinearModel& model, std::span<LaneCase* const> cases, const PerLane<float>& moving,
                   const Voltages& voltages, EquationLanes& equations, LinearLanes& linear) {
-  const PerLane<double> beyond = kernels_for(linear.width).overreach(model.tables(), equations, linear);
+  const PerLane<float> beyond = kernels_for(linear.width).overreach(model.tables(), equations, linear);
   std::vector<int> corrected;
   for (int lane = 0; lane < std::ssize(cases); ++lane) {
     Correction& correction = cases[lane]->correction;

@@ -46,10 +46,28 @@ class Pack {
     }
   }
 
+  HWY_INLINE static Pack load_widened(const float* from) {
+    TIELINE_PACK_OF(hn::PromoteTo(Tag{}, hn::LoadU(Single{}, from + i * lanes)));
+  }
+
+  /// In this precision.
+  template <typename Other>
+  HWY_INLINE static Pack from(const Pack<Other, Width>& other) {
+    if constexpr (std::is_same_v<Value, Other>) {
+      return other;
+    } else if constexpr (std::is_same_v<Value, float>) {
+      return narrow(other);
+    } else {
+      return widen(other);
+    }
+  }
+
+  HWY_INLINE static Pack from(const PerLane<double>& values) { return from(Pack<double, Width>::load(values.data())); }
+
   HWY_INLINE static Pack widen(const Pack<float, Width>& single) {
     HWY_ALIGN float values[Width];
     single.store(values);
-    TIELINE_PACK_OF(hn::PromoteTo(Tag{}, hn::LoadU(Single{}, values + i * lanes)));
+    return load_widened(values);
   }
 
   HWY_INLINE static Pack narrow(const Pack<double, Width>& real) {
@@ -67,6 +85,7 @@ class Pack {
   HWY_INLINE Pack operator+(const Pack& other) const { TIELINE_PACK_OF(hn::Add(parts_[i], other.parts_[i])); }
   HWY_INLINE Pack operator-(const Pack& other) const { TIELINE_PACK_OF(hn::Sub(parts_[i], other.parts_[i])); }
   HWY_INLINE Pack operator*(const Pack& other) const { TIELINE_PACK_OF(hn::Mul(parts_[i], other.parts_[i])); }
+  HWY_INLINE Pack operator/(const Pack& other) const { TIELINE_PACK_OF(hn::Div(parts_[i], other.parts_[i])); }
   HWY_INLINE Pack operator+(Value other) const { return *this + all(other); }
   HWY_INLINE Pack operator-(Value other) const { return *this - all(other); }
   HWY_INLINE Pack operator*(Value other) const { return *this * all(other); }
@@ -85,6 +104,11 @@ class Pack {
       any = i == 0 ? any : hn::Or(any, hn::Gt(parts_[i], other.parts_[i]));
     }
     return !hn::AllFalse(Tag{}, any);
+  }
+
+  /// Whether any lane is.
+  [[nodiscard]] HWY_INLINE bool is_outside(const Pack& low, const Pack& high) const {
+    return (*this - high).max(low - *this).passes(all(0));
   }
 
   /// A bit for each lane that is greater than `other`'s.
@@ -114,6 +138,20 @@ struct Twin {
     return {Half::load(first), Half::load(first + Width)};
   }
 
+  HWY_INLINE static Twin all(const std::complex<Value>& value) {
+    return {Half::all(value.real()), Half::all(value.imag())};
+  }
+
+  HWY_INLINE static Twin load_widened(const float* rows, std::ptrdiff_t row) {
+    const float* first = rows + row * 2 * Width;
+    return {Half::load_widened(first), Half::load_widened(first + Width)};
+  }
+
+  template <typename Other>
+  HWY_INLINE static Twin from(const Twin<Other, Width>& other) {
+    return {Half::from(other.x), Half::from(other.y)};
+  }
+
   HWY_INLINE static void prefetch(const Value* rows, std::ptrdiff_t row) {
     constexpr int cache_line = 64 / sizeof(Value);
 #pragma GCC unroll 4
@@ -131,9 +169,36 @@ struct Twin {
   HWY_INLINE Twin operator+(const Twin& other) const { return {x + other.x, y + other.y}; }
   HWY_INLINE Twin operator-(const Twin& other) const { return {x - other.x, y - other.y}; }
   HWY_INLINE Twin operator*(const Half& scale) const { return {x * scale, y * scale}; }
+  HWY_INLINE Twin operator*(const Twin& other) const { return {x * other.x - y * other.y, y * other.x + x * other.y}; }
+  /// This plus a b.
+  [[nodiscard]] HWY_INLINE Twin plus_product(const Twin& a, const Twin& b) const {
+    return {x + a.x * b.x - a.y * b.y, y + a.y * b.x + a.x * b.y};
+  }
+  /// This plus V conj(I).
+  [[nodiscard]] HWY_INLINE Twin plus_power(const Twin& voltage, const Twin& current) const {
+    return {x + voltage.x * current.x + voltage.y * current.y, y + voltage.y * current.x - voltage.x * current.y};
+  }
   [[nodiscard]] HWY_INLINE Half dot(const Twin& other) const { return x * other.x + y * other.y; }
   [[nodiscard]] HWY_INLINE Half norm() const { return dot(*this); }
 };
+
+/// By what share of itself a step changes a voltage: (1 + step of magnitude / base magnitude) exp(j step of angle) - 1.
+/// An error in the series is just part of the next residual.
+template <int Width>
+HWY_INLINE Twin<float, Width> large_change(const Twin<float, Width>& step, float inverse_magnitude) {
+  const auto square = step.x * step.x;
+  const auto cosine_less_one = ((square * (-1.0F / 720) + 1.0F / 24) * square - 0.5F) * square;
+  const auto sine = (square * (1.0F / 120) - 1.0F / 6) * square * step.x + step.x;
+  const auto growth = step.y * inverse_magnitude;
+  return {cosine_less_one * growth + cosine_less_one + growth, sine * growth + sine};
+}
+
+/// The same to the second order, for all steps but the first.
+template <int Width>
+HWY_INLINE Twin<float, Width> small_change(const Twin<float, Width>& step, float inverse_magnitude) {
+  const auto growth = step.y * inverse_magnitude;
+  return {step.x * step.x * -0.5F + growth, step.x * growth + step.x};
+}
 
 template <typename Value, int Width>
 HWY_INLINE PerLane<Value> lanes_of(const Pack<Value, Width>& pack) {

@@ -102,6 +102,7 @@ Tables::Tables(const Schedule& schedule, const BaseSolution& solution)
   add_factors();
   add_buses();
   add_lines();
+  add_drafts();
   add_thresholds();
   add_shares();
   add_regulators();
@@ -188,6 +189,34 @@ void Tables::add_lines() {
   }
 }
 
+void Tables::add_drafts() {
+  inverse_magnitudes.resize(bus_count);
+  std::ranges::transform(arrivals, inverse_magnitudes.begin(), &Arrival::inverse_magnitude);
+  draft_mutuals.resize(mutuals.size());
+  std::vector<Complex> sums(node_count);
+  const auto add_mutual = [&](int entry, Node near, Node far) {
+    draft_mutuals[entry] = {std::complex<float>(turned(mutuals[entry], near, far)), evaluation.seat_of(far)};
+  };
+  for (std::size_t index = 0; index < base.network.lines.size(); ++index) {
+    const Line& line = base.network.lines[index];
+    add_mutual(evaluation.places[index].from_by_to, line.from, line.to);
+    add_mutual(evaluation.places[index].to_by_from, line.to, line.from);
+    if (line.live) {
+      sums[line.from] += turned(line.y_ft, line.from, line.to);
+      sums[line.to] += turned(line.y_tf, line.to, line.from);
+    }
+  }
+  draft_equations.resize(node_count);
+  for (Node node = 0; node < node_count; ++node) {
+    const Equation& equation = equations[evaluation.equation_of[node]];
+    const Complex power = std::conj(sums[node] + turned(equation.admittance, node, node));
+    draft_equations[evaluation.equation_of[node]] = {std::complex<float>(power),
+                                                     std::complex<float>(power + equation.load)};
+    largest_admittance_pu = std::max(largest_admittance_pu, std::norm(equation.admittance));
+  }
+  largest_admittance_pu = std::sqrt(largest_admittance_pu);
+}
+
 Tables::LoadedLine Tables::loaded_line(int index) const {
   const Line& line = base.network.lines[index];
   const double judged = line.to < bus_count ? 1 : 0;
@@ -272,6 +301,8 @@ void Tables::add_regulator(int position, std::span<const LineEnd> lines, double 
   const double stiffness =
       std::max(std::clamp(std::sqrt(std::norm(self_admittance)), least_stiffness_pu, most_stiffness_pu), grip_pu);
   Regulator regulator{bus, position, base.state.modes[bus], stiffness, plant.set_point};
+  regulator.base_vm = static_cast<float>(base.state.vm[bus]);
+  regulator.base_above_set_point = static_cast<float>(base.state.vm[bus] - plant.set_point);
 
   if (regulator.mode == Mode::holding) {
     ++holding_count;

@@ -33,6 +33,17 @@ struct Tables {
     Complex load;        ///< Less scheduled generation, of which a regulating plant has only P.
   };
 
+  /// For these two, see draft-inl.hpp.
+  struct DraftEquation {
+    std::complex<float> base_power;    ///< S0.
+    std::complex<float> base_balance;  ///< That plus the equation's `load`.
+  };
+
+  struct DraftMutual {
+    std::complex<float> value;  ///< K.
+    int seat = 0;
+  };
+
   /// A line that is well within its threshold. So it stays, at any voltages that the lanes accept, while the square of
   /// the voltage across it is below `most_squared`: the to end's, less `ratio` times the from end's.
   struct CalmLine {
@@ -74,6 +85,8 @@ struct Tables {
     double set_point = 0;
     double base_q = 0;  ///< Reactive power counts from here: the limit it is at, or else its base value.
     double base_output = 0;
+    float base_vm = 0;
+    float base_above_set_point = 0;
     double support = 0;  ///< Its share of the reactive power with which the area's plants resist a rise of the X-nodes.
   };
 
@@ -87,6 +100,10 @@ struct Tables {
     const int plant = plant_at[position];
     return plant >= 0 && regulators[plant].mode == Mode::holding ? static_cast<float>(1 / regulators[plant].stiffness)
                                                                  : 1;
+  }
+  /// An admittance between two nodes, as a draft takes it.
+  [[nodiscard]] Complex turned(Complex admittance, Node near, Node far) const {
+    return std::conj(terminal(near).voltage) * admittance * terminal(far).voltage;
   }
   [[nodiscard]] LoadedLine loaded_line(int index) const;
 
@@ -107,9 +124,13 @@ struct Tables {
   std::vector<double> lowest_vm;   ///< By bus. Below it, the root could be the low one.
   std::vector<int> weak_arrivals;  ///< The buses that are near their noses.
   std::vector<Equation> equations;
-  std::vector<Complex> mutuals;  ///< Beside the entries of the order's `neighbours`.
-  Rows<Share> shares;            ///< By equation.
-  Rows<CalmLine> calm_lines;     ///< By stage, as are the next.
+  std::vector<Complex> mutuals;           ///< Beside the entries of the order's `neighbours`.
+  std::vector<float> inverse_magnitudes;  ///< By arrival.
+  std::vector<DraftEquation> draft_equations;
+  std::vector<DraftMutual> draft_mutuals;
+  double largest_admittance_pu = 0;  ///< On the diagonal.
+  Rows<Share> shares;                ///< By equation.
+  Rows<CalmLine> calm_lines;         ///< By stage, as are the next.
   Rows<LoadedLine> loaded_lines;
 
   std::vector<Regulator> regulators;  ///< In the order of their stations.
@@ -127,6 +148,7 @@ struct Tables {
   void add_factors();
   void add_buses();
   void add_lines();
+  void add_drafts();
   void add_thresholds();
   void add_shares();
   void add_regulators();
