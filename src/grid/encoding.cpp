@@ -10,12 +10,13 @@
 #include <type_traits>
 
 #include "grid/fields.hpp"
+#include "grid/packed_numbers.hpp"
 #include "proto/grid.pb.h"
 
 namespace tieline::grid {
 namespace {
 
-constexpr std::uint32_t stored_format = 1;
+constexpr std::uint32_t model_format = 1;
 
 using Numbers = google::protobuf::RepeatedField<double>;
 
@@ -126,12 +127,12 @@ void decode_further(const Numbers& numbers, std::vector<Row>& rows) {
 }
 
 template <typename Message>
-Message parse(std::string_view bytes, std::string_view what) {
+Message parse(std::string_view bytes, std::string_view what, std::uint32_t newest_format) {
   Message message;
   require(message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())), what);
-  if (message.format() != stored_format) {
-    throw std::runtime_error(fmt::format("the stored {} has format {}, and this version of Tieline reads format {}",
-                                         what, message.format(), stored_format));
+  if (message.format() == 0 || message.format() > newest_format) {
+    throw std::runtime_error(fmt::format("the stored {} has format {}, and this version of Tieline reads up to {}",
+                                         what, message.format(), newest_format));
   }
   require(message.GetReflection()->GetUnknownFields(message).empty(), what);
   return message;
@@ -160,7 +161,7 @@ void require_buses(const Grid& grid, const std::vector<Row>& rows, BusIndex Row:
 
 std::string encode(const Model& model) {
   center::GridModel message;
-  message.set_format(stored_format);
+  message.set_format(model_format);
   message.set_base_mva(model.grid.base_mva);
   encode_table(model.grid.buses, *message.mutable_buses());
   encode_table(model.grid.generators, *message.mutable_generators());
@@ -182,7 +183,7 @@ std::string encode(const Model& model) {
 }
 
 Model decode_model(std::string_view bytes) {
-  const auto message = parse<center::GridModel>(bytes, "model");
+  const auto message = parse<center::GridModel>(bytes, "model", model_format);
   require(message.base_mva() > 0, "model");
   Model model{.grid = {.base_mva = message.base_mva(),
                        .buses = decode_table<Bus>(message.buses()),
@@ -207,34 +208,44 @@ Model decode_model(std::string_view bytes) {
   return model;
 }
 
-std::string encode(const Snapshot& snapshot) {
+std::string encode(const Snapshot& snapshot, SnapshotFormat format) {
   center::GridSnapshot message;
-  message.set_format(stored_format);
-  center::GridSnapshot::Column* column = nullptr;
-  std::int32_t previous = 0;
-  for (const auto& [field, index, value] : snapshot.readings) {
-    if (column == nullptr || column->field() != raw(field)) {
-      column = message.add_columns();
-      column->set_field(raw(field));
-      previous = 0;
+  message.set_format(raw(format));
+  for (auto next = snapshot.readings.begin(); next != snapshot.readings.end();) {
+    const Field field = next->field;
+    std::vector<std::int64_t> steps;
+    std::vector<double> values;
+    for (std::int32_t previous = 0; next != snapshot.readings.end() && next->field == field; ++next) {
+      steps.push_back(next->index - std::exchange(previous, next->index));
+      values.push_back(stored(next->value));
     }
-    column->add_index_steps(index - std::exchange(previous, index));
-    column->add_values(stored(value));
+    center::GridSnapshot::Column& column = *message.add_columns();
+    column.set_field(raw(field));
+    if (format == SnapshotFormat::packed) {
+      *column.mutable_packed_steps() = pack_integers(steps);
+      *column.mutable_packed_values() = pack_exactly(values);
+    } else {
+      column.mutable_index_steps()->Add(steps.begin(), steps.end());
+      column.mutable_values()->Add(values.begin(), values.end());
+    }
   }
   return message.SerializeAsString();
 }
 
 Snapshot decode_snapshot(std::string_view bytes) {
-  const auto message = parse<center::GridSnapshot>(bytes, "snapshot");
+  const auto message = parse<center::GridSnapshot>(bytes, "snapshot", raw(SnapshotFormat::packed));
+  const bool is_packed = message.format() == raw(SnapshotFormat::packed);
   Snapshot snapshot;
-  snapshot.readings.reserve(bytes.size() / (sizeof(double) + 1));
   for (const auto& column : message.columns()) {
-    require(column.field() < field_infos.size() && column.index_steps_size() == column.values_size(), "snapshot");
+    const auto steps = is_packed ? unpack(column.packed_steps())
+                                 : std::vector<std::int64_t>(column.index_steps().begin(), column.index_steps().end());
+    const auto values = is_packed ? unpack(column.packed_values())
+                                  : std::vector<double>(column.values().begin(), column.values().end());
+    require(column.field() < field_infos.size() && steps.size() == values.size(), "snapshot");
     std::uint32_t index = 0;
-    for (int i = 0; i < column.values_size(); ++i) {
-      index += column.index_steps(i);
-      snapshot.readings.push_back(
-          {static_cast<Field>(column.field()), static_cast<std::int32_t>(index), column.values(i)});
+    for (std::size_t place = 0; place < values.size(); ++place) {
+      index += static_cast<std::uint32_t>(steps[place]);
+      snapshot.readings.push_back({static_cast<Field>(column.field()), static_cast<std::int32_t>(index), values[place]});
     }
   }
   return snapshot;

@@ -14,6 +14,7 @@
 #include "node/stored_ledger.hpp"
 #include "proto/stored.pb.h"
 #include "round/library.hpp"
+#include "solver/packed_results.hpp"
 #include "solver/results.hpp"
 #include "solver/solved_case.hpp"
 #include "store/blob_files.hpp"
@@ -121,8 +122,10 @@ class Audit {
     require(solver_ != nullptr, "the model cannot be read");
     readings_ = grid::decode_snapshot(submission.readings());
     area_ = grid::with_snapshot(solver_->model().grid, readings_);
-    assessment_ = parsed<peer::Assessment>(record_.assessment(), "public part");
-    results_ = parsed<center::AreaResults>(seal_.results(), "area's result");
+    const Blob assessment = blob(record_.assessment(), "public part");
+    const std::optional<std::string> roster = solver::roster_of(*assessment.content);
+    solver::unpack(*assessment.content, roster ? *blob(*roster, "roster of outages").content : "", assessment_);
+    solver::unpack(*blob(seal_.results(), "area's result").content, assessment_, results_);
     passed_("The model, submission, seal and results are those that the ledger names");
   }
 
@@ -157,16 +160,16 @@ class Audit {
       return;
     }
     const solver::StateIndex states(blob(seal_.outage_states(), "outages' detail").content);
-    std::vector<const peer::OutageResult*> solved;
-    for (const peer::OutageResult& outage : assessment_.outages()) {
-      if (outage.no_solution() == peer::REASON_NONE) {
-        solved.push_back(&outage);
+    std::vector<int> solved;
+    for (int position = 0; position < assessment_.outages_size(); ++position) {
+      if (assessment_.outages(position).no_solution() == peer::REASON_NONE) {
+        solved.push_back(position);
       }
     }
     const std::size_t count = request_.outages == 0 ? solved.size() : std::min(request_.outages, solved.size());
     const solver::OutageReporter report = solver::outage_reporter(*solver_, readings_, results_);
     const double worst_pu = largest_of(count, config_.threads, [&](std::size_t turn) {
-      const peer::OutageResult& outage = *solved[turn * solved.size() / count];
+      const peer::OutageResult outage = states.with_rotation(assessment_, solved[turn * solved.size() / count]);
       const auto stored = states.find(solver::OutageKey{outage.key()});
       if (!stored) {
         throw std::runtime_error(fmt::format("the state after outage {:016x} cannot be read", outage.key()));

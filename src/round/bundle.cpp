@@ -1,6 +1,7 @@
 #include "round/bundle.hpp"
 
 #include "round/salt.hpp"
+#include "solver/packed_results.hpp"
 #include "solver/results.hpp"
 
 namespace tieline::round {
@@ -12,8 +13,8 @@ store::Bundle bundle_of(CenterId center, std::string_view center_key, Physics ph
   const SnapshotId snapshot{stamp.snapshot()};
   solver::AreaRecord record = solver::collect(
       center, base, manifests, [&](solver::AnswerId answer) -> std::string_view { return *details.at(answer); });
-  const Blob assessment = Blob::of(solver::assess(snapshot, base, manifests).SerializeAsString());
-  const Blob results = Blob::of(record.results.SerializeAsString());
+  const auto [assessment, roster] = solver::pack(solver::assess(snapshot, base, manifests), record.states);
+  const Blob results = solver::pack(std::move(record.results));
   const Blob states = Blob::of(std::move(record.states));
   center::Seal seal;
   seal.set_pin(stamp.pin());
@@ -23,7 +24,7 @@ store::Bundle bundle_of(CenterId center, std::string_view center_key, Physics ph
   seal.set_slack_at_reference(physics.slack == SlackRule::reference);
   seal.set_without_q_limits(!physics.q_limits);
   seal.set_rules(raw(physics.rules));
-  return {.seal = salted(center_key, std::move(seal)), .kept = {assessment, results}, .expiring = {states}};
+  return {.seal = salted(center_key, std::move(seal)), .kept = {assessment, roster, results}, .expiring = {states}};
 }
 
 }  // namespace

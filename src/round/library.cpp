@@ -119,13 +119,13 @@ Blob model_blob(std::string_view center_key, const grid::Model& model) {
 }
 
 Blob submission_blob(std::string_view center_key, SnapshotId snapshot, const Digest& model, WallTime measured_at,
-                     bool partial, const grid::Snapshot& readings) {
+                     bool partial, const grid::Snapshot& readings, grid::SnapshotFormat format) {
   center::Submission submission;
   submission.set_snapshot(raw(snapshot));
   submission.set_model(model.bytes());
   submission.set_measured_at_us(std::chrono::floor<std::chrono::microseconds>(measured_at.time_since_epoch()).count());
   submission.set_partial(partial);
-  submission.set_readings(grid::encode(readings));
+  submission.set_readings(grid::encode(readings, format));
   return salted(center_key, std::move(submission));
 }
 

@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "base/check.hpp"
+#include "solver/area/saved_state.hpp"
 #include "solver/island.hpp"
 #include "solver/sort_unique.hpp"
 
@@ -30,7 +31,7 @@ std::uint64_t key_of(std::string_view item) {
   return WireFormatLite::GetTagFieldNumber(reader.ReadTag()) == 1 && reader.ReadLittleEndian64(&key) ? key : 0;
 }
 
-/// Calls `visit(field number, item)` for each field of a Detail or an OutageStates, which are all messages.
+/// Calls `visit(field number, item)` for each field of a Detail or an OutageStates, which all have a length.
 /// False if it is malformed.
 template <typename Visit>
 bool for_each_item(std::string_view message, Visit visit) {
@@ -229,6 +230,11 @@ AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<cons
   AreaRecord record{.states = join_states(states)};
   record.results.set_base_result(stable_bytes(base));
   record.results.mutable_islands()->Swap(base_detail(center, base, find).mutable_islands());
+  for (center::IslandState& island : *record.results.mutable_islands()) {
+    if (island.has_state()) {
+      round_base(*island.mutable_state());
+    }
+  }
   for (const SerialisedItem& item : findings) {
     *record.results.add_findings() = parse<center::OutageFindings>(item.bytes);
   }
@@ -238,7 +244,22 @@ AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<cons
 StateIndex::StateIndex(std::shared_ptr<const std::string> states)
     : states_(std::move(states)),
       is_whole_(
-          for_each_item(*states_, [this](int /*field*/, const SerialisedItem& item) { items_.push_back(item); })) {}
+          for_each_item(*states_, [this](int field, const SerialisedItem& item) {
+  if (field == center::OutageStates::kRotationsRadFieldNumber) {
+    rotations_ = item.bytes;
+  } else {
+    items_.push_back(item);
+  }
+})) {}
+
+peer::OutageResult StateIndex::with_rotation(const peer::Assessment& assessment, int position) const {
+  peer::OutageResult outage = assessment.outages(position);
+  auto reader = reader_of(rotations_);
+  if (std::uint64_t bits = 0; reader.Skip(position * int{sizeof bits}) && reader.ReadLittleEndian64(&bits)) {
+    outage.set_rotation_rad(WireFormatLite::DecodeDouble(bits));
+  }
+  return outage;
+}
 
 std::optional<std::vector<center::OutageState>> StateIndex::find(OutageKey outage) const {
   std::vector<center::OutageState> found;

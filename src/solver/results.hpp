@@ -50,10 +50,13 @@ class StateIndex {
   explicit StateIndex(std::shared_ptr<const std::string> states);
   /// One for each of the area's islands that the outage touches. Gives nothing if the states are malformed.
   [[nodiscard]] std::optional<std::vector<center::OutageState>> find(OutageKey outage) const;
+  /// One of the assessment's outages, with the rotation that packing has moved to the states.
+  [[nodiscard]] peer::OutageResult with_rotation(const peer::Assessment& assessment, int position) const;
 
  private:
   std::shared_ptr<const std::string> states_;
   std::vector<SerialisedItem> items_;
+  std::string_view rotations_;
   bool is_whole_;
 };
 

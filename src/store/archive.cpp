@@ -80,13 +80,16 @@ class Move {
           return;
         }
       }
-      const std::size_t before = batch_.size();
+      bool is_moving = false;
       for (const Digest& digest : blobs) {
-        if (model || !staying_.contains(digest)) {
+        // The archive must be whole by itself, so it also gets what it shares with the snapshots that stay.
+        if (!staying_.contains(digest)) {
+          is_moving = copy(digest) || is_moving;
+        } else if (in_both_.insert(digest).second) {
           copy(digest);
         }
       }
-      moved_.snapshots += !model && batch_.size() > before ? 1 : 0;
+      moved_.snapshots += is_moving ? 1 : 0;
       if (batch_.size() >= blobs_per_sync) {
         finish_batch();
       }
@@ -97,14 +100,16 @@ class Move {
 
  private:
   /// One that is damaged stays, for the replica to find and repair.
-  void copy(const Digest& digest) {
+  bool copy(const Digest& digest) {
     if (const std::optional<std::string> packed = read_packed(data_, digest)) {
       // A sound file may be the only copy, and is never cut. Writing it again makes up for a sync that failed.
       const std::optional<std::string> sound = read_packed(archive_, digest);
       const fs::path target = blob_path(archive_ / "blobs", digest);
       require(File(target, sound ? O_WRONLY : O_WRONLY | O_CREAT | O_TRUNC).write(sound ? *sound : *packed), target);
       batch_.emplace_back(digest, packed->size());
+      return true;
     }
+    return false;
   }
 
   void finish_batch() {
@@ -126,6 +131,7 @@ class Move {
   fs::path data_;
   fs::path archive_;
   std::set<Digest> staying_;
+  std::set<Digest> in_both_;
   std::vector<std::pair<Digest, std::size_t>> batch_;
   Archived moved_;
 };

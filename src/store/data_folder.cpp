@@ -14,27 +14,30 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view format_version = "1";
+constexpr std::string_view format_version = "2";
+/// Its blobs are read as they are. The number rises so that its programs refuse the new ones by name.
+constexpr std::string_view earlier_format_version = "1";
 /// Present from a check of the whole database until there is cause for doubt.
 constexpr std::string_view sound_mark = "rows.sound";
 /// About a second's reading from a cold disk, and four days of snapshots.
 constexpr std::uintmax_t most_verified_bytes = 64 << 20;
 
-/// False for a file that names no version, being new or damaged. The rows and blobs have checks of their own.
-bool has_format(const fs::path& path) {
+/// Empty for a file that names no version, being new or damaged. The rows and blobs have checks of their own.
+std::string format_in(const fs::path& path) {
   const std::string text = File(path, O_RDONLY).read().value_or("").substr(0, 100);
   std::smatch match;
   const bool named = std::regex_search(text, match, std::regex("^tieline-store ([0-9]+)"));
-  if (named && match.str(1) != format_version) {
+  if (named && match.str(1) != format_version && match.str(1) != earlier_format_version) {
     throw InputError(
-        fmt::format("it has storage format {}, and this program reads format {}", match.str(1), format_version));
+        fmt::format("it has storage format {}, and this program reads up to {}", match.str(1), format_version));
   }
-  return named;
+  return named ? match.str(1) : "";
 }
 
 void settle_format(const fs::path& path) {
-  if (!has_format(path)) {
-    const File file(path, O_WRONLY | O_CREAT | O_TRUNC);
+  if (const std::string format = format_in(path); format != format_version) {
+    // Writing over the earlier number needs no room on a full disk.
+    const File file(path, O_WRONLY | O_CREAT | (format.empty() ? O_TRUNC : 0));
     require(file.write(fmt::format("tieline-store {}\n", format_version)) && file.sync(), path);
   }
 }
@@ -101,7 +104,7 @@ void suspect_rows(const fs::path& folder) {
 
 std::unique_ptr<Database> read_rows(const fs::path& folder) {
   try {
-    if (!has_format(folder / "format")) {
+    if (format_in(folder / "format").empty()) {
       throw InputError("it is missing or unreadable, or no replica has used it");
     }
   } catch (const InputError& error) {

@@ -17,6 +17,9 @@ from harness.replica import wait_until
 
 FAILURE, BAD_INPUT = 1, 2
 PER_SNAPSHOT = 5
+SHARED = 2
+"""The model and the roster of outages."""
+ALL = SHARED + 4 * PER_SNAPSHOT
 
 
 @pytest.fixture
@@ -28,7 +31,7 @@ def federation(program, study, tmp_path):
 @pytest.fixture
 def solutions(federation):
     published = [publish(federation, number, number) for number in (1, 2, 3, 4)]
-    wait_until(lambda: all(len(blobs(each.data_dir)) == 21 for each in federation.replicas), "all have every blob")
+    wait_until(lambda: all(len(blobs(each.data_dir)) == ALL for each in federation.replicas), "all have every blob")
     # A replica that starts has the decisions on its disk, where `archive` looks, before it is healthy.
     for replica in federation.centers["area-1"]:
         federation.kill(replica)
@@ -67,7 +70,7 @@ def test_what_has_moved_is_served_verified_and_backed_up(program, federation, so
     for replica in center:
         assert "Moved 3 snapshots" in archive(federation, replica)
         assert "Moved 0 snapshots" in archive(federation, replica)
-        assert len(blobs(replica.data_dir)) == 1 + PER_SNAPSHOT
+        assert len(blobs(replica.data_dir)) == SHARED + PER_SNAPSHOT
         assert archive_of(federation, replica).stat().st_mode & 0o077 == 0
     for replica in center:
         federation.kill(replica)
@@ -76,7 +79,7 @@ def test_what_has_moved_is_served_verified_and_backed_up(program, federation, so
     assert [everything(Assessment(federation.one_per_center(), number)) for number in (1, 2, 3, 4)] == before
     assert [metric(replica, "blob_damaged") + metric(replica, "blob_from_sibling") for replica in center] == [0] * 3
     program.succeed("backup", *settings(center[0]), tmp_path / "backup")
-    assert len(blobs(tmp_path / "backup")) == 21
+    assert len(blobs(tmp_path / "backup")) == ALL
     for data in (), ("--data", archive_of(federation, center[0])), ("--data", tmp_path / "backup"):
         assert "solved outages meet them" in program.succeed("verify", *settings(center[0]), 1, *data)
 
@@ -94,7 +97,7 @@ def test_a_new_disk_is_not_filled_with_what_the_archive_has(program, federation,
     program.succeed("backup", *settings(replica), tmp_path / "whole again")
     assert told(Assessment(federation.one_per_center(), 1)) == told(solutions[0])
     assert len(blobs(replica.data_dir).keys() - blobs(archive_of(federation, replica)).keys()) == PER_SNAPSHOT
-    assert len(blobs(replica.data_dir)) <= 1 + PER_SNAPSHOT
+    assert len(blobs(replica.data_dir)) <= SHARED + PER_SNAPSHOT
 
 
 def test_an_archive_out_of_reach_is_reported_and_not_copied_back(program, federation, solutions, tmp_path):
@@ -109,12 +112,12 @@ def test_an_archive_out_of_reach_is_reported_and_not_copied_back(program, federa
     wait_until(lambda: metric(replica, "archive_out_of_reach") == 1, "the metric says so")
     assert "archive is out of reach" in program.succeed("status", federation.folder / "centers/area-1")
     assert told(Assessment(federation.one_per_center(), 1)) == told(solutions[0])
-    assert (metric(replica, "blob_damaged"), len(blobs(replica.data_dir))) == (0, 1 + PER_SNAPSHOT)
+    assert (metric(replica, "blob_damaged"), len(blobs(replica.data_dir))) == (0, SHARED + PER_SNAPSHOT)
     for path in blobs(replica.data_dir).values():
         path.write_bytes(b"damaged")
     federation.kill(replica)
     federation.restart([replica])
-    wait_until(lambda: len(blobs(replica.data_dir)) == 1 + PER_SNAPSHOT, "its own damage is still repaired")
+    wait_until(lambda: len(blobs(replica.data_dir)) == SHARED + PER_SNAPSHOT, "its own damage is still repaired")
     refused = program.run("archive", *settings(replica), folder)
     assert (refused.returncode, "out of reach" in refused.stderr) == (BAD_INPUT, True)
     assert program.run("backup", *settings(replica), tmp_path / "backup").returncode == FAILURE
@@ -151,7 +154,7 @@ def test_a_damaged_copy_is_fetched_from_a_sibling_and_archived_again(program, fe
         path.write_bytes(path.read_bytes()[:-1])
     federation.kill(replica)
     federation.restart([replica])
-    wait_until(lambda: len(blobs(replica.data_dir)) == 21, "it has copied them again")
+    wait_until(lambda: len(blobs(replica.data_dir)) == ALL, "it has copied them again")
     program.succeed("backup", *settings(replica), folder.with_name("whole"))
     archive(federation, replica)
     for number in 1, 2, 3:
@@ -170,7 +173,7 @@ def test_a_folder_that_will_not_do_is_refused(program, federation, solutions, tm
     for who, folder, cause in cases:
         result = program.run("archive", *settings(who), folder, "--keep", 1)
         assert (result.returncode, cause in result.stderr) == (BAD_INPUT, True), result
-    assert len(blobs(replica.data_dir)) == 21
+    assert len(blobs(replica.data_dir)) == ALL
 
 
 def test_archiving_that_is_killed_again_and_again_under_load_loses_nothing(program, federation, tmp_path):

@@ -3,7 +3,6 @@
 import fcntl
 import shutil
 import sqlite3
-import struct
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -13,6 +12,7 @@ from pathlib import Path
 import pytest
 import zstandard
 from steps import publish, told
+from stored_voltages import UNIT_PU, is_results, with_changed_voltage
 
 from harness.checker import Assessment
 from harness.federation import split
@@ -81,13 +81,15 @@ def forge_ledger(folder, old, new, rechain):
         put(b"ledger/head", rows[b"ledger/head"].replace(stated, chain))
 
 
-def voltage_bytes(first, change_pu=0):
-    buses = first.areas[0]["buses"]
-    return struct.pack("<d", next(bus["vm_pu"] for bus in buses if len(str(bus["vm_pu"])) > 12) + change_pu)
+def changed_results(folder, first, change_pu):
+    """The blob with the voltages: its path, its content, and that with one bus changed, which holds no setpoint."""
+    path, content = next((path, content) for path, content in blobs(folder).items() if is_results(content))
+    position = next(place for place, bus in enumerate(first.areas[0]["buses"]) if len(str(bus["vm_pu"])) > 12)
+    return path, content, with_changed_voltage(content, position, change_pu)
 
 
 def forge_voltage(folder, first, change_pu, rechain):
-    results = forge_blob(folder, voltage_bytes(first), voltage_bytes(first, change_pu))
+    results = forge_blob(folder, *changed_results(folder, first, change_pu)[1:])
     forge_ledger(folder, *forge_blob(folder, *results), rechain)
 
 
@@ -108,19 +110,19 @@ def test_a_running_replica_and_its_backup_verify(program, federation, first, bac
 
 
 def test_a_changed_file_is_caught_and_left_in_place(program, federation, first, backup):
-    path, content = blob_holding(backup, voltage_bytes(first))
-    path.write_bytes(zstandard.compress(content.replace(voltage_bytes(first), voltage_bytes(first, 1e-9))))
+    path, _, changed = changed_results(backup, first, UNIT_PU)
+    path.write_bytes(zstandard.compress(changed))
     assert "does not match its digest" in complaint(program, federation, backup)
     assert path.exists()
 
 
 def test_a_changed_record_breaks_the_chain(program, federation, first, backup):
-    forge_voltage(backup, first, 1e-9, rechain=False)
+    forge_voltage(backup, first, UNIT_PU, rechain=False)
     assert "chain breaks" in complaint(program, federation, backup)
 
 
 def test_a_rewritten_chain_differs_from_a_neighbours(program, federation, first, backup):
-    forge_voltage(backup, first, 1e-9, rechain=True)
+    forge_voltage(backup, first, UNIT_PU, rechain=True)
     assert "not the one given" in complaint(program, federation, backup, "--digest", first.solution["digest"])
 
 
@@ -167,7 +169,7 @@ def lose_all_blobs(folder, first):
 
 
 def damage_one_blob(folder, first):
-    path, _ = blob_holding(folder, voltage_bytes(first))
+    path, *_ = changed_results(folder, first, 0)
     path.write_bytes(path.read_bytes()[:-1])
 
 

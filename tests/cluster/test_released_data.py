@@ -53,14 +53,15 @@ def differences(then, today, tolerance_pu, where):
 
 
 def without_standing_violations(answer):
-    """An outage's view has since come to list those of the base case too, each marked as such."""
+    """Since 0.3.0 an outage's view has come to list those of the base case too, each marked as such."""
     if "violations" in answer:
         answer["violations"] = [entry for entry in answer["violations"] if not entry.get("standing")]
     return answer
 
 
 def changed_answers(released, replicas, leave_out=()):
-    answers = json.loads((released / "answers.json").read_text())
+    text = (released / "answers.json").read_text()
+    answers, lists_standing = json.loads(text), '"standing"' in text
     found = []
     for replica in replicas:
         for path, (status, then) in answers[replica.center].items():
@@ -69,7 +70,7 @@ def changed_answers(released, replicas, leave_out=()):
             answer = replica.call("GET", path)
             # A refusal's message is for people, and may be reworded.
             expected = [status, then if status == 200 else {"error": then["error"]}]
-            today = [answer.status, without_standing_violations(answer.json())]
+            today = [answer.status, answer.json() if lists_standing else without_standing_violations(answer.json())]
             tolerance_pu = SOLVED_AGAIN_PU if "contingency=" in path else 0
             found += differences(expected, today, tolerance_pu, (replica.center, path))
     return found
@@ -80,7 +81,10 @@ def test_the_recorded_answers_cover_the_rare_cases(released):
     solution = answers["area-1"]["/v1/solutions/2"][1]["solution"]
     assert all(solution["contingencies"][kind] for kind in ("solved", "no_solution", "islanding", "overloading"))
     assert any(tie["from_closed"] != tie["to_closed"] for tie in solution["ties"])
-    assert answers["area-3"]["/v1/solutions/2/area"][1]["lost_load_mw"] > 0
+    if "islands" in solution:
+        assert [island["status"] for island in solution["islands"]] == ["solved", "solved"]
+    else:  # 0.3.0 left the second island dark.
+        assert answers["area-3"]["/v1/solutions/2/area"][1]["lost_load_mw"] > 0
     assert all("dc_terminal" in (released / f"fed/centers/area-{area}/model.m").read_text() for area in (1, 2))
 
 
@@ -100,3 +104,12 @@ def test_every_answer_is_the_same_before_and_after_a_new_solution(program, relea
         assert publication.outcome["state"] == "published", publication.outcome
         assert changed_answers(released, federation.one_per_center(1), {"/v1/solutions/latest"})[:10] == []
         program.succeed("verify", "--config", federation.folder / "centers/area-2/replica-0.toml", 5, "--outages", 0)
+
+
+def test_a_submission_of_the_release_may_be_sent_again(stopped):
+    with stopped.running() as federation:
+        replica = federation.replicas[0]
+        (area,) = (a for a in replica.get("/v1/solutions/1")["solution"]["areas"] if a["center"] == replica.center)
+        path = f"/v1/snapshots/1?measured_at={area['measured_at']}"
+        assert replica.call("PUT", path, federation.snapshot_files(1)[replica.center]).status // 100 == 2
+        assert replica.call("PUT", path, federation.snapshot_files(4)[replica.center]).status == 409

@@ -1,5 +1,7 @@
 #include "round/federation.hpp"
 
+#include "solver/packed_results.hpp"
+
 #include <algorithm>
 #include <ranges>
 
@@ -318,14 +320,19 @@ Duration Federation::publish(int snapshot) {
   return took;
 }
 
-template <typename Message>
-Message Federation::fetch(ReplicaId at, const std::string& digest) {
+std::string Federation::fetch_bytes(ReplicaId at, const std::string& digest) {
   const auto fetched = std::make_shared<std::optional<store::Vault::Fetched>>();
   replica(at)->vault().fetch(*Digest::from_bytes(digest), [fetched](auto result) { *fetched = std::move(result); });
   world_.run_until([&] { return fetched->has_value(); }, 60s);
+  const bool is_there = *fetched && (*fetched)->blob;
+  EXPECT_TRUE(is_there) << "P2: a blob cannot be read at " << raw(at.center) << "/" << at.index;
+  return is_there ? *(*fetched)->blob->content : "";
+}
+
+template <typename Message>
+Message Federation::fetch(ReplicaId at, const std::string& digest) {
   Message message;
-  EXPECT_TRUE(*fetched && (*fetched)->blob && message.ParseFromString(*(*fetched)->blob->content))
-      << "P2: a " << message.GetTypeName() << " cannot be read at " << raw(at.center) << "/" << at.index;
+  EXPECT_TRUE(message.ParseFromString(fetch_bytes(at, digest))) << "P2: a malformed " << message.GetTypeName();
   return message;
 }
 
@@ -359,7 +366,9 @@ void Federation::audit_area(ReplicaId id, const peer::Published& published, cons
   ASSERT_EQ(seal.pin(), published.pin()) << "P1: sealed under another pin";
   ASSERT_EQ(seal.assessment(), published.assessment()) << "P2: centers hold different solutions";
 
-  const auto assessment = fetch<peer::Assessment>(id, seal.assessment());
+  const std::string packed = fetch_bytes(id, seal.assessment());
+  peer::Assessment assessment;
+  solver::unpack(packed, fetch_bytes(id, solver::roster_of(packed).value()), assessment);
   ASSERT_EQ(assessment.ties_size(), reference.ties_size());
   for (int tie = 0; tie < reference.ties_size(); ++tie) {
     EXPECT_NEAR(assessment.ties(tie).p_from_mw(), reference.ties(tie).p_from_mw(), 0.02) << "P1: a torn snapshot";
@@ -382,7 +391,8 @@ void Federation::audit_area(ReplicaId id, const peer::Published& published, cons
     saved.insert(state.key());
   }
   EXPECT_EQ(saved, solved) << "P2: an outage's state was not saved";
-  const auto results = fetch<center::AreaResults>(id, seal.results());
+  center::AreaResults results;
+  solver::unpack(fetch_bytes(id, seal.results()), assessment, results);
   EXPECT_TRUE(results.islands_size() > 0 && results.islands(0).has_state());
 }
 

@@ -98,6 +98,7 @@ class Federation {
   void decided(const ledger::Entry& entry, SnapshotId& latest);
   void audit_area(ReplicaId id, const peer::Published& published, const peer::SealedArea& area,
                   const peer::BaseResult& reference);
+  std::string fetch_bytes(ReplicaId at, const std::string& digest);
   template <typename Message>
   Message fetch(ReplicaId at, const std::string& digest);
 

@@ -284,8 +284,8 @@ TEST_F(RealDisk, AFolderInUseIsRefused) {
 
 TEST_F(RealDisk, AnUnknownFormatIsRefusedByName) {
   disk.reset();
-  std::ofstream(folder / "format") << "tieline-store 2\n";
-  EXPECT_THAT([&] { open(); }, ThrowsMessage<InputError>(HasSubstr("storage format 2")));
+  std::ofstream(folder / "format") << "tieline-store 3\n";
+  EXPECT_THAT([&] { open(); }, ThrowsMessage<InputError>(HasSubstr("storage format 3")));
 }
 
 TEST_F(RealDisk, OnlyTheOwnerCanReadAnything) {

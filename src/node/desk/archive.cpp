@@ -6,12 +6,14 @@
 #include <stdexcept>
 
 #include "grid/encoding.hpp"
+#include "solver/packed_results.hpp"
 
 namespace tieline::node {
 namespace {
 
-/// An assessment this small parses in under a millisecond, which is less than a wait for a busy compute thread.
-constexpr std::size_t parsed_in_place_bytes = 256 << 10;
+/// An assessment this small, with its roster, unpacks in under a millisecond, which is less than a wait for a busy
+/// compute thread.
+constexpr std::size_t unpacked_in_place_bytes = 96 << 10;
 
 void parse(const Blob& blob, google::protobuf::MessageLite& message) {
   if (!message.ParseFromString(*blob.content)) {
@@ -70,6 +72,16 @@ void Archive::fetch(const std::string& digest, std::string what, Answered<Blob> 
   });
 }
 
+void Archive::fetch_roster(const Blob& assessment, const std::string& what, const Answered<Blob>& done) {
+  if (const std::optional<std::string> digest = solver::roster_of(*assessment.content); !digest) {
+    done(Blob::of(""));
+  } else if (last_roster_ && last_roster_->digest.bytes() == *digest) {
+    done(*last_roster_);
+  } else {
+    fetch(*digest, what, then<Blob>(done, [this, done](const Blob& roster) { done(last_roster_.emplace(roster)); }));
+  }
+}
+
 void Archive::solution(const ledger::Entry& entry, Answered<std::shared_ptr<const Solution>> done) {
   using Shared = std::shared_ptr<const Solution>;
   const peer::Published& record = entry.record.published();
@@ -81,29 +93,34 @@ void Archive::solution(const ledger::Entry& entry, Answered<std::shared_ptr<cons
     // Publish latency ends with the newest solution. Readers of older ones must not get ahead of a solve.
     const std::optional<ledger::Entry> newest = context_.ledger.latest_published();
     const Urgency urgency = newest && newest->slot > entry.slot ? Urgency::read : Urgency::critical;
-    auto read = [this, record, chain = entry.chain, urgency, loaded](const Blob& blob) {
-      auto work = [record, chain, blob] {
-        const auto solution = std::make_shared<Solution>(record, chain);
-        parse(blob, solution->assessment);
-        return Shared(solution);
-      };
-      if (blob.content->size() <= parsed_in_place_bytes) {
-        loaded(attempt<Shared>(work));
-      } else {
-        compute_answer(context_.runtime, urgency, std::move(work), loaded);
-      }
+    const std::string what = fmt::format("solution {}", record.snapshot());
+    auto read = [this, record, chain = entry.chain, urgency, what, loaded](const Blob& blob) {
+      fetch_roster(blob, what, then<Blob>(loaded, [=, this](const Blob& roster) {
+        auto work = [record, chain, blob, roster] {
+          const auto solution = std::make_shared<Solution>(record, chain);
+          solver::unpack(*blob.content, *roster.content, solution->assessment);
+          return Shared(solution);
+        };
+        if (blob.content->size() + roster.content->size() <= unpacked_in_place_bytes) {
+          loaded(attempt<Shared>(work));
+        } else {
+          compute_answer(context_.runtime, urgency, std::move(work), loaded);
+        }
+      }));
     };
-    fetch(record.assessment(), fmt::format("solution {}", record.snapshot()), then<Blob>(loaded, std::move(read)));
+    fetch(record.assessment(), what, then<Blob>(loaded, std::move(read)));
   };
   solutions_.get(SnapshotId{record.snapshot()}, load, std::move(done));
 }
 
-void Archive::load_part(const peer::Published& record, const Answered<SharedPart>& done) {
+void Archive::load_part(const SharedSolution& solution, const Answered<SharedPart>& done) {
+  const peer::Published& record = solution->record;
   const auto own = std::ranges::find(record.areas(), raw(context_.self.center), &peer::SealedArea::center);
   check(own != record.areas().end(), "a solution that was read has this center in it");
   const std::string what = fmt::format("this center's part of solution {}", record.snapshot());
-  fetch(own->seal(), what, then<Blob>(done, [this, area = *own, what, done](const Blob& seal) {
+  fetch(own->seal(), what, then<Blob>(done, [this, solution, area = *own, what, done](const Blob& seal) {
           auto part = std::make_shared<Part>();
+ part->solution = solution;
           const std::optional<Digest> model = Digest::from_bytes(area.model());
           if (!model || !part->seal.ParseFromString(*seal.content)) {
             done(Refusal{Obstacle::broken, fmt::format("the seal of {} is malformed", what)});
@@ -129,7 +146,7 @@ void Archive::load_results(const peer::SealedArea& area, const std::string& what
                     center::Submission submitted;
                     parse(submission, submitted);
                     part->readings = grid::decode_snapshot(submitted.readings());
-                    parse(results, part->results);
+                    solver::unpack(*results.content, part->solution->assessment, part->results);
                     return SharedPart(part);
                   };
                   compute_answer(context_.runtime, Urgency::read, std::move(decode), done);
@@ -137,8 +154,8 @@ void Archive::load_results(const peer::SealedArea& area, const std::string& what
         }));
 }
 
-void Archive::report_outage(const SharedPart& part, SnapshotId snapshot, const peer::OutageResult& outage,
-                            const Answered<AreaRead>& done) {
+void Archive::report_outage(const SharedPart& part, int position, const Answered<AreaRead>& done) {
+  const SnapshotId snapshot{part->solution->record.snapshot()};
   const auto load = [&](const Answered<SharedStates>& loaded) {
     fetch(part->seal.outage_states(), fmt::format("the detail of solution {}'s outages", raw(snapshot)),
           then<Blob>(loaded, [this, loaded](const Blob& blob) {
@@ -146,8 +163,9 @@ void Archive::report_outage(const SharedPart& part, SnapshotId snapshot, const p
             compute_answer(context_.runtime, Urgency::read, std::move(index), loaded);
           }));
   };
-  auto report = [this, part, outage, done](SharedStates states) {
-    auto rebuild = [part, outage, states = std::move(states)]() -> Answer<AreaRead> {
+  auto report = [this, part, position, done](SharedStates states) {
+    auto rebuild = [part, position, states = std::move(states)]() -> Answer<AreaRead> {
+      const peer::OutageResult outage = states->with_rotation(part->solution->assessment, position);
       const auto state = states->find(solver::OutageKey{outage.key()});
       if (state && state->empty() && outage.no_solution() == peer::REASON_COLLAPSE) {
         return Refusal{Obstacle::not_found,
@@ -170,7 +188,7 @@ void Archive::report_outage(const SharedPart& part, SnapshotId snapshot, const p
 void Archive::area(const std::shared_ptr<const Solution>& solution, std::optional<solver::OutageKey> outage,
                    peer::Reason expected, const Answered<AreaRead>& done) {
   const SnapshotId snapshot{solution->record.snapshot()};
-  std::optional<peer::OutageResult> result;
+  std::optional<int> position;
   if (outage) {
     const auto& outages = solution->assessment.outages();
     const auto found = std::ranges::find(outages, raw(*outage), &peer::OutageResult::key);
@@ -183,11 +201,11 @@ void Archive::area(const std::shared_ptr<const Solution>& solution, std::optiona
       done(Refusal{Obstacle::conflict, fmt::format("contingency {:016x} {}", raw(*outage), lack_of(*found, expected))});
       return;
     }
-    result = *found;
+    position = static_cast<int>(found - outages.begin());
   }
-  auto report = [this, snapshot, result, done](const SharedPart& part) {
-    if (result) {
-      report_outage(part, snapshot, *result, done);
+  auto report = [this, position, done](const SharedPart& part) {
+    if (position) {
+      report_outage(part, *position, done);
       return;
     }
     auto rebuild = [part] {
@@ -199,7 +217,7 @@ void Archive::area(const std::shared_ptr<const Solution>& solution, std::optiona
     compute_answer(context_.runtime, Urgency::read, std::move(rebuild), done);
   };
   parts_.get(
-      snapshot, [&](const Answered<SharedPart>& loaded) { load_part(solution->record, loaded); },
+      snapshot, [&](const Answered<SharedPart>& loaded) { load_part(solution, loaded); },
       then<SharedPart>(done, std::move(report)));
 }
 

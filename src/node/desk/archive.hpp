@@ -25,8 +25,11 @@ class Archive {
             peer::Reason expected, const Answered<AreaRead>& done);
 
  private:
+  using SharedSolution = std::shared_ptr<const Solution>;
+
   /// This center's inputs and results for one solution.
   struct Part {
+    SharedSolution solution;
     std::shared_ptr<const solver::AreaSolver> solver;
     grid::Snapshot readings;
     google::protobuf::Arena arena;
@@ -37,16 +40,19 @@ class Archive {
   using SharedStates = std::shared_ptr<const solver::StateIndex>;
 
   void fetch(const std::string& digest, std::string what, Answered<Blob> done);
-  void load_part(const peer::Published& record, const Answered<SharedPart>& done);
+  /// Empty for an assessment that has none.
+  void fetch_roster(const Blob& assessment, const std::string& what, const Answered<Blob>& done);
+  void load_part(const SharedSolution& solution, const Answered<SharedPart>& done);
   void load_results(const peer::SealedArea& area, const std::string& what, std::shared_ptr<Part> part,
                     const Answered<SharedPart>& done);
-  void report_outage(const SharedPart& part, SnapshotId snapshot, const peer::OutageResult& outage,
-                     const Answered<AreaRead>& done);
+  /// `position` is the outage's in the assessment.
+  void report_outage(const SharedPart& part, int position, const Answered<AreaRead>& done);
 
   const Desk::Context& context_;
   AnswerCache<SnapshotId, Solution> solutions_;
   AnswerCache<SnapshotId, Part> parts_;
   AnswerCache<SnapshotId, solver::StateIndex> states_;
+  std::optional<Blob> last_roster_;
 };
 
 }  // namespace tieline::node

@@ -85,7 +85,7 @@ void Intake::submit(SnapshotFile file, Answered<std::string> done) {
     return;
   }
   auto shared = std::make_shared<const SnapshotFile>(std::move(file));
-  auto store = [this, shared, done](const Digest& model) { store_snapshot(shared, model, done); };
+  auto store = [this, shared, done](const Digest& model) { store_snapshot(shared, model, grid::SnapshotFormat::packed, done); };
   choose_model(shared->model_version, then<Digest>(std::move(done), std::move(store)));
 }
 
@@ -107,8 +107,8 @@ void Intake::choose_model(const std::optional<std::string>& version, Answered<Di
   });
 }
 
-void Intake::store_snapshot(std::shared_ptr<const SnapshotFile> file, const Digest& model, Answered<std::string> done) {
-  context_.library.load(model, [this, file = std::move(file), model,
+void Intake::store_snapshot(std::shared_ptr<const SnapshotFile> file, const Digest& model, grid::SnapshotFormat format, Answered<std::string> done) {
+  context_.library.load(model, [this, file = std::move(file), model, format,
                                 done = std::move(done)](std::shared_ptr<const solver::AreaSolver> solver) {
     if (!solver) {
       done(Refusal{Obstacle::unavailable,
@@ -116,15 +116,21 @@ void Intake::store_snapshot(std::shared_ptr<const SnapshotFile> file, const Dige
       return;
     }
     const std::string name = fmt::format("snapshot {}", raw(file->snapshot));
-    auto encode = [file, model, name, solver = std::move(solver), key = context_.center_key] {
+    auto encode = [file, model, format, name, solver = std::move(solver), key = context_.center_key] {
       const auto coverage = file->partial ? grid::Coverage::partial : grid::Coverage::whole;
       return round::submission_blob(
           key, file->snapshot, model, file->measured_at, file->partial,
-          grid::read_snapshot(file->text, name, solver->model().grid, coverage, solver->physics()));
+          grid::read_snapshot(file->text, name, solver->model().grid, coverage, solver->physics()), format);
     };
-    auto save = [this, snapshot = file->snapshot, model, name, done](Blob submission) {
-      context_.vault.submit(snapshot, std::move(submission),
-                            [model, name, done](store::Saved saved) { done(receipt(saved, name, model)); });
+    auto save = [this, file, model, format, name, done](Blob submission) {
+      context_.vault.submit(file->snapshot, std::move(submission), [=, this](store::Saved saved) {
+        if (saved == store::Saved::conflict && format == grid::SnapshotFormat::packed) {
+          // It may be the same submission, as an earlier version stored it.
+          store_snapshot(file, model, grid::SnapshotFormat::doubles, done);
+        } else {
+          done(receipt(saved, name, model));
+        }
+      });
     };
     compute_answer(context_.runtime, Urgency::critical, std::move(encode), then<Blob>(done, std::move(save)));
   });
