@@ -108,6 +108,8 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Old disks in the history checker](old-disks-in-the-history-checker.md) | Why did 131 random faults miss a fork, and what catches it now? |
 | [Planted bugs](planted-bugs.md) | Do the checks notice a bug? |
 | [Tests that were changed](tests-that-were-changed.md) | Was the old test wrong, and is the new one as strict? |
+| [What is kept for good](what-is-kept-for-good.md) | Which bytes of a snapshot must stay, and to how many bits? |
+| [What a node adds to the solver](what-a-node-adds-to-the-solver.md) | Where does a federation spend the CPU time that the solver does not? |
 | [Data of a released version](data-of-a-released-version.md) | What shows that old solutions still read the same? |
 | [Checking and copying stored data](checking-and-copying-stored-data.md) | What can `verify` catch, and is a live backup safe? |
 | [Files that people have](files-that-people-have.md) | What do real exports contain, and how does a cut file show? |
