@@ -177,7 +177,7 @@ TEST(UpdatedReduction, SolvesTheUpdatedSystemAndGivesItsSign) {
       const int size = 2 * static_cast<int>(part.x_nodes.size());
       part.jacobian = random_matrix(size, size + 1, random);
     }
-    const Matrix flows = random_matrix(rows, 4, random);
+    const Matrix flows = random_matrix(rows, 4 + 2, random);
     const Matrix directions = random_matrix(4, rows, random);
     BoundaryPart whole{{0, 1, 2, 3, 4, 5, 6, 7, 8}, Matrix(rows - 1, rows)};
     multiply_add(whole.jacobian.view(), 1, flows.view().part(0, 0, rows - 1, 4), directions.view());

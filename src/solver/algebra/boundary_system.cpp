@@ -56,6 +56,21 @@ std::vector<int> places_of(std::span<const int> x_nodes, int x_count) {
   return places;
 }
 
+std::vector<int> nonzero_columns(const Matrix& matrix) {
+  std::vector<double> sizes(matrix.columns());
+  for (int row = 0; row < matrix.rows(); ++row) {
+    std::transform(sizes.begin(), sizes.end(), matrix[row], sizes.begin(),
+                   [](double size, double entry) { return size + std::abs(entry); });
+  }
+  std::vector<int> columns;
+  for (int column = 0; column < matrix.columns(); ++column) {
+    if (sizes[column] != 0) {
+      columns.push_back(column);
+    }
+  }
+  return columns;
+}
+
 int first_x_node(std::span<const BoundaryPart* const> parts) {
   const auto found = std::ranges::find_if(parts, [](const auto* part) { return !part->x_nodes.empty(); });
   check(found != parts.end(), "the boundary system has an X-node");
@@ -187,13 +202,30 @@ BoundaryPart Reduction::merge(const Plan& plan, std::size_t merger) {
 
 void Reduction::reduce(Matrix& sides) const {
   for (const Front& front : fronts_) {
-    const auto outer_rows = std::span(front.outer_rows).first(front.outer_by_inner.rows());
+    // Most sides lie in a few areas, and so pass few of the fronts.
     Matrix inner = gather(sides, front.inner_rows);
-    Matrix outer = gather(sides, outer_rows);
+    const std::vector<int> passing = nonzero_columns(inner);
+    if (passing.empty()) {
+      continue;
+    }
+    if (std::ssize(passing) < sides.columns()) {
+      inner = columns_of(inner, passing);
+    }
     front.inner.solve(inner.view());
-    multiply_add(outer.view(), -1, front.outer_by_inner.view(), inner.view());
-    scatter(inner, front.inner_rows, sides);
-    scatter(outer, outer_rows, sides);
+    Matrix outer(front.outer_by_inner.rows(), inner.columns());
+    multiply_add(outer.view(), 1, front.outer_by_inner.view(), inner.view());
+    for (int row = 0; row < inner.rows(); ++row) {
+      double* target = sides[front.inner_rows[row]];
+      for (int place = 0; place < inner.columns(); ++place) {
+        target[passing[place]] = inner[row][place];
+      }
+    }
+    for (int row = 0; row < outer.rows(); ++row) {
+      double* target = sides[front.outer_rows[row]];
+      for (int place = 0; place < outer.columns(); ++place) {
+        target[passing[place]] -= outer[row][place];
+      }
+    }
   }
 }
 

@@ -21,6 +21,11 @@ constexpr int tile_rows = 6;
 constexpr int most_vectors = lanes == 8 ? 4 : 2;
 /// A strip this deep stays in the first-level cache.
 constexpr int strip_depth = 96;
+/// With a narrow b, reading a is all the work, and memory gives whole rows fastest.
+constexpr int narrow_depth = 1024;
+constexpr int narrow_vectors = 2;
+/// With a low a, the same holds for b. The processor follows this many of its rows at once.
+constexpr int shallow_depth = 16;
 
 /// c += scale * a * strip, for a tile of c that is `Rows` high and at most `Vectors` wide. Meanwhile it fetches the
 /// eight rows from `next` on, if that is given: they are too short for the processor to see them coming.
@@ -56,17 +61,17 @@ HWY_INLINE void add_tile(View<double> c, double scale, View<const double> a, con
   }
 }
 
-/// For a b that is at most `Vectors` wide and `strip_depth` deep. Its copy is whole vectors, side by side.
-template <int Vectors>
+/// For a b that is at most `Vectors` wide and `Depth` deep. Its copy is whole vectors, side by side.
+template <int Vectors, int Depth>
 void add_strip(View<double> c, double scale, View<const double> a, View<const double> b) {
   if constexpr (Vectors > 1) {
     if (b.columns <= (Vectors - 1) * lanes) {
-      add_strip<Vectors - 1>(c, scale, a, b);
+      add_strip<Vectors - 1, Depth>(c, scale, a, b);
       return;
     }
   }
   constexpr int width = Vectors * lanes;
-  HWY_ALIGN double strip[strip_depth * width];
+  HWY_ALIGN double strip[Depth * width];
   for (int k = 0; k < b.rows; ++k) {
     if (b.columns == width) {
       hwy::CopyBytes<sizeof(double) * width>(b[k], strip + k * width);
@@ -89,14 +94,25 @@ void add_strip(View<double> c, double scale, View<const double> a, View<const do
   }
 }
 
-void multiply_add(View<double> c, double scale, View<const double> a, View<const double> b) {
-  for (int k = 0; k < a.columns; k += strip_depth) {
-    const int depth = std::min(strip_depth, a.columns - k);
-    for (int column = 0; column < c.columns; column += most_vectors * lanes) {
-      const int width = std::min(most_vectors * lanes, c.columns - column);
-      add_strip<most_vectors>(c.part(0, column, c.rows, width), scale, a.part(0, k, a.rows, depth),
-                              b.part(k, column, depth, width));
+template <int Vectors, int Depth>
+void add_strips(View<double> c, double scale, View<const double> a, View<const double> b) {
+  for (int k = 0; k < a.columns; k += Depth) {
+    const int depth = std::min(Depth, a.columns - k);
+    for (int column = 0; column < c.columns; column += Vectors * lanes) {
+      const int width = std::min(Vectors * lanes, c.columns - column);
+      add_strip<Vectors, Depth>(c.part(0, column, c.rows, width), scale, a.part(0, k, a.rows, depth),
+                                b.part(k, column, depth, width));
     }
+  }
+}
+
+void multiply_add(View<double> c, double scale, View<const double> a, View<const double> b) {
+  if (c.columns <= narrow_vectors * lanes) {
+    add_strips<narrow_vectors, narrow_depth>(c, scale, a, b);
+  } else if (c.rows <= 2 * tile_rows) {
+    add_strips<most_vectors, shallow_depth>(c, scale, a, b);
+  } else {
+    add_strips<most_vectors, strip_depth>(c, scale, a, b);
   }
 }
 

@@ -65,7 +65,7 @@ UpdatedReduction with_updates(std::shared_ptr<const Reduction> reduction, const 
   for (const auto& area : areas) {
     rank += area->answer.update().scales_size();
   }
-  Matrix flows(2 * x_count + 1, rank);
+  Matrix flows(2 * x_count + 1, rank + sides.columns());
   Matrix directions(rank, 2 * x_count + 1);
   directions[0][2 * x_count] = 1;
   int column = 1;

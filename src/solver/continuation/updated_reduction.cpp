@@ -1,5 +1,6 @@
 #include "solver/continuation/updated_reduction.hpp"
 
+#include <numeric>
 #include <utility>
 
 namespace tieline::solver {
@@ -10,13 +11,17 @@ UpdatedReduction::UpdatedReduction(std::shared_ptr<const Reduction> reduction, M
       kept_rows_(rows_of(reduction_->equivalent().x_nodes)),
       flows_(std::move(flows)) {
   kept_rows_.push_back(flows_.rows() - 1);
+  const int rank = directions.rows();
+  std::vector<int> places(flows_.columns());
+  std::iota(places.begin(), places.end(), 0);
+  // One pass over the fronts serves both.
+  set_columns(sides, std::span(places).subspan(rank), flows_);
   reduction_->reduce(flows_);
-  reduction_->reduce(sides);
+  sides = columns_of(flows_, std::span(places).subspan(rank));
   reduction_->substitute_into(directions);
-  kept_flows_ = gather(flows_, flow_rows());
+  kept_flows_ = columns_of(gather(flows_, flow_rows()), std::span(places).first(rank));
 
   // What is left in `directions` weighs the intermediates of the eliminated rows.
-  const int rank = flows_.columns();
   by_kept_ = Matrix(rank, static_cast<int>(kept_rows_.size()));
   Matrix coupling(rank, rank);
   for (int index = 0; index < rank; ++index) {
@@ -25,7 +30,7 @@ UpdatedReduction::UpdatedReduction(std::shared_ptr<const Reduction> reduction, M
       by_kept_[index][place] = std::exchange(directions[index][kept_rows_[place]], 0);
     }
   }
-  multiply_add(coupling.view(), 1, directions.view(), flows_.view());
+  multiply_add(coupling.view(), 1, directions.view(), reduced_flows());
   const DenseLu factors(std::move(coupling));
   factors.solve(by_kept_.view());
   sign_ = reduction_->sign() * factors.sign();
@@ -33,7 +38,7 @@ UpdatedReduction::UpdatedReduction(std::shared_ptr<const Reduction> reduction, M
   Matrix weights(rank, sides.columns());
   multiply_add(weights.view(), 1, directions.view(), sides.view());
   factors.solve(weights.view());
-  multiply_add(sides.view(), -1, flows_.view(), weights.view());
+  multiply_add(sides.view(), -1, reduced_flows(), weights.view());
 }
 
 BoundaryPart UpdatedReduction::equivalent() const {
@@ -59,7 +64,7 @@ void UpdatedReduction::subtract_flows(const Matrix& steps, Matrix& sides) const 
 
 void UpdatedReduction::expand(Matrix& steps) const {
   const Matrix kept_steps = gather(steps, kept_rows_);
-  multiply_add(steps.view(), -1, flows_.view(), weights_of(kept_steps).view());
+  multiply_add(steps.view(), -1, reduced_flows(), weights_of(kept_steps).view());
   scatter(kept_steps, kept_rows_, steps);
   reduction_->expand(steps);
 }

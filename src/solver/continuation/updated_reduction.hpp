@@ -13,7 +13,7 @@ namespace tieline::solver {
 class UpdatedReduction {
  public:
   /// `flows` is U and `directions` is V^T, over the rows of the whole system and the slack's. It reduces `sides` at
-  /// once, so that a path, which holds several of these, need not keep the directions.
+  /// once, so that a path, which holds several of these, need not keep the directions. `flows` has room for them.
   UpdatedReduction(std::shared_ptr<const Reduction> reduction, Matrix flows, Matrix directions, Matrix& sides);
 
   [[nodiscard]] const std::shared_ptr<const Reduction>& without_updates() const { return reduction_; }
@@ -27,11 +27,14 @@ class UpdatedReduction {
 
  private:
   [[nodiscard]] std::span<const int> flow_rows() const { return std::span(kept_rows_).first(kept_rows_.size() - 1); }
+  [[nodiscard]] View<const double> reduced_flows() const {
+    return flows_.view().part(0, 0, flows_.rows(), kept_flows_.columns());
+  }
   [[nodiscard]] Matrix weights_of(const Matrix& kept_steps) const;
 
   std::shared_ptr<const Reduction> reduction_;
   std::vector<int> kept_rows_;
-  Matrix flows_;       ///< U, reduced.
+  Matrix flows_;       ///< U and the sides, reduced.
   Matrix kept_flows_;  ///< Its rows of the kept X-nodes.
   Matrix by_kept_;     ///< How the weights depend on the steps of the kept rows.
   int sign_ = 1;
