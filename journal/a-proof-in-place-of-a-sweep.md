@@ -138,3 +138,9 @@ Questions are four fifths of the batches' bytes and most of what is stored, so I
 The prototype's factor of 2 to 4 left out the basis. One for 128 outages costs nearly what it saves, and a start from
 memory disturbs every X-node by itself. The last row could shrink what is stored, but only when sealing, at another dense
 product for each state. None was built, so a snapshot's stored bytes have fallen by less than a tenth.
+
+## A second derivation of the faint questions
+
+A reviewer who had not derived them worked out the four terms again from the identity for a line's power, and compared them with `bound_slip`. All hold. The half
+tie's term needs |d| ≤ 0.03 on that half, which the test of the diagonal form gives. The column for the slack past zero is taken to have no rounding, which holds
+only while the owner's prediction uses the area's own values for it.

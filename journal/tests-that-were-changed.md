@@ -394,3 +394,15 @@ The same reader went through the changes to the oracle and the audit since `c2c9
 | A curve that ends at 0 lacks headroom if no unit can move | No. The old rule passed that shortfall too, since under 0.01 pu was spare. |
 | The base solution passes as a last state at share 0 | Yes, and rightly: it is audited itself, must match to 1e-5 pu, and the margin is still held to the oracle's curve. |
 | Newton's tolerance grows with the square of the highest voltage, from 1.5 pu (`7e56568`) | Yes, for runaway states alone. At 250 pu it is 3e-4 pu, at every bus of every island, so the distance from an exact solution says little there. The audit's own check of the equations is as it was. |
+
+## Tests of storage format 2
+
+Read by someone who did not make the change.
+
+| Change | As strict? |
+|---|---|
+| A forged voltage is changed by 2^-28 pu, through a second coder, and not by 1e-9 pu in a plain double | Yes. That is the least change that the format can hold. |
+| The archive's tests count one more shared blob | Yes. The counts are still exact. |
+| The simulator's audit unpacks the assessment and the results | Yes. Each comparison is as it was. |
+| The released data of 0.4.0 has a solved second island, and standing violations | Yes. 0.3.0's data is held to the same answers as before. |
+| The unknown format is 3 | Yes. |
