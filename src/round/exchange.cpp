@@ -65,7 +65,8 @@ class Driver : public std::enable_shared_from_this<Driver> {
                      .errand = has_path ? Errand::newton : Errand::question,
                      .done = [self = shared_from_this()](const Result& result) { self->answered(result); },
                      .lost = exchange_.lost};
-    if (const auto last = exchange_.answerers.find(center); has_path && last != exchange_.answerers.end()) {
+    if (const auto last = exchange_.answerers.find(center);
+        (has_path || question.batch().has_after()) && last != exchange_.answerers.end()) {
       call.preferred = last->second;
     } else if (center == site_.self.center) {
       call.preferred = site_.self.index;

@@ -90,6 +90,8 @@ inline constexpr int most_passes = 5;
 
 /// The general path needs the rest of an outage's budget.
 inline constexpr int most_exchanges = 12;
+/// An area keeps the boundaries of so many of its latest questions, which is twice what 100 centers have under way.
+inline constexpr std::size_t most_answered_bytes = 8 << 20;
 /// An outage leaves as soon as its gap would have to shrink faster than this in each exchange that remains.
 inline constexpr double best_gain = 3;
 /// Limits in other areas give the gap about as many slow directions.
@@ -134,6 +136,9 @@ inline constexpr double least_rise = 0.003;
 inline constexpr double bent_slack_pu = 5e-7;
 /// To first order, a plant may pass a limit by this, as it may in the base solution.
 inline constexpr double past_limit_pu = 5e-7;
+/// A voltage has no remainder, so a plant at a limit may pass its setpoint by as much as an evaluation would leave
+/// unswitched, on the scale of its output. The base solution has such plants.
+inline constexpr double past_set_point_pu = interior_tolerance_pu / 2;
 /// What the remainder and the base solution's own mismatches may take of the tolerances.
 inline constexpr double mismatch_pu = interior_tolerance_pu - bent_slack_pu - past_limit_pu;
 inline constexpr double pending_flow_pu = lanes::pending_flow_pu - bent_slack_pu;

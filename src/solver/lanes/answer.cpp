@@ -31,21 +31,24 @@ std::vector<int> first_numbers(std::size_t count) {
 /// A key's position in the question is its *place*. The matrices have a *column* for each of `places_`.
 class BatchAnswerer {
  public:
-  BatchAnswerer(const LaneArea& area, const peer::BatchQuestion& question)
+  BatchAnswerer(const LaneArea& area, const peer::BatchQuestion& question, const std::optional<PackedColumns>& earlier)
       : area_(area),
         question_(question),
         count_(question.keys_size()),
         grid_(question.exponents(), question.flow_bits()),
         places_(first_numbers(count_)),
-        boundaries_(
-            grid_.unpack_each(question.boundaries(), {question.sizes().data(), std::size_t(question.sizes_size())})),
-        starts_(count_),
+        packed_{question.boundaries(), {question.sizes().begin(), question.sizes().end()}},
+        boundaries_(grid_.unpack_each(packed_.bytes, packed_.sizes)),
         is_plain_(count_, !area.live_ties.empty()),
         opened_(count_),
         is_loose_(count_),
         has_failed_(count_) {
     check(boundaries_.columns() == count_, "each outage has a boundary");
-    std::exclusive_scan(question.sizes().begin(), question.sizes().end(), starts_.begin(), std::size_t{0});
+    if (earlier) {
+      add_voltages(boundaries_, 1, grid_.unpack_each(earlier->bytes, earlier->sizes));
+      packed_ = grid_.pack_each(boundaries_.view(), first_numbers(boundaries_.rows()));
+    }
+    starts_ = packed_.starts();
     for (const peer::TieInOutage& each : question.opened()) {
       opened_.at(each.outage()).push_back(each.tie());
       is_plain_[each.outage()] = false;
@@ -70,6 +73,7 @@ class BatchAnswerer {
       evaluate(others(first_numbers(places_.size()), prove()));
     }
     write_corrections();
+    area_.answered.keep(id, question_, std::move(packed_));
     Reply reply{{}, std::move(detail_)};
     reply.answer.set_id(raw(id));
     *reply.answer.mutable_batch() = std::move(answer_);
@@ -85,7 +89,7 @@ class BatchAnswerer {
   }
 
   [[nodiscard]] std::string_view packed_at(int place) const {
-    return std::string_view(question_.boundaries()).substr(starts_[place], question_.sizes(place));
+    return std::string_view(packed_.bytes).substr(starts_[place], packed_.sizes[place]);
   }
 
   [[nodiscard]] std::vector<int> plain_columns() const {
@@ -104,7 +108,7 @@ class BatchAnswerer {
     for (std::size_t index = 0; index < proved.places.size(); ++index) {
       const int place = places_[proved.places[index]];
       states.add_keys(question_.keys(place));
-      states.add_sizes(question_.sizes(place));
+      states.add_sizes(packed_.sizes[place]);
       states.mutable_boundaries()->append(packed_at(place));
       set_reference_turn(place, proved.reference_turns_rad[index]);
     }
@@ -232,6 +236,7 @@ class BatchAnswerer {
   int count_;
   BoundaryGrid grid_;
   std::vector<int> places_;
+  PackedColumns packed_;
   Matrix boundaries_;
   Matrix predictions_;  ///< The changes of the flows by the equivalent.
   Matrix flow_changes_;
@@ -248,7 +253,14 @@ class BatchAnswerer {
 
 Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, AnswerId id) {
   check(question.exponents().size() == area.live_ties.size(), "the question covers the area's X-nodes");
-  return BatchAnswerer(area, question).reply(id);
+  const std::optional<PackedColumns> earlier = question.has_after() ? area.answered.take(question) : std::nullopt;
+  if (question.has_after() && !earlier) {
+    Reply reply;
+    reply.answer.set_id(raw(id));
+    reply.answer.mutable_batch()->set_lacks_earlier(true);
+    return reply;
+  }
+  return BatchAnswerer(area, question, earlier).reply(id);
 }
 
 }  // namespace tieline::solver

@@ -7,6 +7,7 @@
 
 #include "solver/lanes/exchange.hpp"
 #include "solver/lanes/group.hpp"
+#include "solver/lanes/questions.hpp"
 #include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
@@ -28,7 +29,7 @@ OutageMemory::Solve last_solve_of(LaneCase& own) {
 class BatchConductor : public Conductor, public std::enable_shared_from_this<BatchConductor> {
  public:
   BatchConductor(std::shared_ptr<const Owner> owner, std::span<const int> outages)
-      : owner_(std::move(owner)), area_(*owner_->area), outages_(outages) {}
+      : owner_(std::move(owner)), area_(*owner_->area), outages_(outages), questions_(*owner_) {}
 
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override {
     Step step;
@@ -40,27 +41,29 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
         return step;
       }
     } else if (exchanges_ > 0) {
-      judge(answers, own_id, step);
+      step.questions = questions_.take(answers, attempts_);
+      if (step.questions.empty()) {
+        judge(own_id, step);
+      }
     }
     while (!attempts_.empty() && step.questions.empty()) {
       if (exchanges_ == 0) {
         weigh_efforts();
       }
-      boundaries_ = solve_own_area(attempts_);
+      Matrix boundaries = solve_own_area(attempts_);
       if (exchanges_ == 0) {
-        restart_the_misled();
+        restart_the_misled(boundaries);
       }
-      drop_failed_boundaries();
+      drop_the_failed(boundaries);
       hand_on_failures(step);
       if (attempts_.empty()) {
         break;
       }
       mark_loose(*owner_, attempts_);
-      step.questions = questions_for(*owner_, attempts_, boundaries_);
-      ask_for_proposals(*owner_, attempts_, step.questions);
+      step.questions = questions_.ask(attempts_, std::move(boundaries));
       ++exchanges_;
       if (owner_->others.empty()) {
-        judge({}, own_id, step);
+        judge(own_id, step);
       }
     }
     return step;
@@ -187,7 +190,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
   }
 
   /// What an earlier snapshot left may be the reason why the owner failed.
-  void restart_the_misled() {
+  void restart_the_misled(Matrix& boundaries) {
     std::vector<int> places;
     std::vector<std::unique_ptr<Attempt>> fresh;
     for (int place = 0; place < std::ssize(attempts_); ++place) {
@@ -198,14 +201,14 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
       }
     }
     if (!fresh.empty()) {
-      set_columns(solve_own_area(fresh), places, boundaries_);
+      set_columns(solve_own_area(fresh), places, boundaries);
     }
     for (std::size_t index = 0; index < fresh.size(); ++index) {
       attempts_[places[index]] = std::move(fresh[index]);
     }
   }
 
-  void drop_failed_boundaries() {
+  void drop_the_failed(Matrix& boundaries) const {
     std::vector<int> places;
     for (int place = 0; place < std::ssize(attempts_); ++place) {
       if (!attempts_[place]->failed) {
@@ -213,7 +216,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
       }
     }
     if (places.size() < attempts_.size()) {
-      boundaries_ = columns_of(boundaries_, places);
+      boundaries = columns_of(boundaries, places);
     }
   }
 
@@ -227,13 +230,14 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     });
   }
 
-  void judge(const PerCenter<peer::Answer>& answers, AnswerId own_id, Step& step) {
+  void judge(AnswerId own_id, Step& step) {
+    const PerCenter<peer::Answer>& answers = questions_.answers();
     for (const auto& attempt : attempts_) {
       attempt->gap_before_pu = attempt->last_trial.gap_pu;
       const bool may_be_slow = exchanges_ > 1 || attempt->own.is_far_reaching();
       attempt->by_area.answered.assign(may_be_slow ? owner_->others_rows : 0, 0);
     }
-    judge_answers(*owner_, *model_, answers, exchanges_, attempts_, std::exchange(boundaries_, {}));
+    judge_answers(*owner_, *model_, answers, exchanges_, attempts_, questions_.boundaries());
     read_proposals(*owner_, answers, attempts_);
     std::vector<std::uint32_t> finished;
     for (auto& attempt : attempts_) {
@@ -290,9 +294,9 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
   std::shared_ptr<const Owner> owner_;
   const LaneArea& area_;
   std::span<const int> outages_;
+  Questions questions_;
   std::optional<LinearModel> model_;
   std::vector<std::unique_ptr<Attempt>> attempts_;
-  Matrix boundaries_;  ///< Their z, while an exchange is under way.
   bool admitted_ = false;
   int exchanges_ = 0;
 };

@@ -271,6 +271,12 @@ ColumnCounts::ColumnCounts(int run_length, int columns) : heads(columns), counts
   }
 }
 
+std::vector<std::size_t> PackedColumns::starts() const {
+  std::vector<std::size_t> starts(sizes.size());
+  std::exclusive_scan(sizes.begin(), sizes.end(), starts.begin(), std::size_t{0});
+  return starts;
+}
+
 PackedColumns pack_columns(const ColumnCounts& counts) {
   return HWY_DYNAMIC_DISPATCH(pack)(counts);
 }

@@ -39,6 +39,8 @@ class ColumnCounts {
 struct PackedColumns {
   std::string bytes;
   std::vector<std::uint32_t> sizes;
+
+  [[nodiscard]] std::vector<std::size_t> starts() const;
 };
 
 PackedColumns pack_columns(const ColumnCounts& counts);

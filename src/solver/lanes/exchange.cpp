@@ -24,26 +24,6 @@ bool is_loose(const Owner& owner, const Attempt& attempt) {
   return !owner.others.empty() && impedance_of(owner, attempt) > lanes::loose_impedance_pu;
 }
 
-void add_opened_ties(const Owner& owner, const Owner::Party& party, const Attempt& attempt,
-                     peer::BatchQuestion& question) {
-  const auto add = [&](TieId tie) {
-    peer::TieInOutage& opened = *question.add_opened();
-    opened.set_outage(question.keys_size());
-    opened.set_tie(raw(tie));
-  };
-  const grid::Model& model = owner.area->base->solver->model();
-  for (const int tie : model.outages[attempt.outage].ties) {
-    if (model.grid.ties[tie].peer == party.center) {
-      add(model.grid.ties[tie].id);
-    }
-  }
-  for (const int x_node : attempt.dark_x_nodes) {
-    if (std::ranges::binary_search(party.rows, 2 * x_node)) {
-      add((*owner.ties)[x_node]);
-    }
-  }
-}
-
 /// A dark X-node drifts with the steps, and has no equation.
 void clear_dark_rows(const Attempt& attempt, std::span<double> rows) {
   for (const int x_node : attempt.dark_x_nodes) {
@@ -251,28 +231,6 @@ void mark_loose(const Owner& owner, Attempts attempts) {
       attempt->own.weakness.note_loose();
     }
   }
-}
-
-PerCenter<peer::Question> questions_for(const Owner& owner, Attempts attempts, const Matrix& boundaries) {
-  PerCenter<peer::Question> questions;
-  for (const Owner::Party& party : owner.others) {
-    peer::BatchQuestion& question = *questions[party.center].mutable_batch();
-    question.set_exponents(party.grid.exponents());
-    question.set_flow_bits(party.grid.flow_bits());
-    question.set_equivalent(party.prediction.fingerprint());
-    PackedColumns packed = party.grid.pack_each(boundaries.view(), party.rows);
-    question.set_boundaries(std::move(packed.bytes));
-    question.mutable_sizes()->Assign(packed.sizes.begin(), packed.sizes.end());
-    question.mutable_keys()->Reserve(boundaries.columns());
-    for (const auto& attempt : attempts) {
-      add_opened_ties(owner, party, *attempt, question);
-      if (attempt->own.weakness.is_loose()) {
-        question.add_loose(question.keys_size());
-      }
-      question.add_keys(raw(attempt->own.key));
-    }
-  }
-  return questions;
 }
 
 void judge_answers(const Owner& owner, const LinearModel& model, const PerCenter<peer::Answer>& answers, int exchanges,

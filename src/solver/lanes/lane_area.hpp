@@ -9,6 +9,7 @@
 #include "solver/lanes/linear_bound.hpp"
 #include "solver/lanes/linear_model.hpp"
 #include "solver/lanes/prediction.hpp"
+#include "solver/lanes/questions.hpp"
 #include "solver/lanes/tables.hpp"
 
 namespace tieline::solver {
@@ -40,6 +41,7 @@ class LaneArea {
   const float turn_by_slack;           ///< Of the reference bus while the X-nodes stand still; 0 if it is not here.
   const LinearModel held;              ///< For other centers' outages, as is the next.
   const TiedPieces pieces;
+  mutable AnsweredQuestions answered;
 
  private:
   mutable std::once_flag bound_once_;

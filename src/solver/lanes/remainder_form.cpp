@@ -143,8 +143,10 @@ class Builder {
 
   void add_plant(int plant) {
     const Tables::Regulator& regulator = tables_.regulators[plant];
-    const Bounds output{tables_.lowest[plant] - bound::past_limit_pu, tables_.highest[plant] + bound::past_limit_pu};
-    if (regulator.mode != Mode::holding) {
+    const bool is_holding = regulator.mode == Mode::holding;
+    const double past_pu = is_holding ? bound::past_limit_pu : bound::past_set_point_pu;
+    const Bounds output{tables_.lowest[plant] - past_pu, tables_.highest[plant] + past_pu};
+    if (!is_holding) {
       keep_between(regulator.bus, regulator.set_point + output.lowest / regulator.stiffness,
                    regulator.set_point + output.highest / regulator.stiffness);
     } else if (std::min(-output.lowest, output.highest) < std::sqrt(spreads_[regulator.bus])) {

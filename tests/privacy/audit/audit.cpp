@@ -86,7 +86,9 @@ void Audit::inspect(const wire::PeerEnvelope& envelope) {
     batches_[request.nonce()] = {question.keys_size(), question.exponents().size()};
     inspect_boundaries(question);
   }
-  if (envelope.round().response().answer().has_batch()) {
+  if (const peer::Answer& answer = envelope.round().response().answer(); answer.batch().lacks_earlier()) {
+    expect(answer.batch().corrections().empty(), "BatchAnswer.corrections", "flows for an unknown boundary");
+  } else if (answer.has_batch()) {
     inspect_corrections(envelope.round().response());
   }
 }

@@ -1,0 +1,157 @@
+#include "solver/lanes/questions.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.hpp"
+#include "solver/lanes/attempt.hpp"
+#include "solver/lanes/owner.hpp"
+
+namespace tieline::solver {
+namespace {
+
+void add_opened_ties(const Owner& owner, const Owner::Party& party, const Attempt& attempt,
+                     peer::BatchQuestion& question) {
+  const auto add = [&](TieId tie) {
+    peer::TieInOutage& opened = *question.add_opened();
+    opened.set_outage(question.keys_size());
+    opened.set_tie(raw(tie));
+  };
+  const grid::Model& model = owner.area->base->solver->model();
+  for (const int tie : model.outages[attempt.outage].ties) {
+    if (model.grid.ties[tie].peer == party.center) {
+      add(model.grid.ties[tie].id);
+    }
+  }
+  for (const int x_node : attempt.dark_x_nodes) {
+    if (std::ranges::binary_search(party.rows, 2 * x_node)) {
+      add((*owner.ties)[x_node]);
+    }
+  }
+}
+
+void set_boundaries(const Owner::Party& party, const Matrix& boundaries, peer::BatchQuestion& question) {
+  PackedColumns packed = party.grid.pack_each(boundaries.view(), party.rows);
+  question.set_boundaries(std::move(packed.bytes));
+  question.mutable_sizes()->Assign(packed.sizes.begin(), packed.sizes.end());
+}
+
+/// Where `some` stand among `all`, if they all do and in the same order.
+std::optional<std::vector<int>> places_among(std::span<const std::uint64_t> all, std::span<const std::uint64_t> some) {
+  std::vector<int> places;
+  for (int place = 0; place < std::ssize(all) && places.size() < some.size(); ++place) {
+    if (all[place] == some[places.size()]) {
+      places.push_back(place);
+    }
+  }
+  return places.size() == some.size() ? std::optional(std::move(places)) : std::nullopt;
+}
+
+}  // namespace
+
+void add_voltages(Matrix& boundaries, double sign, const Matrix& earlier) {
+  std::transform(boundaries[0], boundaries[boundaries.rows() - 1], earlier[0], boundaries[0],
+                 [sign](double value, double before) { return value + sign * before; });
+}
+
+PerCenter<peer::Question> Questions::outline(Attempts attempts) const {
+  PerCenter<peer::Question> questions;
+  for (const Owner::Party& party : owner_.others) {
+    peer::BatchQuestion& question = *questions[party.center].mutable_batch();
+    question.set_exponents(party.grid.exponents());
+    question.set_flow_bits(party.grid.flow_bits());
+    question.set_equivalent(party.prediction.fingerprint());
+    question.mutable_keys()->Reserve(static_cast<int>(attempts.size()));
+    for (const auto& attempt : attempts) {
+      add_opened_ties(owner_, party, *attempt, question);
+      if (attempt->own.weakness.is_loose()) {
+        question.add_loose(question.keys_size());
+      }
+      question.add_keys(raw(attempt->own.key));
+    }
+  }
+  ask_for_proposals(owner_, attempts, questions);
+  return questions;
+}
+
+PerCenter<peer::Question> Questions::ask(Attempts attempts, Matrix boundaries) {
+  std::vector<std::uint64_t> keys(attempts.size());
+  std::ranges::transform(attempts, keys.begin(), [](const auto& attempt) { return raw(attempt->own.key); });
+  std::optional<Matrix> changes;
+  if (const auto places = places_among(keys_, keys); places && sends_changes_) {
+    add_voltages(changes.emplace(boundaries), -1, columns_of(boundaries_, *places));
+  }
+  keys_ = std::move(keys);
+  boundaries_ = std::move(boundaries);
+
+  PerCenter<peer::Question> questions = outline(attempts);
+  for (const Owner::Party& party : owner_.others) {
+    peer::BatchQuestion& question = *questions.at(party.center).mutable_batch();
+    // The first that asks for proposals goes to a replica that can make them, whichever answered before.
+    const bool wanted_proposals = std::exchange(wanted_proposals_[party.center], !question.assumed().empty());
+    if (changes && (wanted_proposals || question.assumed().empty())) {
+      question.set_after(answers_.at(party.center).id());
+    }
+    set_boundaries(party, question.has_after() ? *changes : boundaries_, question);
+  }
+  answers_.clear();
+  return questions;
+}
+
+PerCenter<peer::Question> Questions::take(const PerCenter<peer::Answer>& answers, Attempts attempts) {
+  for (const auto& [center, answer] : answers) {
+    if (!answer.batch().lacks_earlier()) {
+      answers_[center] = answer;
+    }
+  }
+  if (answers_.size() == owner_.others.size()) {
+    return {};
+  }
+  check(std::exchange(sends_changes_, false), "a whole question needs no earlier one");
+  PerCenter<peer::Question> questions = outline(attempts);
+  for (const Owner::Party& party : owner_.others) {
+    if (answers_.contains(party.center)) {
+      questions.erase(party.center);
+    } else {
+      set_boundaries(party, boundaries_, *questions.at(party.center).mutable_batch());
+    }
+  }
+  return questions;
+}
+
+void AnsweredQuestions::keep(AnswerId id, const peer::BatchQuestion& question, PackedColumns boundaries) {
+  Entry entry{id, {question.keys().begin(), question.keys().end()}, std::move(boundaries)};
+  const std::scoped_lock lock(mutex_);
+  bytes_ += entry.bytes();
+  entries_.push_back(std::move(entry));
+  for (; bytes_ > lanes::most_answered_bytes; entries_.pop_front()) {
+    bytes_ -= entries_.front().bytes();
+  }
+}
+
+std::optional<PackedColumns> AnsweredQuestions::take(const peer::BatchQuestion& question) {
+  const std::vector<std::uint64_t> keys(question.keys().begin(), question.keys().end());
+  std::unique_lock lock(mutex_);
+  // Questions that travel together have one answer.
+  const auto found = std::ranges::find_if(entries_, [&](const Entry& entry) {
+    return raw(entry.id) == question.after() && places_among(entry.keys, keys);
+  });
+  if (found == entries_.end()) {
+    return std::nullopt;
+  }
+  bytes_ -= found->bytes();
+  const Entry entry = std::move(*found);
+  entries_.erase(found);
+  lock.unlock();
+
+  const std::vector<std::size_t> starts = entry.boundaries.starts();
+  const std::vector<int> places = places_among(entry.keys, keys).value();
+  PackedColumns earlier;
+  for (const int place : places) {
+    earlier.sizes.push_back(entry.boundaries.sizes[place]);
+    earlier.bytes.append(entry.boundaries.bytes, starts[place], earlier.sizes.back());
+  }
+  return earlier;
+}
+
+}  // namespace tieline::solver

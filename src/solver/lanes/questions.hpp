@@ -1,0 +1,75 @@
+#pragma once
+
+// A batch's questions, one exchange after another.
+//
+// After the first exchange most X-nodes hardly move, so a later question gives only their changes. The replica that
+// answered the last one has the rest.
+
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "solver/algebra/matrix.hpp"
+#include "solver/lanes/column_code.hpp"
+#include "solver/solver.hpp"
+
+namespace tieline::solver {
+
+struct Attempt;
+class Owner;
+
+/// At the owner.
+class Questions {
+ public:
+  using Attempts = std::span<const std::unique_ptr<Attempt>>;
+
+  explicit Questions(const Owner& owner) : owner_(owner) {}
+
+  /// Asks every other area for its flows at each attempt's z, which is a column of `boundaries`. The attempts are among
+  /// the last ones, in their order.
+  PerCenter<peer::Question> ask(Attempts attempts, Matrix boundaries);
+  /// Gives the questions that must be asked again, whole. That happens to a batch at most once.
+  PerCenter<peer::Question> take(const PerCenter<peer::Answer>& answers, Attempts attempts);
+
+  [[nodiscard]] const Matrix& boundaries() const { return boundaries_; }
+  /// Once there is nothing to ask again.
+  [[nodiscard]] const PerCenter<peer::Answer>& answers() const { return answers_; }
+
+ private:
+  /// Without their boundaries.
+  [[nodiscard]] PerCenter<peer::Question> outline(Attempts attempts) const;
+
+  const Owner& owner_;
+  Matrix boundaries_;
+  std::vector<std::uint64_t> keys_;
+  PerCenter<peer::Answer> answers_;
+  PerCenter<bool> wanted_proposals_;
+  bool sends_changes_ = true;
+};
+
+/// At an area: the boundaries of the latest questions. Any thread may call it.
+class AnsweredQuestions {
+ public:
+  void keep(AnswerId id, const peer::BatchQuestion& question, PackedColumns boundaries);
+  /// What `question` gives its changes from, which is then forgotten.
+  std::optional<PackedColumns> take(const peer::BatchQuestion& question);
+
+ private:
+  struct Entry {
+    AnswerId id{};
+    std::vector<std::uint64_t> keys;
+    PackedColumns boundaries;
+
+    [[nodiscard]] std::size_t bytes() const { return sizeof(Entry) + boundaries.bytes.size() + 12 * keys.size(); }
+  };
+
+  std::mutex mutex_;
+  std::deque<Entry> entries_;
+  std::size_t bytes_ = 0;
+};
+
+/// Adds `sign` times the voltages of `earlier` to those of `boundaries`. The slack always travels whole.
+void add_voltages(Matrix& boundaries, double sign, const Matrix& earlier);
+
+}  // namespace tieline::solver
