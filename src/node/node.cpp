@@ -8,6 +8,9 @@
 namespace tieline::node {
 namespace {
 
+/// With these, one replica can keep a machine of four cores busy when its siblings there have little to do.
+constexpr unsigned reserved_workers = 2;
+
 void log_outcome(const FederationConfig& federation, const ledger::Entry& entry) {
   if (entry.record.has_published()) {
     const peer::Published& published = entry.record.published();
@@ -43,7 +46,7 @@ void log_timeline(const round::Timeline& timeline) {
 Node::Node(NodeConfig config)
     : config_(std::move(config)),
       certificates_(config_),
-      runtime_(config_.threads, core_use, 1),
+      runtime_(config_.threads, core_use, reserved_workers),
       archive_(config_.archive_link),
       disk_(store::open_disk(config_.data_dir, runtime_.poster(), &archive_)),
       transport_(Transport::start(config_, metrics_, delivery())),

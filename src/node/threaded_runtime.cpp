@@ -16,6 +16,10 @@ constexpr std::array batches_first{Urgency::critical, Urgency::long_chain, Urgen
 constexpr std::array reads_first{Urgency::critical, Urgency::read, Urgency::long_chain, Urgency::batch,
                                  Urgency::background};
 
+/// A long chain passes only the batches that came this shortly before it. Held back for longer, a batch would begin its
+/// own exchanges, and find its hard outages, when all else has ended.
+constexpr Duration longest_lead = std::chrono::milliseconds(120);
+
 bool can_wait(Urgency urgency) {
   return urgency >= Urgency::read;
 }
@@ -57,7 +61,7 @@ void ThreadedRuntime::after(Duration delay, Task task) {
 void ThreadedRuntime::compute(Urgency urgency, Task work, Task done) {
   {
     const std::scoped_lock lock(mutex_);
-    waiting_.at(raw(urgency)).push_back({urgency, std::move(work), std::move(done)});
+    waiting_.at(raw(urgency)).push_back({urgency, std::move(work), std::move(done), now()});
   }
   wake_.notify_one();
 }
@@ -69,7 +73,7 @@ void ThreadedRuntime::lend(int most, const Task& help) {
   auto& queue = waiting_.at(raw(Urgency::critical));
   const int lent = std::min(most, idle_ - static_cast<int>(queue.size()));
   for (int count = 0; count < lent; ++count) {
-    queue.push_back({Urgency::critical, help, nullptr});
+    queue.push_back({Urgency::critical, help, nullptr, {}});
   }
   lock.unlock();
   for (int count = 0; count < lent; ++count) {
@@ -88,7 +92,16 @@ void ThreadedRuntime::run() {
 }
 
 bool ThreadedRuntime::may_start(Urgency urgency) const {
+  if (urgency == Urgency::long_chain) {
+    return !batch_is_overdue() || unhurried_ >= most_unhurried_;
+  }
   return (urgency < Urgency::batch || unhurried_ < most_unhurried_) && (!can_wait(urgency) || reading_ < most_reading_);
+}
+
+bool ThreadedRuntime::batch_is_overdue() const {
+  const auto& batches = waiting_.at(raw(Urgency::batch));
+  const auto& chains = waiting_.at(raw(Urgency::long_chain));
+  return !batches.empty() && !chains.empty() && batches.front().queued_at + longest_lead < chains.front().queued_at;
 }
 
 std::optional<ThreadedRuntime::Job> ThreadedRuntime::next_job() {

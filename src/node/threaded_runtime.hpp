@@ -49,11 +49,13 @@ class ThreadedRuntime final : public Runtime, private SpareThreads {
     Urgency urgency{};
     Task work;
     Task done;
+    Instant queued_at;
   };
 
   void lend(int most, const Task& help) override;
   void work();
   [[nodiscard]] bool may_start(Urgency urgency) const;
+  [[nodiscard]] bool batch_is_overdue() const;
   std::optional<Job> next_job();
   void join_workers();
 

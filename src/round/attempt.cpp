@@ -10,7 +10,13 @@ Attempt::Attempt(Solve solve, const Attempt* earlier) : solve_(std::move(solve))
     owner_.set(earlier->owner_.get());
     batches_.inherit(earlier->batches_);
   }
-  settled_.when([this](const auto& settled) { equivalents_.offer(settled->equivalent()); });
+  settled_.when([this](const auto& settled) {
+    solve_.area.open(solve_.scope.guard([this, settled](const auto& open) {
+      peer::Equivalent own = settled->equivalent();
+      own.set_all_propose(open->solver->batch_count() >= solve_.site.center().replicas);
+      equivalents_.offer(std::move(own));
+    }));
+  });
   if (!settled_.get()) {
     solve_.area.open(solve_.scope.guard([this](const auto& open) { settle(open->area_case); }));
   }

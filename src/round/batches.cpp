@@ -8,10 +8,8 @@
 namespace tieline::round {
 namespace {
 
-/// The first batch has the outages of the furthest reach, which need the most exchanges.
-Urgency urgency_of(std::uint32_t batch) {
-  return batch == 0 ? Urgency::long_chain : Urgency::batch;
-}
+/// The first batch has the outages of the furthest reach, which need about this many more exchanges than the rest.
+constexpr int first_batch_head_start = 2;
 
 }  // namespace
 
@@ -29,7 +27,7 @@ void Batches::serve(const Duty& duty) {
     const Scope& scope = *(batches_[batch].scope = std::make_unique<Scope>(solve_.site.runtime));
     owner_.when(scope.guard([this, batch, &scope](const auto& owner) {
       scope.compute(
-          urgency_of(batch), [owner, batch] { return owner->conduct(batch); },
+          Urgency::long_chain, [owner, batch] { return owner->conduct(batch); },
           [this, batch](auto conductor) {
             batches_[batch].own_conductor = conductor;
             batches_[batch].conductors = 1;
@@ -72,7 +70,8 @@ void Batches::conduct(std::uint32_t batch, std::shared_ptr<solver::Conductor> co
   run(solve_.site, *batches_[batch].scope, solve_.details,
       {.stamp = solve_.stamp(),
        .conductor = std::move(conductor),
-       .urgency = is_offshoot ? Urgency::long_chain : urgency_of(batch),
+       .urgency = is_offshoot ? Urgency::long_chain : Urgency::batch,
+.head_start = batch == 0 ? first_batch_head_start : 0,
        .stepped = [this, batch, is_offshoot](solver::Step& step,
                                              const Delegates&) { stepped(batch, is_offshoot, step); },
        .lost = solve_.lost});

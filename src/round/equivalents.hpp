@@ -16,7 +16,7 @@ class Equivalents {
   explicit Equivalents(const Solve& solve) : solve_(solve), earlier_(solve.site.last_equivalents) {}
 
   void gather(const std::function<void(All)>& done);
-  void offer(const peer::Equivalent& own);
+  void offer(peer::Equivalent own);
   /// A request for this center's, or for one that this replica passes on: to a sibling, or down a relay tree.
   void serve(const Duty& duty);
 

@@ -1,21 +1,28 @@
 #include "round/exchange.hpp"
 
+#include <algorithm>
+#include <ranges>
+
 namespace tieline::round {
 namespace {
 
-/// A batch that needs more has few outages left, and they may need many.
-constexpr int usual_exchanges = 2;
+/// A question about so few outages takes one sweep, which holds nobody up, and they may need many more.
+constexpr int few_outages = 16;
+
+bool is_short(const peer::Question& question) {
+  return question.batch().keys_size() <= few_outages;
+}
 
 /// It lives as long as one of its calls or computations does.
 class Driver : public std::enable_shared_from_this<Driver> {
  public:
   Driver(Site& site, const Scope& scope, Details& details, Exchange exchange)
-      : site_(site), scope_(scope), details_(details), exchange_(std::move(exchange)) {}
+      : site_(site), scope_(scope), details_(details), exchange_(std::move(exchange)), urgency_(urgency_at(0)) {}
 
   void advance() {
     const solver::AnswerId id{site_.runtime.random()};
     scope_.compute(
-        exchange_.urgency,
+        urgency_,
         [conductor = std::move(exchange_.conductor), results = std::exchange(results_, {}), id]() mutable {
           solver::PerCenter<peer::Answer> answers;
           for (const Result& result : results) {
@@ -38,6 +45,15 @@ class Driver : public std::enable_shared_from_this<Driver> {
     std::optional<std::string> detail;
   };
 
+  [[nodiscard]] Urgency urgency_at(int exchange) const {
+    return exchange < exchange_.head_start ? Urgency::long_chain : exchange_.urgency;
+  }
+
+  [[nodiscard]] bool all_propose(CenterId center) const {
+    const auto found = site_.last_equivalents.find(center);
+    return found != site_.last_equivalents.end() && found->second->all_propose();
+  }
+
   void take(solver::AnswerId id, Advanced advanced) {
     exchange_.conductor = std::move(advanced.conductor);
     details_.publish(exchange_.stamp, id, std::move(advanced.detail));
@@ -49,9 +65,8 @@ class Driver : public std::enable_shared_from_this<Driver> {
         details_.note_unused(center, answer);
       }
     }
-    if (!advanced.step.questions.empty() && ++exchanges_ > usual_exchanges) {
-      exchange_.urgency = std::min(exchange_.urgency, Urgency::long_chain);
-    }
+    const bool are_short = std::ranges::all_of(advanced.step.questions | std::views::values, is_short);
+    urgency_ = are_short ? std::min(exchange_.urgency, Urgency::long_chain) : urgency_at(exchanges_++);
     asked_ = advanced.step.questions.size();
     for (auto& [center, question] : advanced.step.questions) {
       ask(center, std::move(question));
@@ -70,12 +85,12 @@ class Driver : public std::enable_shared_from_this<Driver> {
       call.preferred = last->second;
     } else if (center == site_.self.center) {
       call.preferred = site_.self.index;
-    } else if (!question.batch().assumed().empty() && !site_.liveness.lagging({center, 0})) {
+    } else if (!question.batch().assumed().empty() && !all_propose(center) && !site_.liveness.lagging({center, 0})) {
       // A proposal needs the reduced equivalents. The home of the first batch has them, and its siblings may be spared.
       call.preferred = 0;
     }
     *call.request.mutable_common()->mutable_question() = std::move(question);
-    call.request.mutable_common()->set_can_wait(exchange_.urgency == Urgency::batch);
+    call.request.mutable_common()->set_can_wait(urgency_ == Urgency::batch);
     details_.report_unused(center, *call.request.mutable_common());
     site_.calls.start(scope_, exchange_.stamp, std::move(call));
   }
@@ -95,6 +110,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
   const Scope& scope_;
   Details& details_;
   Exchange exchange_;
+  Urgency urgency_;  ///< Of the exchange under way, and the step after it.
   int exchanges_ = 0;
   std::size_t asked_ = 0;
   std::vector<Result> results_;

@@ -15,6 +15,8 @@ struct Exchange {
   peer::Stamp stamp;
   std::shared_ptr<solver::Conductor> conductor;
   Urgency urgency = Urgency::critical;
+  /// So many of its first exchanges count as those of a long chain. After them it has no more to go than the others.
+  int head_start = 0;
   /// Who answered last. A Newton question goes there again, since that replica has the factors.
   Delegates answerers;
   /// Sees every step. The last one has no questions.

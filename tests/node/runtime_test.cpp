@@ -140,6 +140,21 @@ TEST(ThreadedRuntime, ATimerNeverFiresEarlyOrBeforeTheCallReturns) {
   EXPECT_GE(runtime.now() - began, std::chrono::milliseconds(20));
 }
 
+TEST(ThreadedRuntime, ALongChainPassesOnlyTheBatchesThatCameShortlyBefore) {
+  ThreadedRuntime runtime(1);
+  std::promise<void> all_queued;
+  std::string order;
+  runtime.compute(Urgency::critical, [&] { all_queued.get_future().wait(); }, [] {});
+  runtime.compute(Urgency::batch, [&] { order += "old "; }, [] {});
+  runtime.after(std::chrono::milliseconds(200), [&] {
+    runtime.compute(Urgency::batch, [&] { order += "new"; }, [&] { runtime.stop(); });
+    runtime.compute(Urgency::long_chain, [&] { order += "chain "; }, [] {});
+    all_queued.set_value();
+  });
+  runtime.run();
+  EXPECT_EQ(order, "old chain new");
+}
+
 TEST(ThreadedRuntime, ReservedWorkerTakesALongChainButNoBatch) {
   ThreadedRuntime runtime(1, core_use, 1);
   std::promise<void> chain_has_run;

@@ -21,6 +21,8 @@ using boost::system::error_code;
 using Length = boost::endian::little_uint32_buf_t;
 
 constexpr std::size_t longest_frame_bytes = 4 * piece_bytes;
+/// Room for the longest message that a snapshot waits for. It takes no memory until it is used.
+constexpr int first_window_bytes = 1 << 20;
 /// TCP doubles its pauses while a cut lasts, and would stay silent long after it has healed. Dialling again is sooner.
 constexpr int unacknowledged_limit_ms = 5000;
 /// TCP_RTO_MAX_MS, which caps those pauses. Linux before 6.15 refuses it, and pauses for up to 2 s within that limit.
@@ -83,6 +85,11 @@ void Connection::handshake(asio::ssl::stream_base::handshake_type side, Done don
   setsockopt(socket().native_handle(), IPPROTO_TCP, TCP_CONGESTION, reno.data(), reno.size());
   // On a slow link, what waits stays in the outbox, where short envelopes can still pass it.
   set_tcp_option(TCP_NOTSENT_LOWAT, 2 * piece_bytes);
+  // The kernel widens a receive window only after it has held a message up for a round trip. Raising the low-water mark
+  // for a moment widens it now, and unlike SO_RCVBUF leaves it free to grow.
+  for (const int mark : {first_window_bytes, 1}) {
+    setsockopt(socket().native_handle(), SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
+  }
   set_tcp_option(TCP_USER_TIMEOUT, unacknowledged_limit_ms);
   set_tcp_option(longest_pause_option, longest_pause_ms);
   if (side == asio::ssl::stream_base::client) {
