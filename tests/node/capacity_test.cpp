@@ -38,6 +38,7 @@ TEST_F(CapacityTest, IsNotLoweredByRandomLoss) {
 
 TEST_F(CapacityTest, FallsAtOnceToWhatAnOverflowingLinkDelivers) {
   EXPECT_NEAR(deliver(4e5, 0.5, 80ms), 4e5, 1e3);
+  EXPECT_EQ(burst_bytes(), 0);
 }
 
 TEST_F(CapacityTest, FallsWhenTheLinkOverflowsAndRecoversAfterwards) {

@@ -13,13 +13,16 @@ constexpr double kept_after_overflow = 0.75;
 /// A link's buffer commonly holds about this long a burst. Three siblings' bursts together fit that of 100 Mbit/s.
 constexpr double burst_s = 0.064;
 constexpr double most_burst_bytes = 200e3;
+/// The estimate is below this only where the link has overflowed at the pace alone.
+constexpr double least_bursting_bytes_per_s = 2e6;
 /// An overflow halves the burst. It costs a snapshot more than bursts gain, so they come back slowly.
 constexpr double burst_recovery_s = 1800;
 
 }  // namespace
 
 double Capacity::burst_bytes() const {
-  return burst_share_ * std::min(most_burst_bytes, burst_s * bytes_per_s_);
+  return bytes_per_s_ < least_bursting_bytes_per_s ? 0
+                                                   : burst_share_ * std::min(most_burst_bytes, burst_s * bytes_per_s_);
 }
 
 void Capacity::note(Reading reading, Duration span) {
