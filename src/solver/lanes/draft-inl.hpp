@@ -25,7 +25,6 @@ namespace tieline::solver::HWY_NAMESPACE {
 template <int Width>
 class DraftPowers {
  public:
-  static constexpr std::array origins{Origin::base, Origin::draft};
   using Value = float;
   using Real = Pack<float, Width>;
   using Phasor = Twin<float, Width>;

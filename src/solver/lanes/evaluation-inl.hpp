@@ -28,10 +28,12 @@ class Evaluation {
     Evaluation evaluation(tables, voltages, equations, linear, found);
     EvaluationOrder::Stage done;
     for (int index = 0; const EvaluationOrder::Stage& stage : tables.evaluation.stages) {
-      if (from == Powers::origins[0]) {
-        evaluation.powers_.template seat_buses<Powers::origins[0]>(done.arrivals, stage.arrivals, moving);
+      if (from == Origin::base) {
+        evaluation.powers_.template seat_buses<Origin::base>(done.arrivals, stage.arrivals, moving);
+      } else if (from == Origin::draft || std::is_same_v<Value, float>) {
+        evaluation.powers_.template seat_buses<Origin::draft>(done.arrivals, stage.arrivals, moving);
       } else {
-        evaluation.powers_.template seat_buses<Powers::origins[1]>(done.arrivals, stage.arrivals, moving);
+        evaluation.powers_.template seat_buses<Origin::exact>(done.arrivals, stage.arrivals, moving);
       }
       evaluation.coming_ = stage.arrivals;
       evaluation.template balance<false>(done.equations, stage.loads);
@@ -51,9 +53,9 @@ class Evaluation {
    public:
     Worst() : largest_(Single::all(0)), sum_(largest_) {}
 
-    HWY_INLINE void add(const Single& one, const Single& other) {
+    HWY_INLINE void add(const Single& one, const Single& other, float gain) {
       largest_ = largest_.max(one.abs().max(other.abs()));
-      sum_ = sum_ + (one.abs() + other.abs());
+      sum_ = sum_ + (one.abs() + other.abs()) * gain;
     }
 
     // Unlike a maximum, a sum keeps a NaN.
@@ -73,6 +75,7 @@ class Evaluation {
         last_(tables.bus_count - 1),
         patch_(equations.patches.data()),
         in_base_mode_(equations.in_base_mode.data()),
+        tie_gains_(equations.tie_gains.data()),
         sides_(linear.steps.data()),
         regulators_(voltages.regulators.data()),
         slacks_(Real::from(equations.slacks)) {}
@@ -116,10 +119,10 @@ class Evaluation {
       const Phasor voltage = powers_.seated(seat);
       Phasor residual = residual_at<Stations>(index, voltage);
       if (Stations && tables_.plant_at[position] >= 0) {
-        residual.y = regulate(tables_.plant_at[position], voltage, residual.y);
+        residual.y = regulate(tables_.plant_at[position], voltage, residual.y, tie_gains_[position]);
       }
       const Step side{-Single::from(residual.x), -Single::from(residual.y)};
-      worst_.add(side.x, side.y);
+      worst_.add(side.x, side.y, tie_gains_[position]);
       side.store(sides_, position);
     }
   }
@@ -131,7 +134,7 @@ class Evaluation {
   }
 
   /// Gives the residual of the plant's second equation.
-  HWY_INLINE Real regulate(int plant, const Phasor& voltage, const Real& generation) {
+  HWY_INLINE Real regulate(int plant, const Phasor& voltage, const Real& generation, float gain) {
     const Tables::Regulator& regulator = tables_.regulators[plant];
     const Real q = generation - static_cast<Value>(regulator.base_q);
     const Real above = Powers::above_set_point(regulator, voltage);
@@ -141,7 +144,7 @@ class Evaluation {
     Twin<double, Width>::from(both).store(regulators_, plant);
     const Real counts = Real::from(Single::load(in_base_mode_ + plant * Width));
     const Real allowed = both.y.max(Real::all(tables_.lowest[plant])).min(Real::all(tables_.highest[plant]));
-    worst_.add(Single::from(both.x * counts), Single::from((both.y - allowed) * counts));
+    worst_.add(Single::from(both.x * counts), Single::from((both.y - allowed) * counts), gain);
     return (holding ? above : q) * counts;
   }
 
@@ -154,6 +157,7 @@ class Evaluation {
   std::ptrdiff_t coming_ = 0;
   const Patch* patch_;
   const float* in_base_mode_;
+  const float* tie_gains_;
   float* sides_;
   double* regulators_;
   Real slacks_;

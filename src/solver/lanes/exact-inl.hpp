@@ -22,7 +22,6 @@ class ExactPowers {
   using Step = Twin<float, Width>;
 
  public:
-  static constexpr std::array origins{Origin::draft, Origin::exact};
   using Value = double;
   using Real = Pack<double, Width>;
   using Phasor = Twin<double, Width>;
@@ -49,20 +48,9 @@ class ExactPowers {
     for (std::ptrdiff_t index = first; index < end; ++index) {
       const auto [position, seat] = order[index];
       const Tables::Arrival& bus = arrivals[index];
-      Step draft = Step::load(drafts_, index);
-      const Step change = small_change(Step::load(steps_, position) * factor, bus.inverse_magnitude);
-      Step rest = change.plus_product(change, draft);
-      if constexpr (From == Origin::exact) {
-        // The draft takes what it can hold, so that the rest stays small and rounds finely.
-        const Step last = Step::load(rests_, index);
-        const Step sum = draft + last;
-        rest = rest + (last - (sum - draft));
-        draft = sum;
-        draft.store(drafts_, index);
-      }
-      rest.store(rests_, index);
       const Phasor base = Phasor::all(bus.voltage);
-      const Phasor voltage = base.plus_product(base, Phasor::load_widened(drafts_, index) + Phasor::from(rest));
+      const Phasor voltage =
+          base.plus_product(base, move<From>(index, Step::load(steps_, position) * factor, bus.inverse_magnitude));
       voltage.store(seats_, seat);
       const Real squared = voltage.norm();
       if (squared.is_outside(Real::all(bus.low_squared), Real::all(bus.high_squared))) [[unlikely]] {
@@ -117,6 +105,29 @@ class ExactPowers {
   }
 
  private:
+  /// Gives the bus's change from the base solution, as a share of it.
+  template <Origin From>
+  HWY_INLINE Phasor move(std::ptrdiff_t arrival, const Step& step, float inverse_magnitude) {
+    if constexpr (From == Origin::base) {
+      const Step draft = large_change(step, inverse_magnitude);
+      draft.store(drafts_, arrival);
+      Step::all({}).store(rests_, arrival);
+      return Phasor::from(draft);
+    }
+    const Step draft = Step::load(drafts_, arrival);
+    const Step change = small_change(step, inverse_magnitude);
+    Step rest = change.plus_product(change, draft);
+    if constexpr (From == Origin::exact) {
+      // The draft takes what it can hold, so that the rest stays small and rounds finely.
+      const Step last = Step::load(rests_, arrival);
+      const Step sum = draft + last;
+      rest = rest + (last - (sum - draft));
+      sum.store(drafts_, arrival);
+    }
+    rest.store(rests_, arrival);
+    return Phasor::load_widened(drafts_, arrival) + Phasor::from(rest);
+  }
+
   HWY_INLINE void check_flows(const Tables::LoadedLine& line) {
     const Phasor from = seated(line.from_seat);
     const Phasor to = seated(line.to_seat);

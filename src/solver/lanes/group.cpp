@@ -31,7 +31,8 @@ class Group {
         voltages_(tables_, width_),
         equations_(overlay(area, cases)),
         linear_(tables_, width_),
-        border_(area, model, grid, cases, equations_, linear_) {
+        border_(area, model, grid, cases, equations_, linear_),
+        is_drafting_(!std::ranges::all_of(cases, &LaneCase::may_pass_at_once)) {
     for (int lane = 0; lane < count(); ++lane) {
       cases_[lane]->residual_pu.reset();
       moving_[lane] = 1;
@@ -94,9 +95,8 @@ class Group {
   [[nodiscard]] bool is_settled(const Residuals& inside) const {
     bool settled = !area_.live_ties.empty();
     for (int lane = 0; lane < count(); ++lane) {
-      settled &= moving_[lane] == 0 ||
-                 (inside.largest[lane] < interior_tolerance_pu &&
-                  inside.sum[lane] * area_.largest_gain * grid_.largest_weight() < lanes::pending_flow_pu);
+      settled &= moving_[lane] == 0 || (inside.largest[lane] < interior_tolerance_pu &&
+                                        inside.at_ties[lane] * grid_.largest_weight() < lanes::pending_flow_pu);
     }
     return settled;
   }
@@ -138,8 +138,11 @@ class Group {
     }
     forward_is_due_ = is_settled(inside);
     if (!forward_is_due_) {
+      // A held area's X-nodes matter only to a result.
+      linear_.leaves_out_x_nodes = !is_owner() && is_drafting_;
       kernels_.forward(tables_, linear_);
     }
+    linear_.leaves_out_x_nodes = !is_owner();
     PerLane<double> residuals = border_.balance();
     for (int lane = 0; lane < count(); ++lane) {
       if (moving_[lane] != 0) {
@@ -299,6 +302,7 @@ class Group {
   EquationLanes equations_;
   LinearLanes linear_;
   Border border_;
+  bool is_drafting_;
   std::optional<History> history_;
   std::vector<Excess> found_;
   PerLane<float> moving_{};  ///< 1 or 0.
@@ -307,7 +311,6 @@ class Group {
   PerLane<int> passes_{};
   PerLane<int> near_drafts_{};
   Origin origin_ = Origin::base;
-  bool is_drafting_ = true;
   bool forward_is_due_ = false;
   int iteration_ = 0;
 };

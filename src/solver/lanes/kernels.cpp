@@ -167,10 +167,10 @@ struct Loops {
       const Step step = Step::load(steps, node);
       const Step moved = Step::load(history.taken.data(), node) + step - Step::load(history.proposed.data(), node);
       const Step taken = step - moved * factor;
-      step.store(history.proposed.data(), node);
       taken.store(history.taken.data(), node);
-      taken.store(steps, node);
+      taken.store(history.proposed.data(), node);
     }
+    std::swap(linear.steps, history.proposed);
     return weaknesses;
   }
 

@@ -34,6 +34,8 @@ struct LinearLanes {
   /// By position, and then of the slack and of its part past zero. The caller sets those and the X-nodes', and the
   /// backward solve finds the rest.
   LaneArray<float, 2> steps;
+  /// Their steps are zero, and nobody reads their sides. That spares the solves a good part of the factors.
+  bool leaves_out_x_nodes = false;
   LaneArray<float, 2> scratch;
   LaneArray<float, 1> outputs;  ///< By regulator: its output after the step.
   LaneArray<float, 1> turned_outputs;
@@ -89,6 +91,7 @@ struct EquationLanes {
 
   LaneArray<float, 1> in_base_mode;  ///< By regulator: 1, or 0 where the lane's correction answers for it.
   std::vector<Patch> patches;        ///< In order of equation, and then one that is past them all.
+  std::span<const float> tie_gains;  ///< See Kernels::tie_gains.
   PerLane<double> slacks{};
   LaneArray<double, 2> seats;  ///< Voltages. The caller sets the X-nodes'.
   LaneArray<float, 2> draft_seats;
@@ -135,12 +138,12 @@ struct Excess {
 /// The sizes of each lane's residuals and broken bounds. They are not finite if any is not.
 struct Residuals {
   PerLane<float> largest;
-  PerLane<float> sum;
+  PerLane<float> at_ties;  ///< The most that they can still move a tie flow.
 };
 
 struct Kernels {
   /// Moves the voltages by `steps`, in the lanes where `moving` is 1.
-  /// They must have been drafted. Evaluates the true equations there, and leaves the next step's sides in `halfway`.
+  /// Evaluates the true equations there, and leaves the next step's sides in `halfway`.
   /// Lists in `found` every flow and voltage that is past its threshold, even on a line that the lane has opened.
   using Evaluate = Residuals (*)(const Tables&, const PerLane<float>& moving, Origin from, Voltages&, EquationLanes&,
                                  LinearLanes&, std::vector<Excess>& found);

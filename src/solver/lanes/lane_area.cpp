@@ -47,7 +47,6 @@ LaneArea::LaneArea(const Schedule& schedule, std::shared_ptr<const Settled> area
       live_ties(solver::live_ties(base->network)),
       prediction(base->part, base->kink.flows, base->state.slack),
       tie_gains(tie_gains_of(tables)),
-      largest_gain(std::ranges::max(tie_gains)),
       turn_by_slack(turn_by_slack_of(*base)),
       held(tables, live_ties, nullptr, ends_of(half_ties_of(base->network))),
       pieces(*base) {

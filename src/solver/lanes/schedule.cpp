@@ -151,6 +151,9 @@ SolveOrder::SolveOrder(const grid::Grid& grid, const Layout& layout)
       couplings.push_back({pattern.slot(bus, node), pattern.slot(node, bus)});
     }
     above.close_row();
+    interior_ends.push_back(
+        above.starts[position] +
+        static_cast<int>(std::ranges::count_if(above[position], [this](int other) { return other < bus_count; })));
     is_twin.push_back(twins[pivots[position]] >= 0 ? 1 : 0);
     parents.push_back(parent_of(pattern, pivots[position]) < 0 ? -1 : above[position].front());
   }

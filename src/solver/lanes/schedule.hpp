@@ -35,6 +35,7 @@ struct SolveOrder {
   /// By position. *Twins* are a bus of the trunk and its parent, next to it, whose rows reach the same nodes above.
   std::vector<std::uint8_t> is_twin;
   Rows<int> above;                  ///< By position: those that its row of the factors reaches, the nearest first.
+  std::vector<int> interior_ends;   ///< By position: where the X-nodes begin in its row of `above`.
   std::vector<Coupling> couplings;  ///< Beside the entries of `above`.
 };
 

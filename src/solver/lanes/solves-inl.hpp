@@ -24,7 +24,7 @@ class Solves {
 
  public:
   static void forward(const Tables& tables, LinearLanes& linear) {
-    const Solves solves(tables);
+    const Solves solves(tables, linear.leaves_out_x_nodes);
     float* sides = linear.halfway.data();
     for (int bus = 0, end = tables.bus_count; bus < end; ++bus) {
       if (solves.is_twin_[bus] != 0) {
@@ -96,7 +96,7 @@ class Solves {
   }
 
   static void spread(const Tables& tables, std::span<const Side> sides, LinearLanes& linear) {
-    const Solves solves(tables);
+    const Solves solves(tables, linear.leaves_out_x_nodes);
     float* scratch = linear.scratch.data();
     float* halfway = linear.halfway.data();
     constexpr int word_bits = 64;
@@ -125,7 +125,7 @@ class Solves {
   }
 
   static void backward(const Tables& tables, int first, int end, LinearLanes& linear) {
-    const Solves solves(tables);
+    const Solves solves(tables, linear.leaves_out_x_nodes);
     const float* halfway = linear.halfway.data();
     float* steps = linear.steps.data();
     const Step slack = Step::load(steps, tables.node_count);
@@ -140,10 +140,11 @@ class Solves {
 
  private:
   // A vector store may alias anything, so pointers that stayed in the tables would be loaded again after each.
-  explicit Solves(const Tables& tables)
+  explicit Solves(const Tables& tables, bool without_x_nodes = false)
       : trunk_start_(tables.solves.trunk_start),
         is_twin_(tables.solves.is_twin.data()),
         starts_(tables.solves.above.starts.data()),
+        ends_(without_x_nodes ? tables.solves.interior_ends.data() : starts_ + 1),
         above_(tables.solves.above.entries.data()),
         inverse_pivots_(tables.inverse_pivots.data()),
         by_slack_(tables.by_slack.data()),
@@ -167,7 +168,7 @@ class Solves {
   /// Takes a bus out of the sides above it, and gives its own result.
   HWY_INLINE Step eliminate(int bus, float* sides) const {
     const Step solved = times(inverse_pivots_[bus], Step::load(sides, bus));
-    for (std::ptrdiff_t index = starts_[bus], end = starts_[bus + 1]; index < end; ++index) {
+    for (std::ptrdiff_t index = starts_[bus], end = ends_[bus]; index < end; ++index) {
       const int node = above_[index];
       less(Step::load(sides, node), lowers_[index], solved).store(sides, node);
     }
@@ -181,7 +182,7 @@ class Solves {
     const Step second = times(inverse_pivots_[parent], less(Step::load(sides, parent), *below, first));
     first.store(sides, child);
     second.store(sides, parent);
-    for (std::ptrdiff_t index = starts_[parent], end = starts_[parent + 1]; index < end; ++index) {
+    for (std::ptrdiff_t index = starts_[parent], end = ends_[parent]; index < end; ++index) {
       const int node = above_[index];
       less(less(Step::load(sides, node), *++below, first), lowers_[index], second).store(sides, node);
     }
@@ -212,7 +213,7 @@ class Solves {
   /// The nearest ancestor was stored last, so it is read last.
   HWY_INLINE void substitute(int bus, const float* halfway, const Step& slack, float* steps) const {
     PendingRow row = start_row(bus, halfway, slack);
-    for (std::ptrdiff_t index = starts_[bus + 1] - 1, first = starts_[bus]; index >= first; --index) {
+    for (std::ptrdiff_t index = ends_[bus] - 1, first = starts_[bus]; index >= first; --index) {
       row.take(uppers_[index], Step::load(steps, above_[index]));
     }
     row.step().store(steps, bus);
@@ -220,10 +221,10 @@ class Solves {
 
   HWY_INLINE void substitute_twins(int child, const float* halfway, const Step& slack, float* steps) const {
     const int parent = child + 1;
-    const Tables::SingleBlock* below = uppers_ + starts_[parent];
+    const Tables::SingleBlock* below = uppers_ + ends_[child];
     PendingRow lower = start_row(child, halfway, slack);
     PendingRow upper = start_row(parent, halfway, slack);
-    for (std::ptrdiff_t index = starts_[parent + 1] - 1, first = starts_[parent]; index >= first; --index) {
+    for (std::ptrdiff_t index = ends_[parent] - 1, first = starts_[parent]; index >= first; --index) {
       const Step known = Step::load(steps, above_[index]);
       upper.take(uppers_[index], known);
       lower.take(*--below, known);
@@ -236,6 +237,7 @@ class Solves {
   int trunk_start_;
   const std::uint8_t* is_twin_;
   const int* starts_;
+  const int* ends_;
   const int* above_;
   const Tables::SingleBlock* inverse_pivots_;
   const Tables::SingleBlock* by_slack_;
