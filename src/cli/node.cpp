@@ -34,7 +34,7 @@ void allow_all_descriptors() {
 
 // A snapshot allocates and frees tens of MB. With few arenas, on huge pages and never trimmed, the next one finds that
 // memory mapped. The C library takes the huge pages only from the environment, as the program starts.
-void restart_with_tuned_heap(const std::filesystem::path& config_file, unsigned threads) {
+void restart_with_tuned_heap(const std::filesystem::path& config_file, const node::NodeConfig& config) {
   constexpr const char* variable = "GLIBC_TUNABLES";
   constexpr unsigned threads_per_arena = 6;
   if (std::getenv(variable) != nullptr || getauxval(AT_SECURE) != 0) {  // A privileged program loses the variable.
@@ -42,7 +42,8 @@ void restart_with_tuned_heap(const std::filesystem::path& config_file, unsigned 
   }
   const std::string tunables = fmt::format(
       "glibc.malloc.arena_max={}:glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold={}:glibc.malloc.trim_threshold={}",
-      (threads + threads_per_arena - 1) / threads_per_arena, 8 << 20, 256 << 20);
+      (config.threads + threads_per_arena - 1) / threads_per_arena,
+      std::min<std::size_t>(config.spare_heap_bytes / 4, 32 << 20), 256 << 20);
   setenv(variable, tunables.c_str(), 0);
   replace_this_process(own_command({"node", "--config", config_file}));
 }
@@ -93,7 +94,7 @@ std::optional<node::FederationConfig> serve(node::NodeConfig config) {
 
 void run_node(const std::filesystem::path& config_file) {
   node::NodeConfig config = node::read_node_config(config_file);
-  restart_with_tuned_heap(config_file, config.threads);
+  restart_with_tuned_heap(config_file, config);
   log_to_stderr(config.federation.name_of(config.self));
   allow_all_descriptors();
   node::schedule_for_messages();

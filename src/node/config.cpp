@@ -67,20 +67,25 @@ store::Retention read_retention(const TomlTable& table) {
   return retention;
 }
 
+unsigned replicas_on_host(const DataConfig& config) {
+  const std::string& host = config.card().replicas[config.self.index].host;
+  unsigned count = 0;
+  for (const auto& [center, card] : config.federation.cards) {
+    count += std::ranges::count(card.replicas, host, &Address::host);
+  }
+  return count;
+}
+
 // Replicas on one machine share its cores, but areas differ tenfold in size and the largest sets the latency, and one
 // replica answers for its center in a base case. So each gets twice its share, and no less than a sixth of the cores.
+// A batch's hard outages stay at its replica, which must therefore be able to fill a small machine alone.
 unsigned default_threads(const DataConfig& config) {
   constexpr unsigned most_shares = 6;
-  constexpr unsigned fewest_threads = 2;
-  const std::string& host = config.card().replicas[config.self.index].host;
-  unsigned neighbours = 0;
-  for (const auto& [center, card] : config.federation.cards) {
-    neighbours += std::ranges::count(card.replicas, host, &Address::host);
-  }
   cpu_set_t allowed{};
   sched_getaffinity(0, sizeof allowed, &allowed);
-  const unsigned shares = std::min((neighbours + 1) / 2, most_shares);
-  return std::max(fewest_threads, (CPU_COUNT(&allowed) + shares - 1) / shares);
+  const unsigned shares = std::min((replicas_on_host(config) + 1) / 2, most_shares);
+  const unsigned cores = CPU_COUNT(&allowed);
+  return std::max(std::clamp(cores, 2U, 4U), (cores + shares - 1) / shares);
 }
 
 DataConfig data_config(const fs::path& file, const TomlTable& table, std::optional<FederationConfig> charter) {
@@ -92,6 +97,8 @@ DataConfig data_config(const fs::path& file, const TomlTable& table, std::option
   config.archive_link = fs::canonical(file).replace_extension(".archive");
   config.center_key = read_secret(table, "center_key");
   config.threads = table.has("threads") ? table.integer("threads", 1, 1024) : default_threads(config);
+  // What is given back must be faulted in again, which pays only where many replicas would each keep it.
+  config.spare_heap_bytes = std::clamp((1U << 30) / replicas_on_host(config), 32U << 20, 384U << 20);
   return config;
 }
 

@@ -31,8 +31,7 @@ void trim_heap() {
   malloc_trim(0);
 }
 
-void trim_heap_if_much_is_free() {
-  constexpr std::size_t much_bytes = 32 << 20;
+void trim_heap_if_much_is_free(std::size_t much_bytes) {
   if (const struct mallinfo2 heap = mallinfo2(); resident_bytes() > heap.uordblks + heap.hblkhd + much_bytes) {
     trim_heap();
   }

@@ -20,8 +20,8 @@ class HeapWatch {
 std::size_t resident_bytes();
 /// Gives the heap's free pages back to the system. Other threads wait for their allocations meanwhile.
 void trim_heap();
-/// The same, if they are tens of MB. A long list of outages goes through stages, and what its first batches have freed
+/// The same, if they exceed that. A long list of outages goes through stages, and what its first batches have freed
 /// is in pieces too small for its seal.
-void trim_heap_if_much_is_free();
+void trim_heap_if_much_is_free(std::size_t much_bytes);
 
 }  // namespace tieline::node

@@ -109,7 +109,8 @@ void Node::watch_long_snapshots(SnapshotId oldest, int seconds) {
     const SnapshotId now = pending.empty() ? SnapshotId{} : pending.front().snapshot;
     const int age = !pending.empty() && now == oldest ? seconds + 1 : 0;
     const Task go_on = [=, this] { watch_long_snapshots(now, age); };
-    age < least_seconds ? go_on() : runtime_.compute(Urgency::background, trim_heap_if_much_is_free, go_on);
+    const Task trim = [spare = config_.spare_heap_bytes] { trim_heap_if_much_is_free(spare); };
+    age < least_seconds ? go_on() : runtime_.compute(Urgency::background, trim, go_on);
   });
 }
 

@@ -37,7 +37,9 @@ TEST(Heap, GivesBackWhatIsFreeBetweenBlocksInUse) {
     }
   }
   const std::size_t before = resident_bytes();
-  trim_heap_if_much_is_free();
+  trim_heap_if_much_is_free(200 * mb);
+  EXPECT_GT(resident_bytes() + 20 * mb, before);
+  trim_heap_if_much_is_free(32 * mb);
   EXPECT_LT(resident_bytes() + 80 * mb, before);
 }
 #endif

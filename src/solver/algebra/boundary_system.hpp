@@ -16,6 +16,9 @@
 
 namespace tieline::solver {
 
+/// From this size on, one pass over the parts or the fronts is worth sharing among threads.
+inline constexpr int least_shared_x_nodes = 1000;
+
 /// `place` counts two for each of `x_nodes`.
 inline int row_of(std::span<const int> x_nodes, int place) {
   return 2 * x_nodes[place / 2] + place % 2;

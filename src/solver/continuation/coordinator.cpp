@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/spare_threads.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/continuation/area_path.hpp"
 #include "solver/continuation/path_code.hpp"
@@ -16,6 +17,8 @@ using Answer = peer::PathAnswer;
 
 /// An ordinary base case fits in this many moves, so a replica that takes over in one needs no second question.
 constexpr int moves_of_a_base_case = 6;
+/// With more X-nodes, repeating those moves takes longer than a round trip, and in every snapshot.
+constexpr int most_repeated_x_nodes = 1000;
 
 /// One area's form of a move.
 peer::Move placed(peer::Move move, std::span<const double> boundary, std::span<const int> x_nodes) {
@@ -267,7 +270,8 @@ peer::PathQuestion Coordinator::question_for(std::size_t party, const Equivalent
   for (const Path* link = area.path.get(); link != nullptr; link = link->earlier.get()) {
     links.push_back(link);
   }
-  if (!whole_path && std::ssize(links) > (outage_ == OutageKey{} ? moves_of_a_base_case : 1)) {
+  const bool repeats = outage_ == OutageKey{} && parties_->x_count <= most_repeated_x_nodes;
+  if (!whole_path && std::ssize(links) > (repeats ? moves_of_a_base_case : 1)) {
     question.set_after(links[1]->move.id());
     links.resize(1);
   } else {
@@ -342,11 +346,14 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
   exchanges_ += request.only_unknown && std::ranges::count(moved, nullptr) == std::ssize(moved) ? 0 : 1;
   const EquivalentList asked(moved.begin(), moved.end());
   const PerCenter<peer::Answer> answers = co_await exchange(asked, request);
-  for (std::size_t party = 0; party < areas.size(); ++party) {
-    if (moved[party]) {
-      record(answers.at(parties_->others[party].center), parties_->others[party].x_nodes, *moved[party]);
-    }
-  }
+  for_each_index(
+      static_cast<int>(areas.size()),
+      [&](int party) {
+        if (moved[party]) {
+          record(answers.at(parties_->others[party].center), parties_->others[party].x_nodes, *moved[party]);
+        }
+      },
+      parties_->x_count >= least_shared_x_nodes);
   if (const std::optional<CheckedPoint> failure = failure_among(own, areas)) {
     co_return *failure;
   }

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/check.hpp"
+#include "base/spare_threads.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/constants.hpp"
 #include "solver/continuation/jacobian_update.hpp"
@@ -133,10 +134,15 @@ void Equivalents::use(std::shared_ptr<const Reduction> reduction) {
     std::copy(area->boundary.end() - 2, area->boundary.end(), origin_.end() - 2);
   }
   sides_ = Matrix(2 * parties_->x_count + 1, 2);
-  for (const auto& area : areas_) {
-    const std::vector<int>& x_nodes = area->part->x_nodes;
-    add_column(flows_at(*area, part_of(origin_, x_nodes)), -1, x_nodes, 0, sides_);
-    add_column(area->answer.by_share(), -1, x_nodes, 1, sides_);
+  std::vector<std::vector<double>> flows(areas_.size());
+  for_each_index(
+      static_cast<int>(areas_.size()),
+      [&](int party) { flows[party] = flows_at(*areas_[party], part_of(origin_, areas_[party]->part->x_nodes)); },
+      parties_->x_count >= least_shared_x_nodes);
+  for (std::size_t party = 0; party < areas_.size(); ++party) {
+    const std::vector<int>& x_nodes = areas_[party]->part->x_nodes;
+    add_column(flows[party], -1, x_nodes, 0, sides_);
+    add_column(areas_[party]->answer.by_share(), -1, x_nodes, 1, sides_);
   }
   for (int row = 0; row < std::ssize(relief_); ++row) {
     sides_[row][0] += (1 - origin_.back()) * relief_[row];

@@ -3,6 +3,8 @@
 #include <numeric>
 #include <utility>
 
+#include "base/spare_threads.hpp"
+
 namespace tieline::solver {
 
 UpdatedReduction::UpdatedReduction(std::shared_ptr<const Reduction> reduction, Matrix flows, Matrix directions,
@@ -16,9 +18,10 @@ UpdatedReduction::UpdatedReduction(std::shared_ptr<const Reduction> reduction, M
   std::iota(places.begin(), places.end(), 0);
   // One pass over the fronts serves both.
   set_columns(sides, std::span(places).subspan(rank), flows_);
-  reduction_->reduce(flows_);
+  for_each_index(
+      2, [&](int half) { half == 0 ? reduction_->reduce(flows_) : reduction_->substitute_into(directions); },
+      flows_.rows() > 2 * least_shared_x_nodes);
   sides = columns_of(flows_, std::span(places).subspan(rank));
-  reduction_->substitute_into(directions);
   kept_flows_ = columns_of(gather(flows_, flow_rows()), std::span(places).first(rank));
 
   // What is left in `directions` weighs the intermediates of the eliminated rows.
