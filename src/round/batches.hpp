@@ -16,6 +16,9 @@ peer::Manifest merged(const std::vector<std::shared_ptr<const peer::Manifest>>& 
 /// The batches that a lead has under way at one replica: enough to keep it busy across wide-area round trips, and few
 /// enough to bound memory.
 inline constexpr int batch_window = 6;
+/// Where no peer is far, a long list gets more than this only while cores are idle. Otherwise they would only take
+/// memory.
+inline constexpr int least_batch_window = 2;
 /// The same for the offshoots that a replica conducts. Each has one question open at each center, so this also bounds
 /// the bytes in flight, and the work that one owner can queue at the others.
 inline constexpr int offshoot_window = 8;

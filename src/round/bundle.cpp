@@ -8,7 +8,7 @@ namespace tieline::round {
 namespace {
 
 store::Bundle bundle_of(CenterId center, std::string_view center_key, Physics physics, const peer::Stamp& stamp,
-                        const peer::BaseResult& base, std::span<const peer::Manifest> manifests,
+                        const peer::BaseResult& base, std::span<const peer::Manifest* const> manifests,
                         const Details::Held& details) {
   const SnapshotId snapshot{stamp.snapshot()};
   solver::AreaRecord record = solver::collect(
@@ -41,10 +41,10 @@ void make_bundle(const Solve& solve, Manifests manifests, std::function<void(sto
         Urgency::critical,
         [center = solve.site.self.center, key = solve.site.center_key, physics = solve.site.settings.physics,
          stamp = solve.stamp(), base = solve.whole.get(), named, details = std::move(details)] {
-          std::vector<peer::Manifest> manifests;
+          std::vector<const peer::Manifest*> manifests;
           manifests.reserve(named.size());
           for (const auto& [owner, each] : named) {
-            manifests.push_back(each->manifest());
+            manifests.push_back(&each->manifest());
           }
           return bundle_of(center, key, physics, stamp, *base, manifests, details);
         },

@@ -38,13 +38,16 @@ void Lead::start(std::shared_ptr<const solver::AreaSolver> solver) {
   for (std::uint32_t batch = 0; batch < solver_->batch_count(); ++batch) {
     workers_[batch % workers_.size()].waiting.push_back(batch);
   }
+  if (solver_->batch_count() > batch_window * workers_.size() && !solve_.site.peers.reaches_far()) {
+    window_ = least_window_ = least_batch_window;
+  }
   dispatch();
 }
 
 bool Lead::has_room(std::uint32_t index) const {
   const Site& site = solve_.site;
   const ReplicaId replica{site.self.center, index};
-  return workers_[index].running < batch_window &&
+  return workers_[index].running < window_ &&
          (replica == site.self || (site.liveness.fit(replica) && !site.liveness.lagging(replica)));
 }
 
@@ -83,6 +86,8 @@ void Lead::give(std::uint32_t replica, std::uint32_t batch) {
                    .done = [this, replica, batch](const Result& result) {
                      batches_.keep(batch, result.keep(result->batch()));
                      --workers_[replica].running;
+                     window_ =
+                         std::clamp(window_ + (solve_.site.runtime.load() < 1 ? 1 : -1), least_window_, batch_window);
                      dispatch();
                    }};
   call.request.set_batch(batch);

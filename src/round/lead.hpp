@@ -39,6 +39,8 @@ class Lead {
   Batches& batches_;
   std::shared_ptr<const solver::AreaSolver> solver_;
   std::vector<Worker> workers_;
+  int window_ = batch_window;
+  int least_window_ = batch_window;
   Later<Joined> joined_;
 };
 

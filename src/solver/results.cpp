@@ -97,7 +97,7 @@ std::string join_states(std::span<const SerialisedItem> states) {
   constexpr std::size_t most_framing_bytes = 6;
   std::size_t size = 0;
   for (const SerialisedItem& state : states) {
-    size += most_framing_bytes + state.bytes.size();
+    size += most_framing_bytes + state.bytes.size() + sizeof(double);  // Packing appends the rotations.
   }
   std::string joined;
   joined.reserve(size);
@@ -154,7 +154,8 @@ void merge(peer::Manifest& manifest, const peer::Manifest& more) {
   }
 }
 
-peer::Assessment assess(SnapshotId snapshot, const peer::BaseResult& base, std::span<const peer::Manifest> manifests) {
+peer::Assessment assess(SnapshotId snapshot, const peer::BaseResult& base,
+                        std::span<const peer::Manifest* const> manifests) {
   peer::Assessment assessment;
   assessment.set_snapshot(raw(snapshot));
   assessment.set_max_tie_mismatch_pu(base.max_tie_mismatch_pu());
@@ -167,8 +168,8 @@ peer::Assessment assess(SnapshotId snapshot, const peer::BaseResult& base, std::
     }
   }
   auto& outages = *assessment.mutable_outages();
-  for (const peer::Manifest& manifest : manifests) {
-    outages.MergeFrom(manifest.outages());
+  for (const peer::Manifest* manifest : manifests) {
+    outages.MergeFrom(manifest->outages());
   }
   std::sort(outages.pointer_begin(), outages.pointer_end(), [](const auto* a, const auto* b) {
     return std::pair(a->center(), a->key()) < std::pair(b->center(), b->key());
@@ -203,15 +204,15 @@ center::Detail base_detail(CenterId center, const peer::BaseResult& base, const 
   return joined;
 }
 
-AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<const peer::Manifest> manifests,
+AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<const peer::Manifest* const> manifests,
                    const FindDetail& find) {
   std::map<AnswerId, std::vector<std::uint64_t>> wanted;
-  for (const peer::Manifest& manifest : manifests) {
-    for (const peer::UsedAnswer& used : manifest.used()) {
+  for (const peer::Manifest* manifest : manifests) {
+    for (const peer::UsedAnswer& used : manifest->used()) {
       if (CenterId{used.center()} == center) {
         auto& keys = wanted[AnswerId{used.answer()}];
         for (const std::uint32_t position : used.outages()) {
-          keys.push_back(manifest.outages().at(static_cast<int>(position)).key());
+          keys.push_back(manifest->outages().at(static_cast<int>(position)).key());
         }
       }
     }
@@ -242,15 +243,13 @@ AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<cons
 }
 
 StateIndex::StateIndex(std::shared_ptr<const std::string> states)
-    : states_(std::move(states)),
-      is_whole_(
-          for_each_item(*states_, [this](int field, const SerialisedItem& item) {
-  if (field == center::OutageStates::kRotationsRadFieldNumber) {
-    rotations_ = item.bytes;
-  } else {
-    items_.push_back(item);
-  }
-})) {}
+    : states_(std::move(states)), is_whole_(for_each_item(*states_, [this](int field, const SerialisedItem& item) {
+        if (field == center::OutageStates::kRotationsRadFieldNumber) {
+          rotations_ = item.bytes;
+        } else {
+          items_.push_back(item);
+        }
+      })) {}
 
 peer::OutageResult StateIndex::with_rotation(const peer::Assessment& assessment, int position) const {
   peer::OutageResult outage = assessment.outages(position);

@@ -18,7 +18,8 @@ std::string stable_bytes(const peer::BaseResult& base);
 void merge(peer::Manifest& manifest, const peer::Manifest& more);
 
 /// The public part. The same arguments give the same bytes at every center, whatever the order of the manifests.
-peer::Assessment assess(SnapshotId snapshot, const peer::BaseResult& base, std::span<const peer::Manifest> manifests);
+peer::Assessment assess(SnapshotId snapshot, const peer::BaseResult& base,
+                        std::span<const peer::Manifest* const> manifests);
 
 /// Gives the serialised Detail of an answer.
 using FindDetail = std::function<std::string_view(AnswerId)>;
@@ -35,7 +36,7 @@ struct AreaRecord {
 
 /// One center's private part: exactly the answers that `base` and `manifests` name for it. What `find`
 /// gives must last until this returns.
-AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<const peer::Manifest> manifests,
+AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<const peer::Manifest* const> manifests,
                    const FindDetail& find);
 
 /// A serialised OutageState or OutageFindings. Most are only copied, and parsing them would take far longer.

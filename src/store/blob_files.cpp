@@ -34,7 +34,8 @@ bool BlobFiles::put(const Blob& blob) const {
   // torn one fails its digest.
   const auto found = find(blob.digest).blob ? File(path, O_RDONLY).read() : std::nullopt;
   const File file(path, found ? O_WRONLY : O_WRONLY | O_CREAT | O_EXCL);
-  if (file.write(found ? *found : compress(*blob.content)) && file.sync() && sync_path(path.parent_path())) {
+  const auto write = [&file](std::string_view bytes) { return file.write(bytes); };
+  if ((found ? write(*found) : compress(*blob.content, write)) && file.sync() && sync_path(path.parent_path())) {
     return true;
   }
   spdlog::error("cannot write {}: {}", path.string(), std::generic_category().message(errno));

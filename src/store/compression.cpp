@@ -2,18 +2,41 @@
 
 #include <zstd.h>
 
+#include <algorithm>
 #include <cstdint>
+#include <memory>
 
 #include "base/check.hpp"
 
 namespace tieline::store {
 
 /// zstd stores a block as it is where compression does not pay.
+bool compress(std::string_view content, const std::function<bool(std::string_view)>& take) {
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  check(context != nullptr, "zstd has memory");
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
+  constexpr std::size_t most_piece_bytes = 1 << 20;
+  const std::size_t piece_bytes = std::min(ZSTD_compressBound(content.size()), most_piece_bytes);
+  const auto piece = std::make_unique_for_overwrite<char[]>(piece_bytes);  // NOLINT(*-avoid-c-arrays)
+  // Given all of it at once, zstd states its size in the header.
+  ZSTD_inBuffer input{content.data(), content.size(), 0};
+  for (std::size_t left = 1; left > 0;) {
+    ZSTD_outBuffer output{piece.get(), piece_bytes, 0};
+    left = ZSTD_compressStream2(context.get(), &output, &input, ZSTD_e_end);
+    check(ZSTD_isError(left) == 0, "zstd compresses");
+    if (!take({piece.get(), output.pos})) {
+      return false;
+    }
+  }
+  return true;
+}
+
 std::string compress(std::string_view content) {
-  std::string packed(ZSTD_compressBound(content.size()), '\0');
-  const std::size_t size = ZSTD_compress(packed.data(), packed.size(), content.data(), content.size(), 1);
-  check(ZSTD_isError(size) == 0, "zstd compresses within its own bound");
-  packed.resize(size);
+  std::string packed;
+  compress(content, [&](std::string_view piece) {
+    packed += piece;
+    return true;
+  });
   return packed;
 }
 

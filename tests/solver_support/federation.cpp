@@ -206,7 +206,7 @@ void Solve::solve_outages() {
 void Solve::seal() {
   for (auto& [id, center] : centers_) {
     std::deque<std::string> details;
-    center.record = collect(id, base_, {&manifest_, 1}, finder(details_, details));
+    center.record = collect(id, base_, std::array<const peer::Manifest*, 1>{&manifest_}, finder(details_, details));
     check(center.states.ParseFromString(std::exchange(center.record.states, {})), "the states can be read");
   }
 }
