@@ -26,6 +26,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Outages as corrections](outages-as-corrections.md) | How do 3,000 outages share one factorisation? |
 | [The lane kernel](the-lane-kernel.md) | Why one walk of the elimination tree, and not five loops? |
 | [Long loops for the lanes](long-loops-for-the-lanes.md) | Why did a schedule of long loops then beat that walk? |
+| [Drafts in single precision](drafts-in-single-precision.md) | How near are the lanes to their roofline, and why did cheaper evaluations gain only a tenth? |
 | [Owner first, or lockstep](owner-first-or-lockstep.md) | Why does the owner solve its area before anyone is asked? |
 | [Fewer exchanges per outage](fewer-exchanges-per-outage.md) | What spares the other areas their sweeps? |
 | [A proof in place of a sweep](a-proof-in-place-of-a-sweep.md) | How crude may a bound be, and what costs more than the sweeps? |

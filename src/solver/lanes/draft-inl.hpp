@@ -81,13 +81,7 @@ class DraftPowers {
   [[nodiscard]] HWY_INLINE Phasor power_at(const Patch& patch, const Phasor& draft) const {
     Phasor current = Phasor::all({});
     for (int entry = neighbour_starts_[patch.equation]; entry < neighbour_starts_[patch.equation + 1]; ++entry) {
-      Phasor mutual = Phasor::all(mutuals_[entry].value);
-      for (const Patch::End& end : patch.ends) {
-        if (end.far_seat == mutuals_[entry].seat) {
-          mutual = mutual - Phasor::all(end.draft_mutual) * Real::from(end.open);
-        }
-      }
-      current = current.plus_product(seated(mutuals_[entry].seat) - draft, mutual);
+      current = current.plus_product(seated(mutuals_[entry].seat) - draft, mutual_left(patch, entry));
     }
     Phasor power = power_of(equations_[patch.equation], draft, current);
     for (const Patch::End& end : patch.ends) {
@@ -105,6 +99,20 @@ class DraftPowers {
   HWY_INLINE static void check_lines(int /*stage*/) {}
 
  private:
+  /// K without the open lines. A parallel line that stays may have a millionth of their admittance.
+  [[nodiscard]] HWY_INLINE Phasor mutual_left(const Patch& patch, int entry) const {
+    using Exact = Twin<double, Width>;
+    Exact admittance = Exact::all(tables_.mutuals[entry]);
+    const Patch::End* open = nullptr;
+    for (const Patch::End& end : patch.ends) {
+      if (end.far_seat == mutuals_[entry].seat) {
+        admittance = admittance - Exact::all(end.by_far) * Exact::Half::from(end.open);
+        open = &end;
+      }
+    }
+    return open == nullptr ? Phasor::all(mutuals_[entry].value) : Phasor::from(admittance * Exact::all(open->turn));
+  }
+
   /// |1 + u|^2 - 1.
   HWY_INLINE static Real growth_of(const Phasor& draft) { return draft.x * (draft.x + 2) + draft.y * draft.y; }
 

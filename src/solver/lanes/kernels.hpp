@@ -68,7 +68,7 @@ struct Patch {
   struct End {
     Complex by_near;
     Complex by_far;
-    std::complex<float> draft_mutual;
+    Complex turn;  ///< Tables::turned of a unit admittance.
     std::complex<float> base_power;
     int far_seat = 0;
     PerLane<double> open{};  ///< 1 or 0, as is `dark`.

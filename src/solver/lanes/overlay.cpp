@@ -22,10 +22,9 @@ std::vector<Patch> patches_of(const LaneArea& area, std::span<LaneCase* const> c
     PerLane<double> open{};
     open[lane] = 1;
     const auto add_end = [&](Node near, Node far, Complex by_near, Complex by_far) {
-      const Complex mutual = area.tables.turned(by_far, near, far);
-      const Complex power = std::conj(area.tables.turned(by_near, near, near) + mutual);
-      at(near).ends.push_back(
-          {by_near, by_far, std::complex<float>(mutual), std::complex<float>(power), order.seat_of(far), open});
+      const Complex turn = area.tables.turned(1, near, far);
+      const Complex power = std::conj(area.tables.turned(by_near, near, near) + by_far * turn);
+      at(near).ends.push_back({by_near, by_far, turn, std::complex<float>(power), order.seat_of(far), open});
     };
     for (const int index : cases[lane]->cut_lines) {
       const Line& line = network.lines[index];
