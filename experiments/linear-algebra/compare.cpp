@@ -111,8 +111,10 @@ double time_bordered(const std::vector<Entry>& entries, int buses, int ties, Mat
   std::iota(border.begin(), border.end(), 0);
   return best_ms([&] {
     const BorderedLu factors(pattern, [&](int position, std::span<Block> blocks) {
-      const auto starts = pattern->row_starts().subspan(position);
-      std::copy(filled.begin() + starts[0], filled.begin() + starts[1], blocks.begin() + starts[0]);
+      const auto [lower, pivot, upper, end] = pattern->rows()[position];
+      std::copy(filled.begin() + lower, filled.begin() + pivot, blocks.begin() + lower);
+      std::copy(filled.begin() + upper, filled.begin() + end, blocks.begin() + upper);
+      blocks[pattern->diagonal_slots()[position]] = filled[pattern->diagonal_slots()[position]];
     });
     schur = Matrix(schur.rows(), schur.columns());
     factors.add_schur_complement(border, schur.view());

@@ -76,7 +76,7 @@ TEST_P(BorderedSystem, IsSolvedThroughItsSchurComplementAndGivesSensitivities) {
     edges.emplace_back(node, random() % std::min(node, interior));
   }
   const auto pattern = std::make_shared<Pattern>(count, interior, edges);
-  EXPECT_EQ(pattern->panel_ends()[interior - 1] > interior, interior > 100);
+  EXPECT_EQ(std::ranges::any_of(pattern->runs(), &Pattern::Run::is_panel), interior > 100);
   std::vector<Block> entries(pattern->slot_count());
   Matrix dense(2 * count, 2 * count);
   const auto add = [&](Node row, Node column, double diagonal) {
@@ -97,8 +97,10 @@ TEST_P(BorderedSystem, IsSolvedThroughItsSchurComplementAndGivesSensitivities) {
   }
   int filled = 0;
   const auto fill = [&](int position, std::span<Block> blocks) {
-    const auto starts = pattern->row_starts().subspan(position);
-    std::copy(entries.begin() + starts[0], entries.begin() + starts[1], blocks.begin() + starts[0]);
+    const auto [lower, pivot, upper, end] = pattern->rows()[position];
+    std::copy(entries.begin() + lower, entries.begin() + pivot, blocks.begin() + lower);
+    std::copy(entries.begin() + upper, entries.begin() + end, blocks.begin() + upper);
+    blocks[pattern->diagonal_slots()[position]] = entries[pattern->diagonal_slots()[position]];
     ++filled;
   };
   const BorderedLu earlier(pattern, fill);

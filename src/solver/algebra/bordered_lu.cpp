@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
+#include <tuple>
 
 #include "base/check.hpp"
 #include "base/spare_threads.hpp"
@@ -85,6 +87,23 @@ std::vector<int> inverse_of(std::span<const Node> order) {
   return positions;
 }
 
+/// By position: the rows of `changed`, and those that depend on them.
+std::vector<std::uint8_t> rows_reached(const Pattern& pattern, std::span<const Node> changed) {
+  std::vector<std::uint8_t> is_reached(pattern.node_count());
+  for (const Node node : changed) {
+    int row = pattern.position_of(node);
+    // A row's parent has all its other columns.
+    while (std::exchange(is_reached[row], 1) == 0 && row < pattern.interior_count() && !pattern.reach(row).empty()) {
+      const std::span reach = pattern.reach(row);
+      row = reach.front();
+      for (const int border : reach.first(row < pattern.interior_count() ? 0 : reach.size())) {
+        is_reached[border] = 1;
+      }
+    }
+  }
+  return is_reached;
+}
+
 Block operator*(const Block& a, const Block& b) {
   return {a.p_by_angle * b.p_by_angle + a.p_by_magnitude * b.q_by_angle,
           a.p_by_angle * b.p_by_magnitude + a.p_by_magnitude * b.q_by_magnitude,
@@ -141,28 +160,15 @@ Pattern::Pattern(int node_count, int interior_count, std::span<const std::pair<N
   node_at_ = postorder(upper_structure(neighbours, by_degree, inverse_of(by_degree), interior_count), by_degree);
   position_of_ = inverse_of(node_at_);
 
-  Lists upper = upper_structure(neighbours, node_at_, position_of_, interior_count);
+  const Lists upper = upper_structure(neighbours, node_at_, position_of_, interior_count);
   Lists lower(node_count);
   for (int position = 0; position < interior_count; ++position) {
     for (const int later : upper[position]) {
       lower[later].push_back(position);
     }
   }
-  for (int position = 0; position < node_count; ++position) {
-    row_starts_.push_back(slot_count());
-    columns_.insert(columns_.end(), lower[position].begin(), lower[position].end());
-    lower_ends_.push_back(slot_count());
-    diagonals_.push_back(slot_count() + std::max(position - interior_count, 0));
-    if (position < interior_count) {
-      columns_.push_back(position);
-      columns_.insert(columns_.end(), upper[position].begin(), upper[position].end());
-    } else {
-      for (int border = interior_count; border < node_count; ++border) {
-        columns_.push_back(border);
-      }
-    }
-  }
-  row_starts_.push_back(slot_count());
+  find_runs(lower, upper);
+  place_rows(lower, upper);
   supernode_ends_.resize(interior_count);
   for (int position = interior_count - 1; position >= 0; --position) {
     const int next = position + 1;
@@ -172,107 +178,181 @@ Pattern::Pattern(int node_count, int interior_count, std::span<const std::pair<N
   }
   column_nodes_.resize(columns_.size());
   std::ranges::transform(columns_, column_nodes_.begin(), [this](int column) { return node_at_[column]; });
-  find_panels();
 }
 
-void Pattern::find_panels() {
+void Pattern::find_runs(const Lists& lower, const Lists& upper) {
   constexpr std::int64_t least_products = 20'000;
-  constexpr int most_rows = 64;
-  const auto is_long = [this](int row) {
+  constexpr int rows_in_a_panel = 64;
+  constexpr int rows_in_a_run = 1024;
+  for (int position = 0; position < node_count(); ++position) {
     std::int64_t products = 0;
-    for (int slot = row_starts_[row]; slot < lower_ends_[row]; ++slot) {
-      products += row_starts_[columns_[slot] + 1] - lower_ends_[columns_[slot]];
+    for (const int pivot : lower[position]) {
+      products += std::ssize(upper[pivot]) + 1;
     }
-    return products >= least_products;
+    const bool is_long = products >= least_products;
+    if (runs_.empty() || position == interior_count_ || runs_.back().is_panel != is_long ||
+        position - runs_.back().first == (is_long ? rows_in_a_panel : rows_in_a_run)) {
+      runs_.push_back({.first = position, .is_panel = is_long});
+    }
+    runs_.back().end = position + 1;
+  }
+}
+
+// Most rows have one to three blocks, so a pass that met them in postorder would spend its time on mispredicted
+// branches. Those of one height in the tree do not depend on each other, and are sorted by the length of their `part`.
+std::vector<int> Pattern::sorted_rows(const Run& run, const Lists& upper, const Lists& part) const {
+  std::vector<int> order(run.end - run.first);
+  std::iota(order.begin(), order.end(), run.first);
+  if (run.is_panel || run.first >= interior_count_) {
+    return order;
+  }
+  std::vector<int> heights(order.size());
+  for (const int position : order) {
+    if (!upper[position].empty() && upper[position].front() < run.end) {
+      int& above = heights[upper[position].front() - run.first];
+      above = std::max(above, heights[position - run.first] + 1);
+    }
+  }
+  std::ranges::sort(order, {}, [&](int position) {
+    return std::tuple(heights[position - run.first], part[position].size(), upper[position].size(), position);
+  });
+  return order;
+}
+
+void Pattern::place_rows(const Lists& lower, const Lists& upper) {
+  rows_.resize(node_count());
+  diagonals_.resize(node_count());
+  const auto append = [this](const std::vector<int>& columns, int& first, int& end) {
+    first = slot_count();
+    columns_.insert(columns_.end(), columns.begin(), columns.end());
+    end = slot_count();
   };
-  for (int first = 0; first < node_count(); first = panel_ends_.back()) {
-    int end = first;
-    while (end < std::min(node_count(), first + most_rows) && is_long(end)) {
-      ++end;
+  for (Run& run : runs_) {
+    run.slots[0].first = slot_count();
+    for (const int position : sorted_rows(run, upper, lower)) {
+      append(lower[position], rows_[position].lower, rows_[position].pivot);
+      factoring_order_.push_back(position);
+      lower_visits_.push_back({node_at_[position], static_cast<int>(lower[position].size())});
+      if (position < interior_count_) {
+        diagonals_[position] = slot_count();
+        columns_.push_back(position);
+      }
     }
-    end = std::max(end, first + 1);
-    panel_ends_.resize(end, end);
+    run.slots[0].second = slot_count();
+  }
+  std::vector<int> border(node_count() - interior_count_);
+  std::iota(border.begin(), border.end(), interior_count_);
+  for (Run& run : std::views::reverse(runs_)) {
+    run.slots[1].first = slot_count();
+    const std::vector<int> order = sorted_rows(run, upper, upper);
+    for (const int position : std::views::reverse(order)) {
+      append(position < interior_count_ ? upper[position] : border, rows_[position].upper, rows_[position].end);
+      if (position < interior_count_) {
+        upper_visits_.push_back({node_at_[position], static_cast<int>(upper[position].size())});
+      } else {
+        diagonals_[position] = rows_[position].upper + position - interior_count_;
+      }
+    }
+    run.slots[1].second = slot_count();
   }
 }
 
 int Pattern::slot(Node row, Node column) const {
-  const auto begin = columns_.begin() + row_starts_[position_of_[row]];
-  const auto end = columns_.begin() + row_starts_[position_of_[row] + 1];
-  const auto found = std::lower_bound(begin, end, position_of_[column]);
+  if (row == column) {
+    return diagonal_slot(row);
+  }
+  const Row& slots = rows_[position_of_[row]];
+  const bool is_lower = position_of_[column] < std::min(position_of_[row], interior_count_);
+  const auto end = columns_.begin() + (is_lower ? slots.pivot : slots.end);
+  const auto found =
+      std::lower_bound(columns_.begin() + (is_lower ? slots.lower : slots.upper), end, position_of_[column]);
   check(found != end && *found == position_of_[column], "the block is in the pattern");
   return static_cast<int>(found - columns_.begin());
 }
 
 BorderedLu::BorderedLu(std::shared_ptr<const Pattern> pattern, const RowFiller& fill) : pattern_(std::move(pattern)) {
-  blocks_.reserve(pattern_->slot_count());
-  for (int row = 0; row < pattern_->node_count();) {
-    row = factor_from(row, fill);
+  allocate();
+  for (const Pattern::Run& run : pattern_->runs()) {
+    for (const auto& [first, end] : run.slots) {
+      std::fill(blocks_.get() + first, blocks_.get() + end, Block{});
+    }
+    if (run.is_panel) {
+      factor_panel(run.first, run.end, fill);
+      continue;
+    }
+    for (const int row : pattern_->factoring_order().first(run.end).subspan(run.first)) {
+      factor_row(row, fill);
+    }
   }
 }
 
 BorderedLu::BorderedLu(const BorderedLu& earlier, std::span<const Node> changed, const RowFiller& fill)
     : pattern_(earlier.pattern_), sign_(earlier.sign_) {
   const Pattern& pattern = *pattern_;
-  std::vector<std::uint8_t> is_stale(pattern.node_count());
-  for (const Node node : changed) {
-    is_stale[pattern.position_of(node)] = 1;
-  }
-  blocks_.reserve(pattern.slot_count());
-  const auto copy_until = [&](int slot) {
-    blocks_.insert(blocks_.end(), earlier.blocks_.begin() + std::ssize(blocks_), earlier.blocks_.begin() + slot);
+  const std::vector<std::uint8_t> is_stale = rows_reached(pattern, changed);
+  allocate();
+  const RowFiller refill = [&](int row, std::span<Block> blocks) {
+    const Pattern::Row& slots = pattern.rows()[row];
+    std::fill(blocks.begin() + slots.lower, blocks.begin() + slots.pivot, Block{});
+    std::fill(blocks.begin() + slots.upper, blocks.begin() + slots.end, Block{});
+    blocks[pattern.diagonal_slots()[row]] = {};
+    fill(row, blocks);
   };
-  for (int row = 0, factored_until = 0; row < pattern.node_count(); ++row) {
-    if (is_stale[row] != 0 && row >= factored_until) {
-      copy_until(pattern.row_starts()[row]);
-      factored_until = factor_from(row, fill);
+  for (const Pattern::Run& run : pattern.runs()) {
+    for (const auto& [first, end] : run.slots) {
+      std::copy(earlier.blocks_.get() + first, earlier.blocks_.get() + end, blocks_.get() + first);
     }
-    if (row < factored_until && row < pattern.interior_count()) {
-      sign_ *= sign_of(earlier.blocks_[pattern.lower_ends()[row]]);
-      for (int slot = pattern.lower_ends()[row] + 1; slot < pattern.row_starts()[row + 1]; ++slot) {
-        is_stale[pattern.columns()[slot]] = 1;
+    int panel_start = run.end;
+    for (const int row : pattern.factoring_order().first(run.end).subspan(run.first)) {
+      if (is_stale[row] == 0 && row < panel_start) {
+        continue;
+      }
+      sign_ *= row < pattern.interior_count() ? sign_of(blocks_[pattern.rows()[row].pivot]) : 1;
+      if (run.is_panel) {
+        panel_start = std::min(panel_start, row);
+      } else {
+        factor_row(row, refill);
       }
     }
+    if (panel_start < run.end) {
+      factor_panel(panel_start, run.end, refill);
+    }
   }
-  copy_until(pattern.slot_count());
 }
 
-int BorderedLu::factor_from(int first, const RowFiller& fill) {
-  const int end = pattern_->panel_ends()[first];
-  blocks_.resize(pattern_->row_starts()[end]);
-  if (end > first + 1) {
-    factor_panel(first, end, fill);
-  } else {
-    fill(first, blocks_);
-    eliminate_row(first, pattern_->row_starts()[first], pattern_->lower_ends()[first]);
-    divide_by_pivot(first);
-  }
-  return end;
+void BorderedLu::allocate() {
+  blocks_.reset(static_cast<Block*>(::operator new(sizeof(Block) * pattern_->slot_count(), cache_line)));
+}
+
+void BorderedLu::factor_row(int row, const RowFiller& fill) {
+  fill(row, {blocks_.get(), pattern_->columns().size()});
+  eliminate_row(row, pattern_->rows()[row].lower, pattern_->rows()[row].pivot);
+  divide_by_pivot(row);
 }
 
 // Most of the work is taking out the rows above the panel, which each of its rows can do by itself.
 void BorderedLu::factor_panel(int first, int end, const RowFiller& fill) {
-  const Pattern& pattern = *pattern_;
+  const std::span rows = pattern_->rows();
   const auto first_slot_within = [&](int row) {
-    const int* columns = pattern.columns().data();
-    return static_cast<int>(
-        std::lower_bound(columns + pattern.row_starts()[row], columns + pattern.lower_ends()[row], first) - columns);
+    const int* columns = pattern_->columns().data();
+    return static_cast<int>(std::lower_bound(columns + rows[row].lower, columns + rows[row].pivot, first) - columns);
   };
   for_each_index(end - first, [&](int index) {
-    fill(first + index, blocks_);
-    eliminate_row(first + index, pattern.row_starts()[first + index], first_slot_within(first + index));
+    fill(first + index, {blocks_.get(), pattern_->columns().size()});
+    eliminate_row(first + index, rows[first + index].lower, first_slot_within(first + index));
   });
   for (int row = first; row < end; ++row) {
-    eliminate_row(row, first_slot_within(row), pattern.lower_ends()[row]);
+    eliminate_row(row, first_slot_within(row), rows[row].pivot);
     divide_by_pivot(row);
   }
 }
 
 void BorderedLu::divide_by_pivot(int row) {
   if (row < pattern_->interior_count()) {
-    const int pivot = pattern_->lower_ends()[row];
-    const Block inverse = blocks_[pivot] = inverse_of(blocks_[pivot]);
+    const Pattern::Row slots = pattern_->rows()[row];
+    const Block inverse = blocks_[slots.pivot] = inverse_of(blocks_[slots.pivot]);
     sign_ *= sign_of(inverse);
-    for (int slot = pivot + 1, end = pattern_->row_starts()[row + 1]; slot < end; ++slot) {
+    for (int slot = slots.upper; slot < slots.end; ++slot) {
       blocks_[slot] = inverse * blocks_[slot];
     }
   }
@@ -280,7 +360,7 @@ void BorderedLu::divide_by_pivot(int row) {
 
 void BorderedLu::add_schur_complement(std::span<const int> border, View<double> sum) const {
   for (int row = 0; row < std::ssize(border); ++row) {
-    const Block* blocks = &blocks_[pattern_->lower_ends()[pattern_->interior_count() + border[row]]];
+    const Block* blocks = &blocks_[pattern_->rows()[pattern_->interior_count() + border[row]].upper];
     double* p = sum[2 * row];
     double* q = sum[2 * row + 1];
     for (int column = 0; column < std::ssize(border); ++column) {
@@ -310,12 +390,12 @@ void BorderedLu::sensitivities(std::span<Pair> side) const {
     }
   };
   for (int row = 0; row < pattern.interior_count(); ++row) {
-    spread(row, pattern.lower_ends()[row] + 1, pattern.row_starts()[row + 1]);
+    spread(row, pattern.rows()[row].upper, pattern.rows()[row].end);
   }
   for (int row = pattern.node_count() - 1; row >= 0; --row) {
     Pair& own = side[pattern.node_at(row)];
-    own = row < pattern.interior_count() ? transposed(blocks_[pattern.lower_ends()[row]]) * own : Pair{-own.p, -own.q};
-    spread(row, pattern.row_starts()[row], pattern.lower_ends()[row]);
+    own = row < pattern.interior_count() ? transposed(blocks_[pattern.rows()[row].pivot]) * own : Pair{-own.p, -own.q};
+    spread(row, pattern.rows()[row].lower, pattern.rows()[row].pivot);
   }
 }
 

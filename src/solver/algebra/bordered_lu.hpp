@@ -9,9 +9,11 @@
 // its equivalent S. The order of the pivots is fixed by the pattern, which a model keeps through all its snapshots,
 // outages and limit states: those only change values.
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <new>
 #include <span>
 #include <utility>
 #include <vector>
@@ -44,6 +46,29 @@ std::vector<std::vector<Node>> neighbours_of(int node_count, std::span<const std
 /// Where the blocks of a matrix and its factors stand. Rows and columns are in pivot order; the border keeps its own.
 class Pattern {
  public:
+  /// A row's slots, each part by rising columns.
+  struct Row {
+    int lower = 0;
+    int pivot = 0;  ///< Where the multipliers end. A row of the border has no pivot, and its upper part is of S.
+    int upper = 0;
+    int end = 0;
+  };
+
+  /// A row as a solve meets it. Its blocks follow those of the one before.
+  struct Visit {
+    Node node = 0;
+    int length = 0;
+  };
+
+  /// Positions that are factored together, while their slots are in the cache. A panel's rows are so long that threads
+  /// can share them.
+  struct Run {
+    int first = 0;
+    int end = 0;
+    bool is_panel = false;
+    std::array<std::pair<int, int>, 2> slots;  ///< The range of each triangle.
+  };
+
   /// Nodes from `interior_count` on are the border. An edge gives both of its off-diagonal blocks.
   Pattern(int node_count, int interior_count, std::span<const std::pair<Node, Node>> edges);
 
@@ -56,9 +81,16 @@ class Pattern {
 
   [[nodiscard]] int position_of(Node node) const { return position_of_[node]; }
   [[nodiscard]] Node node_at(int position) const { return node_at_[position]; }
-  /// By position: a row's slots run from its start to the next row's, and its multipliers end at `lower_ends`.
-  [[nodiscard]] std::span<const int> row_starts() const { return row_starts_; }
-  [[nodiscard]] std::span<const int> lower_ends() const { return lower_ends_; }
+  /// By position.
+  [[nodiscard]] std::span<const Row> rows() const { return rows_; }
+  /// The later positions that an interior pivot touches.
+  [[nodiscard]] std::span<const int> reach(int position) const {
+    return columns().first(rows_[position].end).subspan(rows_[position].upper);
+  }
+  /// The rows of a triangle in the order of their slots, in which it can be solved. The upper one follows the lower.
+  [[nodiscard]] std::span<const Visit> visits(Triangle triangle) const {
+    return triangle == Triangle::lower ? lower_visits_ : upper_visits_;
+  }
   [[nodiscard]] std::span<const int> diagonal_slots() const { return diagonals_; }
   /// By slot, the position of its column.
   [[nodiscard]] std::span<const int> columns() const { return columns_; }
@@ -66,22 +98,29 @@ class Pattern {
   /// By interior position: the end of the run of rows from there on, of which each has the next as its first column
   /// and shares all the others with it.
   [[nodiscard]] std::span<const int> supernode_ends() const { return supernode_ends_; }
-  /// By position: the end of its panel. A panel is one row, or a run of rows so long that threads can share them.
-  [[nodiscard]] std::span<const int> panel_ends() const { return panel_ends_; }
+  [[nodiscard]] std::span<const Run> runs() const { return runs_; }
+  /// The positions in the order of the lower triangle's visits. Each run keeps its place, and a panel its order.
+  [[nodiscard]] std::span<const int> factoring_order() const { return factoring_order_; }
 
  private:
-  void find_panels();
+  using Lists = std::vector<std::vector<int>>;
+
+  void find_runs(const Lists& lower, const Lists& upper);
+  [[nodiscard]] std::vector<int> sorted_rows(const Run& run, const Lists& upper, const Lists& part) const;
+  void place_rows(const Lists& lower, const Lists& upper);
 
   int interior_count_;
   std::vector<Node> node_at_;
   std::vector<int> position_of_;
-  std::vector<int> row_starts_;
-  std::vector<int> lower_ends_;
+  std::vector<Row> rows_;
+  std::vector<Visit> lower_visits_;
+  std::vector<Visit> upper_visits_;
   std::vector<int> diagonals_;
   std::vector<int> columns_;
   std::vector<Node> column_nodes_;
   std::vector<int> supernode_ends_;
-  std::vector<int> panel_ends_;
+  std::vector<Run> runs_;
+  std::vector<int> factoring_order_;
 };
 
 class BorderedLu {
@@ -102,7 +141,9 @@ class BorderedLu {
 
   /// Multipliers left of the diagonal, the pivots' inverses on it, and U and W, divided by their
   /// row's pivot, to its right.
-  [[nodiscard]] std::span<const Block> blocks() const { return blocks_; }
+  [[nodiscard]] std::span<const Block> blocks() const {
+    return {blocks_.get(), blocks_ ? pattern_->columns().size() : 0};
+  }
   /// Of the determinant of A.
   [[nodiscard]] int sign() const { return sign_; }
   /// Adds part of S to the top left of `sum`: two rows and two columns for each of `border`, which counts from the
@@ -119,15 +160,21 @@ class BorderedLu {
   void sensitivities(std::span<Pair> side) const;
 
  private:
-  /// Appends the next row, or the panel that starts there, and gives the row after that.
-  int factor_from(int first, const RowFiller& fill);
+  struct Release {
+    void operator()(Block* blocks) const { ::operator delete(blocks, cache_line); }
+  };
+  static constexpr std::align_val_t cache_line{64};
+
+  /// Its values are not set.
+  void allocate();
+  void factor_row(int row, const RowFiller& fill);
   void factor_panel(int first, int end, const RowFiller& fill);
   /// Takes out of `row` the rows that its multipliers between two slots stand for.
   void eliminate_row(int row, int first_slot, int end_slot);
   void divide_by_pivot(int row);
 
   std::shared_ptr<const Pattern> pattern_;
-  std::vector<Block> blocks_;
+  std::unique_ptr<Block[], Release> blocks_;
   int sign_ = 1;
 };
 

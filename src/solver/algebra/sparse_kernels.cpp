@@ -17,15 +17,23 @@ namespace tieline::solver::HWY_NAMESPACE {
 /// A block by rows. The compiler splits it where the processor's vectors are shorter.
 using Quad = double __attribute__((vector_size(sizeof(Block)), aligned(alignof(Block)), may_alias));
 
+using Duo = double __attribute__((vector_size(sizeof(Pair)), aligned(alignof(Pair)), may_alias));
+
+constexpr int blocks_ahead = 64;
+
+HWY_INLINE Duo row_sums(const Quad& quad) {
+  return __builtin_shufflevector(quad, quad, 0, 2) + __builtin_shufflevector(quad, quad, 1, 3);
+}
+
 /// Takes `Count` rows out of the row whose multipliers for them start at `slot`. They are a supernode: each has the
 /// later ones' columns and no other, so one search and one store serve them all.
 template <int Count>
 HWY_INLINE void eliminate(const Pattern& pattern, int slot, const int* slot_of, Quad* blocks) {
   const int* columns = pattern.columns().data();
   const int first = columns[slot];
-  const int* ends = pattern.row_starts().data() + first + 1;
-  const int shared_start = pattern.lower_ends()[first + Count - 1] + 1;
-  const int shared_count = ends[Count - 1] - shared_start;
+  const Pattern::Row* rows = pattern.rows().data() + first;
+  const int shared_start = rows[Count - 1].upper;
+  const int shared_count = rows[Count - 1].end - shared_start;
   Quad straight[Count];
   Quad crossed[Count];
   const Quad* shared[Count];
@@ -34,7 +42,7 @@ HWY_INLINE void eliminate(const Pattern& pattern, int slot, const int* slot_of, 
     const Quad left = blocks[slot + row];
     straight[row] = Quad{left[0], left[0], left[3], left[3]};
     crossed[row] = Quad{left[2], left[2], left[1], left[1]};
-    shared[row] = blocks + ends[row] - shared_count;
+    shared[row] = blocks + rows[row].end - shared_count;
 #pragma GCC unroll 4
     for (int later = row + 1; later < Count; ++later) {
       const Quad right = shared[row][later - Count];
@@ -55,15 +63,20 @@ HWY_INLINE void eliminate(const Pattern& pattern, int slot, const int* slot_of, 
   }
 }
 
-void eliminate_row(const Pattern& pattern, int row, int first_slot, int end_slot, std::span<Block> blocks) {
+void eliminate_row(const Pattern& pattern, int row, int first_slot, int end_slot, Block* blocks) {
   thread_local std::vector<int> slots_by_column;
   slots_by_column.resize(std::max<std::size_t>(slots_by_column.size(), pattern.node_count()));
   const std::span slot_of(slots_by_column);
   const int* columns = pattern.columns().data();
-  for (int slot = first_slot, end = pattern.row_starts()[row + 1]; slot < end; ++slot) {
+  const Pattern::Row slots = pattern.rows()[row];
+  for (int slot = first_slot; slot < slots.pivot; ++slot) {
     slot_of[columns[slot]] = slot;
   }
-  auto* quads = reinterpret_cast<Quad*>(blocks.data());
+  slot_of[row] = slots.pivot;
+  for (int slot = slots.upper; slot < slots.end; ++slot) {
+    slot_of[columns[slot]] = slot;
+  }
+  auto* quads = reinterpret_cast<Quad*>(blocks);
   for (int slot = first_slot; slot < end_slot;) {
     const int count = std::min({pattern.supernode_ends()[columns[slot]] - columns[slot], end_slot - slot, 4});
     if (count == 1) {
@@ -79,44 +92,42 @@ void eliminate_row(const Pattern& pattern, int row, int first_slot, int end_slot
   }
 }
 
-/// Rows are short, so a pass costs mostly its branches and the reading of the factors, and several sides together take
-/// little longer than one.
+/// Rows are short, so a pass costs mostly the reading of the factors, and several sides together take little longer
+/// than one.
 template <int Count>
-void solve_rows(Triangle triangle, const Pattern& pattern, const Block* blocks, Pair* const* given) {
+void solve_rows(Triangle triangle, const Pattern& pattern, const Block* given_blocks, Pair* const* given) {
   std::array<Pair*, Count> sides{};
   std::copy_n(given, Count, sides.begin());
-  const int* starts = pattern.row_starts().data();
-  const int* lower_ends = pattern.lower_ends().data();
+  const auto* blocks = reinterpret_cast<const Quad*>(given_blocks);
   const Node* nodes = pattern.column_nodes().data();
-  const int interior_count = pattern.interior_count();
-  const auto subtract = [&](int row, int first_slot, int end_slot, const Block* scale) HWY_ATTR {
-    Quad sums[Count] = {};
-    for (int slot = first_slot; slot < end_slot; ++slot) {
+  int slot = 0;
+  const auto subtract = [&]<bool HasPivot>(std::span<const Pattern::Visit> visits) HWY_ATTR {
+    for (const auto [node, length] : visits) {
+      Quad sums[Count] = {};
+      __builtin_prefetch(blocks + slot + blocks_ahead);
+      for (const int end = slot + length; slot < end; ++slot) {
+#pragma GCC unroll 4
+        for (int side = 0; side < Count; ++side) {
+          const Duo known = reinterpret_cast<const Duo&>(sides[side][nodes[slot]]);
+          sums[side] += blocks[slot] * Quad{known[0], known[1], known[0], known[1]};
+        }
+      }
 #pragma GCC unroll 4
       for (int side = 0; side < Count; ++side) {
-        const Pair known = sides[side][nodes[slot]];
-        sums[side] += reinterpret_cast<const Quad&>(blocks[slot]) * Quad{known.p, known.q, known.p, known.q};
+        Duo& own = reinterpret_cast<Duo&>(sides[side][node]);
+        const Duo rest = own - row_sums(sums[side]);
+        own = HasPivot ? row_sums(blocks[slot] * Quad{rest[0], rest[1], rest[0], rest[1]}) : rest;
       }
-    }
-    const Node node = pattern.node_at(row);
-#pragma GCC unroll 4
-    for (int side = 0; side < Count; ++side) {
-      Pair& own = sides[side][node];
-      const double p = own.p - (sums[side][0] + sums[side][1]);
-      const double q = own.q - (sums[side][2] + sums[side][3]);
-      own = scale == nullptr ? Pair{p, q}
-                             : Pair{scale->p_by_angle * p + scale->p_by_magnitude * q,
-                                    scale->q_by_angle * p + scale->q_by_magnitude * q};
+      slot += HasPivot ? 1 : 0;
     }
   };
+  const std::span visits = pattern.visits(triangle);
   if (triangle == Triangle::lower) {
-    for (int row = 0; row < pattern.node_count(); ++row) {
-      subtract(row, starts[row], lower_ends[row], row < interior_count ? &blocks[lower_ends[row]] : nullptr);
-    }
-  } else {
-    for (int row = interior_count - 1; row >= 0; --row) {
-      subtract(row, lower_ends[row] + 1, starts[row + 1], nullptr);
-    }
+    subtract.template operator()<true>(visits.first(pattern.interior_count()));
+    subtract.template operator()<false>(visits.subspan(pattern.interior_count()));
+  } else if (!visits.empty()) {
+    slot = pattern.rows()[pattern.position_of(visits.front().node)].upper;
+    subtract.template operator()<false>(visits);
   }
 }
 
@@ -136,7 +147,7 @@ HWY_EXPORT(solve_sides);
 
 void BorderedLu::eliminate_row(int row, int first_slot, int end_slot) {
   if (first_slot < end_slot) {
-    HWY_DYNAMIC_DISPATCH(eliminate_row)(*pattern_, row, first_slot, end_slot, blocks_);
+    HWY_DYNAMIC_DISPATCH(eliminate_row)(*pattern_, row, first_slot, end_slot, blocks_.get());
   }
 }
 

@@ -32,13 +32,13 @@ struct Layout {
   explicit Layout(const grid::Grid& grid);
 
   [[nodiscard]] std::span<const End> ends_of_row(int position) const {
-    return {ends.data() + first_ends[position], ends.data() + first_ends[position + 1]};
+    return {ends.data() + end_ranges[position].first, ends.data() + end_ranges[position].second};
   }
 
   std::vector<std::pair<Node, Node>> edges;  ///< By line.
   std::shared_ptr<const Pattern> pattern;
-  std::vector<End> ends;        ///< In the order of the pivots.
-  std::vector<int> first_ends;  ///< By position.
+  std::vector<End> ends;                        ///< In the order in which the rows are factored.
+  std::vector<std::pair<int, int>> end_ranges;  ///< By position.
 };
 
 std::vector<Complex> phasors(const State& state);
@@ -66,10 +66,6 @@ inline EndFlow end_flow(Complex y_near, Complex y_far, const Terminal& near, con
           {mutual.imag(), by_far.real(), -mutual.real(), by_far.imag()}};
 }
 
-inline EndFlow end_flow(const Line& line, const Layout::End& end, const Terminal& near, const Terminal& far) {
-  return end_flow(end.is_from ? line.y_ff : line.y_tt, end.is_from ? line.y_ft : line.y_tf, near, far);
-}
-
 /// Into the line at its from end and at its to end.
 std::pair<Complex, Complex> line_flows(const Line& line, std::span<const Complex> voltages);
 
@@ -90,14 +86,5 @@ std::vector<Complex> relief_at(const Network& network, const State& state, std::
 
 /// By bus: dF_P by the slack.
 std::vector<double> slack_slopes(const Network& network, double slack);
-
-/// The rows of dF/d(va, vm), for as long as the arguments last. An area that is the whole island has no X-node to hold
-/// its angles, so a spring holds those of the `anchor` bus.
-///
-/// Given `residuals`, it is vm times the Jacobian of F / vm, which is the same at a solution. Elsewhere it gives better
-/// steps: those equations are linear in the magnitudes, however much reactive power circulates through a short line.
-BorderedLu::RowFiller jacobian_rows(const Layout& layout, const Network& network, const State& state,
-                                    std::span<const Complex> voltages, std::optional<Node> anchor,
-                                    std::span<const Pair> residuals = {});
 
 }  // namespace tieline::solver

@@ -1,6 +1,7 @@
 #include "solver/area/interior.hpp"
 
 #include <cmath>
+#include <numeric>
 
 #include "base/check.hpp"
 #include "solver/area/drawn_start.hpp"
@@ -17,19 +18,21 @@ constexpr int most_interior_steps = 80;
 /// Rounding in the flow of the stiffest line sets a floor under the residuals.
 constexpr double rounding_share = 2e-14;
 
+constexpr double magnitude_weight = 1.5;
+
+/// Of the sizes that `value_of` gives. Four at a time do not wait for each other.
+template <typename Item, typename ValueOf>
+double largest_of(std::span<const Item> items, ValueOf value_of) {
+  const auto larger = [](double one, double other) { return std::max(one, other); };
+  return std::transform_reduce(items.begin(), items.end(), 0.0, larger,
+                               [&](const Item& item) { return std::abs(value_of(item)); });
+}
+
 /// Unlike std::max, it keeps a NaN.
 void raise(double& largest, double value) {
   if (!(value <= largest) && !std::isnan(largest)) {
     largest = value;
   }
-}
-
-double largest_admittance_pu(const Network& network) {
-  double largest = 1;
-  for (const Line& line : network.lines) {
-    largest = std::max(largest, line.live ? std::norm(line.y_tt) : 0);
-  }
-  return std::sqrt(largest);
 }
 
 }  // namespace
@@ -48,11 +51,12 @@ void relieve(Problem& problem, std::span<const double> reactive) {
   }
 }
 
-Interior::Interior(std::shared_ptr<const Problem> problem, Tangent tangent)
+Interior::Interior(std::shared_ptr<const Problem> problem, Tangent tangent, std::shared_ptr<const PackedNetwork> packed)
     : problem_(std::move(problem)),
       network_(problem_->network),
+      packed_(packed ? std::move(packed) : std::make_shared<const PackedNetwork>(*problem_->layout, *network_)),
       ties_(live_ties(*network_)),
-      stiffness_pu_(largest_admittance_pu(*network_)),
+      stiffness_pu_(packed_->largest_admittance_pu),
       tolerance_pu_(problem_->tolerance_pu + rounding_share * stiffness_pu_),
       state_(problem_->start),
       tangent_(std::move(tangent)) {}
@@ -73,6 +77,7 @@ void Interior::place(std::span<const double> boundary) {
     state_.vm[network_->bus_count() + ties_[place]] = boundary[2 * place + 1];
   }
   state_.slack = boundary[2 * ties_.size()];
+  is_evaluated_ = false;
   set_ramp(boundary.back());
 }
 
@@ -89,8 +94,8 @@ double Interior::follow(std::span<const double> boundary, double length) {
   check(boundary.size() == from.size(), "a boundary covers the area's live halves");
   std::vector<Pair> step = newton_side(length);
   const double slack_step = boundary[2 * ties_.size()] - state_.slack;
-  for (const Unit& unit : network_->units) {
-    step[unit.bus].p += unit.running ? slack_range_.slope(unit, state_.slack) * slack_step : 0;
+  for (const Unit& unit : packed_->sharing_units) {
+    step[unit.bus].p += slack_range_.slope(unit, state_.slack) * slack_step;
   }
   tangent_.factors->forward(step);
   std::fill(step.begin() + network_->bus_count(), step.end(), Pair{});
@@ -114,14 +119,10 @@ std::vector<Pair> Interior::newton_side(double length) const {
 }
 
 double Interior::stride_of(std::span<const Pair> step) const {
-  double stride = 0;
-  for (const Pair& change : step) {
-    stride = std::max(stride, 1.5 * std::abs(change.q));
-  }
-  for (const Line& line : network_->lines) {
-    stride = std::max(stride, line.live ? std::abs(step[line.from].p - step[line.to].p) : 0);
-  }
-  return stride;
+  const double magnitude = largest_of(step, [](const Pair& change) { return change.q; });
+  const double across = largest_of(
+      std::span(packed_->ends), [&](const PackedNetwork::Ends& line) { return step[line.from].p - step[line.to].p; });
+  return std::max(magnitude_weight * magnitude, across);
 }
 
 double Interior::distance_from(const State& earlier) const {
@@ -137,16 +138,28 @@ void Interior::take(std::span<const Pair> step, double length) {
     state_.va[bus] += length * step[bus].p;
     state_.vm[bus] += length * step[bus].q;
   }
+  is_evaluated_ = false;
 }
 
 void Interior::set_ramp(double ramp) {
+  is_evaluated_ = is_evaluated_ && (ramp == ramp_ || (problem_->relief.empty() && !problem_->ramped));
   if (std::exchange(ramp_, ramp) != ramp && problem_->ramped) {
     network_ = std::make_shared<const Network>(problem_->ramped(ramp));
+    packed_ = std::make_shared<const PackedNetwork>(*problem_->layout, *network_);
     tangent_ = {};
   }
 }
 
+void Interior::set_slack_range(SlackRange range) {
+  is_evaluated_ = is_evaluated_ && range.excess(state_.slack) == slack_range_.excess(state_.slack) && !ahead_;
+  slack_range_ = range;
+}
+
 void Interior::evaluate() {
+  evaluated_.reset();
+  if (is_evaluated_) {
+    return;
+  }
   ahead_.reset();
   if (problem_->ramped) {
     auto ahead = std::make_shared<Interior>(*this);
@@ -159,7 +172,7 @@ void Interior::evaluate() {
 
 void Interior::find_powers() {
   voltages_ = phasors(state_);
-  powers_ = node_powers(*network_, voltages_);
+  powers_ = packed_->node_powers(voltages_);
   for (std::size_t bus = 0; ramp_ != 1 && bus < problem_->relief.size(); ++bus) {
     powers_[bus] -= (1 - ramp_) * problem_->relief[bus];
   }
@@ -167,33 +180,36 @@ void Interior::find_powers() {
     droops_->subtract_outputs(*network_, state_.vm, powers_);
   }
   find_residuals();
-  evaluated_.reset();
+  is_evaluated_ = true;
 }
 
 void Interior::find_residuals() {
-  const Network& network = *network_;
-  residuals_.assign(network.node_count(), {});
-  for (const Unit& unit : network.units) {
-    if (unit.running) {
-      residuals_[unit.bus].p -= unit.scheduled.real() + slack_range_.move(unit, state_.slack);
-    }
+  const PackedNetwork& packed = *packed_;
+  const int bus_count = network_->bus_count();
+  residuals_.resize(powers_.size());
+  for (Node node = 0; node < std::ssize(powers_); ++node) {
+    const Complex needed = node < bus_count ? powers_[node] + packed.demand[node] : powers_[node];
+    residuals_[node] = {needed.real(), needed.imag()};
+  }
+  for (const Unit& unit : packed.sharing_units) {
+    residuals_[unit.bus].p -= slack_range_.move(unit, state_.slack);
+  }
+  for (const Node bus : packed.dark_buses) {
+    residuals_[bus] = {};
   }
   residual_pu_ = 0;
-  for (Node bus = 0; bus < network.bus_count(); ++bus) {
-    if (network.energised[bus] != 0) {
-      const Plant& plant = network.buses[bus].plant;
-      const Complex needed = powers_[bus] + network.buses[bus].load;
-      Pair& residual = residuals_[bus];
-      residual.p += needed.real();
-      const bool held = is_held(state_, bus);
-      residual.q = held ? state_.vm[bus] - plant.set_point - (1 - ramp_) * set_point_relief(bus)
-                        : needed.imag() - given_reactive(plant, state_.modes[bus]);
+  for (const auto& [bus, end_coupling, load, plant] : packed.regulators) {
+    Pair& residual = residuals_[bus];
+    if (is_held(state_, bus)) {
+      residual.q = state_.vm[bus] - plant.set_point - (1 - ramp_) * set_point_relief(bus);
       // A voltage off its setpoint counts as the flow that it could drive.
-      raise(residual_pu_, std::abs(residual.p) + std::abs(residual.q) * (held ? stiffness_pu_ : 1));
+      raise(residual_pu_, std::abs(residual.p) + std::abs(residual.q) * stiffness_pu_);
+    } else {
+      residual.q = powers_[bus].imag() + load - given_reactive(plant, state_.modes[bus]);
     }
   }
-  for (Node node = network.bus_count(); node < network.node_count(); ++node) {
-    residuals_[node] = {powers_[node].real(), powers_[node].imag()};
+  for (const Pair& residual : std::span(residuals_).first(bus_count)) {
+    raise(residual_pu_, std::abs(residual.p) + std::abs(residual.q));
   }
 }
 
@@ -215,15 +231,15 @@ bool Interior::is_sane() const {
 
 std::vector<Breach> Interior::breaches() const {
   std::vector<double> drawn(network_->bus_count());
-  for (Node bus = 0; bus < network_->bus_count(); ++bus) {
-    drawn[bus] = state_.modes[bus] == Mode::scheduled ? 0 : reactive(bus);
+  for (const PackedNetwork::Regulator& regulator : packed_->regulators) {
+    drawn[regulator.bus] = powers_[regulator.bus].imag() + regulator.load;
   }
   return breaches(state_.modes, regulated_after({}, 0), drawn);
 }
 
 std::vector<Breach> Interior::breaches(std::span<const Mode> modes, std::span<const double> regulated,
                                        std::span<const double> reactive) const {
-  std::vector<Breach> found = find_breaches(*network_, modes, regulated, reactive);
+  std::vector<Breach> found = find_breaches(*packed_, modes, regulated, reactive);
   std::erase_if(found, [this](const Breach& breach) {
     return modes_left_ && breach.wanted != Mode::holding && (*modes_left_)[breach.bus] == breach.other_limit &&
            breach.other_limit != Mode::holding;
@@ -266,11 +282,13 @@ void Interior::advance_droops() {
     std::ranges::fill(state_.modes, Mode::scheduled);
   }
   tangent_ = {};
+  is_evaluated_ = false;
 }
 
 void Interior::end_droops() {
   if (droops_) {
     std::exchange(droops_, nullptr)->give_modes(state_.modes);
+    is_evaluated_ = false;
     tangent_ = {};
   }
 }
@@ -284,47 +302,47 @@ std::vector<Pair> Interior::residuals_by_share() const {
     return slopes;
   }
   std::vector<Pair> slopes(problem_->relief.empty() ? 0 : residuals_.size());
-  for (Node bus = 0; bus < std::ssize(problem_->relief); ++bus) {
-    if (network_->energised[bus] != 0) {
-      slopes[bus] = {problem_->relief[bus].real(),
-                     is_held(state_, bus) ? set_point_relief(bus) : problem_->relief[bus].imag()};
-    }
+  if (slopes.empty()) {
+    return slopes;
+  }
+  std::ranges::transform(problem_->relief, slopes.begin(),
+                         [](Complex relief) { return Pair{relief.real(), relief.imag()}; });
+  for (const PackedNetwork::Regulator& regulator : packed_->regulators) {
+    double& slope = slopes[regulator.bus].q;
+    slope = is_held(state_, regulator.bus) ? set_point_relief(regulator.bus) : slope;
+  }
+  for (const Node bus : packed_->dark_buses) {
+    slopes[bus] = {};
   }
   return slopes;
 }
 
 std::vector<double> Interior::reactive_after(std::span<const Pair> step, double share_step) const {
-  const Network& network = *network_;
-  const Layout& layout = *problem_->layout;
   const std::vector<Pair>& divided = evaluated_ ? *evaluated_ : residuals_;
-  std::vector<double> drawn(network.bus_count());
-  for (Node bus = 0; bus < network.bus_count(); ++bus) {
-    if (state_.modes[bus] == Mode::scheduled) {
-      continue;
-    }
-    const double by_magnitude = -2 * state_.vm[bus] * network.buses[bus].shunt.imag() - divided[bus].q / state_.vm[bus];
+  std::vector<double> drawn(network_->bus_count());
+  for (int next = 0; const auto& [bus, end_coupling, load, plant] : packed_->regulators) {
+    const double rise = step[bus].q / state_.vm[bus];
+    const double now = powers_[bus].imag() + load;
     const double by_relief = problem_->relief.empty() ? 0 : problem_->relief[bus].imag();
-    const double by_share = ahead_ ? (ahead_->reactive(bus) - reactive(bus)) / share_difference : by_relief;
-    drawn[bus] = reactive(bus) + by_magnitude * step[bus].q + by_share * share_step;
-    for (const Layout::End& end : layout.ends_of_row(layout.pattern->position_of(bus))) {
-      if (const Line& line = network.lines[end.line]; line.live) {
-        const EndFlow flow =
-            end_flow(line, end, {voltages_[bus], state_.vm[bus]}, {voltages_[end.far], state_.vm[end.far]});
-        drawn[bus] += flow.by_near.q_by_angle * (step[bus].p - step[end.far].p) +
-                      flow.by_near.q_by_magnitude * step[bus].q + flow.by_far.q_by_magnitude * step[end.far].q;
-      }
+    const double by_share = ahead_ ? (ahead_->reactive(bus) - now) / share_difference : by_relief;
+    double change =
+        by_share * share_step - divided[bus].q * rise - 2 * state_.vm[bus] * packed_->own[bus].imag() * step[bus].q;
+    for (; next < end_coupling; ++next) {
+      const auto& [admittance, far, slot] = packed_->regulators_couplings[next];
+      const Complex mutual = voltages_[bus] * std::conj(admittance * voltages_[far]);
+      change += mutual.real() * (step[bus].p - step[far].p) + mutual.imag() * (rise + step[far].q / state_.vm[far]);
     }
+    drawn[bus] = now + change;
   }
   return drawn;
 }
 
 std::vector<double> Interior::regulated_after(std::span<const Pair> step, double share_step) const {
   std::vector<double> vm(network_->bus_count());
-  for (Node bus = 0; bus < network_->bus_count(); ++bus) {
+  for (const auto& [bus, end_coupling, load, plant] : packed_->regulators) {
     vm[bus] = state_.vm[bus] + (step.empty() ? 0 : step[bus].q) - (1 - ramp_ - share_step) * set_point_relief(bus);
     if (ahead_) {
-      const double rise = ahead_->network().buses[bus].plant.set_point - network_->buses[bus].plant.set_point;
-      vm[bus] -= rise / share_difference * share_step;
+      vm[bus] -= (ahead_->network().buses[bus].plant.set_point - plant.set_point) / share_difference * share_step;
     }
   }
   return vm;
@@ -344,8 +362,8 @@ Interior Interior::restarted(std::uint64_t draw) const {
 
 BorderedLu::RowFiller Interior::jacobian_rows(bool divided) const {
   const std::span<const Pair> residuals = evaluated_ ? *evaluated_ : residuals_;
-  BorderedLu::RowFiller rows = solver::jacobian_rows(*problem_->layout, *network_, state_, voltages_, problem_->anchor,
-                                                     residuals.first(divided ? residuals.size() : 0));
+  BorderedLu::RowFiller rows = solver::jacobian_rows(*problem_->layout, *network_, *packed_, state_, voltages_,
+                                                     problem_->anchor, residuals.first(divided ? residuals.size() : 0));
   if (!droops_) {
     return rows;
   }
@@ -363,9 +381,9 @@ void Interior::refactor(bool divided) {
 
 void Interior::switch_and_refactor(std::vector<Mode> modes) {
   std::vector<Node> changed;
-  for (Node bus = 0; bus < network_->bus_count(); ++bus) {
-    if ((modes[bus] == Mode::holding) != is_held(state_, bus)) {
-      changed.push_back(bus);
+  for (const PackedNetwork::Regulator& regulator : packed_->regulators) {
+    if ((modes[regulator.bus] == Mode::holding) != is_held(state_, regulator.bus)) {
+      changed.push_back(regulator.bus);
     }
   }
   Tangent before = tangent_;
@@ -395,6 +413,7 @@ void Interior::shrink() {
   residuals_ = std::vector<Pair>();
   evaluated_.reset();
   ahead_.reset();
+  is_evaluated_ = false;
 }
 
 bool Interior::converge() {

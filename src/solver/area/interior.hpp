@@ -14,6 +14,7 @@
 #include "solver/area/droop.hpp"
 #include "solver/area/equations.hpp"
 #include "solver/area/limits.hpp"
+#include "solver/area/packed_network.hpp"
 #include "solver/area/slack.hpp"
 
 namespace tieline::solver {
@@ -52,11 +53,14 @@ inline constexpr double near_stride = 0.03;
 
 class Interior {
  public:
-  /// At the start, with a share of 1, and not yet evaluated. If that is a solution, its `tangent` may be known.
-  explicit Interior(std::shared_ptr<const Problem> problem, Tangent tangent = {});
+  /// At the start, with a share of 1, and not yet evaluated. If that is a solution, its `tangent` may be known, and
+  /// its network `packed` already.
+  explicit Interior(std::shared_ptr<const Problem> problem, Tangent tangent = {},
+                    std::shared_ptr<const PackedNetwork> packed = {});
 
   [[nodiscard]] const Problem& problem() const { return *problem_; }
   [[nodiscard]] const Network& network() const { return *network_; }
+  [[nodiscard]] const PackedNetwork& packed() const { return *packed_; }
   [[nodiscard]] std::span<const int> ties() const { return ties_; }
   [[nodiscard]] const State& state() const { return state_; }
   [[nodiscard]] double ramp() const { return ramp_; }
@@ -75,8 +79,8 @@ class Interior {
   /// `step` is by node, and only the buses take it.
   void take(std::span<const Pair> step, double length);
   void set_ramp(double ramp);
-  void set_slack_range(SlackRange range) { slack_range_ = range; }
-  /// Must follow any of the last five, before what is below.
+  void set_slack_range(SlackRange range);
+  /// Must follow any of the last five, before what is below. It costs nothing if they have changed nothing.
   void evaluate();
 
   [[nodiscard]] std::span<const Complex> voltages() const { return voltages_; }
@@ -105,9 +109,9 @@ class Interior {
   void end_droops();
   /// By node: dF by the share. Empty if the share changes nothing.
   [[nodiscard]] std::vector<Pair> residuals_by_share() const;
-  /// By bus: `reactive` to first order, after a `step` by node and one of the share.
+  /// By bus, where a plant regulates: `reactive` to first order, after a `step` by node and one of the share.
   [[nodiscard]] std::vector<double> reactive_after(std::span<const Pair> step, double share_step) const;
-  /// By bus: the voltage that its regulator sees, after a `step` by node, if any, and one of the share.
+  /// Likewise, the voltage that the regulator sees, after a `step` by node, if any, and one of the share.
   [[nodiscard]] std::vector<double> regulated_after(std::span<const Pair> step, double share_step) const;
   /// The start of a path from here to the true equations, evaluated. A `draw` other than 0 decides the limit states.
   [[nodiscard]] Interior restarted(std::uint64_t draw = 0) const;
@@ -142,6 +146,7 @@ class Interior {
 
   std::shared_ptr<const Problem> problem_;
   std::shared_ptr<const Network> network_;
+  std::shared_ptr<const PackedNetwork> packed_;
   std::vector<int> ties_;  ///< The live ones.
   double stiffness_pu_ = 0;
   double tolerance_pu_ = 0;
@@ -161,6 +166,7 @@ class Interior {
   std::shared_ptr<const std::vector<Pair>> evaluated_;
   std::shared_ptr<const Interior> ahead_;  ///< If the networks are ramped: the same state, a little further on.
   double residual_pu_ = 0;
+  bool is_evaluated_ = false;  ///< Nothing has changed since.
   Tangent tangent_;
 };
 

@@ -19,22 +19,16 @@ Mode opposite_limit(const Plant& plant, Mode limit) {
   return std::isinf(given_reactive(plant, opposite)) ? Mode::holding : opposite;
 }
 
-Breach breach_at(Node bus, const Plant& plant, Mode mode, double vm, double reactive) {
-  const Wish wish = wish_of(mode, vm - plant.set_point, reactive, plant.q_min, plant.q_max);
-  return {bus, wish.mode, opposite_limit(plant, mode == Mode::holding ? wish.mode : mode), wish.size};
-}
-
 }  // namespace
 
-std::vector<Breach> find_breaches(const Network& network, std::span<const Mode> modes, std::span<const double> vm,
+std::vector<Breach> find_breaches(const PackedNetwork& network, std::span<const Mode> modes, std::span<const double> vm,
                                   std::span<const double> reactive) {
   std::vector<Breach> breaches;
-  for (Node bus = 0; bus < network.bus_count(); ++bus) {
-    if (modes[bus] != Mode::scheduled) {
-      const Breach breach = breach_at(bus, network.buses[bus].plant, modes[bus], vm[bus], reactive[bus]);
-      if (breach.size > band_pu) {
-        breaches.push_back(breach);
-      }
+  for (const auto& [bus, end_coupling, load, plant] : network.regulators) {
+    const Mode mode = modes[bus];
+    const Wish wish = wish_of(mode, vm[bus] - plant.set_point, reactive[bus], plant.q_min, plant.q_max);
+    if (wish.size > band_pu && mode != Mode::scheduled) {
+      breaches.push_back({bus, wish.mode, opposite_limit(plant, mode == Mode::holding ? wish.mode : mode), wish.size});
     }
   }
   return breaches;

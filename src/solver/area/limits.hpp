@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "proto/peer.pb.h"
-#include "solver/area/network.hpp"
+#include "solver/area/packed_network.hpp"
 
 namespace tieline::solver {
 
@@ -35,7 +35,7 @@ struct Breach {
 };
 
 /// `reactive` is by bus: what the network draws from its plant.
-std::vector<Breach> find_breaches(const Network& network, std::span<const Mode> modes, std::span<const double> vm,
+std::vector<Breach> find_breaches(const PackedNetwork& network, std::span<const Mode> modes, std::span<const double> vm,
                                   std::span<const double> reactive);
 
 /// Gives each bus a mode that its plant allows, keeping those that it does.

@@ -110,7 +110,9 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
     return;
   }
   const std::vector<Complex> voltages = phasors(state);
-  BorderedLu factors(layout_->pattern, jacobian_rows(*layout_, network, state, voltages, anchor_of(network, scope)));
+  packed_ = std::make_shared<const PackedNetwork>(*layout_, network);
+  BorderedLu factors(layout_->pattern,
+                     jacobian_rows(*layout_, network, *packed_, state, voltages, anchor_of(network, scope)));
   auto base = std::make_shared<BaseSolution>(
       BaseSolution{std::move(solver), std::move(network), std::move(state), std::move(factors)});
   base->p_by_slack = slack_slopes(base->network, base->state.slack);
@@ -221,7 +223,8 @@ PathPoint Settled::start(const Change& change, const peer::Scope& scope) const {
       end_at(scope.share(), *problem);
     }
   }
-  PathPoint point{Interior(problem, is_unchanged ? base_tangent() : Tangent{}), is_unchanged ? jacobian_ : nullptr};
+  PathPoint point{is_unchanged ? Interior(problem, base_tangent(), packed_) : Interior(problem),
+                  is_unchanged ? jacobian_ : nullptr};
   point.area.set_ramp(0);
   point.area.evaluate();
   return point;

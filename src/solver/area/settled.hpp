@@ -61,6 +61,7 @@ class Settled {
 
   std::shared_ptr<const Layout> layout_;
   std::shared_ptr<const BaseSolution> base_;
+  std::shared_ptr<const PackedNetwork> packed_;  ///< The base solution's.
   peer::Equivalent equivalent_;
   std::shared_ptr<const KnownJacobian> jacobian_;  ///< The equivalent's.
   double base_mismatch_pu_;

@@ -243,6 +243,21 @@ float sag_of(const Interior& area) {
   return static_cast<float>(std::ceil(sag / continuation::sag_step_pu) * continuation::sag_step_pu);
 }
 
+bool has_line_past_right_angle(const Interior& area) {
+  const auto is_past = [&](int index) {
+    const Line& line = area.network().lines[index];
+    return (area.voltages()[line.from] * std::conj(line.y_ft / line.y_tt * area.voltages()[line.to])).real() > 0;
+  };
+  const std::vector<double>& va = area.state().va;
+  for (int line = 0; const auto [from, to] : area.packed().ends) {
+    if (std::abs(va[from] - va[to]) > std::numbers::pi / 4 && is_past(line)) {
+      return true;
+    }
+    ++line;
+  }
+  return std::ranges::any_of(area.packed().shifting_lines, is_past);
+}
+
 template <typename List>
 void assign(List* list, std::span<const double> values) {
   list->Assign(values.begin(), values.end());
@@ -294,20 +309,15 @@ void describe_state(const Interior& area, Answer& answer) {
       answer.set_holds_voltage(answer.holds_voltage() || is_held(state, node));
     }
   }
-  const auto is_past_right_angle = [&](const Line& line) {
-    const Complex mutual = area.voltages()[line.from] * std::conj(line.y_ft / line.y_tt * area.voltages()[line.to]);
-    return line.live && mutual.real() > 0;
-  };
   answer.set_implausible(lowest_pu < continuation::lowest_plausible_vm_pu ||
-                         highest_pu > continuation::highest_plausible_vm_pu ||
-                         std::ranges::any_of(network.lines, is_past_right_angle));
+                         highest_pu > continuation::highest_plausible_vm_pu || has_line_past_right_angle(area));
   answer.set_sag(sag_of(area));
   answer.set_is_balanced(area.is_balanced() && !area.droops());
   answer.set_wants_switching(area.droops() ? !area.droops()->is_at_rest() : !area.breaches().empty());
 
   double overdrawn_pu = 0;
-  for (const Unit& unit : network.units) {
-    overdrawn_pu += unit.running ? unit.spread * std::abs(area.slack_range().excess(state.slack)) : 0;
+  for (const Unit& unit : area.packed().sharing_units) {
+    overdrawn_pu += unit.spread * std::abs(area.slack_range().excess(state.slack));
   }
   answer.set_overdrawn(overdrawn_pu > interior_tolerance_pu / 10);
   const SlackRange range = slack_range_of(network);
@@ -363,12 +373,15 @@ PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
 std::vector<Node> buses_giving_way(const Interior& area, const peer::PathQuestion& question) {
   const std::vector<double> tangent(question.tangent().begin(), question.tangent().end());
   check(tangent.size() == area.boundary().size(), "a tangent covers the area's live halves");
-  const std::vector<Pair> step = ReducedArea(area, area.state().slack).expand(tangent, false);
   const State& now = area.state();
   const State& start = area.problem().start;
-  std::vector<double> speeds(area.network().node_count());
   // Before the most severe collapses, no bus has had room to move.
   const double least_move = area.ramp() < continuation::margin_resolution ? 0 : continuation::giving_way_distance;
+  if (area.distance_from(start) < least_move) {
+    return {};
+  }
+  const std::vector<Pair> step = ReducedArea(area, now.slack).expand(tangent, false);
+  std::vector<double> speeds(area.network().node_count());
   const auto note = [&](Node node, double speed, double moved) {
     if (std::abs(moved) >= least_move && area.network().energised[node] != 0) {
       speeds[node] = std::max(speeds[node], std::abs(speed));

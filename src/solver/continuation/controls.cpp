@@ -28,10 +28,10 @@ class SlackHeadroom final : public Control {
               Regime& regime) const override {
     const SlackRange& range = area.slack_range();
     double error_pu = 0;
-    for (const Unit& unit : area.network().units) {
+    for (const Unit& unit : area.packed().sharing_units) {
       const double linear =
           range.move(unit, regime.slack) + range.slope(unit, regime.slack) * (predicted.slack - regime.slack);
-      error_pu += unit.running ? std::abs(range.move(unit, predicted.slack) - linear) : 0;
+      error_pu += std::abs(range.move(unit, predicted.slack) - linear);
     }
     if (error_pu > continuation::negligible_generation_pu && switching == Switching::together) {
       // Generation flattens on both sides of zero, so steps away from zero fall short and steps across it can cycle.

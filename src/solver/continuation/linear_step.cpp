@@ -4,31 +4,21 @@
 #include <limits>
 #include <ranges>
 
+#include "solver/algebra/vectors.hpp"
 #include "solver/constants.hpp"
 #include "solver/continuation/controls.hpp"
 
 namespace tieline::solver {
 namespace {
 
-/// The values of dt for which a + dt b moves no coordinate by more than `bound`.
-std::pair<double, double> steps_within(const Linearisation& point, double bound) {
-  double least = -std::numeric_limits<double>::infinity();
-  double most = std::numeric_limits<double>::infinity();
-  for (std::size_t index = 0; index < point.tangent.coordinates.size(); ++index) {
-    if (const double b = point.tangent.coordinates[index]; b != 0) {
-      const double a = b > 0 ? point.corrector.coordinates[index] : -point.corrector.coordinates[index];
-      least = std::max(least, (-bound - a) / std::abs(b));
-      most = std::min(most, (bound - a) / std::abs(b));
-    }
-  }
-  return {least, most};
-}
-
 LinearStep longest_step(CurvePoint point, Aim aim, const StepBounds& bounds) {
   const bool leads_forward = point->sign == bounds.sign;
   double step = point->nearest_step;
-  if (const auto [least, most] = steps_within(*point, bounds.distance); aim != Aim::nearest && least <= most) {
-    step = leads_forward == (aim == Aim::onward) ? std::min(most, 1.0) : std::max(least, -1.0);
+  if (aim != Aim::nearest) {
+    const auto [least, most] = range_within(point->corrector.coordinates, point->tangent.coordinates, bounds.distance);
+    if (least <= most) {
+      step = leads_forward == (aim == Aim::onward) ? std::min(most, 1.0) : std::max(least, -1.0);
+    }
   }
   if (leads_forward) {
     step = std::min(step, bounds.until - point->at.parameter);

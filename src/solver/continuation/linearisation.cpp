@@ -2,10 +2,10 @@
 
 #include <cmath>
 #include <limits>
-#include <numeric>
 #include <tuple>
 
 #include "solver/algebra/boundary_system.hpp"
+#include "solver/algebra/vectors.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/constants.hpp"
 
@@ -18,23 +18,21 @@ std::vector<double> coordinates_of(const Position& position, std::span<const dou
                                    Magnitude magnitude) {
   std::vector<double> coordinates;
   if (position.area) {
-    const Network& network = position.area->network();
-    coordinates.reserve(network.buses.size() + network.lines.size() + boundary.size() / 2);
-    for (Node bus = 0; bus < network.bus_count(); ++bus) {
-      coordinates.push_back(magnitude(bus));
+    const int bus_count = position.area->network().bus_count();
+    const std::span lines(position.area->packed().ends);
+    coordinates.reserve(bus_count + lines.size() + boundary.size() / 2);
+    coordinates.resize(bus_count + lines.size());
+    for (Node bus = 0; bus < bus_count; ++bus) {
+      coordinates[bus] = magnitude(bus);
     }
-    for (const Line& line : network.lines) {
-      coordinates.push_back(line.live ? continuation::angle_weight * (angle(line.from) - angle(line.to)) : 0);
-    }
+    std::ranges::transform(lines, coordinates.begin() + bus_count, [&](const PackedNetwork::Ends& line) {
+      return continuation::angle_weight * (angle(line.from) - angle(line.to));
+    });
   }
   for (std::size_t row = 1; row + 2 < boundary.size(); row += 2) {
     coordinates.push_back(boundary[row]);
   }
   return coordinates;
-}
-
-double dot(std::span<const double> one, std::span<const double> other) {
-  return std::transform_reduce(one.begin(), one.end(), other.begin(), 0.0);
 }
 
 }  // namespace
@@ -43,12 +41,12 @@ ReducedArea::ReducedArea(const Interior& area, double slack)
     : area_(area), columns_{area.residuals(), std::vector<Pair>(area.residuals().size()), area.residuals_by_share()} {
   const SlackRange& range = area.slack_range();
   const double now = area.state().slack;
-  for (const Unit& unit : area.network().units) {
-    if (unit.running) {
-      const double slope = range.slope(unit, slack);
+  for (const Unit& unit : area.packed().sharing_units) {
+    const double slope = range.slope(unit, slack);
+    if (slack != now) {
       columns_[residuals][unit.bus].p += range.move(unit, now) - range.move(unit, slack) - slope * (now - slack);
-      columns_[by_slack][unit.bus].p -= slope;
     }
+    columns_[by_slack][unit.bus].p -= slope;
   }
   const std::array sides{columns_[residuals].data(), columns_[by_slack].data(), columns_[by_share].data()};
   area.tangent().factors->solve(Triangle::lower, std::span(sides).first(columns_[by_share].empty() ? 2 : 3));
@@ -137,8 +135,7 @@ Linearisation::Linearisation(Position position, std::optional<double> slack) : a
 }
 
 double Linearisation::top_speed() const {
-  const auto size = [](double speed) { return std::abs(speed); };
-  return size(std::ranges::max(tangent.coordinates, {}, size));
+  return largest_along(tangent.coordinates, 0, tangent.coordinates);
 }
 
 double Linearisation::parameter_doubt() const {
@@ -146,9 +143,7 @@ double Linearisation::parameter_doubt() const {
 }
 
 double Linearisation::length_of(double parameter_step) const {
-  return std::transform_reduce(corrector.coordinates.begin(), corrector.coordinates.end(), tangent.coordinates.begin(),
-                               0.0, std::ranges::max,
-                               [=](double a, double b) { return std::abs(a + parameter_step * b); });
+  return largest_along(corrector.coordinates, parameter_step, tangent.coordinates);
 }
 
 std::vector<Pair> Linearisation::node_step(double parameter_step, double length) const {
@@ -172,10 +167,7 @@ Position Linearisation::after(double parameter_step, double length) const {
 }
 
 double distance_between(const Position& one, const Position& other) {
-  const std::vector<double> from = one.coordinates();
-  const std::vector<double> to = other.coordinates();
-  return std::transform_reduce(from.begin(), from.end(), to.begin(), 0.0, std::ranges::max,
-                               [](double a, double b) { return std::abs(a - b); });
+  return largest_along(one.coordinates(), -1, other.coordinates());
 }
 
 }  // namespace tieline::solver

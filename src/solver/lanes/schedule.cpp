@@ -27,12 +27,8 @@ std::vector<bool> find_stations(const grid::Grid& grid) {
 }
 
 /// The pivots and X-nodes that a pivot's row reaches.
-std::span<const int> reach_of(const Pattern& pattern, int pivot) {
-  return pattern.columns().first(pattern.row_starts()[pivot + 1]).subspan(pattern.lower_ends()[pivot] + 1);
-}
-
 int parent_of(const Pattern& pattern, int pivot) {
-  const auto reach = reach_of(pattern, pivot);
+  const auto reach = pattern.reach(pivot);
   return reach.empty() || reach.front() >= pattern.interior_count() ? -1 : reach.front();
 }
 
@@ -64,9 +60,9 @@ std::vector<int> find_twins(const Pattern& pattern, const std::vector<bool>& in_
   std::vector<int> twins(pattern.interior_count(), -1);
   for (int pivot = 0; pivot < pattern.interior_count(); ++pivot) {
     const int parent = parent_of(pattern, pivot);
-    const std::size_t length = reach_of(pattern, pivot).size();
+    const std::size_t length = pattern.reach(pivot).size();
     if (in_trunk[pivot] && parent >= 0 && twins[pivot] < 0 && twins[parent] < 0 && length >= shortest_row &&
-        length == reach_of(pattern, parent).size() + 1 && pivot / pivots_in_a_run == parent / pivots_in_a_run) {
+        length == pattern.reach(parent).size() + 1 && pivot / pivots_in_a_run == parent / pivots_in_a_run) {
       twins[pivot] = parent;
       twins[parent] = pivot;
     }
@@ -87,7 +83,7 @@ std::vector<int> sorted_pivots(const Pattern& pattern, const std::vector<bool>& 
   std::iota(pivots.begin(), pivots.end(), 0);
   std::ranges::sort(std::span(pivots).first(heights.size()), {}, [&](int pivot) {
     const int last = std::max(pivot, twins[pivot]);
-    return std::tuple(run_of(last), heights[last], twins[last] >= 0, reach_of(pattern, last).size(), last, pivot);
+    return std::tuple(run_of(last), heights[last], twins[last] >= 0, pattern.reach(last).size(), last, pivot);
   });
   return pivots;
 }
@@ -145,7 +141,7 @@ SolveOrder::SolveOrder(const grid::Grid& grid, const Layout& layout)
   }
   for (int position = 0; position < bus_count; ++position) {
     const Node bus = node_at[position];
-    for (const int pivot : reach_of(pattern, pivots[position])) {
+    for (const int pivot : pattern.reach(pivots[position])) {
       const Node node = pattern.node_at(pivot);
       above.entries.push_back(position_of[node]);
       couplings.push_back({pattern.slot(bus, node), pattern.slot(node, bus)});

@@ -1,0 +1,119 @@
+#include "solver/area/packed_network.hpp"
+
+#include <cmath>
+
+namespace tieline::solver {
+namespace {
+
+void add_lines(const Network& network, PackedNetwork& packed) {
+  double largest_square = 1;
+  for (int index = 0; index < std::ssize(network.lines); ++index) {
+    if (const Line& line = network.lines[index]; line.live) {
+      packed.ends[index] = {line.from, line.to};
+      packed.y_ft[index] = line.y_ft;
+      packed.y_tf[index] = line.y_tf;
+      packed.own[line.from] += line.y_ff;
+      packed.own[line.to] += line.y_tt;
+      largest_square = std::max(largest_square, std::norm(line.y_tt));
+      if (const Complex turn = -line.y_ft * std::conj(line.y_tt); !(std::abs(turn.imag()) < turn.real())) {
+        packed.shifting_lines.push_back(index);
+      }
+    }
+  }
+  packed.largest_admittance_pu = std::sqrt(largest_square);
+}
+
+void add_buses(const Layout& layout, const Network& network, PackedNetwork& packed) {
+  for (Node bus = 0; bus < network.bus_count(); ++bus) {
+    const Bus& given = network.buses[bus];
+    packed.own[bus] += given.shunt;
+    packed.demand[bus] = given.load - Complex(0, given.plant.scheduled.imag());
+    if (network.energised[bus] == 0) {
+      packed.dark_buses.push_back(bus);
+    } else if (given.plant.regulates) {
+      const auto [first, end] = layout.end_ranges[layout.pattern->position_of(bus)];
+      auto& couplings = packed.regulators_couplings;
+      couplings.insert(couplings.end(), packed.couplings.begin() + first, packed.couplings.begin() + end);
+      packed.regulators.push_back({bus, static_cast<int>(couplings.size()), given.load.imag(), given.plant});
+    }
+  }
+  for (const Unit& unit : network.units) {
+    if (unit.running) {
+      packed.demand[unit.bus] -= unit.scheduled.real();
+      if (unit.weight != 0 || unit.spread != 0) {
+        packed.sharing_units.push_back(unit);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+PackedNetwork::PackedNetwork(const Layout& layout, const Network& network)
+    : ends(network.lines.size()),
+      y_ft(ends.size()),
+      y_tf(ends.size()),
+      own(network.node_count()),
+      demand(network.bus_count()) {
+  add_lines(network, *this);
+  couplings.reserve(layout.ends.size());
+  const std::array by_direction{y_tf.data(), y_ft.data()};
+  for (const Layout::End& end : layout.ends) {
+    couplings.push_back({by_direction[end.is_from ? 1 : 0][end.line], end.far, end.slot});
+  }
+  add_buses(layout, network, *this);
+}
+
+std::vector<Complex> PackedNetwork::node_powers(std::span<const Complex> voltages) const {
+  std::vector<Complex> sums(own.size());
+  for (std::size_t line = 0; line < ends.size(); ++line) {
+    const auto [from, to] = ends[line];
+    sums[from] += y_ft[line] * voltages[to];
+    sums[to] += y_tf[line] * voltages[from];
+  }
+  for (std::size_t node = 0; node < own.size(); ++node) {
+    sums[node] = voltages[node] * std::conj(sums[node] + own[node] * voltages[node]);
+  }
+  return sums;
+}
+
+BorderedLu::RowFiller jacobian_rows(const Layout& layout, const Network& network, const PackedNetwork& packed,
+                                    const State& state, std::span<const Complex> voltages, std::optional<Node> anchor,
+                                    std::span<const Pair> residuals) {
+  return [&layout, &network, &packed, &state, voltages, anchor, residuals](int position, std::span<Block> blocks) {
+    const Node node = layout.pattern->node_at(position);
+    const bool is_bus = node < network.bus_count();
+    // A bus that is holding its voltage has no equation for Q.
+    const double holding = is_bus && is_held(state, node) ? 1 : 0;
+    const double free = 1 - holding;
+    const auto [first, end] = layout.end_ranges[position];
+    const Complex near = voltages[node];
+    Complex mutuals;
+    for (const auto& [admittance, far, slot] : std::span(packed.couplings).first(end).subspan(first)) {
+      const Complex mutual = near * std::conj(admittance * voltages[far]);
+      const Complex by_far = mutual / state.vm[far];
+      Block& block = blocks[slot];
+      block.p_by_angle += mutual.imag();
+      block.p_by_magnitude += by_far.real();
+      block.q_by_angle -= free * mutual.real();
+      block.q_by_magnitude += free * by_far.imag();
+      mutuals += mutual;
+    }
+    const double vm = state.vm[node];
+    const Complex residual = is_bus && !residuals.empty() ? Complex(residuals[node].p, residuals[node].q) : 0;
+    const Complex by_near = 2 * vm * std::conj(packed.own[node]) + (mutuals - residual) / vm;
+    Block& block = blocks[layout.pattern->diagonal_slots()[position]];
+    block.p_by_angle -= mutuals.imag();
+    block.p_by_magnitude += by_near.real();
+    block.q_by_angle += free * mutuals.real();
+    block.q_by_magnitude += free * by_near.imag() + holding;
+    if (is_bus && network.energised[node] == 0) {
+      block = {1, 0, 0, 1};
+    }
+    if (node == anchor) {
+      block.p_by_angle += 1 + 2 * std::abs(block.p_by_angle);
+    }
+  };
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,64 @@
+#pragma once
+
+// What the equations read of a network, in the order in which they read it. A Network has some 300 bytes for each bus,
+// so a pass over a large one waits for memory, and a hard outage makes hundreds of passes.
+
+#include <span>
+#include <vector>
+
+#include "solver/area/equations.hpp"
+
+namespace tieline::solver {
+
+struct PackedNetwork {
+  /// A line that is not live has both at node 0.
+  struct Ends {
+    Node from = 0;
+    Node to = 0;
+  };
+
+  /// The admittance by which the voltage at `far` drives a current out of a node.
+  struct Coupling {
+    Complex mutual;
+    Node far = 0;
+    int slot = 0;  ///< Of the far end, in the near one's row.
+  };
+
+  /// A bus whose plant regulates.
+  struct Regulator {
+    Node bus = 0;
+    int end_coupling = 0;  ///< In `regulators_couplings`. They begin where the last one's end.
+    double load = 0;       ///< Reactive.
+    Plant plant;
+  };
+
+  PackedNetwork(const Layout& layout, const Network& network);
+
+  /// S, by node.
+  [[nodiscard]] std::vector<Complex> node_powers(std::span<const Complex> voltages) const;
+
+  std::vector<Ends> ends;  ///< By line, as are the next two.
+  std::vector<Complex> y_ft;
+  std::vector<Complex> y_tf;
+  std::vector<Complex> own;         ///< By node: the diagonal of the admittance matrix.
+  std::vector<Coupling> couplings;  ///< As the layout's ends.
+  std::vector<Complex> demand;      ///< By bus: its load, less what its units are scheduled to make.
+  std::vector<Regulator> regulators;
+  std::vector<Coupling> regulators_couplings;
+  std::vector<Unit> sharing_units;  ///< Those that the slack can move.
+  std::vector<Node> dark_buses;
+  /// The lines that turn the voltage by over 45 degrees with no load.
+  std::vector<int> shifting_lines;
+  double largest_admittance_pu = 1;
+};
+
+/// The rows of dF/d(va, vm), for as long as the arguments last. An area that is the whole island has no X-node to hold
+/// its angles, so a spring holds those of the `anchor` bus.
+///
+/// Given `residuals`, it is vm times the Jacobian of F / vm, which is the same at a solution. Elsewhere it gives better
+/// steps: those equations are linear in the magnitudes, however much reactive power circulates through a short line.
+BorderedLu::RowFiller jacobian_rows(const Layout& layout, const Network& network, const PackedNetwork& packed,
+                                    const State& state, std::span<const Complex> voltages, std::optional<Node> anchor,
+                                    std::span<const Pair> residuals = {});
+
+}  // namespace tieline::solver
