@@ -211,6 +211,10 @@ inline constexpr double held_mismatch_pu = 5e-3;
 inline constexpr double beyond_mismatch_pu = 0.1;
 /// After a step past a suspected nose, the next goes this part of the way to it.
 inline constexpr double approach_share = 0.85;
+/// Past a nose at a limit, a large area's step ends this much of the share behind its start.
+inline constexpr double past_a_corner = 0.02;
+/// Both sides of a nose are checked in one exchange this many times at most. Few noses need a third.
+inline constexpr int most_paired_checks = 3;
 /// A leg of the trace ends after this many steps. Ten is the most seen on real networks.
 inline constexpr int most_steps = 60;
 /// One that takes more than this in a large area is going round a switchback again and again, for seconds.

@@ -379,6 +379,59 @@ void Interior::refactor(bool divided) {
               std::make_shared<const State>(state_)};
 }
 
+void Interior::refactor_moved(double oldest, std::vector<Node> changed) {
+  if (!tangent_.factors || oldest == 0 || is_modest(*network_)) {
+    refactor();
+    return;
+  }
+  const State& earlier = *tangent_.state;
+  struct Move {
+    float angle = 0;
+    float magnitude = 0;
+  };
+  std::vector<Move> moves(state_.vm.size());
+  auto ages = std::make_shared<std::vector<float>>(moves.size());
+  for (std::size_t node = 0; node < moves.size(); ++node) {
+    moves[node] = {static_cast<float>(state_.va[node] - earlier.va[node]),
+                   static_cast<float>(magnitude_weight * std::abs(state_.vm[node] - earlier.vm[node]))};
+    (*ages)[node] = moves[node].magnitude;
+  }
+  for (const auto [from, to] : packed_->ends) {
+    const float move =
+        std::max({std::abs(moves[from].angle - moves[to].angle), moves[from].magnitude, moves[to].magnitude});
+    (*ages)[from] = std::max((*ages)[from], move);
+    (*ages)[to] = std::max((*ages)[to], move);
+  }
+  for (Node node = 0; float& age : *ages) {
+    age += tangent_.ages ? (*tangent_.ages)[node] : 0;
+    if (!(age < oldest)) {
+      changed.push_back(node);
+      age = 0;
+    }
+    ++node;
+  }
+  tangent_ = {std::make_shared<const BorderedLu>(*tangent_.factors, changed, jacobian_rows(true)),
+              std::make_shared<const State>(state_), false, std::move(ages)};
+}
+
+void Interior::refactor_from(const Interior& other) {
+  std::vector<Node> changed;
+  const PackedNetwork& earlier = *other.packed_;
+  for (std::size_t line = 0; line < earlier.ends.size(); ++line) {
+    if (packed_->y_ft[line] != earlier.y_ft[line] || packed_->y_tf[line] != earlier.y_tf[line]) {
+      changed.insert(changed.end(), {network_->lines[line].from, network_->lines[line].to});
+    }
+  }
+  for (Node node = 0; node < network_->node_count(); ++node) {
+    if (packed_->own[node] != earlier.own[node] || network_->energised[node] != other.network_->energised[node] ||
+        (node < network_->bus_count() && is_held(state_, node) != is_held(other.state_, node))) {
+      changed.push_back(node);
+    }
+  }
+  tangent_ = other.tangent_;
+  refactor_moved(continuation::conductor_refactor_distance, std::move(changed));
+}
+
 void Interior::switch_and_refactor(std::vector<Mode> modes) {
   std::vector<Node> changed;
   for (const PackedNetwork::Regulator& regulator : packed_->regulators) {
@@ -397,7 +450,7 @@ void Interior::switch_and_refactor(std::vector<Mode> modes) {
     return;
   }
   tangent_ = {std::make_shared<const BorderedLu>(*before.factors, changed, jacobian_rows(true)),
-              std::move(before.state)};
+              std::move(before.state), false, std::move(before.ages)};
 }
 
 std::vector<Pair> Interior::response(std::vector<Pair> side) const {
@@ -418,13 +471,14 @@ void Interior::shrink() {
 
 bool Interior::converge() {
   int setbacks = 0;
+  bool has_leapt = true;
   for (int steps = 0; steps < most_interior_steps && setbacks < 4 && is_sane(); ++steps) {
     if (is_balanced()) {
       return true;
     }
-    const bool fresh = !tangent_.factors;
+    const bool fresh = !tangent_.factors || has_leapt;
     if (fresh) {
-      refactor();
+      refactor_moved(continuation::conductor_refactor_distance);
     }
     const std::vector<Pair> step = response(newton_side(1));
     const double stride = stride_of(step);
@@ -432,7 +486,10 @@ bool Interior::converge() {
     take(step, std::min(1.0, longest_stride / stride));
     evaluate();
     // Old factors serve while each step gains a digit or so. A long step's own residual says nothing about that.
-    if (stride > chord_stride || (!fresh && residual_pu_ > 0.2 * before_pu)) {
+    const bool is_slow = !fresh && residual_pu_ > 0.2 * before_pu;
+    has_leapt = stride > chord_stride || is_slow;
+    // Where it is slow although nothing moves far, the rows that were kept are at fault.
+    if (is_slow && stride < continuation::conductor_refactor_distance) {
       tangent_ = {};
     }
     setbacks += fresh && residual_pu_ > before_pu && stride > near_stride ? 1 : 0;

@@ -44,6 +44,8 @@ struct Tangent {
   std::shared_ptr<const BorderedLu> factors;
   std::shared_ptr<const State> state;
   bool is_base = false;  ///< They are the base solution's, which all paths share.
+  /// By node: how far its surroundings had moved since its row was taken, at `state`. Null if no row is older.
+  std::shared_ptr<const std::vector<float>> ages;
 };
 
 /// A distance between states is the largest change of a magnitude or of the angle across a line. Steps longer than the
@@ -122,6 +124,11 @@ class Interior {
   [[nodiscard]] const Tangent& tangent() const { return tangent_; }
   /// The plain equations, not `divided` by the magnitudes, lead Newton's method to other roots from afar.
   void refactor(bool divided = true);
+  /// Factors again only the rows whose surroundings have moved further than `oldest` since they were taken, and those
+  /// that depend on them. Most of a large area hardly feels a step.
+  void refactor_moved(double oldest, std::vector<Node> changed = {});
+  /// The same from the factors of another state or network of this model, which has the same anchor.
+  void refactor_from(const Interior& other);
   /// `set_modes`, after which only the rows that the switches reach are factored again.
   void switch_and_refactor(std::vector<Mode> modes);
   /// Of the factors' determinant, against that behind the area's equivalent.

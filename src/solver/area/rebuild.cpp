@@ -40,35 +40,41 @@ class Reading {
       Interior interior = standing_at(base_.state);
       return settle(interior) ? std::optional(std::move(interior)) : std::nullopt;
     }
-    Interior interior = standing_at(first_step(standing_at(base_.state)));
+    const Interior start = factored(standing_at(base_.state));
+    Interior interior = standing_at(first_step(start), start.tangent());
     if (interior.converge() && (std::ranges::all_of(gaps_of(interior), is_negligible) || settle(interior))) {
       return interior;
     }
     // Newton's method has met a resonance, where the outage's own Jacobian may throw even a first step anywhere.
     Interior intact(area_.pose({}, nullptr));
     intact.evaluate();
-    interior = standing_at(first_step(std::move(intact)));
+    interior = standing_at(first_step(factored(std::move(intact))));
     return settle(interior) ? std::optional(std::move(interior)) : std::nullopt;
   }
 
  private:
   static bool is_negligible(const Gap& gap) { return std::abs(gap.size) < gap.negligible; }
 
+  static Interior factored(Interior interior) {
+    interior.refactor();
+    return interior;
+  }
+
   /// With the stored modes, slack and share.
-  [[nodiscard]] Interior standing_at(State state) const {
+  [[nodiscard]] Interior standing_at(State state, Tangent earlier = {}) const {
     const auto problem = std::make_shared<Problem>(problem_);
     problem->start = std::move(state);
     problem->start.slack = stored_.state.slack;
     problem->start.modes = stored_.state.modes;
     fit_modes(*problem->network, problem->start.modes);
-    Interior interior(problem);
+    Interior interior(problem, std::move(earlier), packed_);
     interior.set_ramp(stored_.share);
     interior.evaluate();
     return interior;
   }
 
   /// Newton's step from the base voltages, in which the buses follow the X-nodes to the stored ones.
-  [[nodiscard]] State first_step(Interior from) const {
+  [[nodiscard]] State first_step(const Interior& from) const {
     const int bus_count = base_.network.bus_count();
     State state = stored_.state;
     std::vector<Pair> step(from.residuals().size());
@@ -76,7 +82,6 @@ class Reading {
     for (const Unit& unit : from.network().units) {
       step[unit.bus].p += unit.running ? unit.move(state.slack) - unit.move(from.state().slack) : 0;
     }
-    from.refactor();
     from.tangent().factors->forward(step);
     for (Node node = bus_count; node < std::ssize(step); ++node) {
       step[node] = {state.va[node] - base_.state.va[node], state.vm[node] - base_.state.vm[node]};
@@ -149,6 +154,7 @@ class Reading {
   const BaseSolution& base_;
   const StoredOutage& stored_;
   Problem problem_;
+  std::shared_ptr<const PackedNetwork> packed_ = std::make_shared<const PackedNetwork>(*problem_.layout, *problem_.network);
   std::optional<double> reference_angle_rad_;
 };
 

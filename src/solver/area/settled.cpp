@@ -210,23 +210,28 @@ std::shared_ptr<Problem> Settled::pose(const Change& change, const peer::Scope* 
 
 PathPoint Settled::start(const Change& change, const peer::Scope& scope) const {
   const bool is_unchanged = change.lines.empty() && change.units.empty() && leaves_alone(scope, equivalent_);
-  std::shared_ptr<Problem> problem;
+  auto intact =
+      std::make_shared<Problem>(Problem{layout_, {base_, &base_->network}, base_->state, scope, {}, outage_tolerance_pu});
+  intact->base_sign = base_->factors.sign();
+  Interior area(std::move(intact), base_tangent(), packed_);
   if (is_unchanged) {
-    problem = std::make_shared<Problem>(
-        Problem{layout_, {base_, &base_->network}, base_->state, scope, {}, outage_tolerance_pu});
-    problem->base_sign = base_->factors.sign();
-  } else {
-    problem = pose(change, &scope);
-    release_lone_plants(*problem);
-    relieve(*problem);
-    if (scope.has_share()) {
-      end_at(scope.share(), *problem);
-    }
+    area.set_ramp(0);
+    area.evaluate();
+    return {std::move(area), jacobian_};
   }
-  PathPoint point{is_unchanged ? Interior(problem, base_tangent(), packed_) : Interior(problem),
-                  is_unchanged ? jacobian_ : nullptr};
+  const std::shared_ptr<Problem> problem = pose(change, &scope);
+  release_lone_plants(*problem);
+  relieve(*problem);
+  if (scope.has_share()) {
+    end_at(scope.share(), *problem);
+  }
+  PathPoint point{Interior(problem)};
   point.area.set_ramp(0);
   point.area.evaluate();
+  // An anchor's spring is in the factors, and may have moved.
+  if (!is_modest(base_->network) && !problem->anchor && !equivalent_.scope().has_whole_island()) {
+    point.area.refactor_from(area);
+  }
   return point;
 }
 

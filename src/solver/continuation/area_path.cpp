@@ -61,10 +61,11 @@ void set_slack_range(Interior& area, const peer::Move& move) {
   area.evaluate();
 }
 
-/// Most areas of a large island hardly move in a step, and then their factors serve the next one as well.
+/// Most areas of a large island hardly move in a step, and then their factors serve the next one as well. That can
+/// cost exchanges, so it is for areas whose factors are dear.
 void renew_factors(Interior& area, const peer::Move& move) {
   const Tangent& tangent = area.tangent();
-  if (!move.wants_updates() || move.has_curve() || move.newton().droops() || !tangent.factors ||
+  if (is_modest(area.network()) || move.has_curve() || move.newton().droops() || !tangent.factors ||
       !(area.distance_from(*tangent.state) < continuation::conductor_refactor_distance)) {
     area.refactor(!move.newton().undivided());
   }

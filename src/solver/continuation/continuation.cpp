@@ -175,7 +175,11 @@ class Continuation {
     // The newest equivalents are the best, even from past a nose, if that lies in the conductor's own area.
     Leg leg = retreat_from_ ? trace_from(std::exchange(retreat_from_, nullptr), sign_, next_share()) : Leg{};
     const bool retreats = leg.end == Leg::nose;
-    if (!retreats) {
+    if (const CurvePoint paired = std::exchange(paired_, nullptr); paired && !retreats) {
+      leg = resume(here_.point, paired, {sign_, 1, radius_, radius_, continuation::conductor_refactor_distance},
+                   here_.point != held_.point || !is_exact(held_));
+    }
+    if (leg.end != Leg::nose) {
       leg = trace_from(here_.point, here_->sign, next_share());
     }
     if (!leg.last || (leg.end == Leg::lost && leg.last == here_.point)) {
@@ -194,6 +198,9 @@ class Continuation {
       leg.last = back.last ? back.last : leg.last;
     }
     const CurvePoint next = bounds_nose ? leg.beyond : leg.last;
+    if (leg.end == Leg::nose && !bounds_nose && !retreats && is_worth_pairing(*next, *leg.beyond)) {
+      co_return co_await check_bracket(next, leg.beyond);
+    }
     CheckedPoint checked;
     if (next->at.parameter < 1 && !bounds_nose && (leg.end == Leg::nose || suspected_nose_)) {
       checked = co_await coordinator_->check_before_nose(next);
@@ -204,6 +211,33 @@ class Continuation {
       may_retreat_ = false;
     }
     co_return take(checked, next->at.parameter, leg.end == Leg::nose || beyond_ || suspected_nose_);
+  }
+
+  [[nodiscard]] bool is_worth_pairing(const Linearisation& before, const Linearisation& beyond) const {
+    return before.at.area && before.at.parameter < 1 && coordinator_->parties()->send_updates && held_ &&
+           pairs_ < continuation::most_paired_checks && bracket_between(before, beyond).is_conclusive();
+  }
+
+  /// Asks about both sides of a nose in one exchange. The point beyond counts only if it shows the nose at once.
+  Task<bool> check_bracket(CurvePoint before, CurvePoint beyond) {
+    ++pairs_;
+    std::vector<Job<CheckedPoint>> jobs{[&](Coordinator& each) { return each.check_before_nose(before); },
+                                        [&](Coordinator& each) { return each.check(beyond->at); }};
+    const std::vector<CheckedPoint> checked = co_await in_parallel(*coordinator_, std::move(jobs));
+    const bool goes_on = take(checked[0], before->at.parameter, true);
+    const CheckedPoint& past = checked[1];
+    const auto has_folded = [](const auto& area) { return area->answer.has_nose(); };
+    if (!goes_on || here_.point != checked[0].point || !past || past->sign == sign_ ||
+        std::ranges::any_of(past.others(), has_folded)) {
+      co_return goes_on;
+    }
+    paired_ = past.point;
+    if (here_.point == held_.point && is_exact(held_) && past.mismatch_pu() < continuation::held_mismatch_pu) {
+      beyond_ = past.point;
+      beyond_mismatch_pu_ = past.mismatch_pu();
+      has_strayed_ = true;
+    }
+    co_return true;
   }
 
   /// The least part of its last move at which an area met its own nose.
@@ -363,6 +397,7 @@ class Continuation {
     longest_share_ = gap > 0 ? gap * continuation::approach_share : longest_share_;
     here_ = held_;
     previous_.reset();
+    paired_.reset();
     return radius_ > continuation::shortest_radius;
   }
 
@@ -391,6 +426,8 @@ class Continuation {
   CurvePoint beyond_;        ///< The newest point that is past a nose.
   CurvePoint beyond_after_;  ///< The state that held when that was checked.
   double beyond_mismatch_pu_ = 0;
+  CurvePoint paired_;  ///< Past a nose, and checked together with `here_`.
+  int pairs_ = 0;
   CurvePoint retreat_from_;
   bool may_retreat_ = true;  ///< Until a retreat ends past the nose, which then is not in the conductor's area alone.
   double folds_before_ = std::numeric_limits<double>::infinity();

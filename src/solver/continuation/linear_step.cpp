@@ -17,7 +17,7 @@ LinearStep longest_step(CurvePoint point, Aim aim, const StepBounds& bounds) {
   if (aim != Aim::nearest) {
     const auto [least, most] = range_within(point->corrector.coordinates, point->tangent.coordinates, bounds.distance);
     if (least <= most) {
-      step = leads_forward == (aim == Aim::onward) ? std::min(most, 1.0) : std::max(least, -1.0);
+      step = leads_forward == (aim == Aim::onward) ? std::min(most, 1.0) : std::max(least, std::min(most, bounds.least_step));
     }
   }
   if (leads_forward) {
@@ -67,14 +67,16 @@ std::optional<double> first_bend(const Interior& area, double slack) {
   return first;
 }
 
-}  // namespace
+/// A point in a regime, of which it holds only the modes.
+struct RegimePoint {
+  CurvePoint point;
+  double slack = 0;
+};
 
-std::optional<LinearStep> step_from(const CurvePoint& from, Aim aim, const StepBounds& bounds) {
-  LinearStep step = longest_step(from, aim, bounds);
-  if (!from->at.area) {
-    return step;
-  }
-  std::vector<Regime> tried{{from->at.area->state().modes, from->at.area->state().slack}};
+/// Switches the controls until none wants to. `turn` is set to the first regime that leads backward.
+std::optional<LinearStep> settled_step(const RegimePoint& from, Aim aim, const StepBounds& bounds, RegimePoint& turn) {
+  LinearStep step = longest_step(from.point, aim, bounds);
+  std::vector<Regime> tried{{from.point->at.area.value().state().modes, from.slack}};
   Switching switching = Switching::together;
   // A step that had to be cut short says nothing of where the limits are.
   for (int round = 1; step.length == 1; ++round) {
@@ -97,7 +99,31 @@ std::optional<LinearStep> step_from(const CurvePoint& from, Aim aim, const StepB
     if (!std::isfinite(step.point->distance)) {
       return std::nullopt;
     }
+    if (!turn.point && step.point->sign != bounds.sign) {
+      turn = {step.point, regime.slack};
+    }
     tried.push_back(std::move(regime));
+  }
+  return step;
+}
+
+}  // namespace
+
+std::optional<LinearStep> step_from(const CurvePoint& from, Aim aim, const StepBounds& bounds) {
+  if (!from->at.area) {
+    return longest_step(from, aim, bounds);
+  }
+  RegimePoint turn;
+  std::optional<LinearStep> step = settled_step({from, from->at.area->state().slack}, aim, bounds, turn);
+  // A limit has turned the curve, and no later one within the whole step turns it onward again. The step's end is then
+  // far down the lower branch, and a large area would pay dearly for halving its way back to the nose.
+  StepBounds near = bounds;
+  near.least_step = std::min(from->nearest_step, 0.0) - continuation::past_a_corner;
+  if (aim == Aim::onward && step && turn.point && step->point->sign != bounds.sign &&
+      step->parameter < near.least_step - continuation::past_a_corner && !is_modest(from->at.area->network())) {
+    if (std::optional<LinearStep> shorter = settled_step(turn, aim, near, turn)) {
+      return shorter;
+    }
   }
   return step;
 }

@@ -31,9 +31,9 @@ std::optional<Interior> after_short_move(Interior area, std::span<const double> 
       area.switch_and_refactor(std::move(modes));
       last_stride = continuation::short_move;
     }
-    if ((is_slow && !is_solved && breaches.empty()) ||
-        area.distance_from(*area.tangent().state) > continuation::conductor_refactor_distance) {
-      area.refactor();
+    if (const bool stalls = is_slow && !is_solved && breaches.empty();
+        stalls || area.distance_from(*area.tangent().state) > continuation::conductor_refactor_distance) {
+      area.refactor_moved(stalls ? 0 : continuation::conductor_refactor_distance);
       last_stride = continuation::short_move;
     }
     if (area.sign() != sign) {

@@ -36,13 +36,18 @@ class Tracer {
       if (!beyond_ && has_strayed(*before)) {
         return {Leg::strayed, before};
       }
-      if (beyond_ && !is_exact(*before)) {
+      if (beyond_ && !is_exact(*before, false)) {
         passed_.pop_back();
-        note(before, true);
+        note(before, true, false);
         continue;
       }
       const Bracket nose = beyond_ ? bracket_between(*before, *beyond_) : Bracket{};
       const bool is_at_nose = nose.is_conclusive(0.5);
+      if (is_at_nose && !is_exact(*before)) {
+        passed_.pop_back();
+        note(before, true, true);
+        continue;
+      }
       if ((is_at_nose || is_stuck()) && pass_switchback(*before, nose)) {
         has_moved = true;
         continue;
@@ -59,7 +64,27 @@ class Tracer {
     return {Leg::lost, last_passed()};
   }
 
+  Leg resume(CurvePoint before, CurvePoint beyond, bool moves_before) {
+    before = moves_before ? corrected(before) : before;
+    beyond = before && leads_forward(*before) ? corrected(beyond) : nullptr;
+    if (beyond && !leads_forward(*beyond) && bracket_between(*before, *beyond).is_conclusive()) {
+      return {Leg::nose, before, beyond};
+    }
+    return {};
+  }
+
  private:
+  /// After one step at least. Null if it does not come to lie on the curve.
+  CurvePoint corrected(CurvePoint point) {
+    for (int corrections = 0; point && corrections < continuation::most_corrections; ++corrections) {
+      point = step(point, Aim::nearest);
+      if (point && is_exact(*point)) {
+        return point;
+      }
+    }
+    return nullptr;
+  }
+
   [[nodiscard]] CurvePoint last_passed() const { return passed_.empty() ? nullptr : passed_.back(); }
 
   [[nodiscard]] bool is_stuck() const { return !beyond_ && bounds_.distance < course_.longest_step / 8; }
@@ -113,17 +138,17 @@ class Tracer {
   }
 
   /// Close enough to the curve to bound a nose. The point before it is also kept as the last state that held.
-  [[nodiscard]] bool is_exact(const Linearisation& point) const {
+  [[nodiscard]] bool is_exact(const Linearisation& point, bool balanced = true) const {
     const std::optional<Interior>& area = point.at.area;
     return point.parameter_doubt() < resolution_at(point.nearest_parameter()) / 8 &&
-           (!area || (area->breaches().empty() && (area->is_balanced() || !leads_forward(point))));
+           (!area || (area->breaches().empty() && (!balanced || area->is_balanced() || !leads_forward(point))));
   }
 
   /// Corrects a point, and files it as before a nose or beyond one. Past a nose, or if that fails, steps get shorter.
-  void note(CurvePoint point, bool exactly = false) {
+  void note(CurvePoint point, bool exactly = false, bool balanced = true) {
     const auto needs_correction = [&] {
       return point->distance > continuation::on_curve_share * bounds_.distance ||
-             ((exactly || !leads_forward(*point)) && !is_exact(*point));
+             ((exactly || !leads_forward(*point)) && !is_exact(*point, balanced));
     };
     const bool was_past_nose = point && !leads_forward(*point);
     for (int corrections = 0; point && needs_correction(); ++corrections) {
@@ -197,8 +222,10 @@ class Tracer {
     const double corrector = reached->length_of(0);
     const bool is_slow = corrector > continuation::least_contraction * step.point->length_of(step.parameter);
     // At the floor that rounding sets, even fresh factors no longer shrink the corrector.
-    stalled_ = is_slow && age_of_factors(step.point->at) == 0 && corrector < 100 * continuation::last_interior_step;
-    if (is_slow && age_of_factors(reached->at) > 0 && !has_arrived(*reached)) {
+    stalled_ = is_slow && has_fresh_factors(step.point->at) && corrector < 100 * continuation::last_interior_step;
+    // The rows that were kept can slow a short step, but not a long one.
+    const bool is_stale = age_of_factors(reached->at) > 0 || (!has_fresh_factors(reached->at) && corrector < course_.refactor_distance);
+    if (is_slow && is_stale && !has_arrived(*reached)) {
       reached = linearise(reached->at, 0);
     }
     return reached->distance < std::max(bounds_.distance, distance_before) ? reached : nullptr;
@@ -210,9 +237,13 @@ class Tracer {
     return has_factors ? position.area->distance_from(*position.area->tangent().state) : 0;
   }
 
+  static bool has_fresh_factors(const Position& position) {
+    return age_of_factors(position) == 0 && !(position.area && position.area->tangent().ages);
+  }
+
   static CurvePoint linearise(Position position, double oldest_factors) {
-    if (age_of_factors(position) > oldest_factors) {
-      position.area->drop_tangent();
+    if (oldest_factors == 0 ? !has_fresh_factors(position) : age_of_factors(position) > oldest_factors) {
+      position.area->refactor_moved(oldest_factors);
     }
     return std::make_shared<const Linearisation>(std::move(position));
   }
@@ -277,6 +308,10 @@ bool evaluate(Position& position) {
     position.area->evaluate();
   }
   return !position.area || position.area->is_sane();
+}
+
+Leg resume(const CurvePoint& before, const CurvePoint& beyond, const Course& course, bool moves_before) {
+  return Tracer(*before, course).resume(before, beyond, moves_before);
 }
 
 Leg trace(const CurvePoint& from, const Course& course) {

@@ -53,6 +53,9 @@ struct Leg {
 
 Leg trace(const CurvePoint& from, const Course& course);
 
+/// The bracket of a nose once more, from its points with newer equivalents. It is `lost` unless they still bound one.
+Leg resume(const CurvePoint& before, const CurvePoint& beyond, const Course& course, bool moves_before);
+
 /// Places the area at the position's boundary, and evaluates it. False if its voltages have lost all meaning.
 bool evaluate(Position& position);
 
