@@ -163,9 +163,10 @@ inline constexpr double resonant_gain = 2.5;
 inline constexpr double near_distance = 0.1;
 /// So has one that does, where the base factors led to the root in this many iterations.
 inline constexpr int few_iterations = 4;
-/// A trial read has come back if its voltages and tie flows are within these. The state that it is held against has
-/// residuals of its own.
+/// A trial read has come back if its voltages, reference bus and tie flows are within these. The state that it is held
+/// against has residuals of its own.
 inline constexpr double same_distance = 2e-5;
+inline constexpr double same_turn_rad = 5e-6;
 inline constexpr double same_flow_pu = tie_tolerance_pu / 2;
 /// A read is solved to this, unless the sketch or the reference bus is then out by more than the next two.
 inline constexpr double exact_pu = 1e-8;

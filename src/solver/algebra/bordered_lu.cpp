@@ -288,9 +288,18 @@ BorderedLu::BorderedLu(std::shared_ptr<const Pattern> pattern, const RowFiller& 
 
 BorderedLu::BorderedLu(const BorderedLu& earlier, std::span<const Node> changed, const RowFiller& fill)
     : pattern_(earlier.pattern_), sign_(earlier.sign_) {
+  allocate();
+  factor_again(changed, fill, earlier.blocks_.get());
+}
+
+BorderedLu::BorderedLu(BorderedLu&& earlier, std::span<const Node> changed, const RowFiller& fill)
+    : BorderedLu(std::move(earlier)) {
+  factor_again(changed, fill, nullptr);
+}
+
+void BorderedLu::factor_again(std::span<const Node> changed, const RowFiller& fill, const Block* earlier) {
   const Pattern& pattern = *pattern_;
   const std::vector<std::uint8_t> is_stale = rows_reached(pattern, changed);
-  allocate();
   const RowFiller refill = [&](int row, std::span<Block> blocks) {
     const Pattern::Row& slots = pattern.rows()[row];
     std::fill(blocks.begin() + slots.lower, blocks.begin() + slots.pivot, Block{});
@@ -299,8 +308,8 @@ BorderedLu::BorderedLu(const BorderedLu& earlier, std::span<const Node> changed,
     fill(row, blocks);
   };
   for (const Pattern::Run& run : pattern.runs()) {
-    for (const auto& [first, end] : run.slots) {
-      std::copy(earlier.blocks_.get() + first, earlier.blocks_.get() + end, blocks_.get() + first);
+    for (const auto& [first, end] : std::span(run.slots).first(earlier != nullptr ? 2 : 0)) {
+      std::copy(earlier + first, earlier + end, blocks_.get() + first);
     }
     int panel_start = run.end;
     for (const int row : pattern.factoring_order().first(run.end).subspan(run.first)) {

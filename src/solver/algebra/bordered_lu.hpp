@@ -136,6 +136,8 @@ class BorderedLu {
   /// For a matrix that differs from an `earlier` one in the rows of a few nodes. It fills and factors only those and
   /// the rows that depend on them, and copies the others.
   BorderedLu(const BorderedLu& earlier, std::span<const Node> changed, const RowFiller& fill);
+  /// The same in the earlier one's memory, since the copy would cost as much as the factoring.
+  BorderedLu(BorderedLu&& earlier, std::span<const Node> changed, const RowFiller& fill);
 
   [[nodiscard]] const Pattern& pattern() const { return *pattern_; }
 
@@ -167,6 +169,8 @@ class BorderedLu {
 
   /// Its values are not set.
   void allocate();
+  /// `earlier` has the blocks to copy, unless they are in place.
+  void factor_again(std::span<const Node> changed, const RowFiller& fill, const Block* earlier);
   void factor_row(int row, const RowFiller& fill);
   void factor_panel(int first, int end, const RowFiller& fill);
   /// Takes out of `row` the rows that its multipliers between two slots stand for.

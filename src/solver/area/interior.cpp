@@ -28,6 +28,17 @@ double largest_of(std::span<const Item> items, ValueOf value_of) {
                                [&](const Item& item) { return std::abs(value_of(item)); });
 }
 
+/// In place, if nothing else has them.
+std::shared_ptr<const BorderedLu> refactored(Tangent earlier, std::span<const Node> changed,
+                                             const BorderedLu::RowFiller& fill) {
+  // The end of a copy also orders this after what other threads have read of them.
+  if (!earlier.is_base && std::shared_ptr(earlier.factors).use_count() == 2) {
+    return std::make_shared<BorderedLu>(std::move(*std::const_pointer_cast<BorderedLu>(earlier.factors)), changed,
+                                        fill);
+  }
+  return std::make_shared<BorderedLu>(*earlier.factors, changed, fill);
+}
+
 /// Unlike std::max, it keeps a NaN.
 void raise(double& largest, double value) {
   if (!(value <= largest) && !std::isnan(largest)) {
@@ -375,7 +386,8 @@ BorderedLu::RowFiller Interior::jacobian_rows(bool divided) const {
 }
 
 void Interior::refactor(bool divided) {
-  tangent_ = {std::make_shared<const BorderedLu>(problem_->layout->pattern, jacobian_rows(divided)),
+  tangent_ = {};
+  tangent_ = {std::make_shared<BorderedLu>(problem_->layout->pattern, jacobian_rows(divided)),
               std::make_shared<const State>(state_)};
 }
 
@@ -410,15 +422,15 @@ void Interior::refactor_moved(double oldest, std::vector<Node> changed) {
     }
     ++node;
   }
-  tangent_ = {std::make_shared<const BorderedLu>(*tangent_.factors, changed, jacobian_rows(true)),
-              std::make_shared<const State>(state_), false, std::move(ages)};
+  tangent_ = {refactored(std::move(tangent_), changed, jacobian_rows(true)), std::make_shared<const State>(state_),
+              false, std::move(ages)};
 }
 
 void Interior::refactor_from(const Interior& other) {
   std::vector<Node> changed;
   const PackedNetwork& earlier = *other.packed_;
   for (std::size_t line = 0; line < earlier.ends.size(); ++line) {
-    if (packed_->y_ft[line] != earlier.y_ft[line] || packed_->y_tf[line] != earlier.y_tf[line]) {
+    if (packed_->y_ft[line] != earlier.y_ft[line]) {
       changed.insert(changed.end(), {network_->lines[line].from, network_->lines[line].to});
     }
   }
@@ -449,8 +461,8 @@ void Interior::switch_and_refactor(std::vector<Mode> modes) {
     refactor();
     return;
   }
-  tangent_ = {std::make_shared<const BorderedLu>(*before.factors, changed, jacobian_rows(true)),
-              std::move(before.state), false, std::move(before.ages)};
+  tangent_ = {nullptr, before.state, false, before.ages};
+  tangent_.factors = refactored(std::move(before), changed, jacobian_rows(true));
 }
 
 std::vector<Pair> Interior::response(std::vector<Pair> side) const {

@@ -11,7 +11,9 @@ void add_lines(const Network& network, PackedNetwork& packed) {
     if (const Line& line = network.lines[index]; line.live) {
       packed.ends[index] = {line.from, line.to};
       packed.y_ft[index] = line.y_ft;
-      packed.y_tf[index] = line.y_tf;
+      if (line.y_tf != line.y_ft) {
+        packed.asymmetries.emplace_back(index, line.y_tf - line.y_ft);
+      }
       packed.own[line.from] += line.y_ff;
       packed.own[line.to] += line.y_tt;
       largest_square = std::max(largest_square, std::norm(line.y_tt));
@@ -50,13 +52,13 @@ void add_buses(const Layout& layout, const Network& network, PackedNetwork& pack
 }  // namespace
 
 PackedNetwork::PackedNetwork(const Layout& layout, const Network& network)
-    : ends(network.lines.size()),
-      y_ft(ends.size()),
-      y_tf(ends.size()),
-      own(network.node_count()),
-      demand(network.bus_count()) {
+    : ends(network.lines.size()), y_ft(ends.size()), own(network.node_count()), demand(network.bus_count()) {
   add_lines(network, *this);
   couplings.reserve(layout.ends.size());
+  std::vector<Complex> y_tf = y_ft;
+  for (const auto& [line, difference] : asymmetries) {
+    y_tf[line] = network.lines[line].y_tf;
+  }
   const std::array by_direction{y_tf.data(), y_ft.data()};
   for (const Layout::End& end : layout.ends) {
     couplings.push_back({by_direction[end.is_from ? 1 : 0][end.line], end.far, end.slot});
@@ -69,7 +71,10 @@ std::vector<Complex> PackedNetwork::node_powers(std::span<const Complex> voltage
   for (std::size_t line = 0; line < ends.size(); ++line) {
     const auto [from, to] = ends[line];
     sums[from] += y_ft[line] * voltages[to];
-    sums[to] += y_tf[line] * voltages[from];
+    sums[to] += y_ft[line] * voltages[from];
+  }
+  for (const auto& [line, difference] : asymmetries) {
+    sums[ends[line].to] += difference * voltages[ends[line].from];
   }
   for (std::size_t node = 0; node < own.size(); ++node) {
     sums[node] = voltages[node] * std::conj(sums[node] + own[node] * voltages[node]);

@@ -37,9 +37,10 @@ struct PackedNetwork {
   /// S, by node.
   [[nodiscard]] std::vector<Complex> node_powers(std::span<const Complex> voltages) const;
 
-  std::vector<Ends> ends;  ///< By line, as are the next two.
+  std::vector<Ends> ends;  ///< By line, as is the next.
   std::vector<Complex> y_ft;
-  std::vector<Complex> y_tf;
+  /// The lines that shift the phase, with y_tf - y_ft. For all others that is 0.
+  std::vector<std::pair<int, Complex>> asymmetries;
   std::vector<Complex> own;         ///< By node: the diagonal of the admittance matrix.
   std::vector<Coupling> couplings;  ///< As the layout's ends.
   std::vector<Complex> demand;      ///< By bus: its load, less what its units are scheduled to make.

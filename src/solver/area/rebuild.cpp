@@ -154,7 +154,8 @@ class Reading {
   const BaseSolution& base_;
   const StoredOutage& stored_;
   Problem problem_;
-  std::shared_ptr<const PackedNetwork> packed_ = std::make_shared<const PackedNetwork>(*problem_.layout, *problem_.network);
+  std::shared_ptr<const PackedNetwork> packed_ =
+      std::make_shared<const PackedNetwork>(*problem_.layout, *problem_.network);
   std::optional<double> reference_angle_rad_;
 };
 
@@ -180,7 +181,14 @@ bool leads_back(const Settled& area, const StoredOutage& stored, const State& so
   const auto reference_angle_rad =
       !stored.scope && base.reference ? std::optional(solution.va[*base.reference]) : std::nullopt;
   const std::optional<Interior> again = Reading(area, stored, reference_angle_rad).solve();
-  return again && again->distance_from(solution) < reading::same_distance &&
+  // A distance does not see the whole area turn, which would turn the reference bus.
+  const auto is_turned = [&](const Interior& read) {
+    const std::optional<Node> bus =
+        read.problem().scope.gives_reference() ? reference_bus(read.network()) : std::nullopt;
+    return bus && !read.problem().anchor &&
+           !(std::abs(read.state().va[*bus] - solution.va[*bus]) < reading::same_turn_rad);
+  };
+  return again && again->distance_from(solution) < reading::same_distance && !is_turned(*again) &&
          std::ranges::equal(
              flow_changes_of(again->network(), again->state(), base), flow_changes_of(again->network(), solution, base),
              [](double a, double b) { return std::abs(a - b) < reading::same_flow_pu; });

@@ -210,8 +210,8 @@ std::shared_ptr<Problem> Settled::pose(const Change& change, const peer::Scope* 
 
 PathPoint Settled::start(const Change& change, const peer::Scope& scope) const {
   const bool is_unchanged = change.lines.empty() && change.units.empty() && leaves_alone(scope, equivalent_);
-  auto intact =
-      std::make_shared<Problem>(Problem{layout_, {base_, &base_->network}, base_->state, scope, {}, outage_tolerance_pu});
+  auto intact = std::make_shared<Problem>(
+      Problem{layout_, {base_, &base_->network}, base_->state, scope, {}, outage_tolerance_pu});
   intact->base_sign = base_->factors.sign();
   Interior area(std::move(intact), base_tangent(), packed_);
   if (is_unchanged) {

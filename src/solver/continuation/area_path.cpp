@@ -272,7 +272,10 @@ void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
   if (move.has_curve()) {
     step_along_curve(area, move, answer);
   } else if (step.length() > 0) {
-    renew_factors(area, move);
+    // The last step of a relaxation has left fresh factors.
+    if (!step.droops() || !area.droops() || !area.tangent().factors) {
+      renew_factors(area, move);
+    }
     take_newton_step(area, boundary_of(move), step.length(), answer);
     if (step.droops() && !answer.failed()) {
       area.advance_droops();

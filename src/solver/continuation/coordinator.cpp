@@ -167,7 +167,10 @@ Task<CheckedPoint> Coordinator::begin(Position position, bool restarts, std::uin
     evaluate(position);
   }
   if (!is_spent) {
-    first.point = position.area ? std::make_shared<const Linearisation>(std::move(position)) : first.point;
+    // Within the range, it changes no equation.
+    auto ranged = std::make_shared<Linearisation>(*first.point);
+    ranged->at = std::move(position);
+    first.point = std::move(ranged);
     co_return first;
   }
   // No unit moves any further, so the areas must say how they would move past their headroom.
@@ -187,7 +190,8 @@ Task<CheckedPoint> Coordinator::check_before_nose(const CurvePoint& point) {
   return ask(point->at, {.move = plain_move(), .concludes = true, .nose = point}, {});
 }
 
-Task<CheckedPoint> Coordinator::step_in_lockstep(const CurvePoint& from, double share, peer::NewtonStep step) {
+Task<CheckedPoint> Coordinator::step_in_lockstep(const CurvePoint& from, double share, peer::NewtonStep step,
+                                                 bool may_jump) {
   Position position = from->at;
   for (std::size_t row = 0; row < position.boundary.size(); ++row) {
     position.boundary[row] += step.length() > 0 ? step.length() * from->corrector.boundary[row] : 0;
@@ -201,14 +205,15 @@ Task<CheckedPoint> Coordinator::step_in_lockstep(const CurvePoint& from, double 
   position.parameter = position.boundary.back() = share;
   peer::Move move = plain_move();
   *move.mutable_newton() = std::move(step);
-  return ask_in_lockstep(std::move(position), std::move(move), {});
+  return ask_in_lockstep(std::move(position), std::move(move), {}, may_jump);
 }
 
 Task<CheckedPoint> Coordinator::ask_in_lockstep(Position position, peer::Move move,
-                                                std::optional<std::size_t> only_party) {
+                                                std::optional<std::size_t> only_party, bool may_jump) {
   Answer own;
   if (position.area && only_party.value_or(parties_->others.size()) == parties_->others.size()) {
     solver::step_in_lockstep(*position.area, placed(move, position.boundary, parties_->own_x_nodes), own);
+    own.set_failed(own.failed() || (own.has_jumped() && !may_jump));
   }
   return ask(std::move(position), {.move = std::move(move), .only_switcher = only_party}, std::move(own));
 }
@@ -343,7 +348,8 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
       moved[party]->path = extended(*moved[party], parties_->others[party], std::move(move));
     }
   }
-  exchanges_ += request.only_unknown && std::ranges::count(moved, nullptr) == std::ssize(moved) ? 0 : 1;
+  const bool asks_any = !request.only_unknown || std::ranges::count(moved, nullptr) < std::ssize(moved);
+  exchanges_ += asks_any ? 1 : 0;
   const EquivalentList asked(moved.begin(), moved.end());
   const PerCenter<peer::Answer> answers = co_await exchange(asked, request);
   for_each_index(
@@ -357,11 +363,13 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
   if (const std::optional<CheckedPoint> failure = failure_among(own, areas)) {
     co_return *failure;
   }
-  auto after = std::make_shared<Equivalents>(parties_, std::move(areas), &before);
-  if (request.relieves) {
-    after->relieve(position.area ? position.area->tie_flows() : std::vector<double>());
+  if (asks_any || request.relieves) {
+    auto after = std::make_shared<Equivalents>(parties_, std::move(areas), &before);
+    if (request.relieves) {
+      after->relieve(position.area ? position.area->tie_flows() : std::vector<double>());
+    }
+    position.condition = std::move(after);
   }
-  position.condition = std::move(after);
   if (position.area) {
     describe_state(*position.area, own);
   }

@@ -79,8 +79,10 @@ class Coordinator {
   Task<CheckedPoint> check(Position position);
   /// The same short of 1, where the areas keep their states as the last that held before a nose, along `tangent`.
   Task<CheckedPoint> check_before_nose(const CurvePoint& point);
-  /// Has every area take its part in one Newton step of the whole island.
-  Task<CheckedPoint> step_in_lockstep(const CurvePoint& from, double share, peer::NewtonStep step);
+  /// Has every area take its part in one Newton step of the whole island. Unless it `may_jump`, that fails with no
+  /// exchange if the conductor's own area jumps.
+  Task<CheckedPoint> step_in_lockstep(const CurvePoint& from, double share, peer::NewtonStep step,
+                                      bool may_jump = true);
   /// Has every area take its part in one step along the curve. It fails if that would pass a reactive limit.
   Task<CheckedPoint> step_along_curve(const CurvePoint& from, const CurveStep& step);
   /// Nothing moves. Each area says whether Newton's step to `share` would break a limit rule, or one plant
@@ -109,7 +111,8 @@ class Coordinator {
 
   Task<CheckedPoint> ask(Position position, Request request, peer::PathAnswer own);
   /// The same for a move that the conductor's own area makes as the others do.
-  Task<CheckedPoint> ask_in_lockstep(Position position, peer::Move move, std::optional<std::size_t> only_party);
+  Task<CheckedPoint> ask_in_lockstep(Position position, peer::Move move, std::optional<std::size_t> only_party,
+                                     bool may_jump = true);
   Task<PerCenter<peer::Answer>> exchange(const EquivalentList& areas, const Request& request);
   [[nodiscard]] peer::PathQuestion question_for(std::size_t party, const Equivalent& area, const Request& request,
                                                 bool whole_path) const;

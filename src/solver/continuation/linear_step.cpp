@@ -17,7 +17,8 @@ LinearStep longest_step(CurvePoint point, Aim aim, const StepBounds& bounds) {
   if (aim != Aim::nearest) {
     const auto [least, most] = range_within(point->corrector.coordinates, point->tangent.coordinates, bounds.distance);
     if (least <= most) {
-      step = leads_forward == (aim == Aim::onward) ? std::min(most, 1.0) : std::max(least, std::min(most, bounds.least_step));
+      step = leads_forward == (aim == Aim::onward) ? std::min(most, 1.0)
+                                                   : std::max(least, std::min(most, bounds.least_step));
     }
   }
   if (leads_forward) {
@@ -93,7 +94,8 @@ std::optional<LinearStep> settled_step(const RegimePoint& from, Aim aim, const S
     if (cycles || round == continuation::most_switching_rounds) {
       return std::nullopt;
     }
-    Position switched = step.point->at;
+    // Letting go of the last round leaves its factors to this one.
+    Position switched = std::exchange(step.point, nullptr)->at;
     switched.area->switch_and_refactor(regime.modes);
     step = longest_step(std::make_shared<const Linearisation>(std::move(switched), regime.slack), aim, bounds);
     if (!std::isfinite(step.point->distance)) {

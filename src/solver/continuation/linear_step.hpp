@@ -16,9 +16,9 @@ enum class Aim : std::uint8_t {
 };
 
 struct StepBounds {
-  int sign = 1;         ///< Of the determinant, where the parameter grows along the curve.
-  double distance = 0;  ///< The most that a coordinate may move.
-  double until = 1;     ///< The most that the parameter may become.
+  int sign = 1;            ///< Of the determinant, where the parameter grows along the curve.
+  double distance = 0;     ///< The most that a coordinate may move.
+  double until = 1;        ///< The most that the parameter may become.
   double least_step = -1;  ///< The furthest that it may go back.
 };
 

@@ -11,11 +11,12 @@ namespace {
 
 using Answer = peer::PathAnswer;
 
-Task<CheckedPoint> step_from(Coordinator& coordinator, const CheckedPoint& from, double share, double length) {
+Task<CheckedPoint> step_from(Coordinator& coordinator, const CheckedPoint& from, double share, double length,
+                             bool may_jump = true) {
   peer::NewtonStep step;
   step.set_length(length);
   step.set_droops(true);
-  return coordinator.step_in_lockstep(from.point, share, std::move(step));
+  return coordinator.step_in_lockstep(from.point, share, std::move(step), may_jump);
 }
 
 Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, double share, Tolerance tolerance, bool stays_near) {
@@ -27,8 +28,8 @@ Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, double share, 
     if (here.all(&Answer::is_near) && corrector < continuation::same_place && !here.any(&Answer::wants_switching)) {
       co_return co_await solve_briefly(coordinator, std::move(here), share, tolerance);
     }
-    CheckedPoint next =
-        co_await step_from(coordinator, here, share, allowed * std::min(1.0, relaxation::longest_step / corrector));
+    CheckedPoint next = co_await step_from(coordinator, here, share,
+                                           allowed * std::min(1.0, relaxation::longest_step / corrector), !stays_near);
     long_steps = std::max(0, long_steps + (next && next.all(&Answer::is_near) ? -1 : 1));
     if (stays_near && (!next || next.any(&Answer::has_jumped))) {
       break;

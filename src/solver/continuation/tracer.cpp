@@ -206,10 +206,10 @@ class Tracer {
     if (!step) {
       return nullptr;
     }
-    return take(*step, from->distance);
+    return take(std::move(*step), from->distance);
   }
 
-  CurvePoint take(const LinearStep& step, double distance_before) {
+  CurvePoint take(LinearStep step, double distance_before) {
     Position next = step.point->after(step.parameter, step.length);
     if (std::abs(next.parameter - course_.until) < 1e-12) {
       next.parameter = course_.until;
@@ -218,13 +218,17 @@ class Tracer {
     if (!evaluate(next)) {
       return nullptr;
     }
+    const double length = step.point->length_of(step.parameter);
+    const bool had_fresh_factors = has_fresh_factors(step.point->at);
+    step.point.reset();  // Its factors can then be renewed in place.
     CurvePoint reached = linearise(std::move(next), course_.refactor_distance);
     const double corrector = reached->length_of(0);
-    const bool is_slow = corrector > continuation::least_contraction * step.point->length_of(step.parameter);
+    const bool is_slow = corrector > continuation::least_contraction * length;
     // At the floor that rounding sets, even fresh factors no longer shrink the corrector.
-    stalled_ = is_slow && has_fresh_factors(step.point->at) && corrector < 100 * continuation::last_interior_step;
+    stalled_ = is_slow && had_fresh_factors && corrector < 100 * continuation::last_interior_step;
     // The rows that were kept can slow a short step, but not a long one.
-    const bool is_stale = age_of_factors(reached->at) > 0 || (!has_fresh_factors(reached->at) && corrector < course_.refactor_distance);
+    const bool is_stale =
+        age_of_factors(reached->at) > 0 || (!has_fresh_factors(reached->at) && corrector < course_.refactor_distance);
     if (is_slow && is_stale && !has_arrived(*reached)) {
       reached = linearise(reached->at, 0);
     }
