@@ -41,7 +41,9 @@ Both programs shared one core of a very busy machine, and the figures are sample
 
 | New over old | Evaluations | All kernels of the lanes |
 |---|--:|--:|
-| `stitched-62k` | 0.87 | 0.90 |
+| `stitched-62k`, two runs | 0.87, 0.89 | 0.90, 0.92 |
+| The same with AVX2 alone, on the Zen 5 | 0.79 | 0.88 |
+| The first 5,000 of all its outages, one cold snapshot | 0.94 | 0.95 |
 | `strained-62k` | 0.85 | 0.89 |
 | `west-10k` | 0.98 | 1.01 |
 | `europe-13k` | 1.01 | 1.03 |
@@ -51,16 +53,15 @@ Both programs shared one core of a very busy machine, and the figures are sample
 | Drafts: 19 million drafts and 17 million exact evaluations in place of 34 million | 12 to 16% of the evaluations |
 | Prefetching the next stage, writing each side over its step, and the rest as a float | About 5% of an exact evaluation |
 | A held area's solves leave out the X-nodes where nobody reads them; each bus has its own gain in the bound on the ties | 4 to 6% of the solves |
-| Runs of 1,024 pivots, not 256, after that table | A quarter of the forward solve. Longer stages gained nothing |
-| No draft for a case that [the bound](../docs/linear-bound.md) finds slight | Not timed. On a long list, 45% of the other areas' groups pass their first evaluation |
-
-AVX2 alone was not timed.
+| No draft for a case that [the bound](../docs/linear-bound.md) finds slight | 8% of a long list's evaluations. There, 45% of the other areas' groups pass at once |
 
 ## Wrong guesses
 
 - **A draft at a third of the cost.** It takes half. Differences of voltages cost six operations for a neighbour against
   eight in double precision, and the indices and branches stay. With its step, an iteration costs 55 ns against 75.
-- **Memory.** Again: a quarter less traffic gained a twentieth.
+- **Memory.** Again: fewer bytes and prefetching gained a twentieth.
+- **Runs of 1,024 pivots.** One short trial took a quarter off the forward solve, and two longer ones nothing off the sum.
+  Stages of 160 and 400 buses gained nothing either.
 - **The floor of a draft.** An owner's voltages turn by tenths of a radian, so with 3e4 pu of admittance its drafts stall at
   3e-4 pu. Groups then drafted a dozen times for nothing, and Anderson's method mixed the rounding into the exact steps. The
   drafts now end at that floor, and such short steps are not mixed.

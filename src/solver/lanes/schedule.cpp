@@ -11,7 +11,7 @@ namespace tieline::solver {
 namespace {
 
 // The pattern's pivots are in postorder, so a run of them is a neighbourhood.
-constexpr int pivots_in_a_run = 1024;
+constexpr int pivots_in_a_run = 256;
 constexpr int pivots_in_a_stage = 64;
 
 /// By node.
