@@ -406,3 +406,12 @@ Read by someone who did not make the change.
 | The simulator's audit unpacks the assessment and the results | Yes. Each comparison is as it was. |
 | The released data of 0.4.0 has a solved second island, and standing violations | Yes. 0.3.0's data is held to the same answers as before. |
 | The unknown format is 3 | Yes. |
+
+## Tests that followed the rounded exchanges of hard outages
+
+A second reader, who had not made the change (`9e5c787`), compared them.
+
+| Change | As strict? |
+|---|---|
+| `JacobianUpdates` bounds the update's `scales` by 4, where it bounded `directions` by 4 times the flows | Yes. There is one scale for each direction, so both bound the rank by 4. |
+| The privacy audit drops three list bounds, and has `inspect_counts` | Yes for lengths, but that a rounded list of flows may have 2 entries more than before. The bytes must code back to themselves. A marked value is found only in whole counts or at a fine unit, and not in counts that are changes from the last exchange. `Forged.RoundedLists` shows that each check can fail. |

@@ -54,15 +54,25 @@ Message parse(std::string_view bytes) {
   return message;
 }
 
-/// Adds those of `bare` that have one of the `keys`, and writes their bytes to `room`.
-void pick_bare(const center::BareStates& bare, const std::vector<std::uint64_t>& keys, std::string& room,
+/// What the picked states refer to.
+struct Shared {
+  std::deque<std::string> rooms;
+  center::OutageStates exponents;
+};
+
+/// Adds those of `bare` that have one of the `keys`.
+void pick_bare(const center::BareStates& bare, const std::vector<std::uint64_t>& keys, Shared& shared,
                std::vector<SerialisedItem>& states) {
-  constexpr std::size_t most_framing_bytes = 40;
-  room.resize(bare.boundaries().size() + bare.keys_size() * (bare.exponents().size() + most_framing_bytes));
-  char* next = room.data();
+  constexpr std::size_t most_framing_bytes = 48;
+  char* next = shared.rooms.emplace_back(bare.boundaries().size() + bare.keys_size() * most_framing_bytes, '\0').data();
+  auto& known = *shared.exponents.mutable_exponents();
+  const auto position = std::find(known.begin(), known.end(), bare.exponents()) - known.begin();
+  if (position == known.size()) {
+    *known.Add() = bare.exponents();
+  }
   center::OutageState state;
   state.set_island(bare.island());
-  state.mutable_batch()->set_exponents(bare.exponents());
+  state.mutable_batch()->set_shared_exponents(position);
   std::size_t start = 0;
   for (int index = 0; index < bare.keys_size(); start += bare.sizes(index++)) {
     if (std::ranges::binary_search(keys, bare.keys(index))) {
@@ -74,13 +84,13 @@ void pick_bare(const center::BareStates& bare, const std::vector<std::uint64_t>&
   }
 }
 
-/// Adds the states and findings of `detail` that have one of the `keys`. Some of their bytes go in `rooms`.
-void pick(std::string_view detail, const std::vector<std::uint64_t>& keys, std::deque<std::string>& rooms,
+/// Adds the states and findings of `detail` that have one of the `keys`.
+void pick(std::string_view detail, const std::vector<std::uint64_t>& keys, Shared& shared,
           std::vector<SerialisedItem>& states, std::vector<SerialisedItem>& findings) {
   const auto earlier = std::ssize(states);
   const bool is_whole = for_each_item(detail, [&](int field, const SerialisedItem& item) {
     if (field == center::Detail::kBareStatesFieldNumber) {
-      pick_bare(parse<center::BareStates>(item.bytes), keys, rooms.emplace_back(), states);
+      pick_bare(parse<center::BareStates>(item.bytes), keys, shared, states);
     } else if ((field == center::Detail::kStatesFieldNumber || field == center::Detail::kFindingsFieldNumber) &&
                std::ranges::binary_search(keys, item.key)) {
       (field == center::Detail::kStatesFieldNumber ? states : findings).push_back(item);
@@ -93,14 +103,13 @@ void pick(std::string_view detail, const std::vector<std::uint64_t>& keys, std::
   check(found == keys, "an answer has a state for every outage that rests on it");
 }
 
-std::string join_states(std::span<const SerialisedItem> states) {
+std::string join_states(std::span<const SerialisedItem> states, std::string joined) {
   constexpr std::size_t most_framing_bytes = 6;
   std::size_t size = 0;
   for (const SerialisedItem& state : states) {
     size += most_framing_bytes + state.bytes.size() + sizeof(double);  // Packing appends the rotations.
   }
-  std::string joined;
-  joined.reserve(size);
+  joined.reserve(joined.size() + size);
   {
     google::protobuf::io::StringOutputStream sink(&joined);
     google::protobuf::io::CodedOutputStream stream(&sink);
@@ -218,17 +227,17 @@ AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<cons
     }
   }
 
-  std::deque<std::string> rooms;
+  Shared shared;
   std::vector<SerialisedItem> states;
   std::vector<SerialisedItem> findings;
   for (auto& [answer, keys] : wanted) {
     sort_unique(keys);
-    pick(find(answer), keys, rooms, states, findings);
+    pick(find(answer), keys, shared, states, findings);
   }
   std::ranges::stable_sort(states, {}, &SerialisedItem::key);
   std::ranges::stable_sort(findings, {}, &SerialisedItem::key);
 
-  AreaRecord record{.states = join_states(states)};
+  AreaRecord record{.states = join_states(states, shared.exponents.SerializeAsString())};
   record.results.set_base_result(stable_bytes(base));
   record.results.mutable_islands()->Swap(base_detail(center, base, find).mutable_islands());
   for (center::IslandState& island : *record.results.mutable_islands()) {
@@ -246,6 +255,8 @@ StateIndex::StateIndex(std::shared_ptr<const std::string> states)
     : states_(std::move(states)), is_whole_(for_each_item(*states_, [this](int field, const SerialisedItem& item) {
         if (field == center::OutageStates::kRotationsRadFieldNumber) {
           rotations_ = item.bytes;
+        } else if (field == center::OutageStates::kExponentsFieldNumber) {
+          exponents_.emplace_back(item.bytes);
         } else {
           items_.push_back(item);
         }
@@ -263,8 +274,13 @@ peer::OutageResult StateIndex::with_rotation(const peer::Assessment& assessment,
 std::optional<std::vector<center::OutageState>> StateIndex::find(OutageKey outage) const {
   std::vector<center::OutageState> found;
   for (const auto& [key, bytes] : std::ranges::equal_range(items_, raw(outage), {}, &SerialisedItem::key)) {
-    if (!found.emplace_back().ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    center::OutageState& state = found.emplace_back();
+    if (!state.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
       return std::nullopt;
+    }
+    if (state.batch().has_shared_exponents()) {
+      state.mutable_batch()->set_exponents(exponents_.at(state.batch().shared_exponents()));
+      state.mutable_batch()->clear_shared_exponents();
     }
   }
   return is_whole_ ? std::optional(std::move(found)) : std::nullopt;

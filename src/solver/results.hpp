@@ -58,6 +58,7 @@ class StateIndex {
   std::shared_ptr<const std::string> states_;
   std::vector<SerialisedItem> items_;
   std::string_view rotations_;
+  std::vector<std::string> exponents_;
   bool is_whole_;
 };
 

@@ -72,9 +72,7 @@ TEST(StoredStates, OfTheLastReleaseReadAsTheyDidThen) {
 
 /// The voltages of the buses that gave way were noted when the state was solved. Gives how many there are.
 int expect_last_state(const Solve::Center& center, const peer::OutageResult& collapse) {
-  std::vector<center::OutageState> states;
-  std::ranges::copy_if(center.states.states(), std::back_inserter(states),
-                       [&](const center::OutageState& state) { return state.key() == collapse.key(); });
+  const std::vector<center::OutageState> states = center.states_after(OutageKey{collapse.key()});
   AreaReport report;
   EXPECT_NO_THROW(report = report_outage(*center.solver, center.snapshot, center.record.results, collapse, states));
   const std::vector<WeakBusReport>& weak_buses = report.gave_way[OutageKey{collapse.key()}];

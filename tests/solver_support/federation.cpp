@@ -207,7 +207,7 @@ void Solve::seal() {
   for (auto& [id, center] : centers_) {
     std::deque<std::string> details;
     center.record = collect(id, base_, std::array<const peer::Manifest*, 1>{&manifest_}, finder(details_, details));
-    check(center.states.ParseFromString(std::exchange(center.record.states, {})), "the states can be read");
+    center.states.emplace(std::make_shared<const std::string>(std::exchange(center.record.states, {})));
   }
 }
 
@@ -225,9 +225,7 @@ AreaReport Solve::report(const std::string& outage_id) const {
         "the outage has a state");
   AreaReport whole;
   for (const auto& [id, center] : centers_) {
-    std::vector<center::OutageState> states;
-    std::ranges::copy_if(center.states.states(), std::back_inserter(states),
-                         [&](const center::OutageState& state) { return state.key() == result.key(); });
+    const std::vector<center::OutageState> states = center.states_after(OutageKey{result.key()});
     append(whole, report_outage(*center.solver, center.snapshot, center.record.results, result, states));
   }
   return whole;
@@ -236,8 +234,8 @@ AreaReport Solve::report(const std::string& outage_id) const {
 double Solve::last_share(const std::string& outage_id) const {
   double share = 1;
   for (const auto& [id, center] : centers_) {
-    for (const center::OutageState& state : center.states.states()) {
-      if (state.key() == raw(key(outage_id)) && state.saved().has_share()) {
+    for (const center::OutageState& state : center.states_after(key(outage_id))) {
+      if (state.saved().has_share()) {
         check(share == 1 || share == state.saved().share(), "all states of a collapse are at one share");
         share = state.saved().share();
       }

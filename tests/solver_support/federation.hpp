@@ -46,7 +46,11 @@ class Solve {
     std::vector<std::shared_ptr<const AreaCase>> cases;
     std::vector<std::shared_ptr<const AreaBase>> bases;
     AreaRecord record;
-    center::OutageStates states;
+    std::optional<StateIndex> states;  ///< Once it is sealed.
+
+    [[nodiscard]] std::vector<center::OutageState> states_after(OutageKey outage) const {
+      return states ? states->find(outage).value() : std::vector<center::OutageState>();
+    }
   };
 
   Solve(const PerCenter<std::vector<std::shared_ptr<const AreaSolver>>>& solvers, PerCenter<grid::Snapshot> snapshots,
