@@ -31,7 +31,8 @@ std::vector<int> first_numbers(std::size_t count) {
 /// A key's position in the question is its *place*. The matrices have a *column* for each of `places_`.
 class BatchAnswerer {
  public:
-  BatchAnswerer(const LaneArea& area, const peer::BatchQuestion& question, const std::optional<PackedColumns>& earlier)
+  BatchAnswerer(const LaneArea& area, const peer::BatchQuestion& question,
+                std::optional<AnsweredQuestions::Answered> earlier)
       : area_(area),
         question_(question),
         count_(question.keys_size()),
@@ -45,7 +46,8 @@ class BatchAnswerer {
         has_failed_(count_) {
     check(boundaries_.columns() == count_, "each outage has a boundary");
     if (earlier) {
-      add_voltages(boundaries_, 1, grid_.unpack_each(earlier->bytes, earlier->sizes));
+      add_voltages(boundaries_, 1, grid_.unpack_each(earlier->boundaries.bytes, earlier->boundaries.sizes));
+      earlier_corrections_ = std::move(earlier->corrections);
       packed_ = grid_.pack_each(boundaries_.view(), first_numbers(boundaries_.rows()));
     }
     starts_ = packed_.starts();
@@ -73,7 +75,10 @@ class BatchAnswerer {
       evaluate(others(first_numbers(places_.size()), prove()));
     }
     write_corrections();
-    area_.answered.keep(id, question_, std::move(packed_));
+    area_.answered.keep(id, question_, {std::move(packed_), answer_.corrections()});
+    if (question_.has_after()) {
+      answer_.set_corrections(add_runs(answer_.corrections(), -1, earlier_corrections_, flow_changes_.rows(), count_));
+    }
     Reply reply{{}, std::move(detail_)};
     reply.answer.set_id(raw(id));
     *reply.answer.mutable_batch() = std::move(answer_);
@@ -237,6 +242,7 @@ class BatchAnswerer {
   BoundaryGrid grid_;
   std::vector<int> places_;
   PackedColumns packed_;
+  std::string earlier_corrections_;
   Matrix boundaries_;
   Matrix predictions_;  ///< The changes of the flows by the equivalent.
   Matrix flow_changes_;
@@ -253,14 +259,14 @@ class BatchAnswerer {
 
 Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, AnswerId id) {
   check(question.exponents().size() == area.live_ties.size(), "the question covers the area's X-nodes");
-  const std::optional<PackedColumns> earlier = question.has_after() ? area.answered.take(question) : std::nullopt;
+  auto earlier = question.has_after() ? area.answered.take(question) : std::nullopt;
   if (question.has_after() && !earlier) {
     Reply reply;
     reply.answer.set_id(raw(id));
     reply.answer.mutable_batch()->set_lacks_earlier(true);
     return reply;
   }
-  return BatchAnswerer(area, question, earlier).reply(id);
+  return BatchAnswerer(area, question, std::move(earlier)).reply(id);
 }
 
 }  // namespace tieline::solver

@@ -5,6 +5,9 @@
 #include <cstring>
 #include <tuple>
 #include <utility>
+#include <vector>
+
+#include "base/check.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -159,6 +162,44 @@ void BitReader::get_run(std::span<std::int64_t> values) {
     values[index] = static_cast<std::int64_t>(code >> 1) ^ -static_cast<std::int64_t>(code & 1);
   }
   position_ = position;
+}
+
+std::string runs_at(std::string_view runs, std::size_t length, std::span<const int> places) {
+  BitReader reader(runs);
+  BitWriter writer;
+  std::vector<std::int64_t> values(length);
+  for (int place = 0; !places.empty(); ++place) {
+    const std::size_t start = reader.position();
+    if (!reader.skip_zeros()) {
+      reader.get_run(values);
+    }
+    if (place == places.front()) {
+      constexpr std::size_t piece = 32;
+      for (std::size_t position = start; position < reader.position();) {
+        const int count = static_cast<int>(std::min(piece, reader.position() - position));
+        writer.put(take(runs, position, count), count);
+      }
+      places = places.subspan(1);
+    }
+  }
+  return writer.finish();
+}
+
+std::string add_runs(std::string_view runs, int sign, std::string_view others, std::size_t length, std::size_t count) {
+  BitReader reader(runs);
+  BitReader other_reader(others);
+  BitWriter writer;
+  std::vector<std::int64_t> values(length);
+  std::vector<std::int64_t> other_values(length);
+  for (std::size_t run = 0; run < count; ++run) {
+    reader.get_run(values);
+    other_reader.get_run(other_values);
+    std::ranges::transform(values, other_values, values.begin(),
+                           [sign](std::int64_t value, std::int64_t other) { return value + sign * other; });
+    writer.put_run(values);
+  }
+  check(reader.at_end() && other_reader.at_end(), "both strings have as many runs");
+  return writer.finish();
 }
 
 }  // namespace tieline::solver

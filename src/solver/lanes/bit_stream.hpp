@@ -43,6 +43,7 @@ class BitReader {
   void get_run(std::span<std::int64_t> values);
   /// Passes the next run if it is all zeros, and says whether it did.
   bool skip_zeros();
+  [[nodiscard]] std::size_t position() const { return position_; }
   /// Whether exactly the bytes given have been read.
   [[nodiscard]] bool at_end() const { return (position_ + 7) / 8 == bytes_.size(); }
 
@@ -50,5 +51,10 @@ class BitReader {
   std::string_view bytes_;
   std::size_t position_ = 0;
 };
+
+/// For strings of nothing but runs of one `length`: those at `places`, which are in order.
+std::string runs_at(std::string_view runs, std::size_t length, std::span<const int> places);
+/// `runs` plus `sign` times `others`. Both have `count` runs.
+std::string add_runs(std::string_view runs, int sign, std::string_view others, std::size_t length, std::size_t count);
 
 }  // namespace tieline::solver

@@ -196,7 +196,9 @@ void mark_closed(const Owner& owner, const LinearModel& model, std::span<Attempt
   if (places.empty()) {
     return;
   }
-  const std::vector<double> errors = boundary_errors(owner, columns_of(mismatches, places), turn_by_slack);
+  Matrix reduced = columns_of(mismatches, places);
+  owner.reduction->reduce(reduced);
+  const std::vector<double> errors = boundary_errors(owner, reduced, turn_by_slack);
   std::vector<int> surprised;
   std::vector<LaneCase*> corrected;
   for (std::size_t index = 0; index < places.size(); ++index) {
@@ -205,17 +207,17 @@ void mark_closed(const Owner& owner, const LinearModel& model, std::span<Attempt
           (attempt.own.weakness.is_notable() ? lanes::weak_voltage_tolerance_pu : lanes::voltage_tolerance_pu))) {
       attempt.closed_within_pu.reset();
     } else if (attempt.last_trial.gap_pu > slight_gap_pu) {
-      surprised.push_back(places[index]);
+      surprised.push_back(static_cast<int>(index));
       corrected.push_back(&attempt.own);
     }
   }
   if (surprised.empty()) {
     return;
   }
-  const std::vector<double> further = corrected_errors(owner, model, corrected, columns_of(mismatches, surprised));
+  const std::vector<double> further = corrected_errors(owner, model, corrected, columns_of(reduced, surprised));
   for (std::size_t index = 0; index < surprised.size(); ++index) {
     if (!(further[index] < lanes::bus_tolerance_pu)) {
-      attempts[surprised[index]]->closed_within_pu.reset();
+      attempts[places[surprised[index]]]->closed_within_pu.reset();
     }
   }
 }

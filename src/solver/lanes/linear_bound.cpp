@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/spare_threads.hpp"
 #include "solver/algebra/wide_loops.hpp"
 #include "solver/constants.hpp"
 #include "solver/lanes/lane_area.hpp"
@@ -117,21 +118,18 @@ void LinearBound::measure_base_solution() {
   }
 }
 
-// Takes the inputs one to a lane. Gives the close limits' rows, transposed.
-Matrix LinearBound::find_responses(const RemainderForm& form) {
+// Takes the inputs one to a lane. The slack's are the last two.
+void LinearBound::respond(const RemainderForm& form, int begin, int end, Matrix& rows, std::span<double, 2> by_slack) {
   const Tables& tables = area_.tables;
   const int count = flows_.columns();
   const auto at = [&](LaneArray<float, 2>& array, int input, int lane) -> float& {
     return array(area_.held.position_of(input), input % 2, lane);
   };
-  form_ = Matrix(count, count);
-  reference_ = Matrix(1, count);
-  Matrix rows(count, static_cast<int>(form.bounds.size()));
   const Kernels& kernels = kernels_for(most_lanes);
   LinearLanes linear(tables, most_lanes);
   LaneArray<float, 2> slopes(tables.node_count + 1, most_lanes);
   linear.halfway.clear_from(0);
-  for (int first = 0; first < count; first += most_lanes) {
+  for (int first = begin; first < end; first += most_lanes) {
     const int width = std::min(most_lanes, count - first);
     linear.steps.clear_from(tables.bus_count);
     for (int lane = 0; lane < width; ++lane) {
@@ -152,13 +150,26 @@ Matrix LinearBound::find_responses(const RemainderForm& form) {
     }
     for (int input = std::max(first, count - 2); input < first + width; ++input) {
       for (int bus = 0; bus < tables.bus_count; ++bus) {
-        most_by_slack_ = std::max<double>(most_by_slack_, std::abs(linear.steps(bus, 0, input - first)));
+        by_slack[input % 2] = std::max<double>(by_slack[input % 2], std::abs(linear.steps(bus, 0, input - first)));
       }
     }
     if (const auto bus = area_.base->reference) {
       std::copy_n(linear.steps.row(area_.position_of(*bus)), width, reference_[0] + first);
     }
   }
+}
+
+// Gives the close limits' rows, transposed.
+Matrix LinearBound::find_responses(const RemainderForm& form) {
+  const int count = flows_.columns();
+  form_ = Matrix(count, count);
+  reference_ = Matrix(1, count);
+  Matrix rows(count, static_cast<int>(form.bounds.size()));
+  std::array<double, 2> by_slack{};
+  // The area's first questions all wait for this.
+  for_each_block(count, 4 * most_lanes,
+                 [&](int first, int size) { respond(form, first, first + size, rows, by_slack); });
+  most_by_slack_ = std::ranges::max(by_slack);
   form_[count - 2][count - 2] += form.slack_weight;
   for (int row = 0; row < count; ++row) {
     for (int column = 0; column < row; ++column) {

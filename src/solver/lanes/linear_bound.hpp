@@ -54,6 +54,7 @@ class LinearBound {
     double by_turn = 0;
   };
 
+  void respond(const RemainderForm& form, int begin, int end, Matrix& rows, std::span<double, 2> by_slack);
   Matrix find_responses(const RemainderForm& form);
   void sort_close_limits(const RemainderForm& form, const Matrix& rows);
   void measure_base_solution();

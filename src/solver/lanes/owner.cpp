@@ -68,7 +68,8 @@ std::vector<double> impedances_of(const Owner& owner) {
   Matrix steps(owner.row_count(), draws);
   std::generate_n(steps[0], (steps.rows() - 1) * draws,
                   [&] { return random() > std::minstd_rand::max() / 2 ? 1 : -1; });
-  owner.solve_boundary(steps);
+  owner.reduction->reduce(steps);
+  owner.solve_reduced(steps);
   std::vector<double> impedances(owner.halves.size());
   for (int row = 0; row + 1 < steps.rows(); ++row) {
     const double moved = std::sqrt(std::transform_reduce(steps[row], steps[row] + draws, steps[row], 0.0) / draws);
@@ -143,8 +144,7 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
   }
 }
 
-void Owner::solve_boundary(Matrix& sides) const {
-  reduction->reduce(sides);
+void Owner::solve_reduced(Matrix& sides) const {
   const Matrix own = gather(sides, flow_rows(own_rows));
   Matrix steps(surroundings->closed.rows(), sides.columns());
   multiply_add(steps.view(), 1, surroundings->closed.view(), own.view());

@@ -42,8 +42,8 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
   [[nodiscard]] std::shared_ptr<Conductor> conduct(std::size_t batch) const override;
   /// Of the interconnection: two for each X-node, and the slack's.
   [[nodiscard]] int row_count() const { return 2 * static_cast<int>(halves.size()) + 1; }
-  /// As BoundaryLu::solve.
-  void solve_boundary(Matrix& sides) const;
+  /// As BoundaryLu::solve, for sides that the `reduction` has reduced.
+  void solve_reduced(Matrix& sides) const;
 
   const std::shared_ptr<const LaneArea> area;
   const std::shared_ptr<const Interconnection> interconnection;

@@ -14,15 +14,24 @@ namespace {
 
 void put(const BoundaryGrid& grid, int outage, std::span<const double> corrections, peer::Corrections& message) {
   message.set_outage(outage);
+  std::vector<std::int64_t> counts(corrections.size());
   for (std::size_t row = 0; row < corrections.size(); ++row) {
-    message.add_flows(std::llround(corrections[row] * grid.weight_of_row(row) / lanes::proposal_quantum_pu));
+    // Mixing can give anything, and this only steers.
+    const double flow_pu = encodable(corrections.subspan(row, 1)) ? corrections[row] : 0;
+    counts[row] = std::llround(flow_pu * grid.weight_of_row(row) / lanes::proposal_quantum_pu);
   }
+  BitWriter writer;
+  writer.put_run(counts);
+  message.set_flows(writer.finish());
 }
 
 void get(const BoundaryGrid& grid, const peer::Corrections& message, std::span<double> corrections) {
-  check(message.flows_size() == std::ssize(corrections), "corrections cover their area's X-nodes");
-  for (int row = 0; row < message.flows_size(); ++row) {
-    corrections[row] = static_cast<double>(message.flows(row)) * lanes::proposal_quantum_pu / grid.weight_of_row(row);
+  std::vector<std::int64_t> counts(corrections.size());
+  BitReader reader(message.flows());
+  reader.get_run(counts);
+  check(reader.at_end(), "corrections cover their area's X-nodes");
+  for (std::size_t row = 0; row < counts.size(); ++row) {
+    corrections[row] = static_cast<double>(counts[row]) * lanes::proposal_quantum_pu / grid.weight_of_row(row);
   }
 }
 

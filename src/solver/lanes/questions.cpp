@@ -78,19 +78,23 @@ PerCenter<peer::Question> Questions::ask(Attempts attempts, Matrix boundaries) {
   std::vector<std::uint64_t> keys(attempts.size());
   std::ranges::transform(attempts, keys.begin(), [](const auto& attempt) { return raw(attempt->own.key); });
   std::optional<Matrix> changes;
-  if (const auto places = places_among(keys_, keys); places && sends_changes_) {
+  const auto places = places_among(keys_, keys);
+  if (places && sends_changes_) {
     add_voltages(changes.emplace(boundaries), -1, columns_of(boundaries_, *places));
   }
   keys_ = std::move(keys);
   boundaries_ = std::move(boundaries);
 
+  earlier_corrections_.clear();
   PerCenter<peer::Question> questions = outline(attempts);
   for (const Owner::Party& party : owner_.others) {
     peer::BatchQuestion& question = *questions.at(party.center).mutable_batch();
     // The first that asks for proposals goes to a replica that can make them, whichever answered before.
     const bool wanted_proposals = std::exchange(wanted_proposals_[party.center], !question.assumed().empty());
     if (changes && (wanted_proposals || question.assumed().empty())) {
-      question.set_after(answers_.at(party.center).id());
+      const peer::Answer& last = answers_.at(party.center);
+      question.set_after(last.id());
+      earlier_corrections_[party.center] = runs_at(last.batch().corrections(), party.rows.size() - 1, places.value());
     }
     set_boundaries(party, question.has_after() ? *changes : boundaries_, question);
   }
@@ -99,9 +103,14 @@ PerCenter<peer::Question> Questions::ask(Attempts attempts, Matrix boundaries) {
 }
 
 PerCenter<peer::Question> Questions::take(const PerCenter<peer::Answer>& answers, Attempts attempts) {
-  for (const auto& [center, answer] : answers) {
-    if (!answer.batch().lacks_earlier()) {
-      answers_[center] = answer;
+  for (const Owner::Party& party : owner_.others) {
+    const auto answer = answers.find(party.center);
+    const auto earlier = earlier_corrections_.extract(party.center);
+    if (answer != answers.end() && !answer->second.batch().lacks_earlier()) {
+      peer::BatchAnswer& whole = *(answers_[party.center] = answer->second).mutable_batch();
+      if (earlier) {
+        whole.set_corrections(add_runs(whole.corrections(), 1, earlier.mapped(), party.rows.size() - 1, keys_.size()));
+      }
     }
   }
   if (answers_.size() == owner_.others.size()) {
@@ -119,8 +128,8 @@ PerCenter<peer::Question> Questions::take(const PerCenter<peer::Answer>& answers
   return questions;
 }
 
-void AnsweredQuestions::keep(AnswerId id, const peer::BatchQuestion& question, PackedColumns boundaries) {
-  Entry entry{id, {question.keys().begin(), question.keys().end()}, std::move(boundaries)};
+void AnsweredQuestions::keep(AnswerId id, const peer::BatchQuestion& question, Answered answered) {
+  Entry entry{id, {question.keys().begin(), question.keys().end()}, std::move(answered)};
   const std::scoped_lock lock(mutex_);
   bytes_ += entry.bytes();
   entries_.push_back(std::move(entry));
@@ -129,7 +138,7 @@ void AnsweredQuestions::keep(AnswerId id, const peer::BatchQuestion& question, P
   }
 }
 
-std::optional<PackedColumns> AnsweredQuestions::take(const peer::BatchQuestion& question) {
+std::optional<AnsweredQuestions::Answered> AnsweredQuestions::take(const peer::BatchQuestion& question) {
   const std::vector<std::uint64_t> keys(question.keys().begin(), question.keys().end());
   std::unique_lock lock(mutex_);
   // Questions that travel together have one answer.
@@ -144,12 +153,13 @@ std::optional<PackedColumns> AnsweredQuestions::take(const peer::BatchQuestion& 
   entries_.erase(found);
   lock.unlock();
 
-  const std::vector<std::size_t> starts = entry.boundaries.starts();
+  const auto& [boundaries, corrections] = entry.answered;
+  const std::vector<std::size_t> starts = boundaries.starts();
   const std::vector<int> places = places_among(entry.keys, keys).value();
-  PackedColumns earlier;
+  Answered earlier{.corrections = runs_at(corrections, 2 * question.exponents().size(), places)};
   for (const int place : places) {
-    earlier.sizes.push_back(entry.boundaries.sizes[place]);
-    earlier.bytes.append(entry.boundaries.bytes, starts[place], earlier.sizes.back());
+    earlier.boundaries.sizes.push_back(boundaries.sizes[place]);
+    earlier.boundaries.bytes.append(boundaries.bytes, starts[place], boundaries.sizes[place]);
   }
   return earlier;
 }

@@ -2,8 +2,8 @@
 
 // A batch's questions, one exchange after another.
 //
-// After the first exchange most X-nodes hardly move, so a later question gives only their changes. The replica that
-// answered the last one has the rest.
+// After the first exchange most X-nodes hardly move, so a later question gives only their changes, and its answer
+// those of the corrections. The replica that answered the last one has the rest.
 
 #include <deque>
 #include <mutex>
@@ -44,24 +44,33 @@ class Questions {
   Matrix boundaries_;
   std::vector<std::uint64_t> keys_;
   PerCenter<peer::Answer> answers_;
+  PerCenter<std::string> earlier_corrections_;  ///< Of the areas that were given changes.
   PerCenter<bool> wanted_proposals_;
   bool sends_changes_ = true;
 };
 
-/// At an area: the boundaries of the latest questions. Any thread may call it.
+/// At an area: the latest questions and their answers. Any thread may call it.
 class AnsweredQuestions {
  public:
-  void keep(AnswerId id, const peer::BatchQuestion& question, PackedColumns boundaries);
+  /// Both are whole.
+  struct Answered {
+    PackedColumns boundaries;
+    std::string corrections;
+  };
+
+  void keep(AnswerId id, const peer::BatchQuestion& question, Answered answered);
   /// What `question` gives its changes from, which is then forgotten.
-  std::optional<PackedColumns> take(const peer::BatchQuestion& question);
+  std::optional<Answered> take(const peer::BatchQuestion& question);
 
  private:
   struct Entry {
     AnswerId id{};
     std::vector<std::uint64_t> keys;
-    PackedColumns boundaries;
+    Answered answered;
 
-    [[nodiscard]] std::size_t bytes() const { return sizeof(Entry) + boundaries.bytes.size() + 12 * keys.size(); }
+    [[nodiscard]] std::size_t bytes() const {
+      return sizeof(Entry) + answered.boundaries.bytes.size() + answered.corrections.size() + 12 * keys.size();
+    }
   };
 
   std::mutex mutex_;

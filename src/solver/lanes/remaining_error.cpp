@@ -51,7 +51,7 @@ void respond(const LinearModel& model, std::span<LaneCase* const> cases, View<do
 }  // namespace
 
 std::vector<double> boundary_errors(const Owner& owner, Matrix mismatches, double turn_by_slack) {
-  owner.solve_boundary(mismatches);
+  owner.solve_reduced(mismatches);
   std::vector<double> errors(mismatches.columns());
   raise_by_boundary(errors, mismatches, std::abs(turn_by_slack));
   return errors;
@@ -60,7 +60,6 @@ std::vector<double> boundary_errors(const Owner& owner, Matrix mismatches, doubl
 std::vector<double> corrected_errors(const Owner& owner, const LinearModel& model, std::span<LaneCase* const> cases,
                                      Matrix mismatches) {
   std::vector<double> errors(cases.size());
-  owner.reduction->reduce(mismatches);
   Matrix own = gather(mismatches, owner.own_rows);
   for (int first = 0; first < own.columns(); first += most_lanes) {
     const int count = std::min(most_lanes, own.columns() - first);

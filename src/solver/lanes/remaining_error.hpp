@@ -1,7 +1,7 @@
 #pragma once
 
 // How far an outage still is from its solution, by the step that would close its tie mismatches. `mismatches` has the
-// interconnection's rows, and a column for each outage.
+// interconnection's rows, and a column for each outage, and has been through Reduction::reduce.
 
 #include <span>
 #include <vector>

@@ -73,9 +73,9 @@ std::string name_of(const Field& field) {
 }
 
 bool holds_digests(const Field& field) {
-  static const std::set<std::string> codes{"BatchQuestion.boundaries", "BatchQuestion.exponents",
-                                           "BatchQuestion.flow_bits",  "BatchAnswer.corrections",
-                                           "Jacobian.rounded",         "Rounded.counts"};
+  static const std::set<std::string> codes{
+      "BatchQuestion.boundaries", "BatchQuestion.exponents", "BatchQuestion.flow_bits", "BatchAnswer.corrections",
+      "Jacobian.rounded",         "Rounded.counts",          "Corrections.flows"};
   return field.cpp_type() == Field::CPPTYPE_STRING && !codes.contains(name_of(field));
 }
 
@@ -85,6 +85,9 @@ void Audit::inspect(const wire::PeerEnvelope& envelope) {
     const peer::BatchQuestion& question = request.question().batch();
     batches_[request.nonce()] = {question.keys_size(), question.exponents().size()};
     inspect_boundaries(question);
+    for (const peer::Corrections& assumed : question.assumed()) {
+      inspect_flows(assumed.flows(), 1, question.exponents().size(), "Corrections.flows");
+    }
   }
   if (const peer::Answer& answer = envelope.round().response().answer(); answer.batch().lacks_earlier()) {
     expect(answer.batch().corrections().empty(), "BatchAnswer.corrections", "flows for an unknown boundary");
@@ -262,22 +265,29 @@ void Audit::inspect_counts(const Field& field, const peer::Rounded& rounded) {
 }
 
 void Audit::inspect_corrections(const peer::Response& response) {
-  const std::string& bytes = response.answer().batch().corrections();
   const auto shape = batches_.find(response.nonce());
   expect(shape != batches_.end(), "Answer.batch", "an answer to no question");
   if (shape == batches_.end()) {
     return;
   }
+  const auto [outages, x_nodes] = shape->second;
+  inspect_flows(response.answer().batch().corrections(), outages, x_nodes, "BatchAnswer.corrections");
+  for (const peer::Corrections& proposed : response.answer().batch().proposed()) {
+    inspect_flows(proposed.flows(), 1, x_nodes, "Corrections.flows");
+  }
+}
+
+void Audit::inspect_flows(const std::string& bytes, int outages, std::size_t x_nodes, const std::string& field) {
   solver::BitReader reader(bytes);
   solver::BitWriter writer;
-  std::vector<std::int64_t> flows(2 * shape->second.x_nodes);
-  for (int outage = 0; outage < shape->second.outages; ++outage) {
+  std::vector<std::int64_t> flows(2 * x_nodes);
+  for (int outage = 0; outage < outages; ++outage) {
     reader.get_run(flows);
     writer.put_run(flows);
-    expect(std::ranges::none_of(flows, [&](std::int64_t flow) { return marks_.has_integer(flow); }),
-           "BatchAnswer.corrections", "a marked value");
+    expect(std::ranges::none_of(flows, [&](std::int64_t flow) { return marks_.has_integer(flow); }), field,
+           "a marked value");
   }
-  expect(writer.finish() == bytes, "BatchAnswer.corrections", "bytes that are not tie flows");
+  expect(writer.finish() == bytes, field, "bytes that are not tie flows");
 }
 
 void Audit::expect(bool holds, std::string_view field, std::string_view problem) {

@@ -44,6 +44,7 @@ class Audit {
   void inspect_list(const Message& message, const Field& field);
   void inspect_scalar(const Message& message, const Field& field, int index);
   void inspect_digest(const std::string& field, std::string_view bytes);
+  void inspect_flows(const std::string& bytes, int outages, std::size_t x_nodes, const std::string& field);
   void inspect_boundaries(const peer::BatchQuestion& question);
   void inspect_rounded(const std::string& bytes);
   void inspect_counts(const Field& field, const peer::Rounded& rounded);

@@ -87,7 +87,6 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"BatchQuestion.loose", outages},
       {"BatchQuestion.assumed", outages},
       {"BatchAnswer.proposed", outages},
-      {"Corrections.flows", 2 * halves},
       {"BatchAnswer.failed", outages},
       {"BatchAnswer.overloaded", outages * halves},
       {"BatchAnswer.reference_turns_rad", outages},
