@@ -48,6 +48,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 |---|---|
 | [One kind of call](one-kind-of-call-for-a-snapshot.md) | How does everything that must arrive survive a failed replica? |
 | [Keeping bulk off the critical path](keeping-bulk-off-the-critical-path.md) | Which bytes and hops need nobody wait for? |
+| [A snapshot's critical path](a-snapshots-critical-path.md) | What is the floor across a wide area, and which queues stood in its way? |
 | [Between the base case and the outages](between-the-base-case-and-the-outages.md) | Who reduces the boundary system, on how many threads, and how do large equivalents travel? |
 | [What a failed replica cost](what-a-failed-replica-cost.md) | Why did one pause cost seconds on real machines, and not in the simulator? |
 | [Who is missing at the deadline](who-is-missing-at-the-deadline.md) | How does a refusal name exactly the centers at fault? |
