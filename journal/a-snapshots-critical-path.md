@@ -1,7 +1,7 @@
 # A snapshot's critical path
 
 Figures are for `stitched-62k` on 14 machines of 4 cores, 40 ms and 100 Mbit/s apart, unless they say *emulated*: the same
-links between network namespaces of one busy machine. Each is the median of one run. Like runs differ by about 0.05 s.
+links between network namespaces of one busy machine. Each is the median of one run. Like runs differ by up to 0.1 s.
 
 ## The floor
 
@@ -26,7 +26,24 @@ be the waste. A trace of every message and computation showed that most of it la
 | A burst of 200 kB leaves at once | 1.74 to 1.58 s. Emulated, 1.77 to 1.57 |
 | Long chains strictly first, and one reserved thread | Emulated, 1.57 to 1.41. On the machines **a loss**: 1.58 to 1.66 |
 | Equivalents as changes | 5.75 to 2.26 MB, and from the base to the last equivalent 115 to 85 ms |
-RESULTS
+| Receive windows opened at once | The base case ends at 390 ms in place of 426 |
+| Proposals asked of all replicas that have a batch | 1.71 to 1.65 s, which is within the noise |
+| A bounded lead for long chains | See below |
+
+The last three rows are from a second set of machines, whose busiest center took 2.9 to 3.3 CPU-s. With all changes the median
+there was 1.50 to 1.66 s and the slowest of 18 snapshots 1.8 to 2.0, so **1.2 s is missed**. That center is saturated from 0.5 s to
+1.3 s, and latency follows its CPU time from run to run.
+
+| Order of work, on those machines | Reserved threads | `stitched-62k`, s | A center's mean CPU-s | `strained-62k`, s |
+|---|--:|--:|--:|--:|
+| Answers first | 0 | 1.62 | 0.97 | 4.25 |
+| Answers first | 2 | 1.57 | 1.00 | |
+| Bounded lead | 0 | 1.50 | 0.94 | |
+| Bounded lead | 2 | 1.66, 1.64 | 1.06, 1.00 | 3.65 |
+
+On an ordinary day no order is clearly better while the cores are full. On the bad day one replica holds most of the hard
+outages, and can use a thread more. One reserved thread was kept. It gave 1.53 and 3.75 s on the first machines, under the strict
+order, and was not measured with the bounded lead.
 
 **Bursts.** After nine snapshots, 30 of 42 uplinks still held their first estimate of 24 Mbit/s. A burst of questions, the
 combiner's base or a manifest for 13 centers is over before it can show more, and those are what a snapshot waits for. Starting

@@ -8,8 +8,8 @@
 namespace tieline::node {
 namespace {
 
-/// With these, one replica can keep a machine of four cores busy when its siblings there have little to do.
-constexpr unsigned reserved_workers = 2;
+/// A second gained nothing, and cost CPU time (journal/a-snapshots-critical-path.md).
+constexpr unsigned reserved_workers = 1;
 
 void log_outcome(const FederationConfig& federation, const ledger::Entry& entry) {
   if (entry.record.has_published()) {
