@@ -19,6 +19,7 @@ from bench.peers.race import Race, Trial
 from bench.workload import Workload
 from harness.case import read_case, read_outages
 from harness.federation import Program, split
+from harness.verdicts import unstudied
 
 
 class Entrant(NamedTuple):
@@ -77,8 +78,11 @@ def compete(given: argparse.Namespace, folder: Path) -> Figures:
         last = run.published()[-1]
         problem = Problem(run.workload.case(model, last), rules)
         ours = Ours(federation, last, problem, outages)
+        # A peer has only the main island, so it would "solve" an outage in a dark or unsolved part by doing nothing.
+        outside = unstudied(problem.stated, outages, ours.base)
+        studied = {name: lost for name, lost in outages.items() if name not in outside}
         answers = ours.base.voltage, set(ours.unsolved()), ours.after
-        race = Race(problem, outages, *answers, given.sample, cores, given.repeats)
+        race = Race(problem, studied, *answers, given.sample, cores, given.repeats)
         results = {"tieline": figures} | _race_peers(given, race, figures["publish_latency_s"])
     return {f"{who} {name}": value for who, each in results.items() for name, value in each.items()}
 
