@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 constexpr Duration expectation = 5s;
 /// Lets answers that are under way arrive, so that one record seats more boots and no cold ballot begins needlessly.
 constexpr Duration gathering = 20ms;
+constexpr Duration crowded_turns = 500ms;
 constexpr int max_backoff_doublings = 10;
 constexpr Duration max_backoff = 2s;
 
@@ -78,7 +79,8 @@ void Proposer::notice(const peer::Ballot& ballot) {
   // The rival gets time for both phases. The random part doubles with each rival, until a duel has a winner.
   const Duration both_phases = 2 * context_.round_trip;
   const int doublings = std::min(contest(kind).rivals++, max_backoff_doublings);
-  hold_back(kind, both_phases + context_.jitter(std::min(both_phases * (1 << doublings), max_backoff)));
+  hold_back(kind,
+            both_phases + context_.jitter(std::min(both_phases * (1 << doublings), context_.crowd() * max_backoff)));
   wake();
 }
 
@@ -172,8 +174,10 @@ void Proposer::step() {
     return;
   }
   if (!context_.seated() && !std::exchange(slot_.gathered, true)) {
-    hold_back(Kind::ordinary, gathering);
-    hold_back(Kind::cold, gathering);
+    // All find the quorum at once, and every ballot costs each of them a sync.
+    const Duration turn = context_.crowd() > 1 ? context_.jitter(context_.crowd() * crowded_turns) : Duration();
+    hold_back(Kind::ordinary, gathering + turn);
+    hold_back(Kind::cold, gathering + turn);
   }
   if (context_.runtime.now() < contest(*kind).not_before) {
     wake_at(contest(*kind).not_before);

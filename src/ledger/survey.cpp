@@ -15,8 +15,8 @@ constexpr Duration presumed_gone = 2s;
 
 }  // namespace
 
-bool Survey::Peer::present() const {
-  return answered_at && unanswered < presumed_gone;
+bool Survey::present(const Peer& peer) const {
+  return peer.answered_at && peer.unanswered < context_.crowd() * presumed_gone;
 }
 
 Survey::Survey(Context& context, Duration grace, Task changed)
@@ -35,14 +35,15 @@ void Survey::set_polling(bool polling) {
     peer = {.boot = peer.boot, .position = peer.position, .heard_at = peer.heard_at};
   }
   if (polling) {
-    poll(first_interval);
+    poll(context_.crowd() * first_interval);
   }
 }
 
 void Survey::poll(Duration interval) {
   std::vector<ReplicaId> due;
   for (auto& [replica, peer] : peers_) {
-    peer.asked = peer.asked || !peer.answered_at || context_.runtime.now() - *peer.answered_at >= answer_lifetime;
+    peer.asked = peer.asked || !peer.answered_at ||
+                 context_.runtime.now() - *peer.answered_at >= context_.crowd() * answer_lifetime;
     if (peer.asked) {
       due.push_back(replica);
     }
@@ -55,7 +56,7 @@ void Survey::poll(Duration interval) {
     for (auto& [replica, peer] : peers_) {
       peer.unanswered += peer.asked ? interval : Duration::zero();
     }
-    poll(std::min(interval * 3 / 2, last_interval));
+    poll(std::min(interval * 3 / 2, context_.crowd() * last_interval));
     changed_();
   });
 }
@@ -94,13 +95,13 @@ void Survey::hear(ReplicaId from, const peer::LedgerMessage& message) {
 bool Survey::finds_running_quorum() const {
   return is_quorum(context_.membership, [this](ReplicaId replica) {
     const Peer& peer = peers_.at(replica);
-    return peer.present() && peer.boot == context_.log.seat(replica).boot;
+    return present(peer) && peer.boot == context_.log.seat(replica).boot;
   });
 }
 
 bool Survey::finds_cold_quorum() const {
   return is_cold_quorum(context_.membership, [this](ReplicaId replica) {
-    if (const Peer& peer = peers_.at(replica); peer.present()) {
+    if (const Peer& peer = peers_.at(replica); present(peer)) {
       return peer.overridden ? Heard::overridden_answer : Heard::answer;
     }
     return is_silent(replica) ? Heard::nothing_for_the_grace : Heard::nothing_yet;
@@ -115,7 +116,7 @@ bool Survey::is_silent(ReplicaId replica) const {
 std::vector<ReplicaId> Survey::absent() const {
   std::vector<ReplicaId> replicas = context_.everyone;
   std::erase_if(replicas,
-                [this](ReplicaId replica) { return !peers_.at(replica).asked || peers_.at(replica).present(); });
+                [this](ReplicaId replica) { return !peers_.at(replica).asked || present(peers_.at(replica)); });
   return replicas;
 }
 
@@ -133,7 +134,8 @@ peer::Joined Survey::newcomers() const {
   peer::Joined joined;
   for (const auto& [replica, peer] : peers_) {
     const Log::Seat seat = context_.log.seat(replica);
-    const bool recent = peer.boot != BootId{} && context_.runtime.now() - peer.heard_at < presumed_gone;
+    const bool recent =
+        peer.boot != BootId{} && context_.runtime.now() - peer.heard_at < context_.crowd() * presumed_gone;
     if (replica == context_.self) {
       if (!context_.seated()) {
         *joined.add_boots() = encode_boot(replica, context_.boot);

@@ -39,10 +39,9 @@ class Survey {
     bool asked = false;
     /// Summed over the polling intervals, not read from the clock: a pause here must not make the others seem silent.
     Duration unanswered{};
-
-    [[nodiscard]] bool present() const;
   };
 
+  [[nodiscard]] bool present(const Peer& peer) const;
   void poll(Duration interval);
   [[nodiscard]] peer::LedgerMessage hello(bool asks, bool answers) const;
 

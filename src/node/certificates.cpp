@@ -175,7 +175,7 @@ std::optional<Certified> identify(const FederationConfig& federation, std::strin
   Recency recency{.valid_from = *from};
   for (const Certificate& authority : parse_certificates(federation.cards.at(named->center).authority_pem)) {
     if (quietly(X509_verify(certificate.get(), X509_get0_pubkey(authority.get()))) == 1) {
-      return Certified{*named, recency};
+      return Certified{*named, recency, to_pem(*certificate)};
     }
     --recency.authority;
   }

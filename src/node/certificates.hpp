@@ -39,6 +39,7 @@ struct Recency {
 struct Certified {
   ReplicaId replica;
   Recency recency;
+  std::string pem;  ///< As `to_pem` writes it.
 };
 
 /// The replica that a certificate names, provided that an authority of that replica's own center signed it.

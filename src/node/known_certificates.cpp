@@ -37,7 +37,7 @@ std::optional<KnownCertificates::Standing> KnownCertificates::note(const std::st
   if (renewed && certified->recency <= before->second.recency) {
     return Standing{replica, certified->recency < before->second.recency};
   }
-  newest_[replica] = {certificates_in(certificate_pem).front(), certified->recency};
+  newest_[replica] = {certified->pem, certified->recency};
   unsaved_ = true;
   if (!loading_ && (renewed || replica.center == config_.self.center)) {
     save();

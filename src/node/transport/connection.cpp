@@ -39,6 +39,8 @@ asio::ssl::context peer_tls(const NodeConfig& config) {
   for (const auto& [center, card] : config.federation.cards) {
     tls.add_certificate_authority(asio::buffer(card.authority_pem));
   }
+  // The peer has the authority already. Checking it here and parsing it there would take a third of a handshake.
+  SSL_CTX_set_mode(tls.native_handle(), SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_num_tickets(tls.native_handle(), 0);  // Every connection proves its certificate anew.
   return tls;
 }
@@ -100,7 +102,13 @@ void Connection::handshake(asio::ssl::stream_base::handshake_type side, Done don
     set_tcp_option(TCP_KEEPINTVL, 1);
   }
   error_code gone;
-  peer_address_ = socket().remote_endpoint(gone).address().to_string();
+  const asio::ip::address peer = socket().remote_endpoint(gone).address();
+  peer_address_ = peer.to_string();
+  if (side == asio::ssl::stream_base::client && peer.is_loopback()) {
+    // A federation on one machine makes a handshake for each pair of replicas, and some hosts prefer a curve that takes
+    // ten times as long. The end that accepts keeps the host's list, so a curve that is not on it is never used.
+    SSL_set1_groups_list(stream_.native_handle(), "X25519:P-256:P-384:P-521");
+  }
   stream_.async_handshake(side, [self = shared_from_this(), done = std::move(done)](error_code failed) {
     if (failed) {
       self->fail(failed);

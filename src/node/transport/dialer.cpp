@@ -18,6 +18,8 @@ constexpr Duration redial_gap = 200ms;
 /// TCP repeats its first segment after a second, and then doubles the pause. A new attempt keeps it at a second.
 constexpr Duration connect_limit = 1800ms;
 constexpr Duration handshake_limit = 5s;
+/// Inside a machine nothing is lost, so a slow handshake waits for a core, and a second one would wait longer.
+constexpr Duration loopback_handshake_limit = 30s;
 constexpr Duration lookup_gap = 1s;
 
 }  // namespace
@@ -51,14 +53,13 @@ void Dialer::dial() {
     dial_after(redial_gap);
     return;
   }
-  if (std::chrono::steady_clock::now() < next_lookup_) {
+  if (std::chrono::steady_clock::now() < next_lookup_ || (address().is_loopback() && !endpoints_.empty())) {
     connect();
     return;
   }
   lookup_ = std::async(std::launch::async, [this] {
-    const Address& address = federation_.cards.at(peer_.center).replicas.at(peer_.index);
     error_code failed;
-    auto found = Tcp::resolver(loop_).resolve(address.host, std::to_string(address.port), {}, failed);
+    auto found = Tcp::resolver(loop_).resolve(address().host, std::to_string(address().port), {}, failed);
     asio::post(loop_, [this, failed, found = std::move(found)] {
       next_lookup_ = std::chrono::steady_clock::now() + lookup_gap;
       if (!failed) {
@@ -92,7 +93,7 @@ void Dialer::connect() {
 }
 
 void Dialer::shake_hands(const std::shared_ptr<Connection>& connection) {
-  limit(connection, handshake_limit);
+  limit(connection, address().is_loopback() ? loopback_handshake_limit : handshake_limit);
   connection->handshake(asio::ssl::stream_base::client,
                         [this, connection](bool ok) { ok ? greet(connection) : give_up(*connection); });
 }

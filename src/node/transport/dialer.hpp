@@ -22,6 +22,7 @@ class Dialer {
          wire::Service service, Conduit& conduit);
 
  private:
+  [[nodiscard]] const Address& address() const { return federation_.cards.at(peer_.center).replicas.at(peer_.index); }
   void dial();
   void connect();
   void limit(const std::shared_ptr<Connection>& connection, Duration time);
