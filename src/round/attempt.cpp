@@ -84,7 +84,8 @@ void Attempt::serve(const Duty& duty) {
     batches_.serve(duty);
   } else if (common.has_question()) {
     serve_question(duty);
-  } else if (common.has_equivalent() && solve_.site.membership.find(CenterId{common.equivalent().center()}) != nullptr) {
+  } else if (common.has_equivalent() &&
+             solve_.site.membership.find(CenterId{common.equivalent().center()}) != nullptr) {
     equivalents_.serve(duty);
   } else if (common.has_manifest()) {
     lead_.serve(duty);
@@ -107,9 +108,15 @@ void Attempt::serve_question(const Duty& duty) {
   }
 }
 
-void Attempt::keep(center::FinishedBatch finished) {
+void Attempt::review_batches() {
+  batches_.review_offers();
+  lead_.dispatch();
+}
+
+void Attempt::keep(ReplicaId from, center::FinishedBatch finished) {
   if (same(finished.stamp(), solve_.stamp())) {
-    batches_.keep(finished.batch(), share(std::move(*finished.mutable_manifest())));
+    batches_.offer(finished.batch(), share(std::move(*finished.mutable_manifest())), from);
+    lead_.dispatch();
   }
 }
 

@@ -21,7 +21,8 @@ class Attempt {
 
   [[nodiscard]] bool settled() const { return settled_.get() != nullptr; }
   void serve(const Duty& duty);
-  void keep(center::FinishedBatch finished);
+  void review_batches();
+  void keep(ReplicaId from, center::FinishedBatch finished);
   void keep(center::RelayedManifest relayed);
   void rebuild(store::Rebuilt done) { copyist_.rebuild(std::move(done)); }
 

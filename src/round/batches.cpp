@@ -10,6 +10,8 @@ namespace {
 
 /// The first batch has the outages of the furthest reach, which need about this many more exchanges than the rest.
 constexpr int first_batch_head_start = 2;
+/// After this they are more likely lost on the way than queued, and the sealer will fetch them.
+constexpr Duration details_awaited_for = std::chrono::milliseconds(400);
 
 }  // namespace
 
@@ -42,6 +44,29 @@ void Batches::serve(const Duty& duty) {
   });
 }
 
+void Batches::offer(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest, ReplicaId worker) {
+  offers_.insert_or_assign(batch, Offered{std::move(manifest), worker, solve_.site.runtime.now()});
+  review_offers();
+}
+
+// Near siblings send their details to a majority alone, and none is long on its way.
+void Batches::review_offers() {
+  const Site& site = solve_.site;
+  const auto has_come = [&](const peer::UsedAnswer& used) {
+    return CenterId{used.center()} != site.self.center || solve_.details.holds(solver::AnswerId{used.answer()});
+  };
+  for (auto& [batch, offer] : std::exchange(offers_, {})) {
+    const bool complete = !site.liveness.siblings_far() || std::ranges::all_of(offer.manifest->used(), has_come);
+    if (!complete && !site.liveness.trusted(offer.worker)) {
+      site.post.count("batch_lost_with_its_worker");
+    } else if (complete || site.runtime.now() - offer.at > details_awaited_for) {
+      keep(batch, std::move(offer.manifest));
+    } else {
+      offers_.emplace(batch, std::move(offer));
+    }
+  }
+}
+
 void Batches::keep(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest) {
   batches_[batch].scope.reset();
   running_offshoots_ -= std::exchange(batches_[batch].running_offshoots, 0);
@@ -71,7 +96,7 @@ void Batches::conduct(std::uint32_t batch, std::shared_ptr<solver::Conductor> co
       {.stamp = solve_.stamp(),
        .conductor = std::move(conductor),
        .urgency = is_offshoot ? Urgency::long_chain : Urgency::batch,
-.head_start = batch == 0 ? first_batch_head_start : 0,
+       .head_start = batch == 0 ? first_batch_head_start : 0,
        .stepped = [this, batch, is_offshoot](solver::Step& step,
                                              const Delegates&) { stepped(batch, is_offshoot, step); },
        .lost = solve_.lost});

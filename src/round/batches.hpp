@@ -29,10 +29,13 @@ class Batches {
   Batches(const Solve& solve, Later<solver::OutageOwner>& owner) : solve_(solve), owner_(owner) {}
 
   void serve(const Duty& duty);
-  /// A sibling has finished it.
-  void keep(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest);
+  /// That replica has finished it. It counts once this center's details for it have come, and not if the worker fails
+  /// first: solving it again at once is far cheaper than finding the loss at the seal.
+  void offer(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest, ReplicaId worker);
+  void review_offers();
   /// Keeps the finished batches of an earlier attempt from the same base, unless they used an answer that is lost.
   void inherit(const Batches& earlier);
+  [[nodiscard]] bool offered(std::uint32_t batch) const { return offers_.contains(batch); }
   /// Null unless some replica is known to have finished it.
   [[nodiscard]] std::shared_ptr<const peer::Manifest> finished(std::uint32_t batch) const;
 
@@ -51,6 +54,13 @@ class Batches {
     std::shared_ptr<solver::Conductor> conductor;
   };
 
+  struct Offered {
+    std::shared_ptr<const peer::Manifest> manifest;
+    ReplicaId worker;
+    Instant at;
+  };
+
+  void keep(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest);
   void conduct(std::uint32_t batch, std::shared_ptr<solver::Conductor> conductor, bool is_offshoot);
   void stepped(std::uint32_t batch, bool is_offshoot, solver::Step& step);
   void start_offshoots();
@@ -59,6 +69,7 @@ class Batches {
   const Solve& solve_;
   Later<solver::OutageOwner>& owner_;
   std::map<std::uint32_t, Batch> batches_;
+  std::map<std::uint32_t, Offered> offers_;
   std::deque<Offshoot> waiting_;
   int running_offshoots_ = 0;
 };

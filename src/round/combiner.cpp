@@ -70,15 +70,26 @@ void Combiner::offer(CenterId center, Offer offer) {
 void Combiner::conduct() {
   next_stage();
   Exchange exchange{.stamp = *roll_.pin(),
+                    .spare = standby_,
                     .stepped =
                         [this](solver::Step& step, const Delegates& answerers) {
-                          if (step.base) {
+                          if (step.base && standby_) {
+                            scope_->after(
+                                site_.liveness.patience(site_.self.center) / 2,
+                                [this, base = std::move(*step.base), answerers] { conclude(base, answerers); });
+                          } else if (step.base) {
                             conclude(std::move(*step.base), answerers);
                           }
                         },
                     .lost = [this] { start_over(); }};
   for (const auto& [center, offered] : offers_) {
-    exchange.answerers[center] = offered.replica;
+    std::uint32_t replica = offered.replica + (standby_ ? 1 : 0);
+    // An answer's detail can be restored only if its asker outlasts its answerer. A far sibling answers as soon as the
+    // other centers do.
+    if (site_.liveness.siblings_far() && site_.self == ReplicaId{center, replica % site_.center().replicas}) {
+      ++replica;
+    }
+    exchange.answerers[center] = replica;
   }
   scope_->compute(
       Urgency::critical,

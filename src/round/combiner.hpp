@@ -24,9 +24,16 @@ class Combiner {
   /// `roll` has its pin. `solved` must lead to `follow`, unless a better base is known.
   Combiner(Site& site, const Roll& roll, Details& details, std::uint32_t rank, Instant deadline, Solved solved);
 
+  /// It is next in order, and solves the base case beside the first, with other replicas. Its result waits a moment, so
+  /// that it is used only if the first's is late.
+  void set_standby(bool standby) { standby_ = standby; }
+  [[nodiscard]] bool standby() const { return standby_; }
+
   /// Starts from nothing. The outlines that were not offered are asked for.
   void solve_base(solver::PerCenter<Offer> offers);
   void offer(CenterId center, Offer offer);
+  /// Drops what it was doing.
+  void rest() { next_stage(); }
   /// Drops what it was doing, and carries on from this base.
   void follow(const peer::Base& base);
 
@@ -49,6 +56,7 @@ class Combiner {
   Instant deadline_;
   Solved solved_;
   solver::PerCenter<Offer> offers_;
+  bool standby_ = false;
   bool awaiting_outlines_ = false;
   peer::Stamp followed_;
   std::map<CenterId, Result> seals_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "solver/results.hpp"
 
@@ -11,6 +12,14 @@ namespace {
 constexpr std::size_t response_bytes = 4 << 20;
 /// Twice as many answers as one conductor can get, so that the word keeps up with them, and a question stays short.
 constexpr std::ptrdiff_t most_unused_reported = 400;
+/// A detail lets other traffic pass for 0.3 s, then has its turn, and a failure takes a while to notice.
+constexpr Duration questions_kept_for = std::chrono::seconds(1);
+/// Few chains of exchanges are longer, and the details of one that is are not restored.
+constexpr int most_repeats = 64;
+
+std::string digest_of(const peer::Answer& answer) {
+  return Digest::of(answer.SerializeAsString()).bytes();
+}
 
 /// Each answer in a base case has a detail with every bus, and only the last is used. Newton's steps shrink fast, so
 /// one this short is likely to be the last. A wrong guess costs time alone.
@@ -60,7 +69,7 @@ void Details::send(const peer::Stamp& stamp, solver::AnswerId answer) {
 
 void Details::publish(const peer::Stamp& stamp, solver::AnswerId answer, std::optional<std::string> detail) {
   if (detail) {
-    held_.emplace(answer, share(std::move(*detail)));
+    hold(answer, std::move(*detail));
     send(stamp, answer);
   }
 }
@@ -69,7 +78,8 @@ void Details::give(const Duty& duty, const peer::Question& question, solver::Ans
                    std::pair<peer::Answer, std::optional<std::string>> reply) {
   auto& [answer, detail] = reply;
   const peer::Stamp& stamp = duty->common().stamp();
-  if (detail && stamp.base().empty() && question.has_path() && !looks_final(question.path())) {
+  if (detail && stamp.base().empty() && question.has_path() &&
+      (duty->common().can_wait() || !looks_final(question.path()))) {
     held_.emplace(id, share(*std::exchange(detail, std::nullopt)));
     withheld_.insert(id);
   }
@@ -77,6 +87,65 @@ void Details::give(const Duty& duty, const peer::Question& question, solver::Ans
   *response.mutable_common()->mutable_answer() = std::move(answer);
   site_.post.respond(duty, std::move(response));
   publish(stamp, id, std::move(detail));
+}
+
+void Details::note_answered(std::shared_ptr<const Answered> answered) {
+  if (answered->earlier && answered->earlier->result.from() == answered->result.from()) {
+    std::erase(answered_, answered->earlier);
+  }
+  answered_.push_back(std::move(answered));
+}
+
+void Details::restore_from_siblings(const Scope& scope) {
+  while (!answered_.empty() && answered_.front()->at < site_.runtime.now() - questions_kept_for) {
+    answered_.pop_front();
+  }
+  std::erase_if(answered_, [&](const std::shared_ptr<const Answered>& last) {
+    const ReplicaId answerer = last->result.from();
+    if (site_.liveness.trusted(answerer) || !site_.liveness.reachable(site_.membership.at(answerer.center))) {
+      return false;
+    }
+    Calls::Call call{.center = answerer.center, .done = [](const Result&) {}, .lost = [] {}};
+    peer::Request& request = *call.request.mutable_common();
+    for (const Answered* each = last.get(); each != nullptr && request.repeats_size() < most_repeats;
+         each = each->earlier.get()) {
+      peer::Repeat& repeat = *request.add_repeats();
+      repeat.set_answer(each->result->common().answer().id());
+      repeat.set_digest(digest_of(each->result->common().answer()));
+      *(each == last.get() ? request.mutable_question() : repeat.mutable_question()) = *each->question;
+    }
+    std::reverse(request.mutable_repeats()->begin(), request.mutable_repeats()->end());
+    site_.calls.start(scope, last->result->common().stamp(), std::move(call));
+    return true;
+  });
+}
+
+void Details::restore(const Scope& scope, const Duty& duty,
+                      std::function<solver::Reply(const peer::Question&, solver::AnswerId)> answer) {
+  using Found = std::map<solver::AnswerId, std::optional<std::string>>;
+  const auto request = duty.keep(duty->common());
+  const bool all_held = std::ranges::all_of(
+      request->repeats(), [this](const peer::Repeat& repeat) { return holds(solver::AnswerId{repeat.answer()}); });
+  const auto find_again = [request, all_held, answer = std::move(answer)] {
+    Found found;
+    for (const peer::Repeat& repeat : request->repeats() | std::views::take(all_held ? 0 : request->repeats_size())) {
+      const solver::AnswerId id{repeat.answer()};
+      const solver::Reply reply = answer(repeat.has_question() ? repeat.question() : request->question(), id);
+      found[id] = digest_of(reply.answer) == repeat.digest() ? pack(reply.detail) : std::nullopt;
+    }
+    return found;
+  };
+  scope.compute(Urgency::critical, find_again, [this, duty](Found found) {
+    for (auto& [id, detail] : found) {
+      if (!holds(id)) {
+        site_.post.count(detail ? "detail_restored" : "detail_not_restored");
+        publish(duty->common().stamp(), id, std::move(detail));
+      }
+    }
+    center::Response response;
+    response.mutable_common()->mutable_answer();
+    site_.post.respond(duty, std::move(response));
+  });
 }
 
 void Details::follow(const peer::Base& base) {
@@ -90,8 +159,11 @@ void Details::follow(const peer::Base& base) {
 }
 
 void Details::keep(center::SharedDetail shared) {
-  const solver::AnswerId answer{shared.answer()};
-  held_.emplace(answer, share(std::move(*shared.mutable_detail())));
+  hold(solver::AnswerId{shared.answer()}, std::move(*shared.mutable_detail()));
+}
+
+void Details::hold(solver::AnswerId answer, std::string detail) {
+  held_.emplace(answer, share(std::move(detail)));
   for (auto& gathering : std::exchange(gatherings_, {})) {
     gathering->missing.erase(answer);
     if (*gathering->alive) {
@@ -198,16 +270,20 @@ void Details::fetch(const std::shared_ptr<Gathering>& gathering) {
                          }
                          fetch(gathering);
                        },
-                   .lost =
-                       [this, gathering] {
-                         if (std::erase(gatherings_, gathering) > 0) {
-                           gathering->lost({gathering->missing.begin(), gathering->missing.end()});
-                         }
-                       }};
+                   .lost = [this, gathering] { give_up(gathering); }};
   for (const solver::AnswerId answer : gathering->missing) {
     call.request.mutable_details()->add_answers(raw(answer));
   }
   site_.calls.start(gathering->scope, gathering->pin, std::move(call));
+}
+
+// Those who asked the failed replica are putting their questions again.
+void Details::give_up(const std::shared_ptr<Gathering>& gathering) {
+  gathering->scope.after(site_.liveness.patience(site_.self.center), [this, gathering] {
+    if (std::erase(gatherings_, gathering) > 0) {
+      gathering->lost({gathering->missing.begin(), gathering->missing.end()});
+    }
+  });
 }
 
 void Details::finish(const Gathering& gathering) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -19,6 +20,14 @@ class Details {
   using Held = std::map<solver::AnswerId, std::shared_ptr<const std::string>>;
 
   using Lost = std::function<void(std::vector<solver::AnswerId> missing)>;
+
+  /// A question that this replica has put, with its answer.
+  struct Answered {
+    std::shared_ptr<const peer::Question> question;
+    Result result;
+    Instant at;
+    std::shared_ptr<const Answered> earlier;  ///< The one that it builds on, if any.
+  };
 
   explicit Details(Site& site) : site_(site) {}
   Details(const Details&) = delete;
@@ -42,6 +51,13 @@ class Details {
   /// The answerer's side.
   void drop(const center::UnusedAnswers& unused);
 
+  /// The asker's side: keeps a question for as long as the detail of its answer may be at the answerer alone.
+  void note_answered(std::shared_ptr<const Answered> answered);
+  /// Puts the questions of answerers that have failed to their siblings. One that finds the very same answer has a
+  /// detail for it, which spares the batch a second solve.
+  void restore_from_siblings(const Scope& scope);
+
+  [[nodiscard]] bool holds(solver::AnswerId answer) const { return held_.contains(answer); }
   /// Gives all of `answers`, asking siblings for those that do not come by themselves, or calls `lost`.
   void gather(const Scope& scope, const peer::Stamp& pin, std::vector<solver::AnswerId> answers,
               std::function<void(Held)> done, Lost lost);
@@ -50,6 +66,11 @@ class Details {
   template <typename Area>
   void answer(const Scope& scope, const Duty& duty, std::shared_ptr<const Area> area) {
     pass_on_unused(duty->common());
+    if (duty->common().repeats_size() > 0) {
+      restore(scope, duty,
+              [area](const peer::Question& question, solver::AnswerId id) { return area->answer(question, id); });
+      return;
+    }
     const solver::AnswerId id{site_.runtime.random()};
     auto question = duty.keep(duty->common().question());
     scope.compute(
@@ -75,6 +96,10 @@ class Details {
   static Urgency urgency_of(const peer::Request& request);
   void give(const Duty& duty, const peer::Question& question, solver::AnswerId id,
             std::pair<peer::Answer, std::optional<std::string>> reply);
+  void restore(const Scope& scope, const Duty& duty,
+               std::function<solver::Reply(const peer::Question&, solver::AnswerId)> answer);
+  void hold(solver::AnswerId answer, std::string detail);
+  void give_up(const std::shared_ptr<Gathering>& gathering);
   void pass_on_unused(const peer::Request& request);
   void send(const peer::Stamp& stamp, solver::AnswerId answer);
   [[nodiscard]] std::vector<ReplicaId> keepers(const peer::Stamp& stamp) const;
@@ -87,6 +112,7 @@ class Details {
   Held held_;
   std::set<solver::AnswerId> withheld_;  ///< Of the base case, and not yet sent to any sibling.
   solver::PerCenter<std::vector<std::uint64_t>> unused_;
+  std::deque<std::shared_ptr<const Answered>> answered_;  ///< The last of each chain, oldest first.
   std::vector<std::shared_ptr<Gathering>> gatherings_;
 };
 

@@ -69,33 +69,38 @@ class Driver : public std::enable_shared_from_this<Driver> {
     urgency_ = are_short ? std::min(exchange_.urgency, Urgency::long_chain) : urgency_at(exchanges_++);
     asked_ = advanced.step.questions.size();
     for (auto& [center, question] : advanced.step.questions) {
-      ask(center, std::move(question));
+      ask(center, share(std::move(question)));
     }
     exchange_.stepped(advanced.step, exchange_.answerers);
   }
 
-  void ask(CenterId center, peer::Question question) {
-    const bool has_path = !question.has_batch();
-    Calls::Call call{.center = center,
-                     .errand = has_path ? Errand::newton : Errand::question,
-                     .done = [self = shared_from_this()](const Result& result) { self->answered(result); },
-                     .lost = exchange_.lost};
+  void ask(CenterId center, const std::shared_ptr<const peer::Question>& question) {
+    const bool has_path = !question->has_batch();
+    Calls::Call call{
+        .center = center,
+        .errand = has_path ? Errand::newton : Errand::question,
+        .done = [self = shared_from_this(), question](const Result& result) { self->answered(question, result); },
+        .lost = exchange_.lost};
     if (const auto last = exchange_.answerers.find(center);
-        (has_path || question.batch().has_after()) && last != exchange_.answerers.end()) {
+        (has_path || question->batch().has_after()) && last != exchange_.answerers.end()) {
       call.preferred = last->second;
     } else if (center == site_.self.center) {
       call.preferred = site_.self.index;
-    } else if (!question.batch().assumed().empty() && !all_propose(center) && !site_.liveness.lagging({center, 0})) {
+    } else if (!question->batch().assumed().empty() && !all_propose(center) && !site_.liveness.lagging({center, 0})) {
       // A proposal needs the reduced equivalents. The home of the first batch has them, and its siblings may be spared.
       call.preferred = 0;
     }
-    *call.request.mutable_common()->mutable_question() = std::move(question);
-    call.request.mutable_common()->set_can_wait(urgency_ == Urgency::batch);
+    *call.request.mutable_common()->mutable_question() = *question;
+    call.request.mutable_common()->set_can_wait(urgency_ == Urgency::batch || exchange_.spare);
     details_.report_unused(center, *call.request.mutable_common());
     site_.calls.start(scope_, exchange_.stamp, std::move(call));
   }
 
-  void answered(const Result& result) {
+  void answered(std::shared_ptr<const peer::Question> question, const Result& result) {
+    const bool stands_alone = question->has_batch() ? !question->batch().has_after() : question->path().has_start();
+    auto& last = last_answered_[result.from().center];
+    last = share(Details::Answered{std::move(question), result, site_.runtime.now(), stands_alone ? nullptr : last});
+    details_.note_answered(last);
     exchange_.answerers[result.from().center] = result.from().index;
     if (!exchange_.stamp.base().empty()) {
       unnamed_[result->common().answer().id()] = result.from().center;
@@ -114,6 +119,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
   int exchanges_ = 0;
   std::size_t asked_ = 0;
   std::vector<Result> results_;
+  solver::PerCenter<std::shared_ptr<const Details::Answered>> last_answered_;
   /// Answers about outages that no step has used so far, and who gave them.
   std::map<std::uint64_t, CenterId> unnamed_;
 };

@@ -17,6 +17,8 @@ struct Exchange {
   Urgency urgency = Urgency::critical;
   /// So many of its first exchanges count as those of a long chain. After them it has no more to go than the others.
   int head_start = 0;
+  /// Its result is wanted only if another conductor fails.
+  bool spare = false;
   /// Who answered last. A Newton question goes there again, since that replica has the factors.
   Delegates answerers;
   /// Sees every step. The last one has no questions.

@@ -1,6 +1,7 @@
 #include "round/lead.hpp"
 
 #include <algorithm>
+#include <deque>
 #include <ranges>
 
 #include "base/check.hpp"
@@ -34,11 +35,9 @@ void Lead::serve(const Duty& duty) {
 // under way already, and a solver finds what it kept from the last time.
 void Lead::start(std::shared_ptr<const solver::AreaSolver> solver) {
   solver_ = std::move(solver);
-  workers_.resize(solve_.site.center().replicas);
-  for (std::uint32_t batch = 0; batch < solver_->batch_count(); ++batch) {
-    workers_[batch % workers_.size()].waiting.push_back(batch);
-  }
-  if (solver_->batch_count() > batch_window * workers_.size() && !solve_.site.peers.reaches_far()) {
+  running_.resize(solve_.site.center().replicas);
+  given_.resize(solver_->batch_count());
+  if (solver_->batch_count() > batch_window * running_.size() && !solve_.site.peers.reaches_far()) {
     window_ = least_window_ = least_batch_window;
   }
   dispatch();
@@ -47,45 +46,56 @@ void Lead::start(std::shared_ptr<const solver::AreaSolver> solver) {
 bool Lead::has_room(std::uint32_t index) const {
   const Site& site = solve_.site;
   const ReplicaId replica{site.self.center, index};
-  return workers_[index].running < window_ &&
+  return running_[index] < window_ &&
          (replica == site.self || (site.liveness.fit(replica) && !site.liveness.lagging(replica)));
 }
 
 void Lead::dispatch() {
-  const auto replicas = std::views::iota(0U, static_cast<std::uint32_t>(workers_.size()));
+  if (!solver_ || finished_) {
+    return;
+  }
+  std::vector<std::deque<std::uint32_t>> waiting(running_.size());
+  finished_ = true;
+  for (std::uint32_t batch = 0; batch < given_.size(); ++batch) {
+    if (!batches_.finished(batch)) {
+      finished_ = false;
+      if (given_[batch] == 0 && !batches_.offered(batch)) {
+        waiting[batch % waiting.size()].push_back(batch);
+      }
+    }
+  }
+  const auto replicas = std::views::iota(0U, static_cast<std::uint32_t>(running_.size()));
   for (const std::uint32_t index : replicas) {
-    for (auto& own = workers_[index].waiting; !own.empty() && has_room(index); own.pop_front()) {
+    for (auto& own = waiting[index]; !own.empty() && has_room(index); own.pop_front()) {
       give(index, own.front());
     }
   }
   // What is left belongs to replicas that are full or unfit, and goes to the least busy of the others.
-  for (Worker& worker : workers_) {
-    for (; !worker.waiting.empty(); worker.waiting.pop_back()) {
-      const std::uint32_t idlest = std::ranges::min(replicas, {}, [this](std::uint32_t index) {
-        return has_room(index) ? workers_[index].running : batch_window;
-      });
+  for (auto& left : waiting) {
+    for (; !left.empty(); left.pop_back()) {
+      const std::uint32_t idlest = std::ranges::min(
+          replicas, {}, [this](std::uint32_t index) { return has_room(index) ? running_[index] : batch_window; });
       if (!has_room(idlest)) {
         break;
       }
-      give(idlest, worker.waiting.back());
+      give(idlest, left.back());
     }
   }
-  if (std::ranges::all_of(workers_, [](const Worker& worker) { return worker.running == 0; })) {
+  if (finished_) {
     finish();
   }
 }
 
 void Lead::give(std::uint32_t replica, std::uint32_t batch) {
-  if (batches_.finished(batch)) {
-    return;
-  }
-  ++workers_[replica].running;
+  ++given_[batch];
+  ++running_[replica];
   Calls::Call call{.center = solve_.site.self.center,
                    .preferred = replica,
                    .errand = Errand::batch,
                    .done = [this, replica, batch](const Result& result) {
-                     batches_.keep(batch, result.keep(result->batch()));
-                     --workers_[replica].running;
+                     batches_.offer(batch, result.keep(result->batch()), result.from());
+                     --given_[batch];
+                     --running_[replica];
                      window_ =
                          std::clamp(window_ + (solve_.site.runtime.load() < 1 ? 1 : -1), least_window_, batch_window);
                      dispatch();

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <string>
 #include <vector>
 
@@ -15,6 +14,8 @@ class Lead {
   Lead(const Solve& solve, Batches& batches) : solve_(solve), batches_(batches) {}
 
   void serve(const Duty& duty);
+  /// Gives out what there is room for, also the batches that a failed worker had finished but not yet shared whole.
+  void dispatch();
 
  private:
   struct Joined {
@@ -22,15 +23,9 @@ class Lead {
     peer::Manifest whole;
   };
 
-  struct Worker {
-    std::deque<std::uint32_t> waiting;
-    int running = 0;
-  };
-
   static Joined join(const std::vector<std::shared_ptr<const peer::Manifest>>& parts, const solver::AreaSolver& solver);
 
   void start(std::shared_ptr<const solver::AreaSolver> solver);
-  void dispatch();
   [[nodiscard]] bool has_room(std::uint32_t index) const;
   void give(std::uint32_t replica, std::uint32_t batch);
   void finish();
@@ -38,7 +33,9 @@ class Lead {
   const Solve& solve_;
   Batches& batches_;
   std::shared_ptr<const solver::AreaSolver> solver_;
-  std::vector<Worker> workers_;
+  std::vector<int> running_;  ///< For each replica, the batches that it has under way.
+  std::vector<int> given_;    ///< For each batch, the calls that are open.
+  bool finished_ = false;
   int window_ = batch_window;
   int least_window_ = batch_window;
   Later<Joined> joined_;

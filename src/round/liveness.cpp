@@ -99,8 +99,9 @@ bool Liveness::lagging(ReplicaId replica) const {
 }
 
 bool Liveness::outlived(ReplicaId replica, ReplicaId silent) const {
-  const std::optional<Instant>& stopped = peers_.at(silent).waiting_since;
-  return replica == context_.self || !post_.connected(silent) || !stopped || peers_.at(replica).heard_at > *stopped;
+  const Peer& peer = peers_.at(silent);
+  return replica == context_.self || !post_.connected(silent) || peer.reported || !peer.waiting_since ||
+         heard_at(replica) > *peer.waiting_since;
 }
 
 bool Liveness::reachable(const Center& center) const {
@@ -180,7 +181,10 @@ void Liveness::watch_all(Duration recently) {
 void Liveness::heard(ReplicaId replica) {
   Peer& peer = peers_.at(replica);
   peer.heard_at = context_.runtime.now();
-  peer.waiting_since.reset();
+  const Instant answerable = peer.heard_at - round_trips_.at(replica.center).least;
+  std::erase_if(peer.following, [&](Instant sent_at) { return sent_at <= answerable || peer.silent; });
+  peer.waiting_since = peer.following.empty() ? std::nullopt : std::optional(peer.following.front());
+  peer.reported = false;
   if (std::exchange(peer.silent, false)) {
     peer.revived_at = peer.heard_at;
     take_stock();
@@ -193,12 +197,26 @@ void Liveness::watch_siblings(Duration recently) {
   }
 }
 
-void Liveness::reported_silent(ReplicaId replica) {
+void Liveness::follow_siblings(Duration period) {
+  const Instant now = context_.runtime.now();
+  for (const ReplicaId sibling : post_.siblings()) {
+    if (Peer& peer = peers_.at(sibling); trusted(sibling) && now - peer.probed_at >= period) {
+      peer.following.push_back(now);
+      probe(sibling, {});
+    }
+  }
+}
+
+bool Liveness::reported_silent(ReplicaId replica) {
   Peer& peer = peers_.at(replica);
-  if (!peer.silent && peer.heard_at < context_.runtime.now() - patience(replica.center)) {
-    peer.silent = true;
+  if (peer.reported || replica == context_.self || peer.heard_at >= context_.runtime.now() - least_patience() / 2) {
+    return false;
+  }
+  peer.reported = true;
+  if (!std::exchange(peer.silent, true)) {
     probe(replica, {});
   }
+  return true;
 }
 
 bool Liveness::starting(ReplicaId replica) {
@@ -255,15 +273,16 @@ void Liveness::take_stock() {
 }
 
 // A probe that sat out a pause, ours or theirs, says nothing about the link, and would make us slow to notice the next
-// pause. But if a whole center was silent the link may be congested, and then the first reply counts.
+// pause. But if a whole center was asked and silent the link may be congested, and then the first reply counts.
 bool Liveness::measures_the_link(ReplicaId replica, Instant sent_at) const {
   const Peer& peer = peers_.at(replica);
   if (replica == context_.self || sent_at < peer.revived_at || (woke_at_ && sent_at < *woke_at_)) {
     return false;
   }
   const bool in_time = !peer.silent && context_.runtime.now() - sent_at <= patience(replica.center);
-  return in_time || std::ranges::none_of(context_.membership.replicas_of(replica.center), [&](ReplicaId sibling) {
-           return sibling != context_.self && heard_at(sibling) > sent_at;
+  return in_time || std::ranges::all_of(context_.membership.replicas_of(replica.center), [&](ReplicaId each) {
+           const bool awaited = peers_.at(each).waiting_since || !post_.connected(each);
+           return each == context_.self || (awaited && heard_at(each) <= sent_at);
          });
 }
 
@@ -334,6 +353,9 @@ void Liveness::tick(Duration stalled) {
     woke_at_ = context_.runtime.now();
   }
   for (auto& [replica, peer] : peers_) {
+    if (stalled > Duration::zero()) {
+      peer.following.clear();
+    }
     if (peer.waiting_since) {
       peer.waiting_since = std::min(*peer.waiting_since + stalled, context_.runtime.now());
     }
@@ -354,6 +376,7 @@ void Liveness::rest() {
   load_ = 0;
   for (auto& [replica, peer] : peers_) {
     peer.waiting_since.reset();
+    peer.following.clear();
   }
 }
 

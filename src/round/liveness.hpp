@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "round/post.hpp"
 
@@ -67,9 +68,11 @@ class Liveness {
   void watch(ReplicaId replica, Duration recently);
   void watch_all(Duration recently);
   void watch_siblings(Duration recently);
+  /// Probes each sibling every `period`, without waiting for replies, so that its silence counts from when it began.
+  void follow_siblings(Duration period);
   void heard(ReplicaId replica);
-  /// One of its own siblings says that it is silent.
-  void reported_silent(ReplicaId replica);
+  /// One of its own siblings says that it is silent. False if that is no news.
+  bool reported_silent(ReplicaId replica);
   /// It says itself that it takes no part yet. False if that is no news.
   bool starting(ReplicaId replica);
   /// Tells everyone of a change that others would otherwise learn of only at their next probe.
@@ -90,8 +93,10 @@ class Liveness {
     Instant revived_at = Instant::min();
     Instant probed_at{};
     std::optional<Instant> waiting_since;  ///< The first probe since the last reply.
+    std::vector<Instant> following;        ///< When the probes of `follow_siblings` left that may be under way.
     Instant lagging_until = Instant::min();
     bool silent = false;
+    bool reported = false;  ///< As silent, by a sibling that hears a majority of its center.
     bool stranded = false;
   };
 

@@ -63,8 +63,8 @@ class ReplicaRounds final : public Rounds {
       return;
     }
     for (const std::uint32_t index : message.silent_siblings()) {
-      if (site_.membership.has({from.center, index})) {
-        site_.liveness.reported_silent({from.center, index});
+      if (site_.membership.has({from.center, index}) && site_.liveness.reported_silent({from.center, index})) {
+        scope_.after({}, [this] { review(); });
       }
     }
     const SnapshotId snapshot{message.snapshot()};
@@ -108,7 +108,7 @@ class ReplicaRounds final : public Rounds {
     } else if (message.has_response()) {
       site_.calls.receive(from, std::move(*message.mutable_response()));
     } else if (SnapshotRound* round = open(SnapshotId{message.snapshot()}, rounds_.size() < most_rounds)) {
-      round->receive(std::move(message));
+      round->receive(from, std::move(message));
     }
   }
 

@@ -97,9 +97,9 @@ void SnapshotRound::receive(ReplicaId from, peer::RoundMessage message) {
   }
 }
 
-void SnapshotRound::receive(center::CrewMessage message) {
+void SnapshotRound::receive(ReplicaId from, center::CrewMessage message) {
   if (!over()) {
-    work_->receive(std::move(message));
+    work_->receive(from, std::move(message));
   }
 }
 

@@ -30,7 +30,7 @@ class SnapshotRound {
 
   void serve(const Asked& asked);
   void receive(ReplicaId from, peer::RoundMessage message);
-  void receive(center::CrewMessage message);
+  void receive(ReplicaId from, center::CrewMessage message);
   void rebuild(store::Rebuilt done) { over() ? done(nullptr) : work_->rebuild(std::move(done)); }
   void tick(Outlook outlook);
 

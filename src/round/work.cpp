@@ -1,6 +1,7 @@
 #include "round/work.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "round/brief.hpp"
 
@@ -34,6 +35,12 @@ ReplicaId Work::first_fit() const {
   return *std::ranges::find_if(context_.order, [this](ReplicaId replica) { return site_.liveness.fit(replica); });
 }
 
+std::optional<ReplicaId> Work::standby() const {
+  auto fit = context_.order | std::views::filter([this](ReplicaId replica) { return site_.liveness.fit(replica); }) |
+             std::views::drop(1);
+  return site_.liveness.siblings_far() && !fit.empty() ? std::optional(fit.front()) : std::nullopt;
+}
+
 std::uint32_t Work::rank() const {
   return static_cast<std::uint32_t>(std::ranges::find(context_.order, site_.self) - context_.order.begin());
 }
@@ -51,8 +58,12 @@ void Work::prepare() {
     peer::RoundMessage message = about(context_.snapshot);
     message.mutable_opened()->set_submission(context_.roll.announcements().at(site_.self.center).submission());
     *message.mutable_opened()->mutable_outline() = open->area_case->outline();
+    std::vector<ReplicaId> to{first_fit()};
+    if (const auto second = standby()) {
+      to.push_back(*second);
+    }
     if (!site_.liveness.steps_aside()) {
-      site_.post.send(first_fit(), std::move(message));
+      site_.post.send(to, std::move(message));
     }
   });
 }
@@ -61,17 +72,30 @@ void Work::begin() {
   begun_at_ = watched_at_ = site_.runtime.now();
   prepare();
   watch_combiner();
+  if (!combiner_ && !base_ && standby() == site_.self) {
+    site_.post.count("stood_by");
+    start_combiner(true);
+  }
 }
 
 void Work::combine() {
   combine_when_pinned_ = !context_.roll.pin();
-  if (combiner_ || combine_when_pinned_) {
+  if ((combiner_ && !combiner_->standby()) || combine_when_pinned_) {
     return;
   }
-  under_way_ = true;
   site_.post.count(rank() == 0 ? "combined" : "combined_in_place_of_another");
+  if (combiner_ && !base_) {
+    combiner_->set_standby(false);
+  } else {
+    start_combiner(false);
+  }
+}
+
+void Work::start_combiner(bool as_standby) {
+  under_way_ = true;
   combiner_ = std::make_unique<Combiner>(site_, context_.roll, details_, rank(), context_.deadline.at(),
                                          [this](auto base, auto whole) { spread(std::move(base), std::move(whole)); });
+  combiner_->set_standby(as_standby);
   if (base_) {
     combiner_->follow(*base_);
     return;
@@ -230,7 +254,9 @@ void Work::adopt(std::shared_ptr<const peer::Base> base) {
                                       .reopen = [this](const auto& lost) { reopen(lost); },
                                       .stored = [this](store::Saved saved) { context_.deadline.stored(saved); }},
                                 attempt_.get());
-  if (combiner_) {
+  if (combiner_ && combiner_->standby()) {
+    combiner_->rest();
+  } else if (combiner_) {
     combiner_->follow(*base_);
   }
   serve_held();
@@ -259,16 +285,19 @@ void Work::compare_bases(ReplicaId with) {
   site_.post.send(with, std::move(message));
 }
 
-void Work::receive(center::CrewMessage message) {
+void Work::receive(ReplicaId from, center::CrewMessage message) {
   if (message.has_detail()) {
     details_.keep(std::move(*message.mutable_detail()));
+    if (attempt_) {
+      attempt_->review_batches();
+    }
   } else if (message.has_unused()) {
     details_.drop(message.unused());
   } else if (message.has_base_result()) {
     const auto whole = share(std::move(*message.mutable_base_result()));
     whole_results_[digest_of(*whole)].set(whole);
   } else if (attempt_ && message.has_finished()) {
-    attempt_->keep(std::move(*message.mutable_finished()));
+    attempt_->keep(from, std::move(*message.mutable_finished()));
   } else if (attempt_ && message.has_relayed()) {
     attempt_->keep(std::move(*message.mutable_relayed()));
   }
@@ -282,9 +311,17 @@ void Work::tick() {
   review_held();
   watch_combiner();
   if (begun_at_) {
-    // Across a wide area siblings watch each other more closely, since what they find spares all others the wait.
+    // Across a wide area siblings follow each other closely, since what they find spares all others the wait.
     const Duration age = site_.runtime.now() - *begun_at_;
-    site_.liveness.watch_siblings(site_.liveness.probe_period(site_.peers.reaches_far() ? age / 4 : age));
+    if (site_.peers.reaches_far()) {
+      site_.liveness.follow_siblings(site_.liveness.probe_period(age / 32));
+    } else {
+      site_.liveness.watch_siblings(site_.liveness.probe_period(age));
+    }
+  }
+  details_.restore_from_siblings(scope_);
+  if (attempt_) {
+    attempt_->review_batches();
   }
 }
 
@@ -316,7 +353,7 @@ bool Work::catching_up(const Asked& asked) const {
 }
 
 void Work::watch_combiner() {
-  if (!begun_at_ || combiner_) {
+  if (!begun_at_ || (combiner_ && !combiner_->standby())) {
     return;
   }
   const Instant now = site_.runtime.now();

@@ -43,7 +43,7 @@ class Work {
   void receive(ReplicaId from, peer::Opened opened);
   void receive(ReplicaId from, peer::Base base);
   void receive(ReplicaId from, const peer::Stamp& best_base);
-  void receive(center::CrewMessage message);
+  void receive(ReplicaId from, center::CrewMessage message);
   void rebuild(store::Rebuilt done);
   void tick();
 
@@ -54,8 +54,11 @@ class Work {
   };
 
   [[nodiscard]] ReplicaId first_fit() const;
+  /// The second that is fit, where it has a machine of its own and so takes no cores from the first.
+  [[nodiscard]] std::optional<ReplicaId> standby() const;
   [[nodiscard]] std::uint32_t rank() const;
   [[nodiscard]] peer::Stamp best_base() const;
+  void start_combiner(bool as_standby);
   void serve_base_case(const Duty& duty);
   void serve_held();
   void spread(peer::Base base);

@@ -196,8 +196,7 @@ TEST(Round, DetailsThatWereNotSharedAreFetchedFromTheirAuthor) {
   EXPECT_EQ(federation.counted("fresh_attempt"), 0);
 }
 
-TEST(Round, LostDetailIsSolvedAgainAndNeverReplaced) {
-  Federation federation(1, busy);
+void publish_with_lost_details(Federation& federation) {
   spread_out(federation);
   federation.siblings().drop_if(
       [](ReplicaId, ReplicaId, const auto& envelope) { return envelope.crew().has_detail(); });
@@ -206,6 +205,30 @@ TEST(Round, LostDetailIsSolvedAgainAndNeverReplaced) {
     federation.machine({lead.center, (lead.index + 1) % busy.replicas}).crash();
   });
   federation.publish(1);
+}
+
+TEST(Round, LostDetailIsRestoredByASiblingThatFindsTheSameAnswer) {
+  Federation federation(1, busy);
+  publish_with_lost_details(federation);
+  EXPECT_GT(federation.counted("detail_restored"), 0);
+  EXPECT_EQ(federation.counted("fresh_attempt"), 0);
+}
+
+TEST(Round, LostDetailIsSolvedAgainAndNeverReplaced) {
+  Federation federation(1, busy);
+  // To the sibling that is asked again, its answer seems to differ from the first.
+  federation.peers().drop_if([&](ReplicaId from, ReplicaId to, wire::PeerEnvelope envelope) {
+    if (envelope.round().request().repeats().empty()) {
+      return false;
+    }
+    for (peer::Repeat& repeat : *envelope.mutable_round()->mutable_request()->mutable_repeats()) {
+      repeat.set_digest("of another answer");
+    }
+    federation.world().after(20ms, [=, &federation] { federation.peers().inject(from, to, envelope); });
+    return true;
+  });
+  publish_with_lost_details(federation);
+  EXPECT_GT(federation.counted("detail_not_restored"), 0);
   EXPECT_GT(federation.counted("fresh_attempt"), 0);
 }
 

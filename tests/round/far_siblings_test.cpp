@@ -85,7 +85,7 @@ TEST(FarSiblings, LostDetailsReopenTheirBatchesAndKeepTheBase) {
       bases.insert(envelope.round().base().stamp().base());
       victim = victim.value_or(ReplicaId{CenterId{1}, (envelope.round().base().leads().at(1) + 1) % busy.replicas});
     }
-    return false;
+    return envelope.round().request().repeats_size() > 0;  // Or a sibling would restore them.
   });
   federation.siblings().drop_if([&](ReplicaId from, ReplicaId, const auto& envelope) {
     return from == victim && envelope.crew().detail().of_outages();
@@ -108,6 +108,74 @@ TEST(FarSiblings, AWholeResultThatIsGoneIsSolvedAgain) {
                       [&](ReplicaId, ReplicaId, const auto&) { federation.machine(combiner).crash(); });
   EXPECT_LT(federation.publish(1), 2s);
   EXPECT_GT(federation.counted("fresh_attempt"), 0);
+}
+
+/// What it costs when `fault` strikes snapshot 5, at the first message that `match` accepts.
+double cost_ms(Federation& federation, const Federation::Match& match, const std::function<void(ReplicaId)>& fault) {
+  scatter(federation);
+  federation.publish(1);
+  const Duration usual = federation.publish(2);
+  bool struck = false;
+  federation.on_first(match, [&](ReplicaId from, ReplicaId, const auto&) {
+    struck = true;
+    fault(from);
+  });
+  const double cost = ms(federation.publish(5) - usual);
+  EXPECT_TRUE(struck);
+  return cost;
+}
+
+TEST(FarSiblings, AStandbyThatIsNotNeededSpreadsNoBase) {
+  Federation federation(1, busy);
+  scatter(federation);
+  federation.publish(1);
+  const std::uint64_t before = federation.counted("stood_by");
+  for (int snapshot = 2; snapshot <= 5; ++snapshot) {
+    federation.publish(snapshot);
+  }
+  EXPECT_EQ(federation.counted("stood_by") - before, 4);
+  for (const char* waste : {"base_replaced", "silent_replica", "batch_doubled", "detail_restored"}) {
+    EXPECT_EQ(federation.counted(waste), 0) << waste;
+  }
+}
+
+TEST(FarSiblings, TheStandbysBaseStandsInForThatOfAPausedCombiner) {
+  Federation federation(1, busy);
+  const ReplicaId combiner = rendezvous_order(SnapshotId{5}, federation.membership()).front();
+  const auto third_question = [&, asked = 0](ReplicaId from, ReplicaId, const peer::RoundMessage& sent) mutable {
+    return from == combiner && sent.request().has_question() && ++asked > 4;
+  };
+  EXPECT_LT(cost_ms(federation, third_question, [&](ReplicaId) { federation.machine(combiner).pause(); }), 200);
+}
+
+TEST(FarSiblings, AReplicaThatPausesWithItsDetailsUnsentCostsUnderHalfASecond) {
+  for (const Phase& phase : {base_case, equivalents, outages}) {
+    Federation federation(1, busy);
+    const auto pause = [&](ReplicaId victim) {
+      federation.siblings().drop_if([victim](ReplicaId from, ReplicaId, const auto& envelope) {
+        return from == victim && envelope.crew().has_detail();
+      });
+      federation.world().after(100ms, [&, victim] { federation.machine(victim).pause(); });
+    };
+    EXPECT_LT(cost_ms(federation, phase.match(), pause), 500) << phase;
+    EXPECT_EQ(federation.counted("fresh_attempt"), 0) << phase;
+  }
+}
+
+TEST(FarSiblings, ABatchWhoseWorkerFailsBeforeItsDetailsHaveComeIsSolvedAgainAtOnce) {
+  Federation federation(1, busy);
+  scatter(federation);
+  federation.publish(1);
+  const ReplicaId victim{CenterId{1}, 0};
+  federation.siblings().drop_if([&](ReplicaId from, ReplicaId, const auto& envelope) {
+    if (from == victim && envelope.crew().has_finished()) {
+      federation.world().after(1ms, [&] { federation.machine(victim).pause(); });
+    }
+    return from == victim && envelope.crew().detail().of_outages();
+  });
+  federation.publish(2);
+  EXPECT_GT(federation.counted("batch_lost_with_its_worker"), 0);
+  EXPECT_EQ(federation.counted("fresh_attempt"), 0);
 }
 
 }  // namespace

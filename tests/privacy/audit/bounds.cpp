@@ -24,6 +24,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
   constexpr std::size_t entries_at_once = 256;
   constexpr std::size_t other_requests = 16;
   constexpr std::size_t unused_answers = 400;
+  constexpr std::size_t repeats = 64;
   return {
       {"Outline.halves", halves},
       {"Outline.seeded_voltages", 2 * halves},
@@ -101,6 +102,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"Base.fan_outs", centers},
       {"Base.lost_answers", centers * outages},
       {"Request.unused_answers", unused_answers},
+      {"Request.repeats", repeats},
       {"WantSeal.manifests", centers},
       {"Sealed.manifests", centers},
       {"Probe.centers", 0},
