@@ -246,6 +246,9 @@ void Reduction::substitute_into(Matrix& sums) const {
         passing.push_back(sums[sum]);
       }
     }
+    if (passing.empty()) {
+      continue;
+    }
     Matrix inner(static_cast<int>(passing.size()), front.response.rows());
     Matrix outer(inner.rows(), front.response.columns());
     for (int sum = 0; sum < inner.rows(); ++sum) {
