@@ -179,26 +179,33 @@ TEST(UpdatedReduction, SolvesTheUpdatedSystemAndGivesItsSign) {
       const int size = 2 * static_cast<int>(part.x_nodes.size());
       part.jacobian = random_matrix(size, size + 1, random);
     }
-    const Matrix flows = random_matrix(rows, 4 + 2, random);
-    const Matrix directions = random_matrix(4, rows, random);
+    const Matrix by_slack = random_matrix(rows, 1, random);
     BoundaryPart whole{{0, 1, 2, 3, 4, 5, 6, 7, 8}, Matrix(rows - 1, rows)};
-    multiply_add(whole.jacobian.view(), 1, flows.view().part(0, 0, rows - 1, 4), directions.view());
+    set_columns(gather(by_slack, rows_of(whole.x_nodes)), std::array{rows - 1}, whole.jacobian);
+    std::vector<Update> updates;
     std::vector<const BoundaryPart*> pointers;
     for (const BoundaryPart& part : parts) {
       pointers.push_back(&part);
       std::vector<int> places = rows_of(part.x_nodes);
+      Matrix changed = part.jacobian;
+      // The trials take every choice of the parts that have one.
+      if (const int size = changed.rows(); (trial >> (pointers.size() - 1)) % 2 == 1) {
+        updates.push_back({places, random_matrix(size, 2, random), random_matrix(2, size, random)});
+        multiply_add(changed.view().part(0, 0, size, size), 1, updates.back().flows.view(),
+                     updates.back().directions.view());
+      }
       places.push_back(rows - 1);
       for (int row = 0; row < part.jacobian.rows(); ++row) {
         for (int column = 0; column < part.jacobian.columns(); ++column) {
-          whole.jacobian[places[row]][places[column]] += part.jacobian[row][column];
+          whole.jacobian[places[row]][places[column]] += changed[row][column];
         }
       }
     }
 
     const Matrix sides = random_matrix(rows, 2, random);
     Matrix steps = sides;
-    const UpdatedReduction updated(std::make_shared<Reduction>(pointers, x_count, std::vector{0, 1, 8}), flows,
-                                   directions, steps);
+    const UpdatedReduction updated(std::make_shared<Reduction>(pointers, x_count, std::vector{0, 1, 8}), updates,
+                                   by_slack, steps);
     const GaugedLu kept(updated.equivalent());
     kept.solve(steps);
     updated.expand(steps);

@@ -237,32 +237,6 @@ void Reduction::expand(Matrix& steps) const {
   });
 }
 
-void Reduction::substitute_into(Matrix& sums) const {
-  for (const Front& front : fronts_) {
-    // Most sums weigh one area alone, and so pass few of the fronts.
-    std::vector<double*> passing;
-    for (int sum = 0; sum < sums.rows(); ++sum) {
-      if (std::ranges::any_of(front.inner_rows, [&](int row) { return sums[sum][row] != 0; })) {
-        passing.push_back(sums[sum]);
-      }
-    }
-    if (passing.empty()) {
-      continue;
-    }
-    Matrix inner(static_cast<int>(passing.size()), front.response.rows());
-    Matrix outer(inner.rows(), front.response.columns());
-    for (int sum = 0; sum < inner.rows(); ++sum) {
-      std::ranges::transform(front.inner_rows, inner[sum], [&](int row) { return passing[sum][row]; });
-    }
-    multiply_add(outer.view(), 1, inner.view(), front.response.view());
-    for (int sum = 0; sum < inner.rows(); ++sum) {
-      for (int place = 0; place < outer.columns(); ++place) {
-        passing[sum][front.outer_rows[place]] -= outer[sum][place];
-      }
-    }
-  }
-}
-
 int Reduction::sign() const {
   int sign = 1;
   for (const Front& front : fronts_) {

@@ -43,6 +43,14 @@ struct BoundaryPart {
 /// Eliminates every X-node but the kept ones, up an EliminationTree. Spare threads take its branches.
 class Reduction {
  public:
+  struct Front {
+    std::vector<int> inner_rows;
+    std::vector<int> outer_rows;  ///< The slack's row is last.
+    DenseLu inner;
+    Matrix outer_by_inner;
+    Matrix response;  ///< inner^-1 * inner_by_outer.
+  };
+
   /// An X-node that is in no part is ignored, and its rows are left alone.
   Reduction(std::span<const BoundaryPart* const> parts, int x_count, std::vector<int> kept);
 
@@ -52,20 +60,12 @@ class Reduction {
   void reduce(Matrix& sides) const;
   /// Given those intermediates, and the steps of the kept X-nodes and the slack, fills in the other steps.
   void expand(Matrix& steps) const;
-  /// Each row of `sums` weighs the steps. Afterwards it gives the same sum from what `expand` starts with.
-  void substitute_into(Matrix& sums) const;
+  /// In the order of elimination.
+  [[nodiscard]] std::span<const Front> fronts() const { return fronts_; }
   /// Of the determinant of what was eliminated.
   [[nodiscard]] int sign() const;
 
  private:
-  struct Front {
-    std::vector<int> inner_rows;
-    std::vector<int> outer_rows;  ///< The slack's row is last.
-    DenseLu inner;
-    Matrix outer_by_inner;
-    Matrix response;  ///< inner^-1 * inner_by_outer.
-  };
-
   struct Plan;
 
   std::vector<std::shared_ptr<const BoundaryPart>> parts_at(const Plan& plan, std::span<const int> nodes);

@@ -59,34 +59,27 @@ BoundaryStep solve_alone(const ReducedArea& own, std::size_t size) {
   return step;
 }
 
-/// The first update is the change of the slack's column, which every answer gives whole.
-UpdatedReduction with_updates(std::shared_ptr<const Reduction> reduction, const EquivalentList& areas, int x_count,
-                              Matrix& sides) {
-  int rank = 1;
-  for (const auto& area : areas) {
-    rank += area->answer.update().scales_size();
-  }
-  Matrix flows(2 * x_count + 1, rank + sides.columns());
-  Matrix directions(rank, 2 * x_count + 1);
-  directions[0][2 * x_count] = 1;
-  int column = 1;
+/// Every answer gives the slack's column whole.
+UpdatedReduction with_updates(std::shared_ptr<const Reduction> reduction, const EquivalentList& areas, Matrix& sides) {
+  Matrix by_slack(sides.rows(), 1);
+  std::vector<Update> updates;
   for (const auto& area : areas) {
     const BoundaryPart& part = *area->part;
     const int size = part.jacobian.rows();
     for (int place = 0; place < size; ++place) {
-      flows[row_of(part.x_nodes, place)][0] += area->answer.by_slack().at(place) - part.jacobian[place][size];
+      by_slack[row_of(part.x_nodes, place)][0] += area->answer.by_slack().at(place) - part.jacobian[place][size];
     }
-    const LowRank update = unpack(area->answer.update(), size);
-    for (int place = 0; place < size; ++place) {
-      const int row = row_of(part.x_nodes, place);
-      for (int index = 0; index < update.flows.rows(); ++index) {
-        flows[row][column + index] = update.flows[index][place];
-        directions[column + index][row] = update.directions[index][place];
+    if (LowRank update = unpack(area->answer.update(), size); update.flows.rows() > 0) {
+      Matrix flows(size, update.flows.rows());
+      for (int place = 0; place < size; ++place) {
+        for (int index = 0; index < flows.columns(); ++index) {
+          flows[place][index] = update.flows[index][place];
+        }
       }
+      updates.push_back({rows_of(part.x_nodes), std::move(flows), std::move(update.directions)});
     }
-    column += update.flows.rows();
   }
-  return {std::move(reduction), std::move(flows), std::move(directions), sides};
+  return {std::move(reduction), std::move(updates), by_slack, sides};
 }
 
 /// Null if there is no X-node, or if some area has no Jacobian yet.
@@ -148,7 +141,7 @@ void Equivalents::use(std::shared_ptr<const Reduction> reduction) {
     sides_[row][0] += (1 - origin_.back()) * relief_[row];
     sides_[row][1] -= relief_[row];
   }
-  reduction_ = with_updates(std::move(reduction), areas_, parties_->x_count, sides_);
+  reduction_ = with_updates(std::move(reduction), areas_, sides_);
 }
 
 const GaugedLu& Equivalents::closed_with(const ReducedArea* own) const {
@@ -237,7 +230,7 @@ bool Equivalents::rises_with_set_points() const {
   for (const auto& area : areas_) {
     add_column(area->answer.by_set_points(), -1, area->part->x_nodes, 0, rises);
   }
-  with_updates(reduction_->without_updates(), areas_, parties_->x_count, rises);
+  with_updates(reduction_->without_updates(), areas_, rises);
   closed_with(nullptr).solve(rises);
   reduction_->expand(rises);
   for (int x_node = 0; x_node < parties_->x_count; ++x_node) {

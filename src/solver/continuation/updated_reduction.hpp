@@ -9,12 +9,20 @@
 
 namespace tieline::solver {
 
+/// U V^T within the rows of one part.
+struct Update {
+  std::vector<int> rows;
+  Matrix flows;       ///< U.
+  Matrix directions;  ///< V^T.
+};
+
 /// Its functions are those of a Reduction.
 class UpdatedReduction {
  public:
-  /// `flows` is U and `directions` is V^T, over the rows of the whole system and the slack's. It reduces `sides` at
-  /// once, so that a path, which holds several of these, need not keep the directions. `flows` has room for them.
-  UpdatedReduction(std::shared_ptr<const Reduction> reduction, Matrix flows, Matrix directions, Matrix& sides);
+  /// `by_slack` is one more update: a change of the slack's column. It reduces `sides` at once, so that a path, which
+  /// holds several of these, need not keep the directions.
+  UpdatedReduction(std::shared_ptr<const Reduction> reduction, std::vector<Update> updates, const Matrix& by_slack,
+                   Matrix& sides);
 
   [[nodiscard]] const std::shared_ptr<const Reduction>& without_updates() const { return reduction_; }
   /// Those of the kept X-nodes, and the slack's.
@@ -26,16 +34,23 @@ class UpdatedReduction {
   [[nodiscard]] int sign() const { return sign_; }
 
  private:
+  /// A block of U, reduced.
+  struct Flows {
+    std::vector<int> rows;
+    std::vector<int> weights;  ///< Which its columns are for. The slack's is the first of all.
+    Matrix values;
+  };
+
+  /// Sums V^T U in `coupling` and V^T `everywhere` in `weighed`, over the eliminated rows.
+  void reduce(std::vector<Update> updates, const Matrix& everywhere, Matrix& coupling, Matrix& weighed);
+  void subtract_weighted_flows(const Matrix& weights, Matrix& sides) const;
   [[nodiscard]] std::span<const int> flow_rows() const { return std::span(kept_rows_).first(kept_rows_.size() - 1); }
-  [[nodiscard]] View<const double> reduced_flows() const {
-    return flows_.view().part(0, 0, flows_.rows(), kept_flows_.columns());
-  }
   [[nodiscard]] Matrix weights_of(const Matrix& kept_steps) const;
 
   std::shared_ptr<const Reduction> reduction_;
   std::vector<int> kept_rows_;
-  Matrix flows_;       ///< U and the sides, reduced.
-  Matrix kept_flows_;  ///< Its rows of the kept X-nodes.
+  std::vector<Flows> flows_;
+  Matrix kept_flows_;  ///< U's rows of the kept X-nodes.
   Matrix by_kept_;     ///< How the weights depend on the steps of the kept rows.
   int sign_ = 1;
 };
