@@ -14,6 +14,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [The per-unit base](the-per-unit-base.md) | What should tolerances be a share of, if not the file's base? |
 | [The boundary system](boundary-system.md) | Why merge neighbouring areas, and not factor it whole? |
 | [Thousands of ties](thousands-of-ties.md) | Why did a large case cut at random take so long? |
+| [Fifty and a hundred centers](fifty-and-a-hundred-centers.md) | What sets the time with many centers on small machines? |
 | [One continuation in place of the ladder](one-continuation-for-the-ladder.md) | How is a collapse shown in two exchanges, and not in hundreds? It replaces the ladder, descents, relaxation and lottery below. |
 | [Flat noses and stalls in long steps](flat-noses-in-long-steps.md) | How does a large network tell a switchback from a collapse, and why did its continuation stall? |
 | [Small networks in lockstep](small-networks-in-lockstep.md) | How is a leap to another legal state ruled out? |
