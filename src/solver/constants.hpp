@@ -136,6 +136,8 @@ inline constexpr double least_rise = 0.003;
 inline constexpr double bent_slack_pu = 5e-7;
 /// To first order, a plant may pass a limit by this, as it may in the base solution.
 inline constexpr double past_limit_pu = 5e-7;
+/// The form is about seven times the true mismatches, so up to this nine in ten first evaluations pass.
+inline constexpr double near_form = 4;
 /// A voltage has no remainder, so a plant at a limit may pass its setpoint by as much as an evaluation would leave
 /// unswitched, on the scale of its output. The base solution has such plants.
 inline constexpr double past_set_point_pu = interior_tolerance_pu / 2;

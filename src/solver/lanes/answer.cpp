@@ -144,6 +144,7 @@ class BatchAnswerer {
         area_.linear_bound().prove(boundaries_, predictions_, std::move(plain), grid_.largest_weight());
     set_columns(proved.flow_changes_pu, proved.places, flow_changes_);
     record(proved);
+    near_columns_ = std::move(proved.near);
     return std::move(proved.places);
   }
 
@@ -175,7 +176,9 @@ class BatchAnswerer {
         order.push_back(&cases[index]);
       }
     }
-    std::ranges::stable_sort(order, std::greater{}, [&](const LaneCase* each) { return sizes[each - cases.data()]; });
+    std::ranges::stable_sort(order, std::greater{}, [&](const LaneCase* each) {
+      return std::pair(!each->may_pass_at_once, sizes[each - cases.data()]);
+    });
     return order;
   }
 
@@ -184,6 +187,9 @@ class BatchAnswerer {
     std::ranges::transform(columns, places.begin(), [this](int column) { return places_[column]; });
     std::vector<LaneCase> cases = cases_at(places);
     to_columns(columns_of(boundaries_, columns), cases, &LaneCase::boundary);
+    for (std::size_t index = 0; index < cases.size(); ++index) {
+      cases[index].may_pass_at_once = std::ranges::binary_search(near_columns_, columns[index]);
+    }
     const Matrix predictions = columns_of(predictions_, columns);
     solve_in_lanes(area_, area_.held, grid_, by_disturbance(cases, predictions));
     propose(area_, grid_, question_, {places, cases, predictions}, answer_);
@@ -246,6 +252,7 @@ class BatchAnswerer {
   Matrix boundaries_;
   Matrix predictions_;  ///< The changes of the flows by the equivalent.
   Matrix flow_changes_;
+  std::vector<int> near_columns_;
   std::vector<std::size_t> starts_;  ///< Of the packed boundary, by place, as are the next four.
   std::vector<bool> is_plain_;       ///< It may be proved.
   std::vector<std::vector<std::uint32_t>> opened_;

@@ -225,7 +225,7 @@ void LinearBound::drop_the_hopeless(const Matrix& predictions, std::vector<int>&
           [weight = halves_[row / 2].by_flow](double form, double flow) { return form + weight * flow * flow; });
     }
   });
-  std::erase_if(places, [&](int place) { return !(forms[place] < 1); });
+  std::erase_if(places, [&](int place) { return !(forms[place] < bound::near_form); });
 }
 
 LinearBound::Inputs LinearBound::inputs_of(const Matrix& boundaries) const {
@@ -373,11 +373,17 @@ LinearBound::Proved LinearBound::prove(const Matrix& boundaries, const Matrix& p
   drop_the_hopeless(predictions, places);
   const Matrix tried = columns_of(boundaries, places);
   const Inputs inputs = inputs_of(tried);
-  const std::vector<int> passed = within_bounds(inputs.values, forms_of(inputs.values, tie_weight), tie_weight);
+  const std::vector<double> forms = forms_of(inputs.values, tie_weight);
+  const std::vector<int> passed = within_bounds(inputs.values, forms, tie_weight);
   Proved proved{.flow_changes_pu = flow_changes(columns_of(tried, passed), columns_of(inputs.values, passed)),
                 .reference_turns_rad = reference_turns(inputs, passed)};
   for (const int place : passed) {
     proved.places.push_back(places[place]);
+  }
+  for (std::size_t place = 0; place < places.size(); ++place) {
+    if (forms[place] < bound::near_form) {
+      proved.near.push_back(places[place]);
+    }
   }
   return proved;
 }

@@ -19,6 +19,7 @@ class LinearBound {
     std::vector<int> places;  ///< In ascending order. The rest has a column, or an entry, for each.
     Matrix flow_changes_pu;
     std::vector<double> reference_turns_rad;
+    std::vector<int> near;  ///< The places, proved or not, at which a first evaluation would most likely pass.
   };
 
   /// The area has a live tie.
