@@ -55,6 +55,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [What a failed replica cost](what-a-failed-replica-cost.md) | Why did one pause cost seconds on real machines, and not in the simulator? |
 | [Who is missing at the deadline](who-is-missing-at-the-deadline.md) | How does a refusal name exactly the centers at fault? |
 | [What a hard outage costs](what-a-hard-outage-costs.md) | Where did its seconds and megabytes go on large networks, and what is shared now? |
+| [Cheaper hard outages](cheaper-hard-outages.md) | How far is a hard outage from its roofline, and what halved its cost and its exchanges? |
 | [A window for hard outages](a-window-for-hard-outages.md) | Why did 360 hard outages send a gigabyte, and drop connections? |
 | [Where a refusal points](where-a-refusal-points.md) | How does a center find its one mistyped reading, with nothing crossing? |
 

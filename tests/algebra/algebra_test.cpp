@@ -7,6 +7,7 @@
 #include "solver/algebra/bordered_lu.hpp"
 #include "solver/algebra/boundary_system.hpp"
 #include "solver/algebra/dense.hpp"
+#include "solver/algebra/vectors.hpp"
 #include "solver/continuation/updated_reduction.hpp"
 
 namespace tieline::solver {
@@ -61,6 +62,23 @@ TEST(DenseLu, GivesTheSignOfTheDeterminant) {
   }
 }
 
+// Eleven entries end within a vector of every width.
+TEST(Vectors, AreTakenWholeAndKeepANan) {
+  std::vector<double> a(11, 0.01);
+  std::vector<double> b(11, 0.0);
+  a.back() = -0.04;
+  b.back() = -2;
+  b.front() = 1;
+  EXPECT_NEAR(dot(a, b), 0.09, 1e-15);
+  EXPECT_NEAR(largest_along(a, 0.5, b), 1.04, 1e-15);
+  const auto [least, most] = range_within(a, b, 0.1);
+  EXPECT_NEAR(least, -0.07, 1e-15);
+  EXPECT_NEAR(most, 0.03, 1e-15);
+  EXPECT_LT(std::abs(from_polar(a, b).back() + std::polar(0.04, -2.0)), 1e-16);
+  a[3] = std::nan("");
+  EXPECT_TRUE(std::isnan(largest_along(a, 0.5, b)));
+}
+
 /// The sizes of the interior and the border. The larger system fills in until its last rows make panels.
 class BorderedSystem : public testing::TestWithParam<std::pair<int, int>> {};
 INSTANTIATE_TEST_SUITE_P(BorderedLu, BorderedSystem, testing::Values(std::pair(60, 7), std::pair(1000, 80)));
@@ -113,6 +131,9 @@ TEST_P(BorderedSystem, IsSolvedThroughItsSchurComplementAndGivesSensitivities) {
   const BorderedLu factors(earlier, std::array{changed}, fill);
   EXPECT_LT(filled, count * 2 / 3);
   EXPECT_EQ(factors.sign(), -earlier.sign());
+  const BorderedLu in_place(BorderedLu(earlier, {}, fill), std::array{changed}, fill);
+  EXPECT_EQ(in_place.sign(), factors.sign());
+  EXPECT_TRUE(std::ranges::equal(std::as_bytes(in_place.blocks()), std::as_bytes(factors.blocks())));
 
   const Matrix side = random_matrix(2 * count, 1, random);
   Matrix solution = side;

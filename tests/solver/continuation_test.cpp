@@ -147,6 +147,25 @@ void expect_same_outages(const Solve& one, const Solve& other, std::span<const g
   }
 }
 
+// The other area's load is small, so its equivalent holds all the way.
+TEST(HardOutages, ThatCollapseWithinALargeOwnerTakeOneExchange) {
+  SmallGrid grid(3);
+  grid.set_areas({1, 1, 2});
+  grid.unit(1, 610, 2000).qmax_mvar = 2000;
+  grid.load(2, 600, 0);
+  grid.load(3, 10, 0);
+  grid.line(1, 2, 0.1);
+  grid.line(1, 2, 0.1);
+  grid.line(1, 3, 0.1);
+  enlarge(grid, 0);
+  const std::vector outages{branch_outage(2)};
+  const auto run = Federation(grid, outages, {.lanes = false}).solve();
+  EXPECT_EQ(run->outage("branch-2").no_solution(), peer::REASON_COLLAPSE);
+  EXPECT_NEAR(run->outage("branch-2").margin(), 2.0 / 3, continuation::margin_accuracy);
+  ASSERT_EQ(run->hard_outages.size(), 1);
+  EXPECT_EQ(run->hard_outages.begin()->second.exchanges, 1);
+}
+
 TEST(HardOutages, ShareTheirExchangesInGroupsAndEndAsTheyWouldAlone) {
   const Feeders grid;
   const auto alone = Federation(grid, grid.outages).solve();

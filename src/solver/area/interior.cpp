@@ -28,8 +28,8 @@ double largest_of(std::span<const Item> items, ValueOf value_of) {
                                [&](const Item& item) { return std::abs(value_of(item)); });
 }
 
-/// In place, if nothing else has them.
-std::shared_ptr<const BorderedLu> refactored(Tangent earlier, std::span<const Node> changed,
+/// In place if nothing else has the `earlier` factors, which must not be used again.
+std::shared_ptr<const BorderedLu> refactored(const Tangent& earlier, std::span<const Node> changed,
                                              const BorderedLu::RowFiller& fill) {
   // The end of a copy also orders this after what other threads have read of them.
   if (!earlier.is_base && std::shared_ptr(earlier.factors).use_count() == 2) {
@@ -422,8 +422,8 @@ void Interior::refactor_moved(double oldest, std::vector<Node> changed) {
     }
     ++node;
   }
-  tangent_ = {refactored(std::move(tangent_), changed, jacobian_rows(true)), std::make_shared<const State>(state_),
-              false, std::move(ages)};
+  tangent_ = {refactored(tangent_, changed, jacobian_rows(true)), std::make_shared<const State>(state_), false,
+              std::move(ages)};
 }
 
 void Interior::refactor_from(const Interior& other) {
@@ -451,7 +451,7 @@ void Interior::switch_and_refactor(std::vector<Mode> modes) {
       changed.push_back(regulator.bus);
     }
   }
-  Tangent before = tangent_;
+  const Tangent before = tangent_;
   set_modes(std::move(modes));
   if (tangent_.factors) {
     return;
@@ -462,7 +462,7 @@ void Interior::switch_and_refactor(std::vector<Mode> modes) {
     return;
   }
   tangent_ = {nullptr, before.state, false, before.ages};
-  tangent_.factors = refactored(std::move(before), changed, jacobian_rows(true));
+  tangent_.factors = refactored(before, changed, jacobian_rows(true));
 }
 
 std::vector<Pair> Interior::response(std::vector<Pair> side) const {

@@ -158,6 +158,14 @@ class Continuation {
     return trace(point, {sign, share, radius_, radius_, continuation::conductor_refactor_distance});
   }
 
+  /// If a point beyond a nose was `paired` with the newest one, both are corrected where they stand.
+  [[nodiscard]] Leg onward_leg(const CurvePoint& paired) const {
+    const Course course{sign_, 1, radius_, radius_, continuation::conductor_refactor_distance};
+    const Leg leg =
+        paired ? resume(here_.point, paired, course, here_.point != held_.point || !is_exact(held_)) : Leg{};
+    return leg.end == Leg::nose ? leg : trace_from(here_.point, here_->sign, next_share());
+  }
+
   // Limits and headroom in other areas bend the equations where no equivalent shows it, and Newton's method can leap
   // back and forth. A plant beside a stiff tie crosses its whole range within a small move of the X-node, so first the
   // areas stop such leaps at the setpoint, as a central solver does. If they go on, the step is bisected.
@@ -175,12 +183,9 @@ class Continuation {
     // The newest equivalents are the best, even from past a nose, if that lies in the conductor's own area.
     Leg leg = retreat_from_ ? trace_from(std::exchange(retreat_from_, nullptr), sign_, next_share()) : Leg{};
     const bool retreats = leg.end == Leg::nose;
-    if (const CurvePoint paired = std::exchange(paired_, nullptr); paired && !retreats) {
-      leg = resume(here_.point, paired, {sign_, 1, radius_, radius_, continuation::conductor_refactor_distance},
-                   here_.point != held_.point || !is_exact(held_));
-    }
-    if (leg.end != Leg::nose) {
-      leg = trace_from(here_.point, here_->sign, next_share());
+    const CurvePoint paired = std::exchange(paired_, nullptr);
+    if (!retreats) {
+      leg = onward_leg(paired);
     }
     if (!leg.last || (leg.end == Leg::lost && leg.last == here_.point)) {
       co_return back_off(here_->at.parameter);

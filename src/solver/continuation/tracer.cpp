@@ -36,18 +36,13 @@ class Tracer {
       if (!beyond_ && has_strayed(*before)) {
         return {Leg::strayed, before};
       }
-      if (beyond_ && !is_exact(*before, false)) {
+      if (beyond_ && is_too_rough(*before)) {
         passed_.pop_back();
-        note(before, true, false);
+        note(before, true, is_exact(*before, false));
         continue;
       }
       const Bracket nose = beyond_ ? bracket_between(*before, *beyond_) : Bracket{};
       const bool is_at_nose = nose.is_conclusive(0.5);
-      if (is_at_nose && !is_exact(*before)) {
-        passed_.pop_back();
-        note(before, true, true);
-        continue;
-      }
       if ((is_at_nose || is_stuck()) && pass_switchback(*before, nose)) {
         has_moved = true;
         continue;
@@ -142,6 +137,11 @@ class Tracer {
     const std::optional<Interior>& area = point.at.area;
     return point.parameter_doubt() < resolution_at(point.nearest_parameter()) / 8 &&
            (!area || (area->breaches().empty() && (!balanced || area->is_balanced() || !leads_forward(point))));
+  }
+
+  /// To stand before the nose. It need not be in balance until it is to end the leg.
+  [[nodiscard]] bool is_too_rough(const Linearisation& before) const {
+    return !is_exact(before, false) || (!is_exact(before) && bracket_between(before, *beyond_).is_conclusive(0.5));
   }
 
   /// Corrects a point, and files it as before a nose or beyond one. Past a nose, or if that fails, steps get shorter.
