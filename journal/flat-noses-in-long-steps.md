@@ -83,3 +83,15 @@ hard outages stray, and take 7 more exchanges each.
 
 A full audit of 45 drawn studies found one more (seed 16, snapshot 2, `busbar-77254`): 0.79 pu, where plain Newton has 0.92. Its curve turns back at 0.005, and
 the owner had followed it behind the base case and forward again. That now counts as straying too. The outage ends `undetermined`, since the relaxation finds neither root.
+
+## What the bound on lockstep cost
+
+| Fresh networks of about 300 buses | Solved, millions | Another root | False collapses | Solvable, but `undetermined` | Base cases refused |
+|---|--:|--:|--:|--:|--:|
+| `5b27991`, before all this | 1.86 | 0 | 130 of 8,822 | 913 | 119 |
+| `ed9abe7`, lockstep for every doubt | 2.35 | 40 | 6 of 10,220 | 0 | 1 |
+| `322b950`, strays doubted, and lockstep bounded | 0.95 | 0 | 11 of 4,089 | 69 | 0 |
+
+So the bound gave back part of the gain. A bound on the work of a whole snapshot, in place of a count for each batch, is the next thing to try. The million
+small networks at `ed9abe7` had no false collapse and no missed solution, 2 other roots and 11 lesser faults. One of those roots (180008730) starts within
+0.002 pu of a fold, from which two curves lead forward. The other (80685945) lies beyond a true nose, 0.05 pu below plain Newton's.
