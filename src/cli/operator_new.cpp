@@ -1,5 +1,6 @@
 // The program takes its memory from node/small_blocks. The forms for arrays and without exceptions call these.
 
+#include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <new>
@@ -24,7 +25,7 @@ void* operator new(std::size_t bytes, std::align_val_t alignment) {
   const auto step = static_cast<std::size_t>(alignment);
   std::size_t room = bytes < PTRDIFF_MAX ? bytes + step : throw std::bad_alloc();
   void* const outer = operator new(room + sizeof outer);
-  void* inner = static_cast<void**>(outer) + 1;
+  void* inner = static_cast<std::byte*>(outer) + sizeof outer;
   static_cast<void**>(std::align(step, bytes, inner, room))[-1] = outer;
   return inner;
 }

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <numeric>
 #include <optional>
+#include <ranges>
 #include <stdexcept>
 
 namespace tieline::grid {
@@ -109,11 +110,11 @@ center::PackedIntegers pack_naturals(const Naturals& values) {
   packed.mutable_frequencies()->Add(&frequencies[std::bit_width(least)], &frequencies[std::bit_width(most)] + 1);
   Words& words = *packed.mutable_words();
   Coder coder;
-  for (auto value = values.rbegin(); value != values.rend(); ++value) {
-    const int length = static_cast<int>(std::bit_width(*value));
+  for (const std::uint64_t value : values | std::views::reverse) {
+    const int length = static_cast<int>(std::bit_width(value));
     for (int done = 0; done < length - 1; done += piece_bits) {
       const int bits = std::min(piece_bits, length - 1 - done);
-      coder.put(lowest(*value >> done, bits), 1, bits, words);
+      coder.put(lowest(value >> done, bits), 1, bits, words);
     }
     coder.put(starts[length], frequencies[length], frequency_bits, words);
   }

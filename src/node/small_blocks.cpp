@@ -74,7 +74,8 @@ struct alignas(64) Pool {
 
   void add(Slab& slab) {
     slab.previous = nullptr;
-    if ((slab.next = std::exchange(first, &slab)) != nullptr) {
+    slab.next = std::exchange(first, &slab);
+    if (slab.next != nullptr) {
       slab.next->previous = &slab;
     }
   }
