@@ -74,5 +74,6 @@ Minimum fill saves 3 or 4% of the solves on public networks, for an ordering of 
 - **`hundred`'s first snapshot** would be refused at a deadline of 30 s. Why its connections broke is not known.
 - **The uplink** reads every busy socket each 2 ms and scans them all for each frame. With 299 peers that was about a seventh of a machine's busy time.
 - **`east`'s base case** takes over 2 s on separate machines and 0.4 s in one process. I did not trace the difference.
-- **`giant`** was run only in one process, with no spare threads: base case 2.3 to 5.8 s, settling 1.6, the linear bound 2, batches 52 to
-  77 CPU-s, and two hard outages of 5.7 s each. Its long rows, gains and bound are shared among threads. Its triangular solves and short rows are not.
+- **`giant`** has not run on a quiet machine. On 32 threads at a load of 35 to 55, with all these changes, it published in 11.0, 11.9
+  and 13.8 s, for 104 CPU-s each, and the check passed. The base case ended at 2.0 s and the reduction at 3.8. Its long rows, gains and
+  bound are shared among idle threads, but its triangular solves and short rows are not.
