@@ -77,6 +77,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 
 | Entry | Question |
 |---|---|
+| [Starting hundreds of replicas](starting-hundreds-of-replicas.md) | What grew with the square of the replicas? |
 | [The transport](transport-between-replicas.md) | What carries the messages, and at what cost? |
 | [Bytes and queues on a wide-area link](bytes-and-queues-on-a-wide-area-link.md) | Where does the time go when links are slow? |
 | [One pace for all connections](one-pace-for-all-connections.md) | Why did 189 kB take 363 ms on an idle link? |
