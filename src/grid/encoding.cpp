@@ -245,7 +245,8 @@ Snapshot decode_snapshot(std::string_view bytes) {
     std::uint32_t index = 0;
     for (std::size_t place = 0; place < values.size(); ++place) {
       index += static_cast<std::uint32_t>(steps[place]);
-      snapshot.readings.push_back({static_cast<Field>(column.field()), static_cast<std::int32_t>(index), values[place]});
+      snapshot.readings.push_back(
+          {static_cast<Field>(column.field()), static_cast<std::int32_t>(index), values[place]});
     }
   }
   return snapshot;

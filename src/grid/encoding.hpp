@@ -15,7 +15,6 @@ namespace tieline::grid {
 std::string encode(const Model& model);
 Model decode_model(std::string_view bytes);
 
-
 enum class SnapshotFormat : std::uint8_t {
   doubles = 1,  ///< Up to 0.4.0.
   packed = 2,

@@ -57,7 +57,8 @@ void Equivalents::offer(peer::Equivalent own) {
   const CenterId self = solve_.site.self.center;
   const auto whole = share(std::move(own));
   const auto last = earlier(self);
-  if (!solve_.site.peers.reaches_far() || !last || whole->jacobian().rounded().empty() || x_count_of(*last) != x_count_of(*whole)) {
+  if (!solve_.site.peers.reaches_far() || !last || whole->jacobian().rounded().empty() ||
+      x_count_of(*last) != x_count_of(*whole)) {
     keep(self, {whole});
     return;
   }

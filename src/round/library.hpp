@@ -19,7 +19,8 @@ std::string model_version(const Digest& model);
 /// The stored form of a model and of a submission, salted from `center_key`.
 Blob model_blob(std::string_view center_key, const grid::Model& model);
 Blob submission_blob(std::string_view center_key, SnapshotId snapshot, const Digest& model, WallTime measured_at,
-                     bool partial, const grid::Snapshot& readings, grid::SnapshotFormat format = grid::SnapshotFormat::packed);
+                     bool partial, const grid::Snapshot& readings,
+                     grid::SnapshotFormat format = grid::SnapshotFormat::packed);
 
 /// Null if the blob is not a stored model.
 std::shared_ptr<const solver::AreaSolver> prepare_model(CenterId center, std::string_view center_key, Physics physics,

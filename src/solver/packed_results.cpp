@@ -100,7 +100,7 @@ void pack_ties(google::protobuf::RepeatedPtrField<TieFlow>& ties, center::Packed
   Integers id_steps;
   Integers from_centers;
   Integers to_centers;
-  for (std::int64_t previous = 0; TieFlow& tie : ties) {
+  for (std::int64_t previous = 0; TieFlow & tie : ties) {
     const std::int64_t flag = (tie.from_closed() ? from_closed_flag : 0) | (tie.to_closed() ? to_closed_flag : 0) |
                               (tie.energised() ? energised_flag : 0);
     id_steps.push_back(tie.id() - std::exchange(previous, tie.id()));
@@ -151,7 +151,7 @@ center::Roster pack_outages(google::protobuf::RepeatedPtrField<peer::OutageResul
   Integers center_steps;
   Integers flags;
   std::vector<double> mismatches;
-  for (std::int64_t previous = 0; peer::OutageResult& outage : outages) {
+  for (std::int64_t previous = 0; peer::OutageResult & outage : outages) {
     const std::int64_t flag = outage.islanding() ? islanding_flag : 0;
     roster.add_keys(outage.key());
     center_steps.push_back(outage.center() - std::exchange(previous, outage.center()));

@@ -66,8 +66,9 @@ TEST(PackedNumbers, ASeriesKeepsSixtyBitsAfterThePoint) {
 
 TEST(PackedNumbers, TheBytesAreThoseOfStoredData) {
   center::PackedIntegers packed = pack_integers(std::vector<std::int64_t>{3, -1, 0, 2});
-  EXPECT_EQ(packed.ShortDebugString(), "count: 4 frequencies: 1008 frequencies: 1008 frequencies: 0 frequencies: 2080 words: 1074273154 "
- "words: 512 is_signed: true");
+  EXPECT_EQ(packed.ShortDebugString(),
+            "count: 4 frequencies: 1008 frequencies: 1008 frequencies: 0 frequencies: 2080 words: 1074273154 "
+            "words: 512 is_signed: true");
   packed.set_count(50);
   EXPECT_THROW(unpack(packed), std::runtime_error);
   packed.set_shortest(64);

@@ -24,7 +24,8 @@ TEST_P(TangledPlants, AreRelaxedToALegalState) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TangledPlants,
                          ::testing::Values(71'000'020, 71'000'033, 71'000'063, 71'000'093, 71'000'233, 71'000'244,
-                                           71'000'274, 71'000'286, 71'000'293, 71'000'307, 71'000'333, 71'000'342, 73'002'867));
+                                           71'000'274, 71'000'286, 71'000'293, 71'000'307, 71'000'333, 71'000'342,
+                                           73'002'867));
 
 grid::Grid five_areas() {
   synth::Options options;

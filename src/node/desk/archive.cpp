@@ -96,17 +96,17 @@ void Archive::solution(const ledger::Entry& entry, Answered<std::shared_ptr<cons
     const std::string what = fmt::format("solution {}", record.snapshot());
     auto read = [this, record, chain = entry.chain, urgency, what, loaded](const Blob& blob) {
       fetch_roster(blob, what, then<Blob>(loaded, [=, this](const Blob& roster) {
-        auto work = [record, chain, blob, roster] {
-          const auto solution = std::make_shared<Solution>(record, chain);
-          solver::unpack(*blob.content, *roster.content, solution->assessment);
-          return Shared(solution);
-        };
-        if (blob.content->size() + roster.content->size() <= unpacked_in_place_bytes) {
-          loaded(attempt<Shared>(work));
-        } else {
-          compute_answer(context_.runtime, urgency, std::move(work), loaded);
-        }
-      }));
+                     auto work = [record, chain, blob, roster] {
+                       const auto solution = std::make_shared<Solution>(record, chain);
+                       solver::unpack(*blob.content, *roster.content, solution->assessment);
+                       return Shared(solution);
+                     };
+                     if (blob.content->size() + roster.content->size() <= unpacked_in_place_bytes) {
+                       loaded(attempt<Shared>(work));
+                     } else {
+                       compute_answer(context_.runtime, urgency, std::move(work), loaded);
+                     }
+                   }));
     };
     fetch(record.assessment(), what, then<Blob>(loaded, std::move(read)));
   };
@@ -120,7 +120,7 @@ void Archive::load_part(const SharedSolution& solution, const Answered<SharedPar
   const std::string what = fmt::format("this center's part of solution {}", record.snapshot());
   fetch(own->seal(), what, then<Blob>(done, [this, solution, area = *own, what, done](const Blob& seal) {
           auto part = std::make_shared<Part>();
- part->solution = solution;
+          part->solution = solution;
           const std::optional<Digest> model = Digest::from_bytes(area.model());
           if (!model || !part->seal.ParseFromString(*seal.content)) {
             done(Refusal{Obstacle::broken, fmt::format("the seal of {} is malformed", what)});

@@ -85,7 +85,9 @@ void Intake::submit(SnapshotFile file, Answered<std::string> done) {
     return;
   }
   auto shared = std::make_shared<const SnapshotFile>(std::move(file));
-  auto store = [this, shared, done](const Digest& model) { store_snapshot(shared, model, grid::SnapshotFormat::packed, done); };
+  auto store = [this, shared, done](const Digest& model) {
+    store_snapshot(shared, model, grid::SnapshotFormat::packed, done);
+  };
   choose_model(shared->model_version, then<Digest>(std::move(done), std::move(store)));
 }
 
@@ -107,7 +109,8 @@ void Intake::choose_model(const std::optional<std::string>& version, Answered<Di
   });
 }
 
-void Intake::store_snapshot(std::shared_ptr<const SnapshotFile> file, const Digest& model, grid::SnapshotFormat format, Answered<std::string> done) {
+void Intake::store_snapshot(std::shared_ptr<const SnapshotFile> file, const Digest& model, grid::SnapshotFormat format,
+                            Answered<std::string> done) {
   context_.library.load(model, [this, file = std::move(file), model, format,
                                 done = std::move(done)](std::shared_ptr<const solver::AreaSolver> solver) {
     if (!solver) {

@@ -20,7 +20,8 @@ class Intake {
 
  private:
   void choose_model(const std::optional<std::string>& version, Answered<Digest> done);
-  void store_snapshot(std::shared_ptr<const SnapshotFile> file, const Digest& model, grid::SnapshotFormat format, Answered<std::string> done);
+  void store_snapshot(std::shared_ptr<const SnapshotFile> file, const Digest& model, grid::SnapshotFormat format,
+                      Answered<std::string> done);
 
   const Desk::Context& context_;
   std::vector<Digest> confirmed_models_;
