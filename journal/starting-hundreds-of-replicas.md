@@ -6,7 +6,7 @@ out and began again. There are 45,000 connections, so each millisecond that one 
 | What grew with the square of the replicas, or faster | Cure |
 |---|---|
 | Each end checked its own chain and sent its authority, which the other parsed. A parse takes 172 µs in OpenSSL 3.0, and a signature 80 | It is not sent, and a certificate is parsed once less |
-| The host's OpenSSL settings preferred P-384, which has no fast code | On loopback the dialer offers X25519 first. The end that accepts keeps the host's list, and other routes are as the host says |
+| The host's OpenSSL settings preferred P-384, which has no fast code | In `5aa2bcd` the dialer offered X25519 first on loopback, and the figures below have that. It was taken back: the order of curves is the administrator's to set, and a fixed list would outlive any policy |
 | A handshake that waited 5 s for a core was begun again | 30 s on loopback |
 | All poll all every half second, and take 2 s of silence for absence, so a busy machine never had a cold quorum | Those times grow with the number of replicas, from 64 on |
 | All begin a cold ballot within 20 ms of each other | They take random turns, from 64 on |

@@ -102,13 +102,7 @@ void Connection::handshake(asio::ssl::stream_base::handshake_type side, Done don
     set_tcp_option(TCP_KEEPINTVL, 1);
   }
   error_code gone;
-  const asio::ip::address peer = socket().remote_endpoint(gone).address();
-  peer_address_ = peer.to_string();
-  if (side == asio::ssl::stream_base::client && peer.is_loopback()) {
-    // A federation on one machine makes a handshake for each pair of replicas, and some hosts prefer a curve that takes
-    // ten times as long. The end that accepts keeps the host's list, so a curve that is not on it is never used.
-    SSL_set1_groups_list(stream_.native_handle(), "X25519:P-256:P-384:P-521");
-  }
+  peer_address_ = socket().remote_endpoint(gone).address().to_string();
   stream_.async_handshake(side, [self = shared_from_this(), done = std::move(done)](error_code failed) {
     if (failed) {
       self->fail(failed);
