@@ -35,6 +35,7 @@ def _options() -> argparse.Namespace:
     run.add_argument("--study", type=_path, help="a study to use in place of a synthetic one")
     run.add_argument("--replicas", type=int, choices=(3, 5), default=3)
     run.add_argument("--deadline", type=float, default=6)
+    run.add_argument("--round-trip", type=float, default=0, help="between any two replicas, in milliseconds")
     run.add_argument("--grace", type=float, help="the replicas' grace_s; by default their own")
     run.add_argument("--silence", type=float, default=30, help="the longest silence beside a lost disk, in seconds")
     run.add_argument("--seconds", type=float, help="by default, until each fault has struck once")
@@ -89,6 +90,8 @@ def _run(options: argparse.Namespace) -> None:
         subprocess.run([options.tieline, *map(str, words)], check=True, stdout=subprocess.DEVNULL)
     nodes = read_nodes(options.federation, [])
     machines.build_network(len(nodes))
+    if options.round_trip:
+        machines.set_apart(len(nodes), options.round_trip / 1000)
     in_memory = random.Random(options.seed).choice(nodes).center
     group = [machines.Machine(options.tieline, options.federation, node, node.center == in_memory) for node in nodes]
     for machine in group:

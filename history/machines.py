@@ -16,6 +16,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from harness.clocks import wrong_clock
+from history import delay
 from history.client import Node
 
 ISOLATE = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
@@ -54,6 +55,15 @@ def build_network(count: int) -> None:
         _run("nsenter", f"--net=/run/netns/{name}", "ip", "-batch", "-", text=there)
 
 
+def set_apart(count: int, round_trip_s: float) -> None:
+    """Every two machines, siblings too. The clients stay near."""
+    delay.start(round_trip_s / 2)
+    for device in ("all", delay.DEVICE):
+        Path(f"/proc/sys/net/ipv4/conf/{device}/rp_filter").write_text("0")
+    lines = [f"link set {delay.DEVICE} up txqueuelen 10000", f"route add default dev {delay.DEVICE} table 1"]
+    _run("ip", "-batch", "-", text="\n".join(lines + [f"rule add iif m{index} table 1" for index in range(count)]))
+
+
 def cut(links: Iterable[tuple[Machine, Machine]]) -> None:
     """Silently drops what the first of each pair sends to the second. Replaces the cuts in force."""
     pairs = ", ".join(f"{address(sender.index)} . {address(receiver.index)}" for sender, receiver in links)
@@ -63,7 +73,7 @@ def cut(links: Iterable[tuple[Machine, Machine]]) -> None:
 
 def lose_packets(percent: int) -> None:
     """Of those between any two machines."""
-    rule = f"add rule ip faults loss numgen random mod 100 < {percent} drop\n"
+    rule = f"add rule ip faults loss iifname != {delay.DEVICE} numgen random mod 100 < {percent} drop\n"
     _run("nft", "-f", "-", text="flush chain ip faults loss\n" + rule * bool(percent))
 
 
