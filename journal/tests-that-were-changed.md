@@ -415,3 +415,41 @@ A second reader, who had not made the change (`9e5c787`), compared them.
 |---|---|
 | `JacobianUpdates` bounds the update's `scales` by 4, where it bounded `directions` by 4 times the flows | Yes. There is one scale for each direction, so both bound the rank by 4. |
 | The privacy audit drops three list bounds, and has `inspect_counts` | Yes for lengths, but that a rounded list of flows may have 2 entries more than before. The bytes must code back to themselves. A marked value is found only in whole counts or at a fine unit, and not in counts that are changes from the last exchange. `Forged.RoundedLists` shows that each check can fail. |
+
+## The privacy audit, after the codes of changes
+
+A further reader went through `9e5c787`, `8b6733a`, `322b950` and `4304f65`, and had written none of them. The audit had become looser in three
+ways. Each is closed, and has a forgery in `audit_test.cpp`. The stricter audit finds nothing in the simulator's traffic, or in that of nine processes.
+
+| Change | As strict? |
+|---|---|
+| `JacobianUpdates` counts updates by `scales`, and bounds those by 4 | Yes, for the rank. The lengths of `directions` and `flows` are left to the receiver, which refuses any that do not fit. |
+| `BatchQuestion.boundaries` is one string with `sizes`, and the bound is on those | Yes. The sizes must add up, and each part must pack again. |
+| `Corrections.flows` lost its bound, and must pack again | Yes. It must now have exactly two counts for each X-node of the question. |
+| An answer with `lacks_earlier` is not unpacked | It had to have no corrections, but its `proposed` went unread. They are read now. |
+| Rounded lists had one bound for all | **Looser,** by 2 entries for flows and slopes. Each has its old bound again. |
+| Marks were sought in the changes as they crossed | **Looser.** A load that crossed as its difference from the last flows passed. `Changes` now adds up moves, flows, slopes, boundaries and corrections, and a change from something that never crossed is a finding. |
+| `Request.repeats` has a bound of 64 | The bound is the product's own, and has nothing to do with the interior. But **the batches inside were not unpacked:** one with an outage's name for its voltages passed. Every question is now read, wherever it is. |
+
+One loss comes with rounding itself. At the flows' unit of 2^-30 pu a mark under 0.09 pu cannot be told from chance, nor can any in a slope of 16 bits.
+A list needs two matches, where one double was enough.
+
+No new field lets out a bus, a branch or a value of the interior.
+
+| Fields | What they tell |
+|---|---|
+| `is_modest`, `has_series_capacitor`, `has_shifted`, `limits_id`, `last_share`, `share` | A little of the interior: a class of size, a bit or a share. `docs/privacy.md` lists each. `limits_id` is keyed with every bus's angle to the last bit, which no peer has. |
+| `known_flows`, `known_jacobian`, `changed_from`, `after`, `sizes`, `Repeat` | Only what has crossed already |
+| `all_propose`, `can_wait`, `lacks_earlier`, `droops`, `flattens` | The number of batches, which follows from that of the outages, and the steering of a solve |
+
+The marked study has 12 ties, too few for `Jacobian.rounded` and `changed_from`. Nor did `limits_id` or `last_share` cross in its three
+seeds of faults. Those four were judged from the code alone.
+
+## Lost details, now that a sibling restores them
+
+`4304f65` changed two fault tests. The same reader compared them.
+
+| Test | As strict? |
+|---|---|
+| `LostDetailIsSolvedAgainAndNeverReplaced` forges the digests of the repeated questions | Yes. Seed, faults and assertion are as before, and restoring now cures that very schedule, which lives on as `LostDetailIsRestoredByASiblingThatFindsTheSameAnswer`. With the comparison of digests taken out of the product, it fails for want of a fresh attempt. Its new count of `detail_not_restored` does not notice that. |
+| `LostDetailsReopenTheirBatchesAndKeepTheBase` drops the repeated questions | Yes. It has one fault more, and the same seed and assertions. |

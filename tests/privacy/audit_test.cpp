@@ -6,9 +6,11 @@
 #include <gmock/gmock.h>
 
 #include <bit>
+#include <cmath>
 
 #include "solver/continuation/path_code.hpp"
 #include "solver/lanes/bit_stream.hpp"
+#include "solver/lanes/boundary_code.hpp"
 
 namespace tieline::privacy {
 namespace {
@@ -35,10 +37,16 @@ class Forged : public ::testing::Test {
     asking.mutable_round()->mutable_request()->mutable_question()->mutable_batch()->set_exponents("\x14");
     asking.mutable_round()->mutable_request()->mutable_question()->mutable_batch()->add_keys(1);
     audit.inspect(asking);
+    for (const wire::PeerEnvelope& each : earlier) {
+      audit.inspect(each);
+    }
     audit.inspect(envelope);
     return audit.findings();
   }
 
+  peer::Question& ask() { return *earlier.emplace_back().mutable_round()->mutable_request()->mutable_question(); }
+
+  std::vector<wire::PeerEnvelope> earlier;
   Marks marks;
   std::int32_t bus = marks.plant_integer(1'717'000'042);
   double load_mw = 37;
@@ -82,15 +90,83 @@ TEST_F(Forged, BytesThatNothingExplains) {
               ElementsAre(HasSubstr("not tie flows"), HasSubstr("no digest"), HasSubstr("outside the schema")));
 }
 
+TEST_F(Forged, BytesInAQuestionThatIsPutAgain) {
+  peer::BatchQuestion& batch =
+      *envelope.mutable_round()->mutable_request()->add_repeats()->mutable_question()->mutable_batch();
+  batch.set_exponents("\x14");
+  EXPECT_THAT(findings(), ElementsAre());
+  batch.set_boundaries("MARKED-7");
+  batch.add_assumed()->set_flows(std::string(100, 'x'));
+  EXPECT_THAT(findings(), ElementsAre(HasSubstr("belong to no outage"), HasSubstr("not tie flows")));
+}
+
 TEST_F(Forged, RoundedLists) {
   peer::RoundedFlows& flows = *response.mutable_answer()->mutable_path()->mutable_rounded_flows();
   *flows.mutable_flows() = solver::round_to(-30, std::array{0.5, 0.25});
+  *flows.mutable_balancing() = *flows.mutable_by_slack() = flows.flows();
   EXPECT_THAT(findings(), ElementsAre());
   flows.mutable_flows()->mutable_counts()->push_back('x');
   *flows.mutable_balancing() = solver::round_to(-30, std::array{load_mw / 100, -load_mw / 100});
-  *flows.mutable_by_slack() = solver::round_to(-30, std::vector<double>(7));
-  EXPECT_THAT(findings(), ElementsAre(HasSubstr("balancing: a marked value"), HasSubstr("by_slack: more entries"),
-                                      HasSubstr("flows: bytes that are not counts")));
+  *flows.mutable_by_slack() = solver::round_to(-30, std::vector<double>(5));
+  EXPECT_THAT(findings(),
+              ElementsAre(HasSubstr("unlike lengths"), HasSubstr("balancing: a marked value"),
+                          HasSubstr("by_slack: more entries"), HasSubstr("flows: bytes that are not counts")));
+}
+
+TEST_F(Forged, PathFlowsThatAddUpToMarks) {
+  const std::array before{0.5, 0.25};
+  peer::PathAnswer& answer = *response.mutable_answer()->mutable_path();
+  peer::RoundedFlows& flows = *answer.mutable_rounded_flows();
+  *flows.mutable_flows() = *flows.mutable_balancing() = *flows.mutable_by_slack() = solver::round_to(-30, before);
+  earlier.push_back(envelope);
+  peer::PathAnswer known = answer;
+  solver::restore(known, before.size(), {});
+
+  flows.set_are_changes(true);
+  *flows.mutable_flows() = solver::round_to(-30, std::array{load_mw / 100, -load_mw / 100}, before);
+  EXPECT_THAT(findings(), ElementsAre(HasSubstr("has not crossed")));
+  ask().mutable_path()->set_known_flows(solver::digest_of_flows(known));
+  EXPECT_THAT(findings(), ElementsAre("RoundedFlows.flows: a marked value"));
+}
+
+TEST_F(Forged, MovesThatAddUpToMarks) {
+  const std::array before{0.5, 0.25};
+  const auto add_move = [](peer::PathQuestion& question, const peer::Rounded& voltages) {
+    peer::Move& move = *question.add_moves();
+    move.set_id(question.after() + 1);
+    move.mutable_boundary()->Resize(2, 0);
+    *move.mutable_rounded_voltages() = voltages;
+  };
+  peer::PathQuestion& first = *ask().mutable_path();
+  first.mutable_start();
+  add_move(first, solver::round_to(-30, before));
+  EXPECT_THAT(findings(), ElementsAre());
+  peer::PathQuestion& second = *ask().mutable_path();
+  second.set_after(1);
+  add_move(second, solver::round_to(-30, std::array{load_mw / 100, -load_mw / 100}, before));
+  EXPECT_THAT(findings(), ElementsAre("Move.rounded_voltages: a marked value"));
+}
+
+TEST_F(Forged, ABatchWhoseChangesAddUpToMarks) {
+  const auto exchange = [&](std::int64_t count) -> peer::BatchQuestion& {
+    peer::BatchQuestion& question = *ask().mutable_batch();
+    question.set_exponents("\x28");
+    question.add_keys(1);
+    const std::vector<double> boundary{std::ldexp(static_cast<double>(count), -0x28), 0, 0};
+    question.set_boundaries(solver::BoundaryGrid(question.exponents()).pack(boundary));
+    question.add_sizes(question.boundaries().size());
+    solver::BitWriter writer;
+    writer.put_run(std::array<std::int64_t, 2>{count, 0});
+    response.mutable_answer()->set_id(7);
+    response.mutable_answer()->mutable_batch()->set_corrections(writer.finish());
+    return question;
+  };
+  exchange(1000);
+  EXPECT_THAT(findings(), ElementsAre());
+  earlier.push_back(envelope);
+  exchange(bus - 1000).set_after(7);
+  EXPECT_THAT(findings(),
+              ElementsAre("BatchAnswer.corrections: a marked value", "BatchQuestion.boundaries: a marked value"));
 }
 
 TEST_F(Forged, AListThatOutgrowsTheTies) {

@@ -22,6 +22,7 @@ namespace {
 constexpr double rounding = 1e-14;
 /// Among millions of 32-bit words one matches a mark by chance. Two in one list or digest do not.
 constexpr int telling_matches = 2;
+constexpr std::string_view unknown_origin = "changes from something that has not crossed";
 
 template <typename Word>
 Word word_at(std::string_view bytes, std::size_t at, bool reversed) {
@@ -81,18 +82,46 @@ bool holds_digests(const Field& field) {
 
 void Audit::inspect(const wire::PeerEnvelope& envelope) {
   walk(envelope, envelope.ByteSizeLong());
-  if (const peer::Request& request = envelope.round().request(); request.question().has_batch()) {
-    const peer::BatchQuestion& question = request.question().batch();
-    batches_[request.nonce()] = {question.keys_size(), question.exponents().size()};
-    inspect_boundaries(question);
-    for (const peer::Corrections& assumed : question.assumed()) {
-      inspect_flows(assumed.flows(), 1, question.exponents().size(), "Corrections.flows");
-    }
+  const peer::Request& request = envelope.round().request();
+  for (const peer::Repeat& repeat : request.repeats()) {
+    inspect_question(repeat.question());
   }
-  if (const peer::Answer& answer = envelope.round().response().answer(); answer.batch().lacks_earlier()) {
-    expect(answer.batch().corrections().empty(), "BatchAnswer.corrections", "flows for an unknown boundary");
-  } else if (answer.has_batch()) {
-    inspect_corrections(envelope.round().response());
+  if (request.has_question()) {
+    inspect_question(request.question());
+    questions_[request.nonce()] = request.question();
+  }
+  if (const peer::Response& response = envelope.round().response(); response.has_answer()) {
+    const auto question = questions_.find(response.nonce());
+    inspect_answer(question == questions_.end() ? peer::Question::default_instance() : question->second,
+                   response.answer(), response.answer().id());
+  }
+}
+
+void Audit::inspect_question(const peer::Question& question) {
+  for (const peer::Question& each : question.several().each()) {
+    inspect_question(each);
+  }
+  if (question.has_batch()) {
+    inspect_boundaries(question.batch());
+    for (const peer::Corrections& assumed : question.batch().assumed()) {
+      inspect_flows(assumed.flows(), 1, question.batch().exponents().size(), "Corrections.flows");
+    }
+  } else if (question.has_path()) {
+    inspect_moves(question.path());
+  }
+}
+
+void Audit::inspect_answer(const peer::Question& question, const peer::Answer& answer, std::uint64_t id) {
+  for (int index = 0; index < answer.several().each_size(); ++index) {
+    const bool was_asked = index < question.several().each_size();
+    inspect_answer(was_asked ? question.several().each(index) : peer::Question::default_instance(),
+                   answer.several().each(index), id);
+  }
+  if (answer.has_batch()) {
+    expect(question.has_batch(), "Answer.batch", "an answer to no question");
+    inspect_corrections(question.batch(), answer.batch(), id);
+  } else if (answer.has_path()) {
+    inspect_path_flows(question.path(), answer.path());
   }
 }
 
@@ -198,7 +227,7 @@ void Audit::inspect_digest(const std::string& field, std::string_view bytes) {
 }
 
 // A code that packs again to the same bytes has no spare bit in which something else could ride.
-void Audit::inspect_boundaries(const peer::BatchQuestion& question) {
+Changes::Lists Audit::inspect_boundaries(const peer::BatchQuestion& question) {
   const std::string& exponents = question.exponents();
   const auto is_precision = [](char bits) { return bits >= 10 && bits <= 46; };
   expect(exponents.size() <= halves_ && std::ranges::all_of(exponents, is_precision), "BatchQuestion.exponents",
@@ -208,18 +237,23 @@ void Audit::inspect_boundaries(const peer::BatchQuestion& question) {
          "BatchQuestion.flow_bits", "bytes that are not one weight for each X-node");
   const solver::BoundaryGrid grid(exponents);
   std::string_view rest = question.boundaries();
-  expect(std::reduce(question.sizes().begin(), question.sizes().end(), std::size_t{0}) == rest.size(),
+  expect(std::reduce(question.sizes().begin(), question.sizes().end(), std::size_t{0}) == rest.size() &&
+             question.sizes_size() <= question.keys_size(),
          "BatchQuestion.boundaries", "bytes that belong to no outage");
-  for (const std::uint32_t size : question.sizes()) {
-    const std::string_view bytes = rest.substr(0, size);
+  Changes::Lists sent;
+  for (int place = 0; place < std::min(question.sizes_size(), question.keys_size()); ++place) {
+    const std::string_view bytes = rest.substr(0, question.sizes(place));
     rest.remove_prefix(bytes.size());
     const std::vector<double> boundary = grid.unpack(bytes);
     expect(grid.pack(boundary) == bytes, "BatchQuestion.boundaries", "bytes that are not X-node voltages");
+    std::vector<double> counts;
     for (std::size_t row = 0; row + 1 < boundary.size(); ++row) {
-      const double steps = std::ldexp(boundary[row], exponents[row / 2]);
-      expect(!marks_.has_integer(std::llround(steps)), "BatchQuestion.boundaries", "a marked value");
+      counts.push_back(std::ldexp(boundary[row], exponents[row / 2]));
     }
+    expect_no_integer(counts, "BatchQuestion.boundaries");
+    sent[question.keys(place)] = std::move(counts);
   }
+  return inspect_sums(changes_.whole_boundaries(question, std::move(sent)), "BatchQuestion.boundaries");
 }
 
 // Written again from what was read, the bytes must come out the same for some number of half ties.
@@ -248,46 +282,103 @@ void Audit::inspect_rounded(const std::string& bytes) {
 void Audit::inspect_counts(const Field& field, const peer::Rounded& rounded) {
   const std::string name = name_of(field);
   const bool is_update = field.containing_type() == peer::JacobianUpdate::descriptor();
-  if (rounded.size() > (is_update ? 4 * halves_ * halves_ : 2 * halves_ + 2)) {
+  const std::size_t rows = 2 * halves_ + (name == "PathQuestion.rounded_tangent" ? 2 : 0);
+  if (rounded.size() > (is_update ? 4 * halves_ * halves_ : rows)) {
     expect(false, name, "more entries than ties and outages explain");
     return;
   }
   const std::vector<double> values = solver::restore(rounded, rounded.size());
   expect(solver::round_to(rounded.exponent(), values).counts() == rounded.counts(), name, "bytes that are not counts");
+  expect_no_mark(values, rounded.exponent(), name);
+}
+
+void Audit::inspect_moves(const peer::PathQuestion& question) {
+  const auto moves = changes_.whole_moves(question);
+  expect(moves.has_value(), "Move.rounded_voltages", unknown_origin);
+  for (int index = 0; moves && index < question.moves_size(); ++index) {
+    const peer::Rounded& sent = question.moves(index).rounded_voltages();
+    expect_no_mark({(*moves)[index].boundary().data(), sent.size()}, sent.exponent(), "Move.rounded_voltages");
+  }
+}
+
+void Audit::inspect_path_flows(const peer::PathQuestion& question, const peer::PathAnswer& answer) {
+  const peer::RoundedFlows& sent = answer.rounded_flows();
+  const std::size_t rows = sent.flows().size();
+  if (sent.balancing().size() != rows || sent.by_slack().size() != rows ||
+      (sent.has_by_share() && sent.by_share().size() != rows)) {
+    expect(false, "PathAnswer.rounded_flows", "lists of unlike lengths");
+    return;
+  }
+  const auto whole = changes_.whole_answer(question, answer);
+  expect(whole.has_value(), "PathAnswer.rounded_flows", unknown_origin);
+  if (whole && answer.has_rounded_flows()) {
+    const auto inspect = [this](const auto& list, const peer::Rounded& rounded, const std::string& name) {
+      expect_no_mark(std::vector<double>(list.begin(), list.end()), rounded.exponent(), name);
+    };
+    inspect(whole->flows(), sent.flows(), "RoundedFlows.flows");
+    inspect(whole->balanced_flows(), sent.balancing(), "RoundedFlows.balancing");
+    inspect(whole->by_slack(), sent.by_slack(), "RoundedFlows.by_slack");
+    inspect(whole->by_share(), sent.by_share(), "RoundedFlows.by_share");
+  }
+}
+
+void Audit::inspect_corrections(const peer::BatchQuestion& question, const peer::BatchAnswer& answer,
+                                std::uint64_t id) {
+  const std::size_t x_nodes = question.exponents().size();
+  for (const peer::Corrections& proposed : answer.proposed()) {
+    inspect_flows(proposed.flows(), 1, x_nodes, "Corrections.flows");
+  }
+  if (answer.lacks_earlier()) {
+    expect(answer.corrections().empty(), "BatchAnswer.corrections", "flows for an unknown boundary");
+    return;
+  }
+  const auto flows = inspect_flows(answer.corrections(), question.keys_size(), x_nodes, "BatchAnswer.corrections");
+  Changes::Lists sent;
+  for (int place = 0; place < question.keys_size(); ++place) {
+    sent[question.keys(place)] = flows[place];
+  }
+  inspect_sums(changes_.whole_corrections(question, inspect_boundaries(question), id, std::move(sent)),
+               "BatchAnswer.corrections");
+}
+
+std::vector<Changes::Values> Audit::inspect_flows(const std::string& bytes, int outages, std::size_t x_nodes,
+                                                  const std::string& field) {
+  solver::BitReader reader(bytes);
+  solver::BitWriter writer;
+  std::vector<std::int64_t> flows(2 * x_nodes);
+  std::vector<Changes::Values> all;
+  for (int outage = 0; outage < outages; ++outage) {
+    reader.get_run(flows);
+    writer.put_run(flows);
+    expect_no_integer(all.emplace_back(flows.begin(), flows.end()), field);
+  }
+  expect(writer.finish() == bytes, field, "bytes that are not tie flows");
+  return all;
+}
+
+Changes::Lists Audit::inspect_sums(std::optional<Changes::Lists> whole, const std::string& field) {
+  expect(whole.has_value(), field, unknown_origin);
+  Changes::Lists lists = std::move(whole).value_or(Changes::Lists{});
+  for (const auto& [key, counts] : lists) {
+    expect_no_integer(counts, field);
+  }
+  return lists;
+}
+
+void Audit::expect_no_integer(std::span<const double> counts, const std::string& field) {
+  expect(std::ranges::none_of(counts, [this](double count) { return marks_.has_integer(std::llrint(count)); }), field,
+         "a marked value");
+}
+
+void Audit::expect_no_mark(std::span<const double> values, int exponent, const std::string& field) {
   // Only a fine unit leaves enough of a mark to tell it from chance.
   constexpr double finest_match = 1e-8;
-  const double unit = std::ldexp(1, rounded.exponent());
+  const double unit = std::ldexp(1, exponent);
   const auto is_marked = [&](double value) {
     return marks_.has_integer(std::llrint(value / unit)) ||
            (unit < finest_match * std::abs(value) && marks_.has_value(value, unit / std::abs(value)));
   };
-  expect(std::ranges::count_if(values, is_marked) < telling_matches, name, "a marked value");
-}
-
-void Audit::inspect_corrections(const peer::Response& response) {
-  const auto shape = batches_.find(response.nonce());
-  expect(shape != batches_.end(), "Answer.batch", "an answer to no question");
-  if (shape == batches_.end()) {
-    return;
-  }
-  const auto [outages, x_nodes] = shape->second;
-  inspect_flows(response.answer().batch().corrections(), outages, x_nodes, "BatchAnswer.corrections");
-  for (const peer::Corrections& proposed : response.answer().batch().proposed()) {
-    inspect_flows(proposed.flows(), 1, x_nodes, "Corrections.flows");
-  }
-}
-
-void Audit::inspect_flows(const std::string& bytes, int outages, std::size_t x_nodes, const std::string& field) {
-  solver::BitReader reader(bytes);
-  solver::BitWriter writer;
-  std::vector<std::int64_t> flows(2 * x_nodes);
-  for (int outage = 0; outage < outages; ++outage) {
-    reader.get_run(flows);
-    writer.put_run(flows);
-    expect(std::ranges::none_of(flows, [&](std::int64_t flow) { return marks_.has_integer(flow); }), field,
-           "a marked value");
-  }
-  expect(writer.finish() == bytes, field, "bytes that are not tie flows");
+  expect(std::ranges::count_if(values, is_marked) < telling_matches, field, "a marked value");
 }
 
 void Audit::expect(bool holds, std::string_view field, std::string_view problem) {

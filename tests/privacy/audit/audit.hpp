@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "privacy/audit/bounds.hpp"
+#include "privacy/audit/changes.hpp"
 #include "privacy/audit/marks.hpp"
 #include "proto/envelope.pb.h"
 
@@ -35,26 +36,34 @@ class Audit {
 
  private:
   using Message = google::protobuf::Message;
-  struct BatchShape {
-    int outages = 0;
-    std::size_t x_nodes = 0;
-  };
 
   void walk(const Message& message, std::size_t envelope_bytes);
   void inspect_list(const Message& message, const Field& field);
   void inspect_scalar(const Message& message, const Field& field, int index);
   void inspect_digest(const std::string& field, std::string_view bytes);
-  void inspect_flows(const std::string& bytes, int outages, std::size_t x_nodes, const std::string& field);
-  void inspect_boundaries(const peer::BatchQuestion& question);
   void inspect_rounded(const std::string& bytes);
   void inspect_counts(const Field& field, const peer::Rounded& rounded);
-  void inspect_corrections(const peer::Response& response);
+
+  void inspect_question(const peer::Question& question);
+  void inspect_answer(const peer::Question& question, const peer::Answer& answer, std::uint64_t id);
+  void inspect_moves(const peer::PathQuestion& question);
+  void inspect_path_flows(const peer::PathQuestion& question, const peer::PathAnswer& answer);
+  void inspect_corrections(const peer::BatchQuestion& question, const peer::BatchAnswer& answer, std::uint64_t id);
+  /// These three give the counts that they have read.
+  Changes::Lists inspect_boundaries(const peer::BatchQuestion& question);
+  std::vector<Changes::Values> inspect_flows(const std::string& bytes, int outages, std::size_t x_nodes,
+                                             const std::string& field);
+  Changes::Lists inspect_sums(std::optional<Changes::Lists> whole, const std::string& field);
+
+  void expect_no_integer(std::span<const double> counts, const std::string& field);
+  void expect_no_mark(std::span<const double> values, int exponent, const std::string& field);
   void expect(bool holds, std::string_view field, std::string_view problem);
 
   const Marks& marks_;
   std::size_t halves_;
   std::map<std::string, std::size_t> bounds_;
-  std::map<std::uint64_t, BatchShape> batches_;  ///< By nonce.
+  std::map<std::uint64_t, peer::Question> questions_;  ///< By nonce.
+  Changes changes_;
   std::set<std::string, std::less<>> digests_;
   std::set<std::string> findings_;
   std::map<std::string, std::size_t> seen_;
