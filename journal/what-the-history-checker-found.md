@@ -154,3 +154,31 @@ so. `history/monotonic_timers.c` now passes that one call to the kernel unchange
 With seed 7303, on a loaded machine, a read of `latest` began 28 ms after both of a replica's siblings were killed. It took 2.0 s, where 1.5
 are allowed. The replica asked only once, at the start, whether they had stopped, and it knows that only after a redial is refused. It now asks
 again after half a second. Pausing the two, starting the read and killing them 0.1 s later shows it every time: 2.0 s before, and 0.5 s after.
+
+## A fourth reading, after format 2 and the codes of changes
+
+The promises were listed afresh, and the rules needed no addition: `equations`, `identical` and `reads back` judge a rounded, packed solution as any other.
+The gap was in the network. Equivalents as changes, the standby combiner and seals that siblings build themselves run only among far replicas,
+and the checker's had always been near. Their metrics showed it: no `equivalent_as_change`, `stood_by` or `seal_rebuilt` under faults.
+
+`--round-trip` now holds packets back in a tunnel device, which needs no `netem`. With seed 9203 the replicas counted at least 1,848 equivalents as
+changes, 83 turns as standby, 586 rebuilt seals and 42 restored details. The default study is also too small and kind for rounded paths, so that run had a larger one.
+
+All runs were on `5368c7b`, on 32 cores at a load of 20 to 110.
+
+| Seed | Study | Round trip | Faults | Published | Tested against the equations | Calls | Violations |
+|---|---|--:|---|--:|--:|--:|--:|
+| 9201 | 600 buses | 0 | All 41 | 546 | 546 | 95,496 | 0 |
+| 9202 | 600 buses | 20 ms | All 41 | 477 | 476 | 94,916 | 0 |
+| 9203 | 2,600 buses, 110 ties, with collapses | 20 ms | All 41 | 329 | 162 | 68,792 | 0 |
+| 9204 | `bench.strained` seed 9302, from case2383wp | 20 ms | 16 | 105 | 49 | 27,910 | 0 |
+| 9205 | 600 buses, five replicas | 20 ms | 21, of 9 kinds that strike a minority | 234 | 234 | 54,334 | 0 |
+
+Seed 9204 was run twice. The first run broke `recovers`, and no other rule: five replicas ended by SIGHUP. They were the ones that stood paused when the
+shell that had started the run ended. A paused `sleep` ends likewise there, and a running one does not. The second run had a session of its own, by `setsid`.
+
+Under a fault of a minority, the slowest snapshots took 5.7 to 13.6 s. Each had rival submissions that stayed tied for most of that time, and was published within 1.4 s
+of its confirmation. Of those that took over 3 s, the longest from confirmation to publication was 2.7 s, with two of five replicas paused.
+
+Still out of its reach are a store of format 1, which `tests/cluster/test_released_data.py` covers, and the expiry of a solution whose roster others share. For that
+there is only the store's test of any shared blob. Nothing counts a batch's questions that went as changes, so the record does not show how many met a fault.
