@@ -27,8 +27,8 @@ def test_each_center_erases_what_is_past_its_own_limits_and_never_the_latest(pro
             file.write_text(f"{file.read_text()}[retention]\n{limit}\n")
     with federation.running():
         *_, latest = (publish(federation, number, number) for number in (1, 2, 3))
-        # Beside the model, a snapshot has its submission, seal, assessment, results and detail.
-        kept = {"area-1": 14, "area-2": 6, "area-3": 16}
+        # Beside the model and the roster, a snapshot has its submission, seal, assessment, results and detail.
+        kept = {"area-1": 15, "area-2": 7, "area-3": 17}
         wait_until(lambda: all(blobs(each) == kept[each.center] for each in federation.replicas), "old blobs are gone")
 
         key = next(entry["key"] for entry in latest.outages.values() if entry["status"] == "solved")
@@ -87,7 +87,7 @@ def test_one_replica_erases_nothing_that_its_siblings_would_keep(program, study,
     with split(program, study, tmp_path).running() as federation:
         first, *_ = [publish(federation, number, number) for number in (1, 2, 3, 4)]
         center = federation.centers["area-1"]
-        wait_until(lambda: all(blobs(each) == 21 for each in center), "every replica has every blob")
+        wait_until(lambda: all(blobs(each) == 22 for each in center), "every replica has every blob")
         federation.kill(center[0])
         mistake(federation, center[0], monkeypatch)
         wait_until(lambda: times_it_would_have_erased(center[0]) >= 3, "it has tried to erase")
@@ -99,4 +99,4 @@ def test_one_replica_erases_nothing_that_its_siblings_would_keep(program, study,
         assert told(Assessment(through, 1)) == told(first)
         key = next(entry["key"] for entry in first.outages.values() if entry["status"] == "solved")
         assert through[0].call("GET", f"/v1/solutions/1/area?contingency={key}").status == 200
-        assert [blobs(each) for each in center] == [21] * 3
+        assert [blobs(each) for each in center] == [22] * 3
