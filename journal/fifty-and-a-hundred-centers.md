@@ -69,9 +69,17 @@ triangle, and the GFlop of one factorisation of all areas.
 
 Minimum fill saves 3 or 4% of the solves on public networks, for an ordering of our own that is 4 to 17 times slower. It was not worth it.
 
+## A second run of `hundred`
+
+Commit `5368c7b`, on other machines of the same kind, [refused both snapshots](../docs/wide-area.md#what-limits-it) at a deadline of 120 s. So the
+24.6 s above was one snapshot's luck, or something has got worse since; the two commits were not run alternately. Each snapshot's outages
+ended at 90 to 99 s, and centers that had sealed by about 100 s got no decision in the 20 s left. The median machine counted 12,000 TCP timeouts
+and 304 connections aborted on a timeout. That points to our own limit of 5 s on unacknowledged data (`unacknowledged_limit_ms`) as what
+breaks the connections once the tunnels drop packets. A longer limit was not tried.
+
 ## What is left
 
-- **`hundred`'s first snapshot** would be refused at a deadline of 30 s. Why its connections broke is not known.
+- **`hundred`** is refused at a deadline of 30 s, and in the second run at 120 s.
 - **The uplink** reads every busy socket each 2 ms and scans them all for each frame. With 299 peers that was about a seventh of a machine's busy time.
 - **`east`'s base case** takes over 2 s on separate machines and 0.4 s in one process. I did not trace the difference.
 - **`giant`** has not run on a quiet machine. On 32 threads at a load of 35 to 55, with all these changes, it published in 11.0, 11.9
