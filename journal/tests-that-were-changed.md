@@ -407,6 +407,12 @@ Read by someone who did not make the change.
 | The released data of 0.4.0 has a solved second island, and standing violations | Yes. 0.3.0's data is held to the same answers as before. |
 | The unknown format is 3 | Yes. |
 
+A second reader went through `c52b5c0`, without running it: the retention tests' old counts were wrong for format 2,
+whose solutions share one roster, so 14, 6, 16 and 21 rightly became 15, 7, 17 and 22. The tests are as strict, since
+the counts are still exact, and no limit, wait or workload changed. A roster erased with the older solutions would leave
+`area-2` at 6 blobs, which the old count accepted and the new one does not, but that count is polled until it first
+matches, the reads after it may use a cached roster, and no case here has solutions with different rosters.
+
 ## Tests that followed the rounded exchanges of hard outages
 
 A second reader, who had not made the change (`9e5c787`), compared them.
