@@ -459,3 +459,8 @@ seeds of faults. Those four were judged from the code alone.
 |---|---|
 | `LostDetailIsSolvedAgainAndNeverReplaced` forges the digests of the repeated questions | Yes. Seed, faults and assertion are as before, and restoring now cures that very schedule, which lives on as `LostDetailIsRestoredByASiblingThatFindsTheSameAnswer`. With the comparison of digests taken out of the product, it fails for want of a fresh attempt. Its new count of `detail_not_restored` does not notice that. |
 | `LostDetailsReopenTheirBatchesAndKeepTheBase` drops the repeated questions | Yes. It has one fault more, and the same seed and assertions. |
+
+## The race on a study with an unsolved island
+
+The race failed on `strained-62k` with "only the peer solves", for a branch in an island of eight buses that has no solution. The peer has only the main island, and
+so returned its base case. Such outages are now left out, by the rule that the oracle's comparison uses. A second reader agreed: no outage of a solved island is spared.
