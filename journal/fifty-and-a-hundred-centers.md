@@ -85,3 +85,6 @@ breaks the connections once the tunnels drop packets. A longer limit was not tri
 - **`giant`** has not run on a quiet machine. On 32 threads at a load of 35 to 55, with all these changes, it published in 11.0, 11.9
   and 13.8 s, for 104 CPU-s each, and the check passed. The base case ended at 2.0 s and the reduction at 3.8. Its long rows, gains and
   bound are shared among idle threads, but its triangular solves and short rows are not.
+
+On one machine of 32 Zen 5 cores, `9b43c2b` published `continent-250k` in 13.7 s cold, and then in 8.7 and 9.6 s: no better than `5b27991`. In one process its cold
+snapshot takes 156 CPU-s where `c2c9d35` took 211, so a slower cold start on separate machines does not come from the solver's arithmetic.

@@ -19,6 +19,6 @@ out and began again. There are 45,000 connections, so each millisecond that one 
 | The first three | 90 | 44 | |
 | The first three | 300 | Over 570 | Not in 70 s, on 8 cores of its own |
 | The first five | 300 | 462 | 39 s, on 32 cores that other programs kept at a load of 29 |
+| Without the second, at `9b43c2b` | 300 | | 25 s, on 32 Zen 5 cores that were nearly idle. The aim is missed |
 
-The study was `tieline synth --areas 100 --buses 3000 --ties 300 --contingencies 100`. No quiet machine of 32 cores was at hand. There 462 s of CPU would take
-15 s if they spread evenly. The floor for the connections is about 1.2 ms at each end, or 110 s. I first blamed the parsing, which was the smallest part.
+The study was `tieline synth --areas 100 --buses 3000 --ties 300 --contingencies 100`. The floor for the connections is about 1.2 ms at each end, or 110 s. I first blamed the parsing, which was the smallest part.
