@@ -1,5 +1,6 @@
 // What exported cases contain and textbooks do not.
 
+#include "solver/lanes/schedule.hpp"
 #include "solver/small_grids.hpp"
 #include "solver_support/random_grids.hpp"
 
@@ -21,6 +22,46 @@ TEST_P(OddElement, ABranchIntoItselfIsAShuntUntilItIsLost) {
     const auto run = solve(grid, {branch_outage(2)}, conditions);
     EXPECT_NEAR(bus_of(run->report(), 2).vm_pu, bus_of(solve(shunted)->report(), 2).vm_pu, 1e-6);
     expect_one_line_result(run->report("branch-2"));
+  }
+}
+
+/// Buses 3 and up are a chain that runs as an island, with its unit and a branch into itself at the far end.
+SmallGrid island_with_a_loop(int bus_count) {
+  SmallGrid grid = one_line(100, 2 + bus_count);
+  for (int number = 3; number <= 2 + bus_count; ++number) {
+    grid.bus(number).area = 2;
+    grid.load(number, 2, 1);
+    grid.line(number - 1, number).in_service = number > 3;
+  }
+  grid.unit(2 + bus_count, 2 * bus_count);
+  grid.line(2 + bus_count, 2 + bus_count).b_pu = 0.02;
+  return grid;
+}
+
+TEST_P(OddElement, ABranchIntoItselfMayStandInAnIslandOfAnySize) {
+  for (int bus_count = 1; bus_count <= 11; ++bus_count) {
+    SCOPED_TRACE(bus_count);
+    const SmallGrid grid = island_with_a_loop(bus_count);
+    const int loop = grid.branches.back().element;
+    const auto run = solve(grid, {branch_outage(loop)}, conditions);
+    EXPECT_NEAR(output_of(run->report("branch-" + std::to_string(loop)), 2).imag() - output_of(run->report(), 2).imag(),
+                2, 1e-2);
+  }
+}
+
+// A write past the last entry seldom shows by itself.
+TEST(EvaluationOrder, EachEntryOfALineIsThatOfItsFarEnd) {
+  const SmallGrid grid = island_with_a_loop(4);
+  const Layout layout(grid);
+  const EvaluationOrder order = Schedule(grid, layout).evaluation;
+  for (std::size_t line = 0; line < layout.edges.size(); ++line) {
+    const auto [from, to] = layout.edges[line];
+    const auto& entries = order.places[line].mutuals;
+    EXPECT_EQ(entries.has_value(), from != to);
+    if (entries) {
+      EXPECT_EQ(order.neighbours.entries.at(entries->from_by_to), order.seat_of(to));
+      EXPECT_EQ(order.neighbours.entries.at(entries->to_by_from), order.seat_of(from));
+    }
   }
 }
 

@@ -14,14 +14,14 @@ namespace {
 constexpr int pivots_in_a_run = 256;
 constexpr int pivots_in_a_stage = 64;
 
-/// By node.
+/// By node. A snapshot may start any unit, and give any DC terminal a setpoint.
 std::vector<bool> find_stations(const grid::Grid& grid) {
   std::vector<bool> is_station(grid.buses.size() + grid.ties.size());
   for (const grid::Generator& generator : grid.generators) {
     is_station[generator.bus] = true;
   }
   for (const grid::DcTerminal& terminal : grid.dc_terminals) {
-    is_station[terminal.bus] = is_station[terminal.bus] || terminal.vm_pu > 0;
+    is_station[terminal.bus] = true;
   }
   return is_station;
 }
@@ -203,8 +203,8 @@ EvaluationOrder::EvaluationOrder(const grid::Grid& grid, const Layout& layout, c
            static_cast<int>(std::ranges::lower_bound(adjacent[near], far) - adjacent[near].begin());
   };
   for (const auto& [from, to] : layout.edges) {
-    places.push_back(
-        {entry_of(from, to), entry_of(to, from), std::min(equation_of[from], equation_of[to]) / pivots_in_a_stage});
+    places.push_back({from == to ? std::nullopt : std::optional(Entries{entry_of(from, to), entry_of(to, from)}),
+                      std::min(equation_of[from], equation_of[to]) / pivots_in_a_stage});
   }
 }
 

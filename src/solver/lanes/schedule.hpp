@@ -1,11 +1,12 @@
 #pragma once
 
-// The order in which the kernels visit an area. It depends on the model alone.
+// The order in which the kernels visit an area. It serves every snapshot, so it depends on nothing that one can change.
 //
 // A bus costs the kernels about as much as two mispredicted branches. So the order puts like work together: long
 // loops with one body, over few enough buses to stay in the cache.
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "grid/model.hpp"
@@ -47,15 +48,19 @@ struct EvaluationOrder {
     int seat = 0;
   };
 
-  /// Where a line's mutual admittances stand among the entries of `neighbours`, and the first stage with both ends.
-  struct Places {
+  /// Where a line's mutual admittances stand among the entries of `neighbours`.
+  struct Entries {
     int from_by_to = 0;
     int to_by_from = 0;
-    int stage = 0;
   };
 
-  /// Where each stage's part of the lists below ends. Its equations are those of buses with no generator, and then
-  /// those of *stations*.
+  struct Places {
+    std::optional<Entries> mutuals;  ///< A branch into itself has none.
+    int stage = 0;                   ///< The first with both ends.
+  };
+
+  /// Where each stage's part of the lists below ends. Its equations are those of buses with no generator or DC
+  /// terminal, and then those of *stations*.
   struct Stage {
     int arrivals = 0;
     int loads = 0;

@@ -5,6 +5,7 @@
 #include <limits>
 #include <utility>
 
+#include "base/check.hpp"
 #include "solver/constants.hpp"
 #include "solver/lanes/kernels.hpp"
 
@@ -183,8 +184,10 @@ void Tables::add_lines() {
     if (const Line& line = base.network.lines[index]; line.live) {
       equations[evaluation.equation_of[line.from]].admittance += line.y_ff;
       equations[evaluation.equation_of[line.to]].admittance += line.y_tt;
-      mutuals[evaluation.places[index].from_by_to] += line.y_ft;
-      mutuals[evaluation.places[index].to_by_from] += line.y_tf;
+      if (const auto& entries = evaluation.places[index].mutuals) {
+        mutuals[entries->from_by_to] += line.y_ft;
+        mutuals[entries->to_by_from] += line.y_tf;
+      }
     }
   }
 }
@@ -199,8 +202,10 @@ void Tables::add_drafts() {
   };
   for (std::size_t index = 0; index < base.network.lines.size(); ++index) {
     const Line& line = base.network.lines[index];
-    add_mutual(evaluation.places[index].from_by_to, line.from, line.to);
-    add_mutual(evaluation.places[index].to_by_from, line.to, line.from);
+    if (const auto& entries = evaluation.places[index].mutuals) {
+      add_mutual(entries->from_by_to, line.from, line.to);
+      add_mutual(entries->to_by_from, line.to, line.from);
+    }
     if (line.live) {
       sums[line.from] += turned(line.y_ft, line.from, line.to);
       sums[line.to] += turned(line.y_tf, line.to, line.from);
@@ -292,6 +297,7 @@ void Tables::add_regulators() {
 
 void Tables::add_regulator(int position, std::span<const LineEnd> lines, double grip_pu) {
   const Node bus = solves.node_at[position];
+  check(position >= solves.trunk_start, "a bus that regulates is a station");
   const Plant& plant = base.network.buses[bus].plant;
   Complex self_admittance = base.network.buses[bus].shunt;
   for (const LineEnd& line : lines) {
