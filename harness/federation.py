@@ -6,9 +6,10 @@ import json
 import os
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, fields, replace
 from datetime import UTC, datetime
 from pathlib import Path
@@ -137,16 +138,24 @@ class Federation:
     @contextmanager
     def running(self) -> Iterator[Federation]:
         """Runs the replicas for the length of the block. No process outlives it."""
-        previous = signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that a timeout cleans up too.
-        try:
-            self.up()
-            yield self
-        finally:
-            with suppress(Refused, subprocess.TimeoutExpired):
-                self.down()
-            for replica in self.replicas:
-                self.kill(replica)
-            signal.signal(signal.SIGTERM, previous)
+        with _interrupted_by_sigterm():
+            try:
+                self.up()
+                yield self
+            finally:
+                with suppress(Refused, subprocess.TimeoutExpired):
+                    self.down()
+                for replica in self.replicas:
+                    self.kill(replica)
+
+
+@contextmanager
+def _interrupted_by_sigterm() -> Iterator[None]:
+    """So that a timeout cleans up too. Only the main thread can ask for it, and pytest-xdist may use another."""
+    with ExitStack() as stack:
+        if threading.current_thread() is threading.main_thread():
+            stack.callback(signal.signal, signal.SIGTERM, signal.signal(signal.SIGTERM, signal.default_int_handler))
+        yield
 
 
 def split(program: Program, study: Path, folder: Path, *options: object) -> Federation:

@@ -1,4 +1,4 @@
-"""Tests of real processes, through the commands and HTTP calls alone."""
+"""Fixtures for tests of real processes, which use the commands and HTTP calls alone."""
 
 from __future__ import annotations
 
@@ -10,7 +10,9 @@ import pytest
 
 from harness.federation import Program, split
 
-ROOT = Path(__file__).resolve().parents[2]
+ROOT = Path(__file__).resolve().parents[1]
+
+pytest_plugins = ["side_by_side"]
 
 
 @pytest.fixture(scope="session")
