@@ -1,0 +1,53 @@
+"""A `Deployment` with a machine for each replica, on links that can be cut, long or slow. It needs `in_namespaces`."""
+
+import itertools
+import subprocess
+from pathlib import Path
+
+from deployment import Deployment
+
+from history import machines
+
+MOST_MACHINES = 64
+
+
+def _run(*words, text=None):
+    return subprocess.run(list(map(str, words)), input=text, text=True, check=True, stdout=subprocess.PIPE).stdout
+
+
+class WideArea(Deployment):
+    def __init__(self, program, study, folder, *split_options):
+        (folder / "hosts").write_text("".join(f"{machines.address(index)}\n" for index in range(MOST_MACHINES)))
+        super().__init__(program, study, folder, "--hosts", folder / "hosts", *split_options)
+        machines.build_network(len(self.replicas))
+        for replica in self.replicas:
+            replica.index = int(replica.url.split(".")[2])
+            replica.command = [*self._on(replica), *replica.command]
+
+    def _on(self, replica):
+        return "nsenter", f"--net=/run/netns/m{replica.index}"
+
+    def set_apart(self, round_trip_s, *, siblings_too=False):
+        machines.set_apart(len(self.replicas), round_trip_s)
+        near = [] if siblings_too else self.centers.values()
+        pairs = [pair for group in near for pair in itertools.permutations(group, 2)]
+        ends = [(machines.address(one.index), machines.address(other.index)) for one, other in pairs]
+        _run("ip", "-batch", "-", text="".join(f"rule add priority 1 from {a} to {b} lookup main\n" for a, b in ends))
+
+    def part(self, these, those):
+        """Silently, both ways, in place of the cuts in force. Clients still reach every replica."""
+        machines.cut(pair for one, other in itertools.product(these, those) for pair in ((one, other), (other, one)))
+
+    def others(self, *replicas):
+        return [each for each in self.replicas if each not in replicas]
+
+    def limit_link(self, replica, mbit_s):
+        """Each way, with a queue of 100 ms."""
+        shaper = "root", "tbf", "rate", f"{mbit_s}mbit", "burst", "16k", "latency", "100ms"
+        _run("tc", "qdisc", "replace", "dev", f"m{replica.index}", *shaper)
+        _run(*self._on(replica), "tc", "qdisc", "replace", "dev", "eth0", *shaper)
+
+    def received_bytes(self, replica):
+        """What the router has sent to its machine."""
+        devices = dict(line.split(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:])
+        return next(int(counts.split()[8]) for name, counts in devices.items() if name.strip() == f"m{replica.index}")
