@@ -24,7 +24,8 @@ def test_watch_moves_on_from_a_replica_that_is_cut_off_from_its_peers(program, s
         subprocess.Popen([program.path, "watch", federation.center_folder("area-1"), "--json"], stdout=file)
         snapshot = 0
         while not within(1, watched):
-            assert (snapshot := snapshot + 1) < 30, "watch prints nothing"
+            snapshot += 1
+            assert snapshot < 30, "watch prints nothing"
             federation.must_publish(snapshot)
 
         first = federation.replicas[0]
