@@ -10,7 +10,11 @@ import ssl
 import tomllib
 from contextlib import closing
 from http.client import HTTPException, HTTPSConnection
+from pathlib import Path
 from urllib.parse import urlsplit
+
+from namespaces import mount_disk
+from open_bugs import within
 
 from harness.federation import Federation, now
 from harness.replica import PATIENCE_S, Replica, at_once
@@ -66,6 +70,9 @@ class Installed(Replica):
     def position(self):
         return self.get("/v1/status")["position"]
 
+    def blobs(self):
+        return list(Path(self.data_dir).glob("blobs/*/*"))
+
     def pause(self):
         os.kill(self.pid, signal.SIGSTOP)
 
@@ -104,6 +111,14 @@ class Deployment(Federation):
         for replica in replicas:
             shutil.rmtree(replica.data_dir)
 
+    def is_healthy_within(self, limit_s):
+        return within(limit_s, lambda: all(replica.is_healthy() for replica in self.replicas))
+
+    def keep_data_in_memory(self):
+        """Before the start, and `in_namespaces`. A long history is then quick to make."""
+        for center in self.centers:
+            mount_disk(self.center_folder(center) / "data", "size=1g")
+
     def log(self, replica):
         return (self.folder / f"restarted-{replica.center}-{replica.replica}.log").read_text()
 
@@ -113,9 +128,10 @@ class Deployment(Federation):
     def readings(self, center):
         return (self.center_folder(center) / "snapshots/1.csv").read_bytes()
 
-    def submit(self, snapshot, through, measured_at=None):
-        measured_at = measured_at or now()
-        at_once(through, lambda replica: replica.submit(snapshot, measured_at, self.readings(replica.center)))
+    def submit(self, snapshot, through, measured_at=None, number=1):
+        """The centers' files `number`."""
+        measured_at, files = measured_at or now(), self.snapshot_files(number)
+        at_once(through, lambda replica: replica.submit(snapshot, measured_at, files[replica.center]))
 
     def decide(self, snapshot, through=()):
         """Every center submits. Gives the outcome."""

@@ -15,6 +15,12 @@ def _run(*words, text=None):
     return subprocess.run(list(map(str, words)), input=text, text=True, check=True, stdout=subprocess.PIPE).stdout
 
 
+def limit_rate(device, mbit_s, on_machine=()):
+    """Of what the device sends, with a queue of 100 ms."""
+    shaper = "tbf", "rate", f"{mbit_s:f}mbit", "burst", "16k", "latency", "100ms"
+    _run(*on_machine, "tc", "qdisc", "replace", "dev", device, "root", *shaper)
+
+
 class WideArea(Deployment):
     def __init__(self, program, study, folder, *split_options):
         (folder / "hosts").write_text("".join(f"{machines.address(index)}\n" for index in range(MOST_MACHINES)))
@@ -42,10 +48,9 @@ class WideArea(Deployment):
         return [each for each in self.replicas if each not in replicas]
 
     def limit_link(self, replica, mbit_s):
-        """Each way, with a queue of 100 ms."""
-        shaper = "root", "tbf", "rate", f"{mbit_s}mbit", "burst", "16k", "latency", "100ms"
-        _run("tc", "qdisc", "replace", "dev", f"m{replica.index}", *shaper)
-        _run(*self._on(replica), "tc", "qdisc", "replace", "dev", "eth0", *shaper)
+        """Each way."""
+        limit_rate(f"m{replica.index}", mbit_s)
+        limit_rate("eth0", mbit_s, self._on(replica))
 
     def received_bytes(self, replica):
         """What the router has sent to its machine."""

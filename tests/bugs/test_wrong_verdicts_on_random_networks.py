@@ -1,0 +1,44 @@
+"""Verdicts, margins and roots are those of the central continuation.
+
+networks/random.tar.xz has what `solve_study --random SEED 1 --write` gives, from 84000000 on with `--more-buses 250`.
+"""
+
+import tarfile
+
+from deployment import Deployment
+from open_bugs import open_bug, promised
+from verdicts import NETWORKS, claims_nothing, collapses_at, is_solved_at, spans
+
+from harness.checker import Assessment
+
+BASE_SPANS_PU = {63404630: (0.995, 1.053), 65100904: (0.930, 1.040)}
+OUTAGE_SPANS_PU = {80685945: {"generator-1": (0.987, 1.077)}, 84000248: {"busbar-325": (0.995, 1.086)}}
+MARGINS = {84000273: {"branch-79": 0.779, "branch-82": 0.795, "busbar-163": 0.729}}
+
+
+def faults(program, seed, study):
+    case = (study / "case.m").read_text()
+    options = ["--slack", "reference" if "% slack: reference" in case else "shared"]
+    options += ["--no-q-limits"] * ("% q_limits: 0" in case)
+    with Deployment(program, study, study, "--replicas", 1, "--deadline", 300, *options).running() as federation:
+        outcome = federation.decide(1)
+        if outcome["reason"] == "diverged":
+            yield "a solvable base case is refused"
+            return
+        assessment = Assessment(federation.replicas, 1)
+        if seed in BASE_SPANS_PU and not spans(assessment.areas, BASE_SPANS_PU[seed]):
+            yield "the base case is in another state"
+        for is_right, answers in ((is_solved_at, OUTAGE_SPANS_PU), (collapses_at, MARGINS)):
+            for outage, answer in answers.get(seed, {}).items():
+                if not claims_nothing(assessment, outage) and not is_right(assessment, outage, answer):
+                    yield f"{outage} should give {answer}, not {assessment.outages[outage]}"
+
+
+@open_bug("wrong-verdicts-on-random-networks")
+def test_no_verdict_is_wrong(program, tmp_path):
+    """One test for all, since the processor's rounding may spare any one network."""
+    with tarfile.open(NETWORKS / "random.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    seeds = BASE_SPANS_PU | OUTAGE_SPANS_PU | MARGINS
+    found = [(seed, fault) for seed in seeds for fault in faults(program, seed, tmp_path / str(seed))]
+    promised(not found, found)
