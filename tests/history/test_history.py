@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import multiprocessing
 import os
 import subprocess
 import sys
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -56,18 +58,30 @@ def found_in(record, folder):
     return set(violations(record, LastEquations(record, networks)))
 
 
+def found_in_forgery(index, folder):
+    record = Doctored(folder / "record")
+    EVERY_FORGERY[index][1](record)
+    return found_in(record, folder)
+
+
 @pytest.fixture(scope="module")
 def found_before(run):
     folder, _ = run
     return found_in(Record(folder / "record"), folder)
 
 
-@pytest.mark.parametrize(("rule", "forge"), EVERY_FORGERY)
-def test_a_doctored_record_is_rejected(run, found_before, rule, forge):
+@pytest.fixture(scope="module")
+def found_after(run):
+    """A future for each forgery. They are checked side by side, since each takes seconds."""
     folder, _ = run
-    record = Doctored(folder / "record")
-    forge(record)
-    assert rule in {violation.rule for violation in found_in(record, folder) - found_before}
+    pool = ProcessPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 2), multiprocessing.get_context("spawn"))
+    yield {pair: pool.submit(found_in_forgery, index, folder) for index, pair in enumerate(EVERY_FORGERY)}
+    pool.shutdown(cancel_futures=True)
+
+
+@pytest.mark.parametrize(("rule", "forge"), EVERY_FORGERY)
+def test_a_doctored_record_is_rejected(found_after, found_before, rule, forge):
+    assert rule in {violation.rule for violation in found_after[rule, forge].result() - found_before}
 
 
 def test_the_docs_list_exactly_these_rules():
