@@ -19,7 +19,14 @@ CORES_PER_WORKER = 2
 """What one test needs to keep its deadlines."""
 LONGEST_FIRST = (
     "test_history.py",
-    "test_joining.py",
+    "test_catch_up_never_ends_on_a_slow_link.py",
+    "test_ledger_fetches_flood_a_slow_link.py",
+    "test_refusals_starve_new_snapshots.py",
+    "test_the_history_checker_passes_through_every_change",
+    "test_amendments_under_load.py",
+    "test_backup_and_verify.py",
+    "test_after_a_cut.py",
+    "tests/bugs/",
     "test_old_disks.py",
 )
 """Parts of tests' names, from `--durations`. These start first, so that none is left to run alone at the end."""
