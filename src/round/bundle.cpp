@@ -7,12 +7,21 @@
 namespace tieline::round {
 namespace {
 
-store::Bundle bundle_of(CenterId center, std::string_view center_key, Physics physics, const peer::Stamp& stamp,
-                        const peer::BaseResult& base, std::span<const peer::Manifest* const> manifests,
-                        const Details::Held& details) {
+/// Either of the two.
+struct Bundled {
+  store::Bundle bundle;
+  std::vector<solver::AnswerId> misread;
+};
+
+Bundled bundle_of(CenterId center, std::string_view center_key, Physics physics, const peer::Stamp& stamp,
+                  const peer::BaseResult& base, std::span<const peer::Manifest* const> manifests,
+                  const Details::Held& details) {
   const SnapshotId snapshot{stamp.snapshot()};
-  solver::AreaRecord record = solver::collect(
-      center, base, manifests, [&](solver::AnswerId answer) -> std::string_view { return *details.at(answer); });
+  const auto find = [&](solver::AnswerId answer) -> std::string_view { return *details.at(answer); };
+  if (std::vector<solver::AnswerId> misread = solver::misread_answers(center, manifests, find); !misread.empty()) {
+    return {.misread = std::move(misread)};
+  }
+  solver::AreaRecord record = solver::collect(center, base, manifests, find);
   const auto [assessment, roster] = solver::pack(solver::assess(snapshot, base, manifests), record.states);
   const Blob results = solver::pack(std::move(record.results));
   const Blob states = Blob::of(std::move(record.states));
@@ -24,7 +33,7 @@ store::Bundle bundle_of(CenterId center, std::string_view center_key, Physics ph
   seal.set_slack_at_reference(physics.slack == SlackRule::reference);
   seal.set_without_q_limits(!physics.q_limits);
   seal.set_rules(raw(physics.rules));
-  return {.seal = salted(center_key, std::move(seal)), .kept = {assessment, roster, results}, .expiring = {states}};
+  return {{.seal = salted(center_key, std::move(seal)), .kept = {assessment, roster, results}, .expiring = {states}}};
 }
 
 }  // namespace
@@ -36,7 +45,7 @@ void make_bundle(const Solve& solve, Manifests manifests, std::function<void(sto
       answers.push_back(solver::AnswerId{used.answer()});
     }
   }
-  auto pack = [&solve, named = std::move(manifests), done = std::move(done)](Details::Held details) {
+  auto pack = [&solve, named = std::move(manifests), done = std::move(done), lost](Details::Held details) {
     solve.scope.compute(
         Urgency::critical,
         [center = solve.site.self.center, key = solve.site.center_key, physics = solve.site.settings.physics,
@@ -48,7 +57,14 @@ void make_bundle(const Solve& solve, Manifests manifests, std::function<void(sto
           }
           return bundle_of(center, key, physics, stamp, *base, manifests, details);
         },
-        done);
+        [&solve, done, lost](Bundled bundled) {
+          if (bundled.misread.empty()) {
+            done(std::move(bundled.bundle));
+          } else {
+            solve.site.post.count("answer_misread");
+            lost(std::move(bundled.misread));
+          }
+        });
   };
   solve.details.gather(solve.scope, pin_stamp(solve.stamp()), std::move(answers), std::move(pack), std::move(lost));
 }

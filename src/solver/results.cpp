@@ -103,6 +103,19 @@ void pick(std::string_view detail, const std::vector<std::uint64_t>& keys, Share
   check(found == keys, "an answer has a state for every outage that rests on it");
 }
 
+bool has_flows(std::string_view detail, std::uint64_t digest) {
+  bool is_found = false;
+  for_each_item(detail, [&](int field, const SerialisedItem& item) {
+    if (field == center::Detail::kFlowsFieldNumber) {
+      auto reader = reader_of(item.bytes);
+      for (std::uint64_t each = 0; !is_found && reader.ReadLittleEndian64(&each);) {
+        is_found = each == digest;
+      }
+    }
+  });
+  return is_found;
+}
+
 std::string join_states(std::span<const SerialisedItem> states, std::string joined) {
   constexpr std::size_t most_framing_bytes = 6;
   std::size_t size = 0;
@@ -211,6 +224,21 @@ center::Detail base_detail(CenterId center, const peer::BaseResult& base, const 
   std::sort(islands.pointer_begin(), islands.pointer_end(),
             [](const auto* a, const auto* b) { return a->island() < b->island(); });
   return joined;
+}
+
+std::vector<AnswerId> misread_answers(CenterId center, std::span<const peer::Manifest* const> manifests,
+                                      const FindDetail& find) {
+  std::vector<AnswerId> misread;
+  for (const peer::Manifest* manifest : manifests) {
+    for (const peer::UsedAnswer& used : manifest->used()) {
+      const AnswerId answer{used.answer()};
+      if (CenterId{used.center()} == center && used.has_flows() && !has_flows(find(answer), used.flows())) {
+        misread.push_back(answer);
+      }
+    }
+  }
+  sort_unique(misread);
+  return misread;
 }
 
 AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<const peer::Manifest* const> manifests,

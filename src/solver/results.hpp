@@ -29,6 +29,11 @@ std::vector<AnswerId> base_answers(CenterId center, const peer::BaseResult& base
 /// Those states.
 center::Detail base_detail(CenterId center, const peer::BaseResult& base, const FindDetail& find);
 
+/// Those of the center's answers that an owner has taken for other tie flows than the center computed. Nothing that
+/// rests on one may be sealed.
+std::vector<AnswerId> misread_answers(CenterId center, std::span<const peer::Manifest* const> manifests,
+                                      const FindDetail& find);
+
 struct AreaRecord {
   center::AreaResults results;
   std::string states;  ///< A serialised OutageStates.

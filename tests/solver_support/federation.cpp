@@ -206,7 +206,10 @@ void Solve::solve_outages() {
 void Solve::seal() {
   for (auto& [id, center] : centers_) {
     std::deque<std::string> details;
-    center.record = collect(id, base_, std::array<const peer::Manifest*, 1>{&manifest_}, finder(details_, details));
+    const std::array<const peer::Manifest*, 1> manifests{&manifest_};
+    check(misread_answers(id, manifests, finder(details_, details)).empty(), "owners use the flows that were computed");
+    details.clear();
+    center.record = collect(id, base_, manifests, finder(details_, details));
     center.states.emplace(std::make_shared<const std::string>(std::exchange(center.record.states, {})));
   }
 }

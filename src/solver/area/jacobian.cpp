@@ -1,10 +1,12 @@
 #include "solver/area/jacobian.hpp"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
 #include <functional>
-#include <string_view>
 
 #include "base/check.hpp"
 #include "solver/lanes/bit_stream.hpp"
@@ -49,6 +51,14 @@ void read_rounded_row(BitReader& reader, int row, std::span<std::int64_t> counts
   }
   target[row / 2 * 2 + 1] = get_float(reader);
   target[2 * counts.size()] = get_float(reader);
+}
+
+/// By all that is sent and nothing else: replicas may round alike or not, and peers may learn no finer value from it.
+peer::Jacobian named(peer::Jacobian whole) {
+  whole.clear_id();
+  const std::string bytes = whole.SerializeAsString();
+  whole.set_id(XXH3_64bits(bytes.data(), bytes.size()));
+  return whole;
 }
 
 /// Adds `sign` times the earlier counts, in the steps of `given`, to its own.
@@ -123,9 +133,7 @@ peer::Jacobian pack(const Matrix& jacobian) {
       packed.add_remainders(static_cast<float>(exact[column] - target[column]));
     }
   }
-  packed.set_id(
-      std::hash<std::string_view>{}({reinterpret_cast<const char*>(values.data()), sizeof(float) * values.size()}));
-  return packed;
+  return named(std::move(packed));
 }
 
 peer::Jacobian rounded(const peer::Jacobian& packed, int x_count) {
@@ -157,9 +165,8 @@ peer::Jacobian rounded(const peer::Jacobian& packed, int x_count) {
     put_float(writer, source[size]);
   }
   peer::Jacobian result;
-  result.set_id(packed.id());
   result.set_rounded(writer.finish());
-  return result;
+  return named(std::move(result));
 }
 
 peer::Jacobian change_from(const peer::Jacobian& earlier, const peer::Jacobian& whole, int x_count) {

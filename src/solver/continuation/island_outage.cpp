@@ -98,7 +98,7 @@ class Conclusion {
     return reason == peer::REASON_NONE || reason == peer::REASON_COLLAPSE;
   }
 
-  void add(CenterId center, AnswerId id, const peer::PathAnswer& answer) {
+  peer::UsedAnswer& add(CenterId center, AnswerId id, const peer::PathAnswer& answer) {
     peer::OutageResult& result = *step_.finished.mutable_outages(0);
     result.set_islanding(result.islanding() || answer.islanding());
     overloaded_.insert(answer.overloaded_ties().begin(), answer.overloaded_ties().end());
@@ -109,6 +109,7 @@ class Conclusion {
     used.set_center(raw(center));
     used.set_answer(raw(id));
     used.add_outages(0);
+    return used;
   }
 
   IslandOutcome finish(std::optional<center::Detail> detail, double mismatch_pu) {
@@ -199,7 +200,8 @@ Task<IslandOutcome> solve_island_outage(Channel& channel, const OwnerView& view,
   }
   for (std::size_t party = 0; party < parties->others.size(); ++party) {
     const Equivalent& other = *verdict.point.others()[party];
-    conclusion.add(parties->others[party].center, other.answer_id, other.answer);
+    conclusion.add(parties->others[party].center, other.answer_id, other.answer)
+        .set_flows(digest_of_state(raw(key), other.boundary, other.answer));
   }
   peer::PathQuestion question;
   question.set_outage(raw(key));

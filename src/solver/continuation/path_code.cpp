@@ -7,6 +7,7 @@
 
 #include "base/check.hpp"
 #include "solver/constants.hpp"
+#include "solver/flow_digest.hpp"
 #include "solver/lanes/bit_stream.hpp"
 
 namespace tieline::solver {
@@ -185,6 +186,17 @@ void restore(peer::PathQuestion& question) {
     assign(question.mutable_tangent(), restore(question.rounded_tangent(), question.rounded_tangent().size()));
     question.clear_rounded_tangent();
   }
+}
+
+std::uint64_t digest_of_state(std::uint64_t outage, std::span<const double> boundary, const peer::PathAnswer& answer) {
+  Values counts = values_of(answer.flows());
+  std::ranges::transform(counts, counts.begin(),
+                         [](double flow) { return std::nearbyint(std::ldexp(flow, -continuation::flow_exponent)); });
+  FlowDigest digest;
+  digest.add(outage);
+  digest.add(boundary);
+  digest.add(counts);
+  return digest.value();
 }
 
 std::uint64_t digest_of_flows(const peer::PathAnswer& answer) {

@@ -29,6 +29,9 @@ void restore(peer::Move& move, std::span<const double> before);
 void shorten(peer::PathQuestion& question);
 void restore(peer::PathQuestion& question);
 
+/// The FlowDigest of an outage's `answer` at `boundary`. It is the same before and after the flows have been rounded.
+std::uint64_t digest_of_state(std::uint64_t outage, std::span<const double> boundary, const peer::PathAnswer& answer);
+
 /// Replicas can differ in their last bits, so the conductor names the flows that it holds by this.
 std::uint64_t digest_of_flows(const peer::PathAnswer& answer);
 /// `before` is the area's answer to the last move, which is of use if it rounds to the `known` digest.

@@ -28,6 +28,7 @@ Reply PathServer::answer(const peer::PathQuestion& question, AnswerId id) const 
       peer::PathQuestion whole = question;
       restore(whole);
       reply.detail = conclude_(point->area, whole, answer);
+      reply.detail->add_flows(digest_of_state(question.outage(), point->asked_boundary, answer));
       answer.set_has_concluded(true);
     }
     if (question.has_known_flows()) {

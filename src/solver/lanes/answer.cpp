@@ -68,14 +68,17 @@ class BatchAnswerer {
   }
 
   Reply reply(AnswerId id) {
+    BatchDigest digest(boundaries_, first_numbers(boundaries_.rows()),
+                       answer_.without_prediction() ? std::nullopt : std::optional(area_.prediction.fingerprint()));
     leave_out_the_faint();
     predictions_ = flow_changes_ = Matrix(boundaries_.rows() - 1, boundaries_.columns());
     if (!places_.empty()) {
       area_.prediction.add_to(predictions_, boundaries_);
       evaluate(others(first_numbers(places_.size()), prove()));
     }
-    write_corrections();
-    area_.answered.keep(id, question_, {std::move(packed_), answer_.corrections()});
+    write_corrections(digest);
+    detail_.add_flows(digest.value());
+    area_.answered.keep(id, digest.value(), question_, {std::move(packed_), answer_.corrections()});
     if (question_.has_after()) {
       answer_.set_corrections(add_runs(answer_.corrections(), -1, earlier_corrections_, flow_changes_.rows(), count_));
     }
@@ -215,7 +218,7 @@ class BatchAnswerer {
                 columns, flow_changes_);
   }
 
-  void write_corrections() {
+  void write_corrections(BatchDigest& digest) {
     Matrix& corrections = flow_changes_;
     if (!answer_.without_prediction()) {
       std::transform(corrections[0], corrections[corrections.rows()], predictions_[0], corrections[0], std::minus{});
@@ -227,15 +230,20 @@ class BatchAnswerer {
       const bool is_faint = next == corrections.columns() || places_[next] != place;
       const int column = is_faint ? -1 : next++;
       const double size = is_faint ? 0 : std::sqrt(sizes[column]);
-      if (has_failed_[place] || !encodable(std::array{size})) {
+      const OutageKey key{question_.keys(place)};
+      const bool fails = has_failed_[place] || !encodable(std::array{size});
+      if (fails) {
         answer_.add_failed(place);
-        writer.put_zeros();
-      } else if (size < grid_.least_flow_pu(is_loose_[place])) {
+      }
+      if (fails || size < grid_.least_flow_pu(is_loose_[place])) {
+        digest.add(key, {});
         writer.put_zeros();
       } else {
         for (int row = 0; row < corrections.rows(); ++row) {
           flows[row] = corrections[row][column];
         }
+        grid_.round_flows(flows, is_loose_[place]);
+        digest.add(key, flows);
         grid_.put_flows(writer, flows, is_loose_[place]);
       }
     }

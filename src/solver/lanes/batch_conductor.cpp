@@ -60,7 +60,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
         break;
       }
       mark_loose(*owner_, attempts_);
-      step.questions = questions_.ask(attempts_, std::move(boundaries));
+      step.questions = questions_.ask(attempts_, std::move(boundaries), flow_digests_);
       ++exchanges_;
       if (owner_->others.empty()) {
         judge(own_id, step);
@@ -237,7 +237,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
       const bool may_be_slow = exchanges_ > 1 || attempt->own.is_far_reaching();
       attempt->by_area.answered.assign(may_be_slow ? owner_->others_rows : 0, 0);
     }
-    judge_answers(*owner_, *model_, answers, exchanges_, attempts_, questions_.boundaries());
+    flow_digests_ = judge_answers(*owner_, *model_, answers, exchanges_, attempts_, questions_.boundaries());
     read_proposals(*owner_, answers, attempts_);
     std::vector<std::uint32_t> finished;
     for (auto& attempt : attempts_) {
@@ -264,11 +264,12 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
       used.set_center(raw(center));
       used.set_answer(answer);
       used.mutable_outages()->Assign(finished.begin(), finished.end());
+      return &used;
     };
     if (!finished.empty()) {
       name(area_.base->solver->center(), raw(own_id));
       for (const auto& [center, answer] : answers) {
-        name(center, answer.id());
+        name(center, answer.id())->set_flows(flow_digests_.at(center));
       }
     }
   }
@@ -295,6 +296,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
   const LaneArea& area_;
   std::span<const int> outages_;
   Questions questions_;
+  PerCenter<std::uint64_t> flow_digests_;  ///< Of the last answers.
   std::optional<LinearModel> model_;
   std::vector<std::unique_ptr<Attempt>> attempts_;
   bool admitted_ = false;

@@ -167,6 +167,14 @@ bool encodable(std::span<const double> values) {
   return std::ranges::all_of(values, [](double value) { return std::abs(value) < largest_value; });
 }
 
+void BoundaryGrid::round_flows(std::span<double> flows_pu, bool is_loose) const {
+  const double quantum_pu = quantum_of(is_loose);
+  const double per_unit = 1 / quantum_pu;
+  for (std::size_t row = 0; row < flows_pu.size(); ++row) {
+    flows_pu[row] = nearest(flows_pu[row] * per_unit * weight_of_row(row)) * quantum_pu / weight_of_row(row);
+  }
+}
+
 void BoundaryGrid::put_flows(BitWriter& writer, std::span<const double> flows_pu, bool is_loose) const {
   const double per_unit = 1 / quantum_of(is_loose);
   Counts counts(flows_pu.size(), boost::container::default_init);

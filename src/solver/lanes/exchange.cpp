@@ -8,6 +8,7 @@
 
 #include "base/check.hpp"
 #include "solver/algebra/wide_loops.hpp"
+#include "solver/lanes/questions.hpp"
 #include "solver/lanes/remaining_error.hpp"
 
 namespace tieline::solver {
@@ -38,16 +39,21 @@ void add_prediction(const Owner::Party& party, const Matrix& boundaries, Matrix&
   scatter(own, flow_rows(party.rows), flows);
 }
 
-void read_flows(const Owner& owner, const Owner::Party& party, const peer::BatchAnswer& answer, Attempts attempts,
-                const Matrix& boundaries) {
+/// Gives the digest of what it has read.
+std::uint64_t read_flows(const Owner& owner, const Owner::Party& party, const peer::BatchAnswer& answer,
+                         Attempts attempts, const Matrix& boundaries) {
+  BatchDigest digest(boundaries, party.rows,
+                     answer.without_prediction() ? std::nullopt : std::optional(party.prediction.fingerprint()));
   BitReader reader(answer.corrections());
   std::vector<double> flows(party.rows.size() - 1);
   for (const auto& attempt : attempts) {
     // Most distant areas have nothing to correct.
     if (!answer.without_prediction() && reader.skip_zeros()) {
+      digest.add(attempt->own.key, {});
       continue;
     }
     party.grid.get_flows(reader, flows, attempt->own.weakness.is_loose());
+    digest.add(attempt->own.key, flows);
     for (std::size_t row = 0; row < flows.size(); ++row) {
       attempt->answered[party.rows[row]] += flows[row];
     }
@@ -60,6 +66,7 @@ void read_flows(const Owner& owner, const Owner::Party& party, const peer::Batch
     zip_columns(predicted.view(), attempts, &Attempt::answered,
                 [](double flow, double& answered) { answered -= flow; });
   }
+  return digest.value();
 }
 
 void read_findings(const peer::BatchAnswer& answer, Attempts attempts) {
@@ -235,8 +242,9 @@ void mark_loose(const Owner& owner, Attempts attempts) {
   }
 }
 
-void judge_answers(const Owner& owner, const LinearModel& model, const PerCenter<peer::Answer>& answers, int exchanges,
-                   Attempts attempts, const Matrix& boundaries) {
+PerCenter<std::uint64_t> judge_answers(const Owner& owner, const LinearModel& model,
+                                       const PerCenter<peer::Answer>& answers, int exchanges, Attempts attempts,
+                                       const Matrix& boundaries) {
   for (const auto& attempt : attempts) {
     if (exchanges >= lanes::slow_exchanges) {
       attempt->own.weakness.note_in_another_area();
@@ -244,10 +252,11 @@ void judge_answers(const Owner& owner, const LinearModel& model, const PerCenter
     attempt->result.Clear();
     attempt->answered.assign(attempt->corrections.size(), 0);
   }
+  PerCenter<std::uint64_t> digests;
   double turn_by_slack = owner.area->turn_by_slack;
   for (const Owner::Party& party : owner.others) {
     turn_by_slack += answers.at(party.center).batch().reference_turn_by_slack();
-    read_flows(owner, party, answers.at(party.center).batch(), attempts, boundaries);
+    digests[party.center] = read_flows(owner, party, answers.at(party.center).batch(), attempts, boundaries);
     read_findings(answers.at(party.center).batch(), attempts);
   }
   std::vector<Attempt::Trial> lasts;
@@ -279,6 +288,7 @@ void judge_answers(const Owner& owner, const LinearModel& model, const PerCenter
   if (exchanges == 1) {
     note_voltages(attempts, boundaries);
   }
+  return digests;
 }
 
 }  // namespace tieline::solver

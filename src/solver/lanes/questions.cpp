@@ -54,6 +54,22 @@ void add_voltages(Matrix& boundaries, double sign, const Matrix& earlier) {
                  [sign](double value, double before) { return value + sign * before; });
 }
 
+BatchDigest::BatchDigest(const Matrix& boundaries, std::span<const int> rows, std::optional<std::uint64_t> prediction) {
+  for (const int row : rows) {
+    digest_.add({boundaries[row], boundaries[row + 1]});
+  }
+  if (prediction) {
+    digest_.add(*prediction);
+  }
+}
+
+void BatchDigest::add(OutageKey key, std::span<const double> corrections) {
+  digest_.add(raw(key));
+  if (std::ranges::any_of(corrections, [](double flow) { return flow != 0; })) {
+    digest_.add(corrections);
+  }
+}
+
 PerCenter<peer::Question> Questions::outline(Attempts attempts) const {
   PerCenter<peer::Question> questions;
   for (const Owner::Party& party : owner_.others) {
@@ -74,7 +90,8 @@ PerCenter<peer::Question> Questions::outline(Attempts attempts) const {
   return questions;
 }
 
-PerCenter<peer::Question> Questions::ask(Attempts attempts, Matrix boundaries) {
+PerCenter<peer::Question> Questions::ask(Attempts attempts, Matrix boundaries,
+                                         const PerCenter<std::uint64_t>& known_flows) {
   std::vector<std::uint64_t> keys(attempts.size());
   std::ranges::transform(attempts, keys.begin(), [](const auto& attempt) { return raw(attempt->own.key); });
   std::optional<Matrix> changes;
@@ -94,6 +111,7 @@ PerCenter<peer::Question> Questions::ask(Attempts attempts, Matrix boundaries) {
     if (changes && (wanted_proposals || question.assumed().empty())) {
       const peer::Answer& last = answers_.at(party.center);
       question.set_after(last.id());
+      question.set_known_flows(known_flows.at(party.center));
       earlier_corrections_[party.center] = runs_at(last.batch().corrections(), party.rows.size() - 1, places.value());
     }
     set_boundaries(party, question.has_after() ? *changes : boundaries_, question);
@@ -128,8 +146,9 @@ PerCenter<peer::Question> Questions::take(const PerCenter<peer::Answer>& answers
   return questions;
 }
 
-void AnsweredQuestions::keep(AnswerId id, const peer::BatchQuestion& question, Answered answered) {
-  Entry entry{id, {question.keys().begin(), question.keys().end()}, std::move(answered)};
+void AnsweredQuestions::keep(AnswerId id, std::uint64_t digest, const peer::BatchQuestion& question,
+                             Answered answered) {
+  Entry entry{id, digest, {question.keys().begin(), question.keys().end()}, std::move(answered)};
   const std::scoped_lock lock(mutex_);
   bytes_ += entry.bytes();
   entries_.push_back(std::move(entry));
@@ -143,7 +162,8 @@ std::optional<AnsweredQuestions::Answered> AnsweredQuestions::take(const peer::B
   std::unique_lock lock(mutex_);
   // Questions that travel together have one answer.
   const auto found = std::ranges::find_if(entries_, [&](const Entry& entry) {
-    return raw(entry.id) == question.after() && places_among(entry.keys, keys);
+    return raw(entry.id) == question.after() && entry.digest == question.known_flows() &&
+           places_among(entry.keys, keys);
   });
   if (found == entries_.end()) {
     return std::nullopt;

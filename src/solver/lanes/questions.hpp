@@ -3,7 +3,8 @@
 // A batch's questions, one exchange after another.
 //
 // After the first exchange most X-nodes hardly move, so a later question gives only their changes, and its answer
-// those of the corrections. The replica that answered the last one has the rest.
+// those of the corrections. The replica that answered the last one has the rest. The question names that by its
+// content too, since a sibling may have given another answer under the same ID when the question was put again.
 
 #include <deque>
 #include <mutex>
@@ -11,6 +12,7 @@
 #include <vector>
 
 #include "solver/algebra/matrix.hpp"
+#include "solver/flow_digest.hpp"
 #include "solver/lanes/column_code.hpp"
 #include "solver/solver.hpp"
 
@@ -18,6 +20,21 @@ namespace tieline::solver {
 
 struct Attempt;
 class Owner;
+
+/// The FlowDigest of an answer to a batch. The area and the owner each fill it in from their own values.
+class BatchDigest {
+ public:
+  /// The area's boundary is at `rows`, in a column for each outage. `prediction` is the fingerprint of the equivalent
+  /// to which the flows are corrections, if they are.
+  BatchDigest(const Matrix& boundaries, std::span<const int> rows, std::optional<std::uint64_t> prediction);
+
+  /// For each outage in turn. `corrections` may be empty if all are zero.
+  void add(OutageKey key, std::span<const double> corrections);
+  [[nodiscard]] std::uint64_t value() const { return digest_.value(); }
+
+ private:
+  FlowDigest digest_;
+};
 
 /// At the owner.
 class Questions {
@@ -27,8 +44,8 @@ class Questions {
   explicit Questions(const Owner& owner) : owner_(owner) {}
 
   /// Asks every other area for its flows at each attempt's z, which is a column of `boundaries`. The attempts are among
-  /// the last ones, in their order.
-  PerCenter<peer::Question> ask(Attempts attempts, Matrix boundaries);
+  /// the last ones, in their order. `known_flows` has the digests of the last answers, as they were read.
+  PerCenter<peer::Question> ask(Attempts attempts, Matrix boundaries, const PerCenter<std::uint64_t>& known_flows);
   /// Gives the questions that must be asked again, whole. That happens to a batch at most once.
   PerCenter<peer::Question> take(const PerCenter<peer::Answer>& answers, Attempts attempts);
 
@@ -58,13 +75,14 @@ class AnsweredQuestions {
     std::string corrections;
   };
 
-  void keep(AnswerId id, const peer::BatchQuestion& question, Answered answered);
+  void keep(AnswerId id, std::uint64_t digest, const peer::BatchQuestion& question, Answered answered);
   /// What `question` gives its changes from, which is then forgotten.
   std::optional<Answered> take(const peer::BatchQuestion& question);
 
  private:
   struct Entry {
     AnswerId id{};
+    std::uint64_t digest = 0;
     std::vector<std::uint64_t> keys;
     Answered answered;
 
