@@ -26,6 +26,9 @@ class WrappedDisk : public Disk {
   void list_blobs(int group, std::function<void(std::vector<Digest>)> done) override {
     inner->list_blobs(group, std::move(done));
   }
+  void look_for_blobs(std::vector<Digest> digests, std::function<void(std::vector<Presence>)> done) override {
+    inner->look_for_blobs(std::move(digests), std::move(done));
+  }
 
  protected:
   std::unique_ptr<Disk> inner;

@@ -70,11 +70,13 @@ class Disk {
     std::optional<std::string> value;  ///< Empty to erase the row.
   };
   struct Read {
-    /// Where the search ended. Out of reach, the archive may still hold the blob.
-    enum class Source { data_folder, archive, out_of_reach };
+    /// Where the search ended. Out of reach, the archive may still hold the blob. An unreadable file may be sound.
+    enum class Source { data_folder, archive, out_of_reach, unreadable };
     std::optional<Blob> blob;
     Source source = Source::data_folder;
   };
+  /// Whether a blob has a file. That is unknown where the folder that might have it does not answer.
+  enum class Presence : std::uint8_t { present, absent, unknown };
   using Row = std::pair<std::string, std::string>;
   /// True once synced. False if the disk refused, as when it is full; the write may be tried again.
   using Synced = std::function<void(bool)>;
@@ -96,6 +98,12 @@ class Disk {
   virtual void erase_blob(const Digest& digest) = 0;
   /// The blobs, sound or not, whose digests have `group` as their first hexadecimal digit.
   virtual void list_blobs(int group, std::function<void(std::vector<Digest>)> done) = 0;
+  /// Looks in the data folder and the archive, and reads no blob. The answers are in the order of `digests`.
+  virtual void look_for_blobs(std::vector<Digest> digests, std::function<void(std::vector<Presence>)> done) = 0;
+  /// Rises whenever the archive comes into reach, is given up, or is replaced by another.
+  [[nodiscard]] virtual std::uint64_t archive_changes() const { return 0; }
+  /// Earlier rows failed a check, and are kept for whoever can rescue them.
+  [[nodiscard]] virtual bool has_rows_set_aside() const { return false; }
 };
 
 }  // namespace tieline

@@ -10,6 +10,7 @@
 #include "base/files.hpp"
 #include "grid/encoding.hpp"
 #include "node/audit_equations.hpp"
+#include "node/backup.hpp"
 #include "node/desk/archive.hpp"
 #include "node/stored_ledger.hpp"
 #include "proto/stored.pb.h"
@@ -58,6 +59,7 @@ class Audit {
     read_inputs();
     check_base();
     check_outages();
+    check_rest_of_backup();
   }
 
  private:
@@ -126,6 +128,9 @@ class Audit {
     const std::optional<std::string> roster = solver::roster_of(*assessment.content);
     solver::unpack(*assessment.content, roster ? *blob(*roster, "roster of outages").content : "", assessment_);
     solver::unpack(*blob(seal_.results(), "area's result").content, assessment_, results_);
+    require(store::has_records_of(*store::read_rows(config_.data_dir), part_of(record_, *own)),
+            fmt::format("the store's record of solution {} or of its model is missing, so it would not be restored",
+                        record_.snapshot()));
     passed_("The model, submission, seal and results are those that the ledger names");
   }
 
@@ -156,7 +161,13 @@ class Audit {
 
   void check_outages() const {
     if (!exists(path_of(seal_.outage_states()))) {
-      passed_("NOT CHECKED: the states after outages, which are not in this folder; they may have expired");
+      // A file is erased only after its record says so. Hence the rows are read anew.
+      const store::Record record =
+          store::read_record(*store::read_rows(config_.data_dir), store::name_of(SnapshotId{record_.snapshot()}));
+      require(record.expired() != store::Record::NOTHING,
+              fmt::format("the outages' detail is missing, and has not expired: {}",
+                          path_of(seal_.outage_states()).string()));
+      passed_("NOT CHECKED: the states after outages, which have expired");
       return;
     }
     const solver::StateIndex states(blob(seal_.outage_states(), "outages' detail").content);
@@ -178,6 +189,16 @@ class Audit {
     });
     passed_(fmt::format("The states after {} of {} solved outages meet them within {:.1e} pu", count, solved.size(),
                         worst_pu));
+  }
+
+  /// Whoever names no solution asks whether the backup will restore.
+  void check_rest_of_backup() const {
+    if (!request_.snapshot && store::is_backup(config_.data_dir)) {
+      const store::Copied found = check_backup(config_, config_.data_dir);
+      require(found.incomplete.empty(), "the backup is not whole: " + store::describe_incomplete(found));
+      passed_(fmt::format("The backup has the records and blobs of all {} solutions, but for what has expired",
+                          found.solutions));
+    }
   }
 
   const DataConfig& config_;

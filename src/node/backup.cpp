@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "ledger/ledger.hpp"
+#include "ledger/rows.hpp"
 #include "node/stored_ledger.hpp"
+#include "proto/ledger_rows.pb.h"
 
 namespace tieline::node {
 namespace {
@@ -27,15 +29,47 @@ store::ReadLedger parts_published_by(CenterId center) {
       const peer::Published& published = record.published();
       if (const auto own = std::ranges::find(published.areas(), raw(center), &peer::SealedArea::center);
           own != published.areas().end()) {
-        parts.push_back({SnapshotId{published.snapshot()}, store::to_digest(own->model()),
-                         store::to_digest(own->submission()), store::to_digest(own->seal())});
+        parts.push_back(part_of(published, *own));
       }
     });
     return parts;
   };
 }
 
+/// An empty ledger has none.
+ledger::rows::Head head_in(store::Database& rows) {
+  ledger::rows::Head head;
+  return ledger::decode_row(rows.get(ledger::head_key).value_or(""), head) ? head : ledger::rows::Head();
+}
+
+void require_same_ledger(store::Database& archived, store::Database& present) {
+  const ledger::rows::Head earlier = head_in(archived);
+  if (const std::uint64_t position = head_in(present).position(); position < earlier.position()) {
+    throw std::runtime_error(fmt::format(
+        "nothing was moved: the archive's ledger has {} records, and this replica's only {}. Run this again "
+        "once it has caught up. If no center has the rest, first move the archive's rows.db to a safe place",
+        earlier.position(), position));
+  }
+  ledger::rows::Entry entry;
+  if (earlier.position() > 0 &&
+      !(ledger::decode_row(present.get(ledger::entry_key(earlier.position())).value_or(""), entry) &&
+        entry.chain() == earlier.chain())) {
+    throw std::runtime_error(
+        "nothing was moved: the archive's ledger is of another history than this replica's. If this one is right, "
+        "first move the archive's rows.db to a safe place");
+  }
+}
+
 }  // namespace
+
+store::PublishedPart part_of(const peer::Published& published, const peer::SealedArea& area) {
+  return {SnapshotId{published.snapshot()}, store::to_digest(area.model()), store::to_digest(area.submission()),
+          store::to_digest(area.seal())};
+}
+
+store::Copied check_backup(const DataConfig& config, const std::filesystem::path& backup) {
+  return store::check_whole(backup, parts_published_by(config.self.center));
+}
 
 store::Copied back_up(const DataConfig& config, const std::filesystem::path& backup, std::size_t allowed_incomplete) {
   return store::back_up(folders_of(config), backup, owner_of(config), parts_published_by(config.self.center),
@@ -47,7 +81,7 @@ store::Copied restore(const DataConfig& config, const std::filesystem::path& bac
 }
 
 store::Archived move_to_archive(const DataConfig& config, const std::filesystem::path& archive, std::uint64_t keep) {
-  return store::move_to_archive(folders_of(config), archive, owner_of(config), keep);
+  return store::move_to_archive(folders_of(config), archive, owner_of(config), keep, require_same_ledger);
 }
 
 }  // namespace tieline::node

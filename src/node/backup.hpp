@@ -4,11 +4,15 @@
 #include <filesystem>
 
 #include "node/config.hpp"
+#include "proto/peer.pb.h"
 #include "store/archive.hpp"
 #include "store/backup.hpp"
 
 namespace tieline::node {
 
+store::PublishedPart part_of(const peer::Published& published, const peer::SealedArea& area);
+/// As store::check_whole.
+store::Copied check_backup(const DataConfig& config, const std::filesystem::path& backup);
 /// Copies a replica's data, also while it runs. Fails if more than `allowed_incomplete` snapshots or models lack a
 /// blob.
 store::Copied back_up(const DataConfig& config, const std::filesystem::path& backup, std::size_t allowed_incomplete);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <set>
 
@@ -10,6 +11,7 @@
 #include "store/blob_files.hpp"
 #include "store/data_folder.hpp"
 #include "store/destination.hpp"
+#include "store/rows.hpp"
 
 namespace tieline::store {
 namespace {
@@ -52,13 +54,55 @@ void link(const Folders& folders, const fs::path& archive) {
   require(sync_path(fs::absolute(folders.archive).parent_path()), folders.archive);
 }
 
+/// Null if it has none yet, or they are damaged and only new ones can mend that.
+std::unique_ptr<Database> earlier_rows(const fs::path& archive) {
+  try {
+    if (fs::exists(archive / "rows.db")) {
+      auto rows = std::make_unique<Database>(archive / "rows.db", Database::Access::read);
+      rows->verify();
+      return rows;
+    }
+  } catch (const Damaged& damage) {
+    spdlog::warn("{} is damaged ({}), and is replaced", (archive / "rows.db").string(), damage.what());
+  }
+  return nullptr;
+}
+
+/// A replica learns the ledger from any center, but its records only from siblings, which may be slow or have lost
+/// them.
+void carry_over_records(Database& archived, Database& draft) {
+  std::vector<Disk::Write> writes;
+  for_each_record(archived, [&](const Record& earlier) {
+    const Record present = read_record(draft, earlier.name());
+    Record both = present;
+    merge(both, earlier, 0);
+    if (both.SerializeAsString() != present.SerializeAsString()) {
+      writes.push_back({full_key(Table::record, both.name()), both.SerializeAsString()});
+    }
+  });
+  if (!draft.commit(writes)) {
+    throw std::runtime_error("the archive's records cannot be written");
+  }
+}
+
 /// Gives the archive its name and the present rows, each whole or not at all.
-void prepare(const fs::path& data, const fs::path& archive, std::string_view owner) {
+void prepare(const fs::path& data, const fs::path& archive, std::string_view owner,
+             const RequireSameLedger& require_same_ledger) {
   const fs::path draft = archive / draft_name;
   fs::remove_all(draft);
   fs::create_directory(draft);
   fs::permissions(draft, fs::perms::owner_all);
   copy_rows(data, draft);
+  try {
+    if (const std::unique_ptr<Database> archived = earlier_rows(archive)) {
+      Database present(draft / "rows.db", Database::Access::amend);
+      require_same_ledger(*archived, present);
+      carry_over_records(*archived, present);
+    }
+  } catch (...) {
+    fs::remove_all(draft);
+    throw;
+  }
   write_file(draft / archive_owner_file, owner, FileMode::owner_only);
   require(File(draft, O_RDONLY).sync_everything(), draft);
   move_up(draft, {archive_owner_file, "rows.db", "format"});
@@ -138,7 +182,8 @@ class Move {
 
 }  // namespace
 
-Archived move_to_archive(const Folders& folders, const fs::path& archive, std::string_view owner, std::uint64_t keep) {
+Archived move_to_archive(const Folders& folders, const fs::path& archive, std::string_view owner, std::uint64_t keep,
+                         const RequireSameLedger& require_same_ledger) {
   const fs::path to = resolved(archive);
   require_usable(folders, to, owner);
   read_rows(folders.data);  // Nothing is created for a replica that has no data.
@@ -147,7 +192,7 @@ Archived move_to_archive(const Folders& folders, const fs::path& archive, std::s
     fs::permissions(to, fs::perms::owner_all);
   }
   const std::unique_ptr<File> lock = lock_folder(to);
-  prepare(folders.data, to, owner);
+  prepare(folders.data, to, owner, require_same_ledger);
   link(folders, to);
   return Move(folders.data, to).run(keep);
 }

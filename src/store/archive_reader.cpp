@@ -1,14 +1,15 @@
 #include "store/archive_reader.hpp"
 
-#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <utility>  // Boost 1.74 uses std::exchange without including it.
 
+#include <algorithm>
 #include <atomic>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
-#include <map>
 #include <mutex>
 #include <thread>
 
@@ -28,53 +29,64 @@ constexpr Duration probe_interval = 1s;
 constexpr Duration patience = 5s;
 constexpr std::size_t reading_threads = 4;
 
-using Done = std::function<void(Disk::Read)>;
-
 }  // namespace
 
 struct ArchiveReader::State {
   std::filesystem::path link;
   std::atomic<bool> probe_failed = false;
   std::atomic<Instant> probing_since = Instant::max();
+  std::atomic<std::uint64_t> changes = 0;
   std::mutex mutex;
-  std::uint64_t last_call = 0;
-  std::map<std::uint64_t, Done> open_calls;
+  bool closed = false;
 
   [[nodiscard]] bool is_linked() const {
     std::error_code absent;
     return std::filesystem::is_symlink(link, absent);
   }
 
-  [[nodiscard]] bool probe() const { return File(link / archive_owner_file, O_RDONLY).is_open(); }
+  [[nodiscard]] bool probe() const { return read_whole(link / archive_owner_file).error == 0; }
+
+  /// Differs between two archives, even if one takes the path of the other, and whenever the link has come or gone.
+  [[nodiscard]] std::string identity() const {
+    std::string found;
+    for (const std::filesystem::path& folder : {link.parent_path(), link / "blobs"}) {
+      if (struct stat status{}; ::stat(folder.c_str(), &status) == 0) {
+        found += fmt::format("{} {} {} ", status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+      }
+    }
+    return found;
+  }
 
   void keep_probing(const std::stop_token& stop) {
+    std::string known;
     for (Duration pause{}; rest(stop, pause); pause = probe_interval) {
-      probing_since = std::chrono::steady_clock::now();
-      probe_failed = is_linked() && !probe();
+      const Instant began = std::chrono::steady_clock::now();
+      probing_since = began;
+      const bool failed = is_linked() && !probe();
+      const std::string found = identity();
+      const bool was_away = probe_failed.exchange(failed) || std::chrono::steady_clock::now() > began + patience;
       probing_since = Instant::max();
-    }
-  }
-
-  std::uint64_t open(Done done) {
-    const std::lock_guard guard(mutex);
-    open_calls.emplace(++last_call, std::move(done));
-    return last_call;
-  }
-
-  /// The read or the timer answers, whichever is first.
-  void answer(std::uint64_t call, Disk::Read read) {
-    const std::lock_guard guard(mutex);
-    if (auto found = open_calls.extract(call)) {
-      found.mapped()(std::move(read));
+      if (!failed && (std::exchange(known, found) != found || was_away)) {
+        ++changes;
+      }
     }
   }
 
   [[nodiscard]] Disk::Read read(const Digest& digest) const {
-    std::optional<Blob> blob = unpack_blob(File(blob_path(link / "blobs", digest), O_RDONLY).read().value_or(""));
-    if (blob && blob->digest == digest) {
-      return {std::move(blob), Source::archive};
+    BlobFile found = read_blob_file(blob_path(link / "blobs", digest), digest);
+    if (!found.blob && !probe()) {
+      return {.source = Source::out_of_reach};
     }
-    return {.source = probe() ? Source::archive : Source::out_of_reach};
+    return {std::move(found.blob), found.state == BlobFile::State::unreadable ? Source::unreadable : Source::archive};
+  }
+
+  [[nodiscard]] std::vector<Disk::Presence> look_for(const std::vector<Digest>& digests) const {
+    const bool there_before = probe();
+    std::vector<Disk::Presence> found = look_for_files(link / "blobs", digests);
+    if (!there_before || !probe()) {
+      std::ranges::replace(found, Disk::Presence::absent, Disk::Presence::unknown);
+    }
+    return found;
   }
 };
 
@@ -92,7 +104,7 @@ ArchiveReader::ArchiveReader(std::filesystem::path link)
 ArchiveReader::~ArchiveReader() {
   {
     const std::lock_guard guard(state_->mutex);
-    state_->open_calls.clear();
+    state_->closed = true;
   }
   // Without an archive no thread can hang. With one, waiting could keep a replica from taking up a new charter.
   if (state_->is_linked()) {
@@ -100,17 +112,47 @@ ArchiveReader::~ArchiveReader() {
   }
 }
 
-void ArchiveReader::read(const Digest& digest, Done done) {
-  if (const bool linked = state_->is_linked(); !linked || !in_reach()) {
-    done({.source = linked ? Source::out_of_reach : Source::data_folder});
+template <typename Result>
+void ArchiveReader::ask(std::function<Result(const State&)> work, Result otherwise, std::function<void(Result)> done) {
+  if (!in_reach()) {
+    done(std::move(otherwise));
     return;
   }
-  const std::uint64_t call = state_->open(std::move(done));
+  // The work or the timer answers, whichever is first.
+  const auto answer = [state = state_, open = std::make_shared<decltype(done)>(std::move(done))](Result result) {
+    const std::lock_guard guard(state->mutex);
+    if (!state->closed && *open) {
+      std::exchange(*open, nullptr)(std::move(result));
+    }
+  };
   const auto timer = std::make_shared<asio::steady_timer>(threads_->timers, patience);
-  timer->async_wait([state = state_, call, timer](boost::system::error_code) {
-    state->answer(call, {.source = Source::out_of_reach});
-  });
-  asio::post(threads_->reads, [state = state_, call, digest] { state->answer(call, state->read(digest)); });
+  timer->async_wait(
+      [answer, timer, otherwise = std::move(otherwise)](boost::system::error_code) { answer(otherwise); });
+  asio::post(threads_->reads, [state = state_, answer, work = std::move(work)] { answer(work(*state)); });
+}
+
+void ArchiveReader::read(const Digest& digest, std::function<void(Disk::Read)> done) {
+  if (!state_->is_linked()) {
+    done({});
+    return;
+  }
+  ask<Disk::Read>([digest](const State& state) { return state.read(digest); }, {.source = Source::out_of_reach},
+                  std::move(done));
+}
+
+void ArchiveReader::look_for(std::vector<Digest> digests, std::function<void(std::vector<Disk::Presence>)> done) {
+  const std::size_t count = digests.size();
+  if (count == 0 || !state_->is_linked()) {
+    done(std::vector(count, Disk::Presence::absent));
+    return;
+  }
+  ask<std::vector<Disk::Presence>>(
+      [digests = std::move(digests)](const State& state) { return state.look_for(digests); },
+      std::vector(count, Disk::Presence::unknown), std::move(done));
+}
+
+std::uint64_t ArchiveReader::changes() const {
+  return state_->changes;
 }
 
 bool ArchiveReader::in_reach() const {

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "base/ports.hpp"
 
@@ -19,12 +20,20 @@ class ArchiveReader {
 
   /// Calls `done` once, on any thread.
   void read(const Digest& digest, std::function<void(Disk::Read)> done);
+  /// Likewise. Without an archive every blob is absent, and with one out of reach each is unknown.
+  void look_for(std::vector<Digest> digests, std::function<void(std::vector<Disk::Presence>)> done);
+  /// As Disk::archive_changes. Any thread may ask.
+  [[nodiscard]] std::uint64_t changes() const;
   /// False if there is an archive, and it has just failed to answer. Any thread may ask.
   [[nodiscard]] bool in_reach() const;
 
  private:
   struct State;
   struct Threads;
+
+  /// Gives `done` what `work` finds, or `otherwise` if that takes too long.
+  template <typename Result>
+  void ask(std::function<Result(const State&)> work, Result otherwise, std::function<void(Result)> done);
 
   std::shared_ptr<State> state_;  ///< Shared with the threads, any of which may hang for ever.
   std::unique_ptr<Threads> threads_;

@@ -60,6 +60,10 @@ Copied copy_whole(const CopyPlan& plan, const fs::path& destination,
 
 }  // namespace
 
+bool is_backup(const fs::path& folder) {
+  return fs::exists(folder / owner_file);
+}
+
 Copied back_up(const Folders& folders, const fs::path& backup, std::string_view owner, const ReadLedger& read_ledger,
                std::size_t allowed_incomplete) {
   const CopyPlan plan{.from = folders, .read_ledger = read_ledger, .patience = patience};
@@ -75,7 +79,7 @@ Copied back_up(const Folders& folders, const fs::path& backup, std::string_view 
 }
 
 Copied restore(const fs::path& backup, const Folders& folders, std::string_view owner, const ReadLedger& read_ledger) {
-  if (!fs::exists(backup / owner_file)) {
+  if (!is_backup(backup)) {
     throw InputError(fmt::format("{} is not a folder that `tieline backup` made", backup.string()));
   }
   if (const std::string stated = read_file(backup / owner_file); stated != owner) {

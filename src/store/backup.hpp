@@ -12,6 +12,7 @@ namespace tieline::store {
 // Both fill a new or empty folder, whose rows appear whole and synced, or not at all. `owner` names the replica: a
 // replica's votes must never be restored as another's. Both throw InputError for a folder that will not do.
 
+bool is_backup(const std::filesystem::path& folder);
 /// Copies a data folder and its archive, also while their replica runs. Throws std::runtime_error, and leaves no
 /// backup, if more than `allowed_incomplete` snapshots or models lack a blob.
 Copied back_up(const Folders& folders, const std::filesystem::path& backup, std::string_view owner,

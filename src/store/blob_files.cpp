@@ -3,9 +3,12 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <boost/algorithm/hex.hpp>
 #include <cerrno>
+#include <cstdio>
 #include <system_error>
+#include <tuple>
 #include <utility>
 
 #include "store/compression.hpp"
@@ -29,38 +32,42 @@ BlobFiles::BlobFiles(fs::path folder, fs::path damaged) : folder_(std::move(fold
 
 bool BlobFiles::put(const Blob& blob) const {
   const fs::path path = blob_path(folder_, blob.digest);
-  // A good file may be a confirmed copy, so it is never replaced. But it may also be left from a sync that failed, and
-  // Linux then takes its pages for written. So its own bytes are written over it. A new file needs no temporary name: a
-  // torn one fails its digest.
-  const auto found = find(blob.digest).blob ? File(path, O_RDONLY).read() : std::nullopt;
-  const File file(path, found ? O_WRONLY : O_WRONLY | O_CREAT | O_EXCL);
+  // A good file may be a confirmed copy, so it is never cut. But it may also be left from a sync that failed, and Linux
+  // then takes its pages for written. So its own bytes are written over it. A new file needs no temporary name: a torn
+  // one fails its digest. One that cannot be read may be good, and gives way only to a synced copy.
+  const BlobFile found = find(blob.digest);
+  const bool sound = found.state == BlobFile::State::sound;
+  const fs::path target = found.state == BlobFile::State::unreadable ? fs::path(path) += ".new" : path;
+  const File file(target, sound ? O_WRONLY : O_WRONLY | O_CREAT | O_TRUNC);
   const auto write = [&file](std::string_view bytes) { return file.write(bytes); };
-  if ((found ? write(*found) : compress(*blob.content, write)) && file.sync() && sync_path(path.parent_path())) {
+  const bool synced = (sound ? write(found.packed) : compress(*blob.content, write)) && file.sync();
+  if (synced && (target == path || std::rename(target.c_str(), path.c_str()) == 0) && sync_path(path.parent_path())) {
     return true;
   }
   spdlog::error("cannot write {}: {}", path.string(), std::generic_category().message(errno));
-  if (file.is_open() && !found) {
-    erase(blob.digest);
+  if (file.is_open() && !sound) {
+    std::remove(target.c_str());
   }
   return false;
 }
 
-BlobFiles::Found BlobFiles::find(const Digest& digest) const {
+BlobFile BlobFiles::find(const Digest& digest) const {
   const fs::path path = blob_path(folder_, digest);
-  const File file(path, O_RDONLY);
-  if (!file.is_open()) {
-    return {};
+  const fs::path aside = damaged_ / path.filename();
+  BlobFile found = read_blob_file(path, digest);
+  std::error_code stays;  // It is then found again next time.
+  if (found.state == BlobFile::State::damaged) {
+    spdlog::warn("{} is damaged, and is set aside in {}", path.string(), damaged_.string());
+    std::ignore = File(path, O_RDONLY).drop_cache();
+    fs::rename(path, aside, stays);
+  } else if (found.state == BlobFile::State::absent) {
+    if (BlobFile again = read_blob_file(aside, digest); again.blob) {
+      spdlog::warn("{} is sound, and is put back", aside.string());
+      fs::rename(aside, path, stays);
+      return stays ? found : again;
+    }
   }
-  if (auto blob = unpack_blob(file.read().value_or("")); blob && blob->digest == digest) {
-    return {std::move(blob), true};
-  }
-  spdlog::warn("{} is damaged, and is set aside in {}", path.string(), damaged_.string());
-  std::error_code failure;
-  fs::rename(path, damaged_ / path.filename(), failure);
-  if (failure) {
-    erase(digest);
-  }
-  return {std::nullopt, true};
+  return found;
 }
 
 void BlobFiles::erase(const Digest& digest) const {
@@ -68,16 +75,54 @@ void BlobFiles::erase(const Digest& digest) const {
   fs::remove(blob_path(folder_, digest), ignored);
 }
 
-std::vector<Digest> BlobFiles::list(int group) const {
+std::vector<Digest> list_blob_files(const fs::path& folder, int group) {
   std::vector<Digest> digests;
   std::error_code failed;
-  for (fs::directory_iterator file(folder_ / fmt::format("{:x}", group), failed), end; !failed && file != end;
+  for (fs::directory_iterator file(folder / fmt::format("{:x}", group), failed), end; !failed && file != end;
        file.increment(failed)) {
     if (const std::string name = file->path().filename(); is_digest(name)) {
       boost::algorithm::unhex(name, digests.emplace_back().value.begin());
     }
   }
   return digests;
+}
+
+BlobFile read_blob_file(const fs::path& path, const Digest& digest) {
+  FileRead read = read_whole(path);
+  if (read.failed()) {
+    spdlog::warn("cannot read {}: {}", path.string(), std::generic_category().message(read.error));
+    return {BlobFile::State::unreadable};
+  }
+  if (read.absent()) {
+    return {};
+  }
+  std::optional<Blob> blob = unpack_blob(read.bytes);
+  return blob && blob->digest == digest ? BlobFile{BlobFile::State::sound, std::move(read.bytes), std::move(blob)}
+                                        : BlobFile{BlobFile::State::damaged};
+}
+
+std::vector<Disk::Presence> look_for_files(const fs::path& folder, std::span<const Digest> digests) {
+  // On a network share each name costs a round trip, and a listing gives hundreds in one.
+  constexpr std::size_t most_sought_by_name = 1024;
+  const bool listing = digests.size() > most_sought_by_name && std::ranges::is_sorted(digests);
+  std::vector<Disk::Presence> found;
+  found.reserve(digests.size());
+  std::optional<int> listed_group;
+  std::vector<Digest> listed;
+  std::error_code failure;
+  for (const Digest& digest : digests) {
+    if (const int group = digest.value.front() / Disk::blob_groups;
+        listing && std::exchange(listed_group, group) != group) {
+      listed = list_blob_files(folder, group);
+      std::ranges::sort(listed);
+    }
+    if (std::ranges::binary_search(listed, digest) || fs::exists(blob_path(folder, digest), failure)) {
+      found.push_back(Disk::Presence::present);
+    } else {
+      found.push_back(failure ? Disk::Presence::unknown : Disk::Presence::absent);
+    }
+  }
+  return found;
 }
 
 void create_blob_folders(const fs::path& folder) {

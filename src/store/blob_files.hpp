@@ -2,9 +2,11 @@
 
 #include <filesystem>
 #include <optional>
+#include <span>
+#include <string>
 #include <vector>
 
-#include "base/digest.hpp"
+#include "base/ports.hpp"
 
 namespace tieline::store {
 
@@ -13,23 +15,32 @@ std::filesystem::path blob_path(const std::filesystem::path& folder, const Diges
 /// What a blob's file holds, named by the digest that it really has.
 std::optional<Blob> unpack_blob(std::string_view packed);
 
+/// What was found in the place of a blob's file.
+struct BlobFile {
+  enum class State { sound, absent, unreadable, damaged };
+
+  State state = State::absent;
+  std::string packed;        ///< If it is sound.
+  std::optional<Blob> blob;  ///< Likewise.
+};
+
+BlobFile read_blob_file(const std::filesystem::path& path, const Digest& digest);
+/// As Disk::list_blobs. Files with other names are left out, and so are those that an error hides.
+std::vector<Digest> list_blob_files(const std::filesystem::path& folder, int group);
+/// Which of `digests` have a file in `folder`. Many are found soonest if they come sorted.
+std::vector<Disk::Presence> look_for_files(const std::filesystem::path& folder, std::span<const Digest> digests);
+
 /// Blobs as one zstd file each. Calls block, and may run side by side for different digests.
 class BlobFiles {
  public:
-  struct Found {
-    std::optional<Blob> blob;
-    bool had_file = false;  ///< Sound or not.
-  };
-
-  /// Files that do not match their names are moved to `damaged`.
+  /// Files that were read, and do not match their names, are moved to `damaged`. One there that proves sound when it is
+  /// next sought comes back.
   BlobFiles(std::filesystem::path folder, std::filesystem::path damaged);
 
   /// True once the content and its folder entry are synced.
   [[nodiscard]] bool put(const Blob& blob) const;
-  [[nodiscard]] Found find(const Digest& digest) const;
+  [[nodiscard]] BlobFile find(const Digest& digest) const;
   void erase(const Digest& digest) const;
-  /// As Disk::list_blobs. Files with other names are left out.
-  [[nodiscard]] std::vector<Digest> list(int group) const;
 
  private:
   std::filesystem::path folder_;

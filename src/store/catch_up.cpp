@@ -1,5 +1,7 @@
 #include "store/catch_up.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
 #include <utility>
@@ -182,10 +184,22 @@ void CatchUp::copy(Wants wants, const std::string& survey_after) {
   });
   for (const Want& want : batch) {
     context_.count("blob_copied_before_healthy");
-    parts_.finder.copy(want, [this, copied, want](bool met, const std::set<std::uint32_t>& lacking) {
-      copied(met || (std::ranges::includes(lacking, std::views::keys(present_)) && proof_.can_spare(want)));
+    parts_.finder.copy(want, [this, copied, want](bool met, const Finder::Found& found) {
+      copied(met || can_go_without(want, found));
     });
   }
+}
+
+// A copy that cannot be read now may yet be the last, so it is waited for. If a majority have one, none rests on this.
+bool CatchUp::can_go_without(const Want& want, const Finder::Found& found) {
+  if (found.out_of_reach.size() >= context_.center.majority()) {
+    return true;
+  }
+  if (!found.out_of_reach.empty() && !std::exchange(told_of_reach_, true)) {
+    spdlog::warn("storage waits for a blob that replica {} cannot read, or has in an archive that is out of reach",
+                 *found.out_of_reach.begin());
+  }
+  return std::ranges::includes(found.lacking, std::views::keys(present_)) && proof_.can_spare(want);
 }
 
 void CatchUp::finish() {

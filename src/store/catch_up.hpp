@@ -55,6 +55,7 @@ class CatchUp {
   void survey(const std::string& after);
   [[nodiscard]] Wants scarce(const Wants& wants, const Replies& replies) const;
   void copy(Wants wants, const std::string& survey_after);
+  [[nodiscard]] bool can_go_without(const Want& want, const Finder::Found& found);
   void finish();
 
   const Context& context_;
@@ -65,6 +66,7 @@ class CatchUp {
   Instant watched_at_;
   Stage stage_ = Stage::idle;
   Present present_;
+  bool told_of_reach_ = false;
 };
 
 }  // namespace tieline::store

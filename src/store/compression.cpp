@@ -41,14 +41,30 @@ std::string compress(std::string_view content) {
 }
 
 std::optional<std::string> decompress(std::string_view packed) {
-  // A damaged header may claim any size. No blob passes protobuf's limit, and zstd's two error values lie above it.
+  // No blob passes protobuf's limit, and zstd's two error values lie above it.
   constexpr std::uint64_t largest_bytes = std::uint64_t{2} << 30;
   const std::uint64_t size = ZSTD_getFrameContentSize(packed.data(), packed.size());
   if (size > largest_bytes) {
     return std::nullopt;
   }
-  std::string content(size, '\0');
-  if (ZSTD_decompress(content.data(), content.size(), packed.data(), packed.size()) != size) {
+  const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  check(context != nullptr, "zstd has memory");
+  // A damaged header may claim any size, so room is made only as content comes. Most blobs fit the first guess.
+  constexpr std::size_t usual_ratio = 8;
+  std::string content;
+  ZSTD_inBuffer input{packed.data(), packed.size(), 0};
+  ZSTD_outBuffer output{};
+  std::size_t left = 1;
+  while (left != 0 && ZSTD_isError(left) == 0 && output.pos == content.size()) {
+    const bool all_room = content.size() == size && output.dst != nullptr;
+    content.resize(std::min(size, std::max(usual_ratio * packed.size(), 2 * content.size())));
+    output = {content.data(), content.size(), output.pos};
+    left = ZSTD_decompressStream(context.get(), &output, &input);
+    if (all_room) {
+      break;
+    }
+  }
+  if (left != 0 || output.pos != size || input.pos != packed.size()) {
     return std::nullopt;
   }
   return content;

@@ -6,6 +6,7 @@
 
 #include <regex>
 #include <system_error>
+#include <tuple>
 
 #include "base/check.hpp"
 
@@ -17,14 +18,14 @@ namespace fs = std::filesystem;
 constexpr std::string_view format_version = "2";
 /// Its blobs are read as they are. The number rises so that its programs refuse the new ones by name.
 constexpr std::string_view earlier_format_version = "1";
-/// Present from a check of the whole database until there is cause for doubt.
-constexpr std::string_view sound_mark = "rows.sound";
-/// About a second's reading from a cold disk, and four days of snapshots.
-constexpr std::uintmax_t most_verified_bytes = 64 << 20;
 
 /// Empty for a file that names no version, being new or damaged. The rows and blobs have checks of their own.
 std::string format_in(const fs::path& path) {
-  const std::string text = File(path, O_RDONLY).read().value_or("").substr(0, 100);
+  const FileRead read = read_whole(path);
+  if (read.failed()) {
+    throw std::system_error(read.error, std::generic_category(), path);
+  }
+  const std::string text = read.bytes.substr(0, 100);
   std::smatch match;
   const bool named = std::regex_search(text, match, std::regex("^tieline-store ([0-9]+)"));
   if (named && match.str(1) != format_version && match.str(1) != earlier_format_version) {
@@ -42,23 +43,67 @@ void settle_format(const fs::path& path) {
   }
 }
 
-OpenRows open_checked(const fs::path& folder) {
+std::unique_ptr<Database> open_checked(const fs::path& folder) {
   const fs::path file = folder / "rows.db";
   const fs::path log = folder / "rows.db-wal";
   // SQLite gives its other files the permissions of this one.
   require(File(file, O_RDWR | O_CREAT).is_open(), file);
   // A killed process may have left a commit in the log unsynced, and it reads like any other.
   require(!fs::exists(log) || sync_path(log), log);
+  // The check takes the pages in the order of their keys, which from a cold disk is several times slower.
+  File(file, O_RDONLY).fill_cache();
   auto database = std::make_unique<Database>(file);
-  const bool verifying = fs::file_size(file) <= most_verified_bytes || !fs::exists(folder / sound_mark);
-  if (verifying) {
-    database->verify();
-    const File mark(folder / sound_mark, O_WRONLY | O_CREAT);
+  database->verify();
+  return database;
+}
+
+/// Null if the rows fail their check.
+std::unique_ptr<Database> open_if_sound(const fs::path& folder) {
+  try {
+    return open_checked(folder);
+  } catch (const Damaged& damage) {
+    spdlog::error("{} is damaged ({})", (folder / "rows.db").string(), damage.what());
+    return nullptr;
   }
-  // After a sync that failed, Linux takes the log's pages for written. This writes them anew, unless a backup is
-  // reading.
-  database->checkpoint();
-  return {std::move(database), verifying};
+}
+
+/// What was set aside earlier may be all that is left of something, so it keeps its place.
+void set_aside(const fs::path& folder, const std::string& name) {
+  fs::path target = folder / "damaged" / name;
+  for (int count = 2; fs::exists(target); ++count) {
+    target.replace_filename(fmt::format("{}.{}", name, count));
+  }
+  if (fs::exists(folder / name)) {
+    fs::rename(folder / name, target);
+    spdlog::error("{} is set aside as {}; this replica copies what it lacks from its siblings", name, target.string());
+  }
+}
+
+void discard_log(const fs::path& folder) {
+  fs::remove(folder / "rows.db-shm");
+  fs::remove(folder / "rows.db-wal");
+}
+
+std::unique_ptr<Database> recover_rows(const fs::path& folder) {
+  // Wrong bytes may have come from the way to the disk, and not from the disk.
+  for (const char* name : {"rows.db", "rows.db-wal"}) {
+    std::ignore = File(folder / name, O_RDONLY).drop_cache();
+  }
+  if (auto database = open_if_sound(folder)) {
+    return database;
+  }
+  // The log goes first: it must never meet a new database.
+  if (fs::exists(folder / "rows.db-wal") && !fs::is_empty(folder / "rows.db-wal")) {
+    set_aside(folder, "rows.db-wal");
+    discard_log(folder);
+    // Without a tally, a checkpoint that was cut short could pass for a whole one.
+    if (auto database = open_if_sound(folder); database && database->has_tally()) {
+      return database;
+    }
+  }
+  discard_log(folder);
+  set_aside(folder, "rows.db");
+  return open_checked(folder);
 }
 
 }  // namespace
@@ -81,25 +126,21 @@ std::unique_ptr<File> claim_folder(const fs::path& folder) {
   return lock;
 }
 
-OpenRows open_rows(const fs::path& folder) {
-  try {
-    return open_checked(folder);
-  } catch (const Damaged& damage) {
-    spdlog::error("{} is damaged ({}), and is set aside in {}; this replica starts empty and copies from its siblings",
-                  (folder / "rows.db").string(), damage.what(), (folder / "damaged").string());
+std::unique_ptr<Database> open_rows(const fs::path& folder) {
+  std::unique_ptr<Database> database = open_if_sound(folder);
+  if (!database) {
+    database = recover_rows(folder);
   }
-  // The log goes first: it must never meet a new database.
-  for (const char* name : {"rows.db-shm", "rows.db-wal", "rows.db"}) {
-    if (fs::exists(folder / name)) {
-      fs::rename(folder / name, folder / "damaged" / name);
-    }
-  }
-  return open_checked(folder);
+  // After a sync that failed, Linux takes the log's pages for written. This writes them anew, unless a backup is
+  // reading.
+  database->checkpoint();
+  database->keep_tally();
+  return database;
 }
 
-void suspect_rows(const fs::path& folder) {
-  std::error_code ignored;
-  fs::remove(folder / sound_mark, ignored);
+bool has_rows_set_aside(const fs::path& folder) {
+  std::error_code failure;
+  return fs::exists(folder / "damaged/rows.db", failure) || failure;
 }
 
 std::unique_ptr<Database> read_rows(const fs::path& folder) {
@@ -107,7 +148,7 @@ std::unique_ptr<Database> read_rows(const fs::path& folder) {
     if (format_in(folder / "format").empty()) {
       throw InputError("it is missing or unreadable, or no replica has used it");
     }
-  } catch (const InputError& error) {
+  } catch (const std::runtime_error& error) {
     throw InputError(fmt::format("cannot read the data folder {}: {}", folder.string(), error.what()));
   }
   try {

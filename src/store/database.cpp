@@ -33,11 +33,15 @@ std::string_view column(sqlite3_stmt* statement, int place) {
   return {bytes, static_cast<std::size_t>(sqlite3_column_bytes(statement, place))};
 }
 
-void verify_row(sqlite3_stmt* statement) {
-  if (sqlite3_column_type(statement, 0) != SQLITE_BLOB ||
-      checksum(column(statement, 0), column(statement, 1)) != sqlite3_column_int64(statement, 2)) {
-    throw Damaged("a row does not match its checksum");
+/// The error of the last call on a file that failed, or 0.
+int last_error_of(sqlite3* connection, int which_file) {
+  sqlite3_file* file = nullptr;
+  sqlite3_file_control(connection, "main", which_file, static_cast<void*>(&file));
+  int cause = 0;
+  if (file != nullptr && file->pMethods != nullptr && file->pMethods->xFileControl != nullptr) {
+    file->pMethods->xFileControl(file, SQLITE_FCNTL_LAST_ERRNO, &cause);
   }
+  return cause;
 }
 
 std::string uri_of(const std::filesystem::path& file) {
@@ -61,26 +65,34 @@ void Database::Close::operator()(sqlite3_stmt* statement) const {
 }
 
 Database::Database(const std::filesystem::path& file, Access access) {
-  const int mode = access == Access::write ? SQLITE_OPEN_READWRITE : SQLITE_OPEN_READONLY;
+  const bool writes = access == Access::write || access == Access::amend;
+  const int mode = writes ? SQLITE_OPEN_READWRITE : SQLITE_OPEN_READONLY;
   sqlite3* opened = nullptr;
   const std::string uri = uri_of(file) + (access == Access::read_without_room ? "?readonly_shm=1" : "");
   const int code = sqlite3_open_v2(uri.c_str(), &opened, mode | SQLITE_OPEN_NOMUTEX | SQLITE_OPEN_URI, nullptr);
   connection_.reset(opened);
   require(code);
   sqlite3_busy_timeout(opened, busy_timeout_ms);
+  // SQLite settles for reading if it cannot open the file to write. It has not read the header yet.
+  if (writes && sqlite3_db_readonly(opened, "main") != 0) {
+    throw std::system_error(EROFS, std::generic_category(), file);
+  }
   if (access == Access::write) {
+    // A damaged log must not be moved into a sound file.
+    sqlite3_db_config(opened, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
     sqlite3_wal_hook(opened, note_log_pages, &log_pages_);
     require(sqlite3_exec(opened,
-                         "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
+                         "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA temp_store = MEMORY;"
                          "CREATE TABLE IF NOT EXISTS rows (key BLOB PRIMARY KEY, value BLOB, checksum) WITHOUT ROWID",
                          nullptr, nullptr, nullptr));
     if (sqlite3_db_readonly(opened, "main") != 0) {
-      throw Damaged("its header forbids writing");
+      found_wrong("its header forbids writing");
     }
   }
   put_ = prepare("REPLACE INTO rows (key, value, checksum) VALUES (?, ?, ?)");
   erase_ = prepare("DELETE FROM rows WHERE key = ?");
-  scan_ = prepare("SELECT key, value, checksum FROM rows WHERE key >= ? AND key < ? ORDER BY key");
+  scan_ = prepare("SELECT key, value, checksum FROM rows WHERE key >= ? ORDER BY key");
+  before_ = prepare("SELECT key, value, checksum FROM rows WHERE key < ? ORDER BY key DESC");
 }
 
 void Database::interrupt() {
@@ -94,17 +106,50 @@ void Database::copy_to(const std::filesystem::path& file) {
 }
 
 void Database::verify() {
+  // The rows and their tally must be of one moment, whatever another connection commits.
+  require(sqlite3_exec(connection_.get(), "BEGIN", nullptr, nullptr, nullptr));
   const Statement structure = prepare("PRAGMA quick_check(1)");
   require(sqlite3_step(structure.get()));
   if (const auto verdict = column(structure.get(), 0); verdict != "ok") {
-    throw Damaged(std::string(verdict));
+    found_wrong(std::string(verdict));
   }
+  sqlite3_reset(structure.get());
   const Statement rows = prepare("SELECT key, value, checksum FROM rows");
+  std::int64_t sum = 0;
+  std::optional<std::string> previous;
   int code = SQLITE_OK;
   while ((code = sqlite3_step(rows.get())) == SQLITE_ROW) {
     verify_row(rows.get());
+    if (previous && *previous >= column(rows.get(), 0)) {
+      found_wrong("its rows are out of order");
+    }
+    previous = column(rows.get(), 0);
+    sum += sqlite3_column_int64(rows.get(), 2);
   }
   require(code);
+  if (has_tally() && number("SELECT checksums FROM tally") != sum) {
+    found_wrong("its rows are not those of any one commit");
+  }
+  require(sqlite3_exec(connection_.get(), "COMMIT", nullptr, nullptr, nullptr));
+}
+
+bool Database::has_tally() {
+  return number("SELECT count(*) FROM sqlite_master WHERE name = 'tally'") != 0;
+}
+
+// A log that is damaged after a checkpoint is replayed in part over the newer file. Each page is then sound, and so is
+// each row, but rows that had moved between pages are gone. Only a sum over all of them shows that.
+void Database::keep_tally() {
+  if (!has_tally() &&
+      !execute("BEGIN IMMEDIATE;"
+               "CREATE TABLE tally AS SELECT coalesce(sum(checksum), 0) AS checksums FROM rows;"
+               "CREATE TRIGGER tally_put BEFORE INSERT ON rows BEGIN UPDATE tally SET checksums = checksums + "
+               "NEW.checksum - coalesce((SELECT checksum FROM rows WHERE key = NEW.key), 0); END;"
+               "CREATE TRIGGER tally_erase BEFORE DELETE ON rows BEGIN UPDATE tally SET checksums = checksums - "
+               "OLD.checksum; END;"
+               "COMMIT")) {
+    roll_back();
+  }
 }
 
 bool Database::commit(std::span<const Disk::Write> writes) {
@@ -112,17 +157,22 @@ bool Database::commit(std::span<const Disk::Write> writes) {
       execute("COMMIT")) {
     return true;
   }
-  spdlog::error("cannot write {}: {}", sqlite3_db_filename(connection_.get(), "main"),
-                sqlite3_errmsg(connection_.get()));
-  if (sqlite3_get_autocommit(connection_.get()) == 0) {
-    execute("ROLLBACK");
-  }
+  roll_back();
   // An emptied log is room for the next commits.
   log_pages_ = checkpoint_pages;
   return false;
 }
 
+void Database::roll_back() {
+  spdlog::error("cannot write {}: {}", sqlite3_db_filename(connection_.get(), "main"),
+                sqlite3_errmsg(connection_.get()));
+  if (sqlite3_get_autocommit(connection_.get()) == 0) {
+    execute("ROLLBACK");
+  }
+}
+
 void Database::checkpoint() {
+  sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 0, nullptr);
   if (execute("PRAGMA wal_checkpoint(PASSIVE)")) {
     log_pages_ = 0;
   }
@@ -137,16 +187,27 @@ std::optional<std::string> Database::get(std::string_view key) {
   return rows.empty() ? std::nullopt : std::optional(std::move(rows.front().second));
 }
 
+// A damaged key misleads the search for it, or for a row nearby, and the search then ends beside that key. So the rows
+// on either side of the range are checked too.
 std::vector<Disk::Row> Database::scan(std::string_view first, std::string_view end, std::size_t limit) {
   sqlite3_stmt* statement = scan_.get();
   bind_bytes(statement, 1, first);
-  bind_bytes(statement, 2, end);
   std::vector<Disk::Row> rows;
   while (rows.size() < limit && sqlite3_step(statement) == SQLITE_ROW) {
     verify_row(statement);
+    if (column(statement, 0) >= end) {
+      break;
+    }
     rows.emplace_back(column(statement, 0), column(statement, 1));
   }
   require(sqlite3_reset(statement));
+  if (rows.empty() || rows.front().first != first) {
+    bind_bytes(before_.get(), 1, first);
+    if (sqlite3_step(before_.get()) == SQLITE_ROW) {
+      verify_row(before_.get());
+    }
+    require(sqlite3_reset(before_.get()));
+  }
   return rows;
 }
 
@@ -160,6 +221,12 @@ bool Database::execute(const char* sql) {
   return succeeded(sqlite3_exec(connection_.get(), sql, nullptr, nullptr, nullptr));
 }
 
+std::int64_t Database::number(const char* sql) {
+  const Statement query = prepare(sql);
+  require(sqlite3_step(query.get()));
+  return sqlite3_column_int64(query.get(), 0);
+}
+
 bool Database::apply(const Disk::Write& write) {
   sqlite3_stmt* statement = write.value ? put_.get() : erase_.get();
   bind_bytes(statement, 1, write.key);
@@ -171,10 +238,27 @@ bool Database::apply(const Disk::Write& write) {
   return succeeded(sqlite3_reset(statement));
 }
 
+void Database::verify_row(sqlite3_stmt* statement) {
+  if (sqlite3_column_type(statement, 0) != SQLITE_BLOB ||
+      checksum(column(statement, 0), column(statement, 1)) != sqlite3_column_int64(statement, 2)) {
+    found_wrong("a row does not match its checksum");
+  }
+}
+
+// SQLite reports EIO as corruption, and `quick_check` lists a page that it could not read among its findings.
+void Database::found_wrong(const std::string& finding) {
+  for (const int which_file : {SQLITE_FCNTL_FILE_POINTER, SQLITE_FCNTL_JOURNAL_POINTER}) {
+    if (const int cause = last_error_of(connection_.get(), which_file); cause != 0) {
+      throw std::system_error(cause, std::generic_category(), sqlite3_db_filename(connection_.get(), "main"));
+    }
+  }
+  throw Damaged(finding);
+}
+
 bool Database::succeeded(int code) {
   // The statements are fixed, so a plain error means that the stored schema has changed under them.
   if (code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR) {
-    throw Damaged(sqlite3_errmsg(connection_.get()));
+    found_wrong(sqlite3_errmsg(connection_.get()));
   }
   return code == SQLITE_OK || code == SQLITE_ROW || code == SQLITE_DONE;
 }

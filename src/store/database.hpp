@@ -21,24 +21,29 @@ class Damaged : public std::runtime_error {
 };
 
 /// One connection to the SQLite file of rows, for one thread at a time. SQLite checks only its own structure, so
-/// every row carries a checksum. Any call may throw Damaged.
+/// every row carries a checksum, and the sum of those is kept beside the rows. Any call may throw Damaged. Where a read
+/// has failed it throws std::system_error instead, since the files may be sound.
 class Database {
  public:
   /// A reader shares an index of the write-ahead log with other connections, in a file that it may have to fill. On a
   /// full disk it can `read_without_room`, and keeps that index in its own memory.
-  enum class Access { read, read_without_room, write };
+  /// One who will `amend` a copy gives it no such log.
+  enum class Access { read, read_without_room, amend, write };
 
   explicit Database(const std::filesystem::path& file, Access access = Access::write);
 
-  /// Reads every page and every row.
+  /// Reads every page and every row. With a tally, it shows that the rows are exactly those of some commit.
   void verify();
+  [[nodiscard]] bool has_tally();
+  /// For rows that have been verified. A full disk goes without one for now.
+  void keep_tally();
   /// Makes a call that is under way on another thread fail.
   void interrupt();
   /// Writes a new file with the rows as of one moment, whatever other connections write meanwhile.
   void copy_to(const std::filesystem::path& file);
   /// False if the disk refused. Nothing has changed then.
   [[nodiscard]] bool commit(std::span<const Disk::Write> writes);
-  /// Syncs the write-ahead log, and moves it into the database.
+  /// Syncs the write-ahead log, and moves it into the database. Until the first call, closing leaves both as they are.
   void checkpoint();
   /// SQLite would see to this inside a commit that someone waits for.
   [[nodiscard]] bool checkpoint_due() const;
@@ -54,7 +59,13 @@ class Database {
 
   Statement prepare(const char* sql);
   bool execute(const char* sql);
+  /// The first value that a query gives.
+  std::int64_t number(const char* sql);
+  void roll_back();
   bool apply(const Disk::Write& write);
+  void verify_row(sqlite3_stmt* statement);
+  /// Throws Damaged, unless a failed read explains the finding.
+  [[noreturn]] void found_wrong(const std::string& finding);
   /// These two throw Damaged if `code` says so. `require` throws on other failures too.
   bool succeeded(int code);
   void require(int code);
@@ -63,6 +74,7 @@ class Database {
   Statement put_;
   Statement erase_;
   Statement scan_;
+  Statement before_;
   int log_pages_ = 0;
 };
 

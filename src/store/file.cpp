@@ -28,6 +28,7 @@ std::optional<std::string> File::read() const {
   for (std::size_t filled = 0; filled < bytes.size();) {
     const auto count = ::read(descriptor_, bytes.data() + filled, bytes.size() - filled);
     if (count <= 0) {
+      errno = count == 0 ? EAGAIN : errno;  // The file has shrunk meanwhile.
       return std::nullopt;
     }
     filled += count;
@@ -58,8 +59,20 @@ bool File::drop_cache() const {
   return is_open() && ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED) == 0;
 }
 
+void File::fill_cache() const {
+  constexpr std::size_t piece_bytes = 1 << 20;
+  for (std::string piece(piece_bytes, '\0'); ::read(descriptor_, piece.data(), piece.size()) > 0;) {
+  }
+}
+
 bool File::lock() const {
   return ::flock(descriptor_, LOCK_EX | LOCK_NB) == 0;
+}
+
+FileRead read_whole(const std::filesystem::path& path) {
+  const File file(path, O_RDONLY);
+  std::optional<std::string> bytes = file.read();
+  return bytes ? FileRead{std::move(*bytes)} : FileRead{.error = errno};
 }
 
 bool sync_path(const std::filesystem::path& path) {

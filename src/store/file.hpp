@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cerrno>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -23,6 +24,8 @@ class File {
   [[nodiscard]] bool sync_everything() const;
   /// Has the next read of what is synced come from the disk, and not from memory.
   [[nodiscard]] bool drop_cache() const;
+  /// Reads it into the page cache, from its start to its end or the first error.
+  void fill_cache() const;
   /// Fails if another open file has the lock.
   [[nodiscard]] bool lock() const;
 
@@ -30,6 +33,16 @@ class File {
   int descriptor_;
 };
 
+struct FileRead {
+  std::string bytes;  ///< Empty after an error.
+  int error = 0;
+
+  [[nodiscard]] bool absent() const { return error == ENOENT || error == ENOTDIR; }
+  /// The file may be there, and sound.
+  [[nodiscard]] bool failed() const { return error != 0 && !absent(); }
+};
+
+FileRead read_whole(const std::filesystem::path& path);
 /// Syncs a file's content, or a folder's entries.
 [[nodiscard]] bool sync_path(const std::filesystem::path& path);
 /// Creates a folder and those above it, so that they outlast a power cut.

@@ -37,8 +37,7 @@ class FileDisk final : public Disk {
         writer_(open_rows(folder)),
         reader_(folder / "rows.db", Database::Access::read),
         files_(folder / "blobs", folder / "damaged"),
-        patrol_(folder / "rows.db", writer_.verified ? Patrol::interval : Duration(),
-                [this](const Damaged& damage) { stop(damage); }) {
+        patrol_(folder / "rows.db", stop) {
     require(sync_path(folder), folder);
     for (int first_byte = 0; first_byte < 256; ++first_byte) {
       strands_.emplace_back(blob_pool_.get_executor());
@@ -82,7 +81,9 @@ class FileDisk final : public Disk {
         post([done = std::move(done), read = std::move(read)] { done(read); });
       };
       // A damaged file must be reported as lost even while the archive is out of reach.
-      if (BlobFiles::Found found = files_.find(digest); found.had_file || archive_ == nullptr) {
+      if (BlobFile found = files_.find(digest); found.state == BlobFile::State::unreadable) {
+        answer({.source = Read::Source::unreadable});
+      } else if (found.state != BlobFile::State::absent || archive_ == nullptr) {
         answer({std::move(found.blob)});
       } else {
         archive_->read(digest, std::move(answer));
@@ -96,9 +97,36 @@ class FileDisk final : public Disk {
 
   void list_blobs(int group, std::function<void(std::vector<Digest>)> done) override {
     asio::post(blob_pool_, [this, group, done = std::move(done)]() mutable {
-      post_([done = std::move(done), digests = files_.list(group)]() mutable { done(std::move(digests)); });
+      post_([done = std::move(done), digests = list_blob_files(folder_ / "blobs", group)]() mutable {
+        done(std::move(digests));
+      });
     });
   }
+
+  // Blobs move only from the data folder to the archive, so in this order none is missed on its way.
+  void look_for_blobs(std::vector<Digest> digests, std::function<void(std::vector<Presence>)> done) override {
+    asio::post(blob_pool_, [this, digests = std::move(digests), done = std::move(done)] {
+      const std::vector<Presence> here = look_for_files(folder_ / "blobs", digests);
+      std::vector<Digest> absent;
+      for (std::size_t place = 0; place < digests.size(); ++place) {
+        if (here[place] == Presence::absent) {
+          absent.push_back(digests[place]);
+        }
+      }
+      const auto answer = [post = post_, here, done](const std::vector<Presence>& there) {
+        std::vector<Presence> found = here;
+        auto next = there.begin();
+        for (Presence& each : found) {
+          each = each == Presence::absent && next != there.end() ? *next++ : each;
+        }
+        post([done, found = std::move(found)] { done(found); });
+      };
+      archive_ == nullptr ? answer({}) : archive_->look_for(std::move(absent), answer);
+    });
+  }
+
+  std::uint64_t archive_changes() const override { return archive_ == nullptr ? 0 : archive_->changes(); }
+  bool has_rows_set_aside() const override { return store::has_rows_set_aside(folder_); }
 
  private:
   using Strand = asio::strand<asio::thread_pool::executor_type>;
@@ -110,14 +138,13 @@ class FileDisk final : public Disk {
   };
 
   /// A replica cannot go on without rows that it has promised to keep. Its next start sets a damaged database aside.
-  [[noreturn]] void stop(const std::runtime_error& error) const {
-    suspect_rows(folder_);
+  [[noreturn]] static void stop(const std::runtime_error& error) {
     broken_invariant(fmt::format("the database can be read ({}); start this replica again", error.what()),
                      std::source_location::current());
   }
 
   template <typename Work>
-  std::invoke_result_t<Work> or_stop(const Work& work) const {
+  static std::invoke_result_t<Work> or_stop(const Work& work) {
     try {
       return work();
     } catch (const std::runtime_error& error) {
@@ -135,14 +162,14 @@ class FileDisk final : public Disk {
 
   void commit_group() {
     Group group = take_group();
-    const bool synced = or_stop([&] { return writer_.database->commit(group.writes); });
+    const bool synced = or_stop([&] { return writer_->commit(group.writes); });
     post_([waiting = std::move(group.waiting), synced] {
       for (const Synced& done : waiting) {
         done(synced);
       }
     });
-    if (writer_.database->checkpoint_due()) {
-      or_stop([&] { writer_.database->checkpoint(); });
+    if (writer_->checkpoint_due()) {
+      or_stop([&] { writer_->checkpoint(); });
     }
   }
 
@@ -150,7 +177,7 @@ class FileDisk final : public Disk {
   std::function<void(Task)> post_;
   ArchiveReader* archive_;
   std::unique_ptr<File> lock_;
-  OpenRows writer_;
+  std::unique_ptr<Database> writer_;
   mutable std::mutex reader_mutex_;
   mutable Database reader_;
   BlobFiles files_;
@@ -162,11 +189,13 @@ class FileDisk final : public Disk {
   std::vector<Strand> strands_;
 };
 
-/// Whether it can end with no change to the settings, as when somebody makes room.
+/// Whether it can end with no change to the settings, as when somebody makes room, a file system that has gone
+/// read-only is mounted again, or a process that is ending lets go of its lock.
 bool may_pass(const std::runtime_error& error) {
   const auto* failure = dynamic_cast<const std::system_error*>(&error);
-  constexpr std::array causes = {ENOSPC, EDQUOT, EIO, ENOMEM, EMFILE, ENFILE};
-  return failure != nullptr && std::ranges::count(causes, failure->code().value()) > 0;
+  constexpr std::array wrong_place = {EACCES, EPERM, ENOENT, ENOTDIR, EISDIR, EEXIST, ELOOP, ENAMETOOLONG};
+  return failure == nullptr ? dynamic_cast<const InputError*>(&error) == nullptr
+                            : std::ranges::count(wrong_place, failure->code().value()) == 0;
 }
 
 }  // namespace

@@ -10,8 +10,8 @@
 namespace tieline::store {
 
 /// Opens one replica's data folder, and creates it if need be. A damaged database is set aside, and the disk then has
-/// no rows. Damage that is found later, as in a large database, stops the process. Throws InputError if the folder is
-/// in use, cannot be written, or has an unknown format, and another std::runtime_error if the disk is full or fails.
+/// no rows. Damage that is found later stops the process. Throws InputError if the path is no folder that this user may
+/// write, or has an unknown format, and another std::runtime_error if it is in use, or the disk is full or fails.
 ///
 /// A blob that the folder lacks is sought in `archive`, which must outlive the disk.
 ///

@@ -17,6 +17,8 @@ struct Finder::Search {
   Found found;
   std::vector<std::uint32_t> unasked;
   std::set<std::uint32_t> awaited;
+  bool marked_expired = false;  ///< By a sibling.
+  std::size_t unneeded_at = 0;  ///< How many siblings said so.
 
   void finish() {
     if (done) {
@@ -26,11 +28,11 @@ struct Finder::Search {
 };
 
 void Finder::find(const Digest& digest, Purpose purpose, Done done) {
-  shelf_.read(digest, [this, digest, purpose, done = std::move(done)](std::optional<Blob> blob) {
+  shelf_.read(digest, [this, digest, purpose, done = std::move(done)](Disk::Read read) {
     const auto search = std::make_shared<Search>(Search{digest, done});
-    search->found.expired = !blob && shelf_.expired(digest);
-    search->found.blob = std::move(blob);
+    search->found.blob = std::move(read.blob);
     if (!search->found.blob) {
+      review_expiry(*search);
       std::ranges::copy_if(order_, std::back_inserter(search->unasked), [&](std::uint32_t sibling) {
         return purpose == Purpose::read ? !calls_.stopped(sibling) : calls_.connected(sibling);
       });
@@ -42,7 +44,7 @@ void Finder::find(const Digest& digest, Purpose purpose, Done done) {
   });
 }
 
-void Finder::copy(const Want& want, std::function<void(bool, const std::set<std::uint32_t>&)> done) {
+void Finder::copy(const Want& want, std::function<void(bool, const Found&)> done) {
   if (shelf_.close(want)) {
     done(true, {});
     return;
@@ -51,7 +53,7 @@ void Finder::copy(const Want& want, std::function<void(bool, const std::set<std:
     if (found.blob && !shelf_.close(want)) {
       shelf_.store(*found.blob, [this, want, done](bool) { done(shelf_.close(want), {}); });
     } else {
-      done(shelf_.close(want), found.lacking);
+      done(shelf_.close(want), found);
     }
   });
 }
@@ -109,12 +111,21 @@ void Finder::take(Search& search, std::uint32_t sibling, Reply& reply) {
     search.finish();
     return;
   }
-  found.lacking.insert(sibling);
-  found.expired |= reply.verdict() == Reply::EXPIRED && shelf_.state(search.digest).references() == 0;
-  // One replica's word is not enough: a newer snapshot that it has missed may share the blob.
-  if (found.expired && found.lacking.size() + 1 >= context_.center.majority()) {
+  (reply.verdict() == Reply::OUT_OF_REACH ? found.out_of_reach : found.lacking).insert(sibling);
+  search.marked_expired |= reply.verdict() == Reply::EXPIRED;
+  search.unneeded_at += reply.unneeded() ? 1 : 0;
+  review_expiry(search);
+  if (found.expired) {
     search.finish();
   }
+}
+
+// One replica's mark is not enough: a newer snapshot that it has missed may share the blob. But that snapshot's record
+// would be on a majority.
+void Finder::review_expiry(Search& search) const {
+  const center::BlobState own = shelf_.state(search.digest);
+  search.found.expired = own.references() == 0 && (own.expired() || search.marked_expired) &&
+                         search.unneeded_at + (context_.healthy ? 1 : 0) >= context_.center.majority();
 }
 
 }  // namespace tieline::store

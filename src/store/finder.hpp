@@ -15,7 +15,8 @@ namespace tieline::store {
 class Finder {
  public:
   struct Found : Vault::Fetched {
-    std::set<std::uint32_t> lacking;  ///< The siblings that said they do not have it.
+    std::set<std::uint32_t> lacking;       ///< The siblings that said they do not have it.
+    std::set<std::uint32_t> out_of_reach;  ///< Those that have a file, or an archive, which they cannot read now.
   };
   using Done = std::function<void(const Found&)>;
   /// Upkeep asks the siblings that are connected, and is patient. A read will not be tried again here, so it also asks
@@ -27,8 +28,8 @@ class Finder {
 
   void find(const Digest& digest, Purpose purpose, Done done);
   /// Finds the blob and syncs it here, unless the want is met or void already. If it is found but the disk refuses
-  /// it, nobody is reported as lacking it.
-  void copy(const Want& want, std::function<void(bool met, const std::set<std::uint32_t>& lacking)> done);
+  /// it, nothing is reported of the siblings.
+  void copy(const Want& want, std::function<void(bool met, const Found&)> done);
 
  private:
   struct Search;
@@ -37,6 +38,7 @@ class Finder {
   void ask_next(const std::shared_ptr<Search>& search);
   void expect_signs_of_life(const std::shared_ptr<Search>& search);
   void unless_finished(const std::shared_ptr<Search>& search, Duration delay, Step step);
+  void review_expiry(Search& search) const;
   void take(Search& search, std::uint32_t sibling, Reply& reply);
 
   const Context& context_;

@@ -28,9 +28,9 @@ void pass(const std::stop_token& stop, const std::filesystem::path& file) {
 
 }  // namespace
 
-Patrol::Patrol(std::filesystem::path file, Duration delay, Alarm alarm)
-    : thread_([file = std::move(file), delay, alarm = std::move(alarm)](const std::stop_token& stop) {
-        for (Duration pause = delay; rest(stop, pause); pause = interval) {
+Patrol::Patrol(std::filesystem::path file, Alarm alarm, Duration interval)
+    : thread_([file = std::move(file), interval, alarm = std::move(alarm)](const std::stop_token& stop) {
+        while (rest(stop, interval)) {
           try {
             pass(stop, file);
           } catch (const Damaged& damage) {

@@ -9,15 +9,13 @@
 
 namespace tieline::store {
 
-/// Checks a whole database on a thread of its own, beside the connections that use it: after `delay`, and ever after.
+/// Checks a whole database every day, on a thread of its own, beside the connections that use it.
 class Patrol {
  public:
-  static constexpr Duration interval = std::chrono::hours(24);
-
   /// Is called on the patrol's thread.
   using Alarm = std::function<void(const Damaged&)>;
 
-  Patrol(std::filesystem::path file, Duration delay, Alarm alarm);
+  Patrol(std::filesystem::path file, Alarm alarm, Duration interval = std::chrono::hours(24));
 
  private:
   std::jthread thread_;

@@ -11,6 +11,12 @@ using namespace std::chrono_literals;
 constexpr std::size_t newest_records = 64;
 constexpr std::int64_t newest_bytes = 16 << 20;
 
+/// Bounds how long one step holds the protocol thread.
+constexpr std::size_t rows_per_step = 1024;
+/// Each look lists whole folders, so there must be few. This many digests take 4 MB.
+constexpr std::size_t blobs_per_look = 1 << 17;
+constexpr Duration archive_watch_interval = 1s;
+
 constexpr Duration first_pass_delay = 10min;
 constexpr Duration pass_interval = 24h;
 constexpr Duration slow_pace = 250ms;
@@ -19,7 +25,10 @@ constexpr Duration slow_pace = 250ms;
 
 void Scrub::start(Task checked) {
   checked_ = std::move(checked);
-  check_newest("", newest_records, newest_bytes);
+  take_stock("", std::make_shared<std::vector<Digest>>(), [this, changes = shelf_.archive_changes()] {
+    check_newest("", newest_records, newest_bytes);
+    watch_archive(changes);
+  });
   context_.runtime.after(first_pass_delay, [this] { check_all("", false); });
 }
 
@@ -27,6 +36,32 @@ void Scrub::on_damage() {
   if (!std::exchange(hurrying_, true)) {
     check_all("", true);
   }
+}
+
+void Scrub::take_stock(const std::string& after, const std::shared_ptr<std::vector<Digest>>& held, const Task& done) {
+  const auto rows = rows_.scan(Table::blob, after, rows_per_step);
+  for (const auto& [key, value] : rows) {
+    if (parse_row<center::BlobState>(value).held()) {
+      held->push_back(to_digest(key));
+    }
+  }
+  if (rows.size() < rows_per_step) {
+    shelf_.confirm(*held, [done](const auto&) { done(); });
+    return;
+  }
+  const Task go_on = [=, this, last = rows.back().first] { take_stock(last, held, done); };
+  if (held->size() < blobs_per_look) {
+    context_.runtime.after({}, go_on);
+  } else {
+    shelf_.confirm(std::exchange(*held, {}), [go_on](const auto&) { go_on(); });
+  }
+}
+
+void Scrub::watch_archive(std::uint64_t changes) {
+  context_.runtime.after(archive_watch_interval, [this, changes] {
+    const Task go_on = [this, now = shelf_.archive_changes()] { watch_archive(now); };
+    shelf_.archive_changes() == changes ? go_on() : take_stock("", std::make_shared<std::vector<Digest>>(), go_on);
+  });
 }
 
 void Scrub::check_newest(const std::string& after, std::size_t records_left, std::int64_t bytes_left) {
@@ -82,8 +117,8 @@ void Scrub::check(const std::vector<Digest>& digests, const std::function<void(s
       checked(true);
       continue;
     }
-    shelf_.read(digest, [bytes, checked](const std::optional<Blob>& blob) {
-      *bytes += blob ? blob->content->size() : 0;
+    shelf_.read(digest, [bytes, checked](const Disk::Read& read) {
+      *bytes += read.blob ? read.blob->content->size() : 0;
       checked(true);
     });
   }

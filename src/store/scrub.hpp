@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
+#include <vector>
 
 #include "store/catalog.hpp"
 #include "store/shelf.hpp"
@@ -10,15 +12,19 @@ namespace tieline::store {
 
 /// Reads held blobs back, so that damage is repaired before the other copies are needed. It reads the models and
 /// the newest snapshots at the start, all of them slowly every day, and all of them at once after any damage.
+/// It also looks that each has a file: at the start, and whenever the archive changes.
 class Scrub {
  public:
   Scrub(const Context& context, Rows& rows, Shelf& shelf) : context_(context), rows_(rows), shelf_(shelf) {}
 
-  /// `checked` is called once the newest blobs are found sound, or else once all blobs have been read.
+  /// `checked` is called once every file is found and the newest are sound, or else once all blobs have been read.
   void start(Task checked);
   void on_damage();
 
  private:
+  /// `held` has been gathered up to `after`, and not yet sought.
+  void take_stock(const std::string& after, const std::shared_ptr<std::vector<Digest>>& held, const Task& done);
+  void watch_archive(std::uint64_t changes);
   void check_newest(const std::string& after, std::size_t records_left, std::int64_t bytes_left);
   void check_all(const std::string& after, bool hurried);
   void end_pass(bool hurried);

@@ -131,20 +131,36 @@ void Server::pull(const Request::Pull& pull, const Respond& respond) {
 
 void Server::survey(const Request::Survey& survey, const Respond& respond) const {
   Reply reply;
+  std::vector<Digest> held;
   for (const auto& want : survey.wants()) {
     // A blob that is held for another record only may be collected at any time.
     const Digest digest = to_digest(want.digest());
     reply.add_held(shelf_.state(digest).held() && references_of(catalog_.get(want.record())).live.contains(digest));
+    if (*reply.held().rbegin()) {
+      held.push_back(digest);
+    }
   }
-  respond(std::move(reply));
+  // The asker goes without a copy on this word, and the rows do not know what has become of an archive.
+  shelf_.confirm(held, [reply = std::move(reply), respond](const std::vector<bool>& present) mutable {
+    auto next = present.begin();
+    for (bool& each : *reply.mutable_held()) {
+      each = each && *next++;
+    }
+    respond(std::move(reply));
+  });
 }
 
 void Server::get(const Digest& digest, const Respond& respond) {
-  shelf_.read(digest, [this, digest, respond](const std::optional<Blob>& blob) {
+  shelf_.read(digest, [this, digest, respond](const Disk::Read& read) {
+    const center::BlobState state = shelf_.state(digest);
     Reply reply = with_verdict(shelf_.expired(digest) ? Reply::EXPIRED : Reply::NO);
-    if (blob) {
+    reply.set_unneeded(context_.healthy && state.references() == 0);
+    if (read.blob) {
       reply.set_verdict(Reply::YES);
-      reply.set_content(*blob->content);
+      reply.set_content(*read.blob->content);
+    } else if (read.source == Disk::Read::Source::unreadable ||
+               (read.source == Disk::Read::Source::out_of_reach && state.held())) {
+      reply.set_verdict(Reply::OUT_OF_REACH);
     }
     respond(std::move(reply));
   });

@@ -62,19 +62,43 @@ void Shelf::await(const Digest& digest, Disk::Synced done) {
   }
 }
 
-void Shelf::read(const Digest& digest, std::function<void(std::optional<Blob>)> done) {
+void Shelf::read(const Digest& digest, std::function<void(Disk::Read)> done) {
   if (const auto storing = storing_.find(digest); storing != storing_.end()) {
-    context_.runtime.after({}, [done = std::move(done), blob = storing->second.blob] { done(blob); });
+    context_.runtime.after({}, [done = std::move(done), blob = storing->second.blob] { done({blob}); });
     return;
   }
   disk_.get_blob(digest, [this, digest, held = state(digest).held(), done = std::move(done)](Disk::Read read) {
     if (read.blob && read.source == Disk::Read::Source::archive) {
       note_held(digest);
+      if (outlasts_its_snapshot(state(digest), rows_.get(Table::record, name_of(digest)).has_value())) {
+        store(*read.blob, [](bool) {});
+      }
+    } else if (held && read.source == Disk::Read::Source::unreadable) {
+      // Its repair looks here first, so an error that passes costs no copy.
+      context_.count("blob_unreadable");
+      want_again(digest);
     } else if (held && !read.blob && read.source != Disk::Read::Source::out_of_reach) {
       // Copying all that an absent archive holds would fill the disk again.
       lose(digest);
     }
-    done(std::move(read.blob));
+    done(std::move(read));
+  });
+}
+
+void Shelf::confirm(const std::vector<Digest>& digests, std::function<void(std::vector<bool>)> done) {
+  if (digests.empty()) {
+    done({});
+    return;
+  }
+  disk_.look_for_blobs(digests, [this, digests, done = std::move(done)](const std::vector<Disk::Presence>& found) {
+    std::vector<bool> present(digests.size());
+    for (std::size_t place = 0; place < digests.size(); ++place) {
+      present[place] = found[place] == Disk::Presence::present;
+      if (found[place] == Disk::Presence::absent) {
+        lose(digests[place]);
+      }
+    }
+    done(std::move(present));
   });
 }
 
@@ -156,13 +180,21 @@ void Shelf::note_held(const Digest& digest) {
   }
 }
 
+bool Shelf::want_again(const Digest& digest) {
+  auto blob = state(digest);
+  if (!blob.held()) {
+    return false;
+  }
+  blob.set_held(false);
+  save(digest, blob);
+  rows_.put(Table::want, Want{"", digest}.key());
+  events_.wanted();
+  return true;
+}
+
 void Shelf::lose(const Digest& digest) {
-  if (auto blob = state(digest); blob.held()) {
-    blob.set_held(false);
-    save(digest, blob);
-    rows_.put(Table::want, Want{"", digest}.key());
+  if (want_again(digest)) {
     context_.count("blob_damaged");
-    events_.wanted();
     events_.damaged();
   }
 }

@@ -20,6 +20,12 @@ struct Want {
   [[nodiscard]] std::string key() const { return record + digest.bytes(); }
 };
 
+/// Whether new snapshots may need the blob, which must then be in the data folder even if the archive has it: a model,
+/// or one that solutions share, as they do a roster.
+inline bool outlasts_its_snapshot(const center::BlobState& blob, bool is_model) {
+  return is_model || blob.references() > 1;
+}
+
 /// The blobs of this replica: which it needs, which it holds, and which may go. Records may share a blob, so
 /// references are counted.
 class Shelf {
@@ -45,7 +51,10 @@ class Shelf {
   void await(const Digest& digest, Disk::Synced done);
   /// Looks at the disk whatever the rows say. A held blob that fails to read is wanted again, and one
   /// that the archive has is held.
-  void read(const Digest& digest, std::function<void(std::optional<Blob>)> done);
+  void read(const Digest& digest, std::function<void(Disk::Read)> done);
+  /// Tells which of these held blobs have a file within reach. One that has no file is wanted again.
+  void confirm(const std::vector<Digest>& digests, std::function<void(std::vector<bool>)> done);
+  [[nodiscard]] std::uint64_t archive_changes() const { return disk_.archive_changes(); }
 
   /// Up to `limit` wants with keys above `after`.
   [[nodiscard]] std::vector<Want> wants(std::string_view after, std::size_t limit) const;
@@ -66,6 +75,8 @@ class Shelf {
   void release(const Want& want);
   void stored(const Digest& digest, bool synced);
   void note_held(const Digest& digest);
+  /// False if it was not held.
+  bool want_again(const Digest& digest);
   void lose(const Digest& digest);
   void save(const Digest& digest, const center::BlobState& state);
 

@@ -1,7 +1,5 @@
 #include "store/stored.hpp"
 
-#include <fcntl.h>
-
 #include "store/blob_files.hpp"
 #include "store/data_folder.hpp"
 #include "store/rows.hpp"
@@ -11,9 +9,8 @@ namespace tieline::store {
 namespace fs = std::filesystem;
 
 std::optional<std::string> read_packed(const fs::path& folder, const Digest& digest) {
-  std::optional<std::string> packed = File(blob_path(folder / "blobs", digest), O_RDONLY).read();
-  const std::optional<Blob> blob = packed ? unpack_blob(*packed) : std::nullopt;
-  return blob && blob->digest == digest ? std::move(packed) : std::nullopt;
+  BlobFile found = read_blob_file(blob_path(folder / "blobs", digest), digest);
+  return found.blob ? std::optional(std::move(found.packed)) : std::nullopt;
 }
 
 std::optional<std::string> read_packed(const Folders& folders, const Digest& digest) {
@@ -22,9 +19,10 @@ std::optional<std::string> read_packed(const Folders& folders, const Digest& dig
 }
 
 std::unique_ptr<Database> copy_rows(const fs::path& from, const fs::path& to) {
+  fs::remove(to / "rows.db");
   read_rows(from)->copy_to(to / "rows.db");
   fs::permissions(to / "rows.db", fs::perms::owner_read | fs::perms::owner_write);
-  fs::copy_file(from / "format", to / "format");
+  fs::copy_file(from / "format", to / "format", fs::copy_options::overwrite_existing);
   std::unique_ptr<Database> copy = read_rows(to);
   copy->verify();
   return copy;

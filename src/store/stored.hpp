@@ -24,7 +24,7 @@ std::optional<std::string> read_packed(const std::filesystem::path& folder, cons
 /// From the data folder, or else the archive. Blobs move only in that direction, so none is missed on its way.
 std::optional<std::string> read_packed(const Folders& folders, const Digest& digest);
 
-/// Writes the rows of the folder `from`, as of one moment, into the folder `to`, and opens that copy, checked.
+/// Writes the rows of the folder `from`, as of one moment, over any in `to`, and opens that copy, checked.
 std::unique_ptr<Database> copy_rows(const std::filesystem::path& from, const std::filesystem::path& to);
 /// An empty record, if there is none.
 Record read_record(Database& rows, const std::string& name);

@@ -1,5 +1,8 @@
 #include "store/sweep.hpp"
 
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
 #include <utility>
 
 namespace tieline::store {
@@ -19,6 +22,29 @@ void Sweep::start() {
   context_.runtime.after(first_delay, [this] { list_next_group(); });
 }
 
+void Sweep::compare_with_ledger(std::uint64_t slot) {
+  if (!context_.witness.enrolled()) {
+    context_.runtime.after(first_delay, [this, slot] { compare_with_ledger(slot); });
+    return;
+  }
+  const Witness::Holdings holdings = context_.witness.holdings(slot);
+  const auto has_model = [this](const Digest& model) { return shelf_.state(model).references() > 0; };
+  if (disk_.has_rows_set_aside() || !std::ranges::all_of(holdings.models, has_model) ||
+      !std::ranges::all_of(holdings.solutions, std::bind_front(&Sweep::has_record, this))) {
+    spdlog::warn("files that no record names are kept, since records may have been lost");
+    context_.count("sweep_withheld");
+    return;
+  }
+  compared_ = holdings.last_slot >= context_.witness.position();
+  context_.runtime.after({}, [this, last = holdings.last_slot] { compared_ ? step() : compare_with_ledger(last); });
+}
+
+bool Sweep::has_record(const Witness::Solution& solution) const {
+  const auto record = rows_.read<Record>(Table::record, name_of(solution.snapshot));
+  return record.expired() == Record::EVERYTHING || (find_attempt(record, solution.seal.bytes()) != nullptr &&
+                                                    references_of(record).live.contains(solution.submission));
+}
+
 void Sweep::list_next_group() {
   if (next_group_ < Disk::blob_groups) {
     disk_.list_blobs(next_group_++, [this](std::vector<Digest> digests) {
@@ -30,6 +56,11 @@ void Sweep::list_next_group() {
 
 void Sweep::step() {
   for (int count = 0; count < blobs_per_step && !unchecked_.empty() && !rows_.refused(); ++count) {
+    // Most passes find nothing to erase, and need not read the ledger.
+    if (!compared_ && shelf_.state(unchecked_.back()).references() == 0) {
+      compare_with_ledger(0);
+      return;
+    }
     shelf_.discard_if_unused(unchecked_.back());
     unchecked_.pop_back();
   }

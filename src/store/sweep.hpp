@@ -8,6 +8,9 @@ namespace tieline::store {
 
 /// Finds the blobs that no record refers to, and has them erased. A crash can keep a blob and lose its record, or lose
 /// an erasure. A lost database or a restored backup leaves such blobs too. So one pass after each start finds them all.
+///
+/// Where records have been lost, their blobs may be all that is left of a solution. So it erases nothing while a
+/// database lies set aside, or the ledger names something that has no record here.
 class Sweep {
  public:
   Sweep(const Context& context, const Rows& rows, Shelf& shelf, Disk& disk)
@@ -17,6 +20,9 @@ class Sweep {
   void start();
 
  private:
+  /// Goes on with the pass only if all that the ledger names after `slot` has its record.
+  void compare_with_ledger(std::uint64_t slot);
+  [[nodiscard]] bool has_record(const Witness::Solution& solution) const;
   void list_next_group();
   void step();
 
@@ -25,6 +31,7 @@ class Sweep {
   Shelf& shelf_;
   Disk& disk_;
   int next_group_ = 0;
+  bool compared_ = false;
   std::vector<Digest> unchecked_;
 };
 

@@ -22,16 +22,21 @@ using ReadLedger = std::function<std::vector<PublishedPart>(Database& rows)>;
 struct Copied {
   std::uint64_t solutions = 0;  ///< In the ledger, with those that have expired.
   std::uint64_t blobs = 0;
-  /// Such as "snapshot 7": what is confirmed or published and has not expired, but lacks a sound blob.
+  /// Such as "snapshot 7": what is confirmed or published and has not expired, but lacks its record or a sound blob.
   std::vector<std::string> incomplete;
 };
 
 /// A clause that counts them, and names the first few.
 std::string describe_incomplete(const Copied& copied);
 
+/// What restoring this backup would lack. It reads every row and every blob.
+Copied check_whole(const std::filesystem::path& backup, const ReadLedger& read_ledger);
+/// Whether the store's records name every blob of this part, as they must for it to be copied.
+bool has_records_of(Database& rows, const PublishedPart& part);
+
 struct CopyPlan {
   Folders from;
-  /// An archive whose blobs need no copy. May be empty.
+  /// An archive whose old snapshots need no copy. May be empty.
   std::filesystem::path already_archived;
   ReadLedger read_ledger;
   /// How long to wait for a blob that a running replica may be writing, or copying from a sibling.

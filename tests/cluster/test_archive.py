@@ -4,8 +4,10 @@ import os
 import re
 import shutil
 import signal
+import sqlite3
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -159,6 +161,51 @@ def test_a_damaged_copy_is_fetched_from_a_sibling_and_archived_again(program, fe
     archive(federation, replica)
     for number in 1, 2, 3:
         program.succeed("verify", *settings(replica), number, "--data", folder)
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_a_new_disk_keeps_the_model_and_roster_beside_its_archive(program, federation, solutions, tmp_path, restored):
+    replica = federation.replicas[0]
+    archive(federation, replica)
+    staying = blobs(replica.data_dir).keys()
+    program.succeed("backup", *settings(replica), tmp_path / "backup")
+    federation.kill(replica)
+    shutil.rmtree(replica.data_dir)
+    if restored:
+        program.succeed("restore", *settings(replica), tmp_path / "backup")
+    else:
+        federation.restart([replica])
+    wait_until(lambda: blobs(replica.data_dir).keys() == staying, "it has all that the newest solution needs")
+
+
+def test_an_archive_that_is_given_up_is_copied_back_without_a_restart(federation, solutions):
+    replica = federation.replicas[0]
+    archive(federation, replica)
+    Path(replica.command[-1]).with_suffix(".archive").unlink()
+    wait_until(lambda: len(blobs(replica.data_dir)) == ALL, "it has copied them again")
+
+
+def test_an_archive_keeps_the_ledger_and_records_that_the_replica_lacks(program, federation, solutions, tmp_path):
+    replica = federation.replicas[0]
+    folder = archive_of(federation, replica)
+    program.succeed("backup", *settings(replica), tmp_path / "older")
+    publish(federation, 5, 1, through=federation.one_per_center())
+    publish(federation, 6, 2, through=federation.one_per_center())
+    federation.kill(replica)
+    federation.restart([replica])
+    archive(federation, replica)
+    federation.kill(replica)
+
+    with closing(sqlite3.connect(Path(replica.data_dir) / "rows.db")) as database, database:
+        database.execute("DELETE FROM rows WHERE key >= ? AND key < ?", (b"vault/r/", b"vault/r0"))
+    archive(federation, replica)
+    program.succeed("verify", *settings(replica), 5, "--data", folder)
+
+    shutil.rmtree(replica.data_dir)
+    program.succeed("restore", *settings(replica), tmp_path / "older")
+    refused = program.run("archive", *settings(replica), folder)
+    assert (refused.returncode, "once it has caught up" in refused.stderr) == (FAILURE, True), refused
+    program.succeed("verify", *settings(replica), 5, "--data", folder)
 
 
 def test_a_folder_that_will_not_do_is_refused(program, federation, solutions, tmp_path):

@@ -16,6 +16,7 @@ from stored_voltages import UNIT_PU, is_results, with_changed_voltage
 
 from harness.checker import Assessment
 from harness.federation import split
+from harness.replica import wait_until
 
 FAILURE, BAD_INPUT = 1, 2
 
@@ -185,6 +186,38 @@ def test_a_backup_that_would_not_be_whole_fails(program, first, spare, copy_of_t
     result = program.run("backup", "--config", spare / "replica-0.toml", tmp_path / "partial")
     assert (result.returncode, "snapshot 1" in result.stderr) == (FAILURE, True), result
     assert not list(tmp_path.glob("partial*"))
+
+
+def test_records_that_arrive_during_a_backup_are_restored(program, first, backup, spare, copy_of_the_data, tmp_path):
+    config = "--config", spare / "replica-0.toml"
+    miss_the_solution(copy_of_the_data, first)
+    with ThreadPoolExecutor(1) as pool:
+        copying = pool.submit(program.succeed, "backup", *config, tmp_path / "late")
+        wait_until(lambda: copying.done() or list(tmp_path.glob("late.*/format")), "the rows have been copied")
+        with closing(sqlite3.connect(copy_of_the_data / "rows.db")) as database, database:
+            database.execute("ATTACH ? AS whole", (str(backup / "rows.db"),))
+            database.execute("INSERT INTO rows SELECT * FROM whole.rows EXCEPT SELECT * FROM rows")
+        copying.result()
+    shutil.rmtree(copy_of_the_data)
+    assert program.run("restore", *config, tmp_path / "late").stderr == ""
+    program.succeed("verify", *config, 1)
+
+
+def test_verify_fails_for_whatever_a_restore_would_lack(program, federation, first, backup):
+    for path in blobs(backup):
+        content = path.read_bytes()
+        path.unlink()
+        assert program.run("verify", *settings(federation), "--data", backup).returncode == FAILURE, path
+        path.write_bytes(content)
+    assert "records and blobs of all" in program.succeed("verify", *settings(federation), "--data", backup)
+    miss_the_solution(backup, first)
+    assert "would not be restored" in complaint(program, federation, backup)
+
+
+def test_files_that_have_lost_their_record_are_restored_all_the_same(program, first, backup, spare):
+    miss_the_solution(backup, first)
+    assert "NOT WHOLE" in program.run("restore", "--config", spare / "replica-0.toml", backup).stderr
+    assert sorted(blobs(spare / "data/replica-0").values()) == sorted(blobs(backup).values())
 
 
 def test_what_is_left_can_be_kept_on_request_and_restored(program, first, spare, copy_of_the_data, tmp_path):

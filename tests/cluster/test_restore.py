@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from steps import publish, told
@@ -51,6 +52,38 @@ def test_it_waits_past_the_grace_for_the_only_other_holder(federation):
         for process in processes:
             process.terminate()
             process.wait()
+
+
+def test_a_backup_taken_at_any_moment_restores_whole(program, study, tmp_path):
+    """Snapshots are published and their detail expires, while the replica loses its disk again and again."""
+    federation = split(program, study, tmp_path / "federation")
+    for file in federation.folder.glob("centers/area-1/replica-*.toml"):
+        file.write_text(f"{file.read_text()}[retention]\ndetail_hours = 0.0001\n")
+    spare = shutil.copytree(federation.folder, tmp_path / "spare") / "centers/area-1"
+    elsewhere = "--config", spare / "replica-0.toml"
+    with federation.running(), ThreadPoolExecutor(1) as pool:
+        replica, through = federation.replicas[0], federation.one_per_center(1)
+        publish(federation, 1)
+        publishing = pool.submit(lambda: [publish(federation, number, 1, through) for number in range(2, 60)])
+        turn = restored = 0
+        while restored < 6 or not publishing.done():
+            turn += 1
+            if turn % 3 == 0:
+                federation.kill(replica)
+                shutil.rmtree(replica.data_dir)
+                federation.start([replica])
+                time.sleep(turn % 5 / 10)
+            backup = tmp_path / f"backup-{turn}"
+            if program.run("backup", "--config", replica.command[-1], backup).returncode == 0:
+                shutil.rmtree(spare / "data", ignore_errors=True)
+                result = program.run("restore", *elsewhere, backup)
+                assert (result.returncode, result.stderr) == (0, "")
+                if "records of 0 solutions" not in result.stdout:
+                    program.succeed("verify", *elsewhere, "--outages", 1)
+                    restored += 1
+                shutil.rmtree(backup)
+            assert turn < 1000, "too few backups succeed"
+        publishing.result()
 
 
 def test_a_whole_federation_comes_back_from_backups(federation):

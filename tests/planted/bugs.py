@@ -119,8 +119,8 @@ BUGS = (
     Bug(
         "skipped-fsync-of-folder",
         "src/store/blob_files.cpp",
-        "file.sync() && sync_path(path.parent_path())",
-        "file.sync()",
+        "&& sync_path(path.parent_path())",
+        "",
         (gtest("real disk", "store", "Real*"),),
     ),
     Bug(
@@ -143,6 +143,51 @@ BUGS = (
         "require(!fs::exists(log) || sync_path(log), log);",
         "",
         (gtest("real disk", "store", "Real*"),),
+    ),
+    Bug(
+        "failed-read-of-rows-taken-for-damage",
+        "src/store/database.cpp",
+        "which_file); cause != 0)",
+        "which_file); cause < 0)",
+        (gtest("real disk", "store", "RealFaults.*"),),
+    ),
+    Bug(
+        "failed-read-of-a-blob-taken-for-damage",
+        "src/store/blob_files.cpp",
+        "return {BlobFile::State::unreadable};",
+        "return {BlobFile::State::damaged};",
+        (gtest("real disk", "store", "RealFaults.*"),),
+    ),
+    Bug(
+        "mixed-pages-pass-the-check",
+        "src/store/data_folder.cpp",
+        "database->keep_tally();",
+        "",
+        (gtest("real disk", "store", "RealFaults.*"),),
+    ),
+    Bug(
+        "damaged-key-taken-for-an-absent-row",
+        "src/store/database.cpp",
+        "verify_row(before_.get());",
+        "",
+        (gtest("real disk", "store", "RealFaults.*"),),
+    ),
+    Bug(
+        "lost-files-counted-as-held",
+        "src/store/shelf.cpp",
+        "if (digests.empty()) { done({});",
+        "if (context_.boot != 0) { done(std::vector(digests.size(), true));",
+        (
+            gtest("simulator", "store", "SeededFaults.*LostFiles", "Value of: violations_in"),
+            simulator("store", "Lost*"),
+        ),
+    ),
+    Bug(
+        "sweep-ignores-the-ledger",
+        "src/store/sweep.cpp",
+        "!compared_ &&",
+        "false &&",
+        (simulator("store", "Lost*"),),
     ),
     Bug(
         "no-deadline-for-a-tie",

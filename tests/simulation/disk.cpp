@@ -52,6 +52,11 @@ void SimulatedDisk::corrupt(const Digest& blob) {
   }
 }
 
+void SimulatedDisk::mislay(const Digest& blob) {
+  world_.count("blob mislaid");
+  visible_.blobs.erase(blob);
+}
+
 void SimulatedDisk::lose_power() {
   const std::size_t kept = reported_ > 0 ? 0 : world_.random().below(commits_.size() + 1);
   for (; commits_.size() > kept; commits_.pop_back()) {
@@ -158,6 +163,10 @@ void SimulatedDisk::put_blob(Blob blob, Synced done) {
 
 void SimulatedDisk::get_blob(const Digest& digest, std::function<void(Read)> done) {
   machine_.after(world_.conditions().sync.draw(world_.random()) / 4, [this, digest, done = std::move(done)] {
+    if (unreadable_ && visible_.blobs.contains(digest)) {
+      done({.source = Read::Source::unreadable});
+      return;
+    }
     done({holds(digest) ? std::optional(Blob{digest, visible_.blobs.at(digest)}) : std::nullopt});
   });
 }
@@ -174,6 +183,17 @@ void SimulatedDisk::list_blobs(int group, std::function<void(std::vector<Digest>
     }
   }
   machine_.after(world_.conditions().sync.most, [digests, done = std::move(done)] { done(digests); });
+}
+
+void SimulatedDisk::look_for_blobs(std::vector<Digest> digests, std::function<void(std::vector<Presence>)> done) {
+  machine_.after(world_.conditions().sync.least / 4, [this, digests = std::move(digests), done = std::move(done)] {
+    std::vector<Presence> found;
+    found.reserve(digests.size());
+    for (const Digest& digest : digests) {
+      found.push_back(visible_.blobs.contains(digest) ? Presence::present : Presence::absent);
+    }
+    done(std::move(found));
+  });
 }
 
 }  // namespace tieline::simulation

@@ -30,6 +30,10 @@ class SimulatedDisk final : public Disk {
   void restore(Image image);
   [[nodiscard]] bool holds(const Digest& blob) const;
   void corrupt(const Digest& blob);
+  /// The file is gone without a trace, as when it lay in an archive that is lost.
+  void mislay(const Digest& blob);
+  /// While it lasts, no blob can be read, and no byte changes.
+  void set_unreadable(bool unreadable) { unreadable_ = unreadable; }
   /// A full disk refuses every write, except a commit that only erases.
   void set_full(bool full) { full_ = full; }
   /// Crashes the machine once `count` more writes are synced, before the program hears of the last. 0 disarms it.
@@ -46,6 +50,7 @@ class SimulatedDisk final : public Disk {
   void get_blob(const Digest& digest, std::function<void(Read)> done) override;
   void erase_blob(const Digest& digest) override;
   void list_blobs(int group, std::function<void(std::vector<Digest>)> done) override;
+  void look_for_blobs(std::vector<Digest> digests, std::function<void(std::vector<Presence>)> done) override;
 
  private:
   struct Commit {
@@ -68,6 +73,7 @@ class SimulatedDisk final : public Disk {
   std::uint64_t blobs_put_ = 0;
   Duration last_sync_{};
   bool full_ = false;
+  bool unreadable_ = false;
   std::uint64_t writes_to_crash_ = 0;
 };
 

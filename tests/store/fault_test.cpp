@@ -23,8 +23,12 @@ std::uint64_t from_environment(const char* name, std::uint64_t otherwise) {
 /// Any fault at any time, but the replicas that have lost their disks and not yet caught up stay a minority.
 class Faults {
  public:
-  Faults(SimulatedCenter& center, bool long_silences)
-      : center_(center), random_(center.world.random()), long_silences_(long_silences), images_(center.size()) {}
+  Faults(SimulatedCenter& center, bool long_silences, bool long_history)
+      : center_(center),
+        random_(center.world.random()),
+        long_silences_(long_silences),
+        long_history_(long_history),
+        images_(center.size()) {}
 
   void strike() {
     const auto at = static_cast<std::uint32_t>(random_.below(center_.size()));
@@ -69,6 +73,29 @@ class Faults {
         break;
       default:
         lose_disk(at);
+    }
+  }
+
+  /// Reads of blobs fail for a while, at one replica or at all. Or files vanish, as with an archive, or where a backup
+  /// was not whole.
+  void strike_files() {
+    const auto at = static_cast<std::uint32_t>(random_.below(center_.size()));
+    if (random_.chance(0.5)) {
+      const bool everywhere = random_.chance(0.3);
+      for (std::uint32_t index = 0; index < center_.size(); ++index) {
+        if (everywhere || index == at) {
+          center_.disk(index).set_unreadable(true);
+          center_.world.after(random_.between(0ms, 2s), [this, index] { center_.disk(index).set_unreadable(false); });
+        }
+      }
+    } else if (count_as_lost(at)) {
+      center_.machine(at).crash();
+      for (const auto& [digest, content] : center_.disk(at).image().blobs) {
+        if (random_.chance(0.1)) {
+          center_.disk(at).mislay(digest);
+        }
+      }
+      center_.machine(at).start();
     }
   }
 
@@ -138,11 +165,19 @@ class Faults {
     }
   }
 
-  void lose_disk(std::uint32_t at) {
+  /// False if no more disks can be spared.
+  bool count_as_lost(std::uint32_t at) {
     if (!lost_.contains(at) && 2 * (lost_.size() + 1) >= center_.size()) {
-      return;
+      return false;
     }
     lost_.insert(at);
+    return true;
+  }
+
+  void lose_disk(std::uint32_t at) {
+    if (!count_as_lost(at)) {
+      return;
+    }
     center_.machine(at).crash();
     SimulatedDisk& disk = center_.disk(at);
     const std::uint64_t kind = random_.below(3);
@@ -152,8 +187,9 @@ class Faults {
       disk.restore(random_.chance(0.5) ? images_[at].back() : random_.pick(images_[at]));
     } else {
       for (const auto& [digest, content] : disk.image().blobs) {
+        // Damage in an old blob counts as a lost disk until the daily check, which no trial lasts for.
         if (random_.chance(0.3)) {
-          disk.corrupt(digest);
+          long_history_ ? disk.mislay(digest) : disk.corrupt(digest);
         }
       }
     }
@@ -163,6 +199,7 @@ class Faults {
   SimulatedCenter& center_;
   simulation::Random& random_;
   bool long_silences_;
+  bool long_history_;
   std::vector<std::vector<SimulatedDisk::Image>> images_;
   std::set<std::uint32_t> lost_;
   std::optional<std::uint32_t> dead_;
@@ -175,6 +212,8 @@ struct Trial {
   std::size_t skipped_syncs = 0;
   std::optional<std::uint32_t> grows_to;
   std::uint32_t mistyped_limits = 0;  ///< At this many replicas, which would erase all but the latest solution.
+  /// Read errors and lost files are drawn too, over a history that is longer than a start reads back.
+  bool file_faults = false;
 };
 
 std::vector<std::string> violations_in(const Trial& trial, std::uint64_t seed, simulation::Counters& counters) {
@@ -188,6 +227,10 @@ std::vector<std::string> violations_in(const Trial& trial, std::uint64_t seed, s
   if (!center.start_all() || center.add_model(0, blob_of("first model", 0)) != Saved::yes) {
     return {"a center without faults does not serve"};
   }
+  // The newest records are those with the highest IDs, so these put the workload's beyond what a start reads.
+  for (std::uint64_t snapshot = 1000; trial.file_faults && snapshot < 1064; ++snapshot) {
+    center.refuse(0, snapshot);
+  }
   center.world.run_for(2s);
   simulation::Random& random = center.world.random();
   simulation::Conditions& conditions = center.world.conditions();
@@ -200,7 +243,7 @@ std::vector<std::string> violations_in(const Trial& trial, std::uint64_t seed, s
     center.disk(index).skip_syncs(trial.skipped_syncs);
   }
   Workload workload(center, trial.details_expire);
-  Faults faults(center, trial.long_silences);
+  Faults faults(center, trial.long_silences, trial.file_faults);
   for (int step = 0; step < 400; ++step) {
     if (step == 100 && trial.grows_to) {
       faults.grow_to(*trial.grows_to);
@@ -212,7 +255,7 @@ std::vector<std::string> violations_in(const Trial& trial, std::uint64_t seed, s
       center.world.run_for(random.between(1s, random.chance(0.9) ? 5s : 2min));
     }
     if (random.chance(fault_chance)) {
-      faults.strike();
+      trial.file_faults&& random.chance(0.4) ? faults.strike_files() : faults.strike();
       workload.check_kept(1);
     }
   }
@@ -281,6 +324,14 @@ TEST(SeededFaults, ThreeReplicasWithLongSilences) {
 
 TEST(SeededFaults, FiveReplicasWithLongSilences) {
   expect_no_violation({.replicas = 5, .long_silences = true}, {"caught_up_by_witness", "old disk", "empty disk"});
+}
+
+TEST(SeededFaults, ThreeReplicasWithReadErrorsAndLostFiles) {
+  expect_no_violation({.file_faults = true}, {"blob_unreadable", "blob mislaid", "old disk", "empty disk"});
+}
+
+TEST(SeededFaults, OneReplicaWithReadErrors) {
+  expect_no_violation({.replicas = 1, .file_faults = true}, {"blob_unreadable"});
 }
 
 TEST(SeededFaults, ThreeReplicasWhoseDetailsExpire) {

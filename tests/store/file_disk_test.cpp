@@ -4,42 +4,24 @@
 #include <sys/resource.h>
 
 #include <csignal>
-#include <cstdlib>
 #include <fstream>
 #include <future>
-#include <random>
+#include <mutex>
 #include <thread>
 #include <tuple>
 
 #include "base/check.hpp"
+#include "store/patrol.hpp"
+#include "store/real_disk.hpp"
 
 namespace tieline::store {
 namespace {
 
-namespace fs = std::filesystem;
 using namespace std::string_literals;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::Pair;
 using testing::ThrowsMessage;
-
-std::string noise(std::size_t bytes) {
-  std::mt19937 engine(bytes);
-  std::string text(bytes, '\0');
-  std::ranges::generate(text, engine);
-  return text;
-}
-
-std::string content_of(const fs::path& file) {
-  std::ifstream stream(file, std::ios::binary);
-  return {std::istreambuf_iterator<char>(stream), {}};
-}
-
-void flip_bit(const fs::path& file, std::size_t place) {
-  std::string bytes = content_of(file);
-  bytes.at(place) ^= 1;
-  std::ofstream(file, std::ios::binary) << bytes;
-}
 
 /// While it lives, no file of this process can grow past `bytes`.
 class FileSizeLimit {
@@ -57,53 +39,6 @@ class FileSizeLimit {
  private:
   void (*handler_)(int);
   rlimit before_{};
-};
-
-class RealDisk : public testing::Test {
- protected:
-  void SetUp() override {
-    std::string pattern = testing::TempDir() + "tieline-disk-XXXXXX";
-    ASSERT_NE(mkdtemp(pattern.data()), nullptr);
-    root = pattern;
-    folder = root / "data";
-    reopen();
-  }
-  void TearDown() override {
-    disk.reset();
-    fs::remove_all(root);
-  }
-
-  std::unique_ptr<Disk> open() const {
-    return open_disk(folder, [](const Task& task) { task(); });
-  }
-  void reopen() {
-    disk.reset();
-    disk = open();
-  }
-
-  template <typename Result, typename Call>
-  static Result await(const Call& call) {
-    const auto promise = std::make_shared<std::promise<Result>>();
-    call([promise](Result result) { promise->set_value(std::move(result)); });
-    return promise->get_future().get();
-  }
-  bool commit(const std::vector<Disk::Write>& writes) {
-    return await<bool>([&](const auto& done) { disk->commit(writes, done); });
-  }
-  bool put(const Blob& blob) {
-    return await<bool>([&](const auto& done) { disk->put_blob(blob, done); });
-  }
-  std::optional<std::string> get(const Blob& blob) {
-    const auto found = await<Disk::Read>([&](const auto& done) { disk->get_blob(blob.digest, done); }).blob;
-    return found ? std::optional(*found->content) : std::nullopt;
-  }
-  fs::path file_of(const Blob& blob) const {
-    return folder / "blobs" / blob.digest.hex().substr(0, 1) / blob.digest.hex();
-  }
-
-  fs::path root;
-  fs::path folder;
-  std::unique_ptr<Disk> disk;
 };
 
 TEST_F(RealDisk, RowsLastAndScanInByteOrder) {
@@ -241,26 +176,30 @@ class RealLargeDisk : public RealDisk {
 
 TEST_F(RealLargeDisk, ACheckThatIsCutShortFindsNoDamage) {
   for (int milliseconds = 0; milliseconds < 40; milliseconds += 2) {
-    reopen();
+    const Patrol patrol(folder / "rows.db", [](const Damaged& damage) { ADD_FAILURE() << damage.what(); }, {});
     std::this_thread::sleep_for(std::chrono::milliseconds(milliseconds));
   }
+  reopen();
   EXPECT_EQ(disk->get("key"), "a promise");
 }
 
-TEST_F(RealLargeDisk, DamageThatNobodyReadsStopsTheProcessAndTheNextStartSetsItAside) {
-  GTEST_FLAG_SET(death_test_style, "fast");  // The dying process must use this folder, and no thread runs yet.
+TEST_F(RealLargeDisk, DamageThatNobodyReadsIsFoundByThePatrol) {
+  reopen();
   damage();
-  EXPECT_DEATH((reopen(), std::this_thread::sleep_for(std::chrono::minutes(1))), "does not match its checksum");
+  std::promise<std::string> found;
+  std::once_flag once;
+  const auto alarm = [&](const Damaged& damage) { std::call_once(once, [&] { found.set_value(damage.what()); }); };
+  const Patrol patrol(folder / "rows.db", alarm, {});
+  auto finding = found.get_future();
+  ASSERT_EQ(finding.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  EXPECT_THAT(finding.get(), HasSubstr("does not match its checksum"));
+}
+
+TEST_F(RealLargeDisk, IsCheckedBeforeItOpens) {
+  damage();
   reopen();
   EXPECT_EQ(disk->get("other"), std::nullopt);
   EXPECT_TRUE(fs::exists(folder / "damaged" / "rows.db"));
-}
-
-TEST_F(RealLargeDisk, OneThatWasNeverCheckedIsCheckedBeforeItOpens) {
-  damage();
-  fs::remove(folder / "rows.sound");
-  reopen();
-  EXPECT_EQ(disk->get("other"), std::nullopt);
 }
 
 TEST_F(RealDisk, AFullDiskRefusesWholeWritesUntilThereIsRoom) {
@@ -279,7 +218,7 @@ TEST_F(RealDisk, AFullDiskRefusesWholeWritesUntilThereIsRoom) {
 }
 
 TEST_F(RealDisk, AFolderInUseIsRefused) {
-  EXPECT_THAT([&] { open(); }, ThrowsMessage<InputError>(HasSubstr("another process is using it")));
+  EXPECT_THAT(passing_failure_of_a_start(), HasSubstr("another process is using it"));
 }
 
 TEST_F(RealDisk, AnUnknownFormatIsRefusedByName) {

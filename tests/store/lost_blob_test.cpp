@@ -1,0 +1,124 @@
+// Blobs that the rows call held, and that are gone or cannot be read; and blobs whose rows are gone.
+
+#include <gmock/gmock.h>
+
+#include "store/center.hpp"
+
+namespace tieline::store {
+namespace {
+
+/// More than a start reads back.
+constexpr std::uint64_t solutions = 100;
+
+class LostBlobs : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(center.start_all());
+    for (std::uint64_t snapshot = 1; snapshot <= solutions; ++snapshot) {
+      center.publish(snapshot);
+    }
+    center.world.run_for(5s);
+  }
+
+  void replace_disk(std::uint32_t index) {
+    center.restart_with(index, {});
+    ASSERT_TRUE(center.await_healthy(index, 5s));
+  }
+
+  SimulatedCenter center{{}};
+  const Blob oldest = bundle_of(1).seal;
+};
+
+TEST_F(LostBlobs, AStartIsNotHealthyUntilItHasCopiedWhatHasNoFile) {
+  center.machine(0).crash();
+  center.disk(0).mislay(oldest.digest);
+  center.machine(0).start();
+  ASSERT_TRUE(center.await_healthy(0, 5s));
+  EXPECT_EQ(center.holders(oldest), 3);
+}
+
+TEST_F(LostBlobs, ARunningReplicaVouchesOnlyForFilesThatItHas) {
+  center.disk(0).mislay(oldest.digest);
+  replace_disk(1);
+  replace_disk(2);
+  EXPECT_TRUE(center.fetch(2, oldest).blob);
+}
+
+TEST_F(LostBlobs, AnEmptyDiskWaitsForTheOnlyCopyWhileThatCannotBeRead) {
+  center.disk(0).mislay(oldest.digest);
+  center.disk(1).set_unreadable(true);
+  center.restart_with(2, {});
+  EXPECT_FALSE(center.await_healthy(2, 30s));
+  center.disk(1).set_unreadable(false);
+  ASSERT_TRUE(center.await_healthy(2, 5s));
+  EXPECT_TRUE(center.disk(2).holds(oldest.digest));
+}
+
+TEST_F(LostBlobs, ReadErrorsAtEveryReplicaLeaveAllAsItWas) {
+  for (const bool failing : {true, false}) {
+    for (std::uint32_t index = 0; index < center.size(); ++index) {
+      center.disk(index).set_unreadable(failing);
+    }
+    EXPECT_EQ(center.fetch(0, oldest).blob.has_value(), !failing);
+    center.world.run_for(5s);
+  }
+  EXPECT_EQ(center.holders(oldest), 3);
+  EXPECT_EQ(center.world.counted("blob_damaged") + center.world.counted("blob_from_sibling"), 0);
+}
+
+TEST_F(LostBlobs, WhatTheLedgerNamesIsNotSweptThoughEveryRecordIsLost) {
+  const std::size_t files = center.disk(0).image().blobs.size();
+  for (std::uint32_t index = 0; index < center.size(); ++index) {
+    center.restart_with(index, {.blobs = center.disk(index).image().blobs});
+  }
+  ASSERT_TRUE(center.start_all(5s));
+  center.world.run_for(10min);
+  for (std::uint32_t index = 0; index < center.size(); ++index) {
+    EXPECT_EQ(center.disk(index).image().blobs.size(), files);
+  }
+  EXPECT_TRUE(center.fetch(0, oldest).blob);
+}
+
+/// Replica 0 has let a blob expire, and has missed the newest solution, which uses that blob again.
+class ReusedBlob : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(center.start_all());
+    publish_with_roster(0, 1);
+    center.publish(2);
+    center.world.run_for(10s);
+    ASSERT_TRUE(center.fetch(0, roster).expired);
+    center.isolate(0);
+    publish_with_roster(1, 3);
+  }
+
+  void publish_with_roster(std::uint32_t at, std::uint64_t snapshot) {
+    Bundle bundle = bundle_of(snapshot);
+    bundle.kept.push_back(roster);
+    ASSERT_EQ(center.submit(at, snapshot, submission_of(snapshot)), Saved::yes);
+    ASSERT_EQ(center.seal(at, snapshot, bundle), Saved::yes);
+    center.ledger.publish({SnapshotId{snapshot}, submission_of(snapshot).digest, bundle.seal.digest});
+    center.settle(snapshot, bundle.seal.digest);
+  }
+
+  SimulatedCenter center{{.retention = {.solution_bytes = 0}}};
+  const Blob roster = blob_of("roster", 0);
+};
+
+TEST_F(ReusedBlob, IsNotCalledExpiredWhileNoSiblingAnswers) {
+  EXPECT_FALSE(center.fetch(0, roster).expired);
+}
+
+TEST_F(ReusedBlob, IsNotCalledExpiredOnTheWordOfASiblingThatIsStillCopying) {
+  center.world.run_for(15s);
+  center.disk(1).mislay(roster.digest);
+  center.network.drop_if([](ReplicaId from, ReplicaId to, const auto& message) {
+    return from.index == 2 || to.index == 2 ||
+           !(message.request().has_get() || message.reply().verdict() == center::VaultReply::NO);
+  });
+  center.world.heal();
+  EXPECT_FALSE(center.fetch(0, roster).expired);
+}
+
+}  // namespace
+}  // namespace tieline::store
