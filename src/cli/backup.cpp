@@ -2,16 +2,24 @@
 
 #include <fmt/format.h>
 
+#include <chrono>
+#include <thread>
+
+#include "cli/client.hpp"
 #include "cli/commands.hpp"
 #include "cli/ownership.hpp"
+#include "node/toml_table.hpp"
 
 namespace tieline::cli {
 namespace {
+
+constexpr int unavailable = 503;
 
 struct BackupOptions {
   std::string config;
   std::string folder;
   std::uint32_t allowed_incomplete = 0;
+  bool allow_behind = false;
 };
 
 void report(const store::Copied& copied, const std::filesystem::path& to) {
@@ -19,6 +27,38 @@ void report(const store::Copied& copied, const std::filesystem::path& to) {
     fmt::print(stderr, "NOT WHOLE: {}\n", store::describe_incomplete(copied));
   }
   fmt::print("Copied the records of {} solutions and {} blobs to {}\n", copied.solutions, copied.blobs, to.string());
+}
+
+/// A disk cannot tell what it has missed, but a replica that is healthy has just heard from a majority of its center.
+/// Gives the last answer, which has the status 0 if the replica does not run.
+Response await_health(const std::filesystem::path& file, const node::DataConfig& config) {
+  using namespace std::chrono_literals;
+  const node::TomlTable settings = node::read_replica_settings(file);
+  Client client({.url = node::parse_address(settings, "http", settings.text("http")).url(),
+                 .authority_pem = config.card().authority_pem});
+  const auto give_up = std::chrono::steady_clock::now() + 10s;
+  while (true) {
+    Response health = client.get("/v1/health", 10s);
+    if (health.status != unavailable || std::chrono::steady_clock::now() > give_up) {
+      return health;
+    }
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
+void back_up(const BackupOptions& options) {
+  const node::DataConfig config = node::read_data_config(options.config);
+  const Response health = await_health(options.config, config);
+  if (health.status == unavailable && !options.allow_behind) {
+    throw std::runtime_error(
+        fmt::format("no backup was made, since this replica may lack what its center has saved: {}. Back up a healthy "
+                    "sibling. If there is none, pass --allow-behind",
+                    health.message()));
+  }
+  report(node::back_up(config, options.folder, options.allowed_incomplete), options.folder);
+  if (!health.ok()) {
+    fmt::print(stderr, "This replica is not serving, so the backup lacks whatever its center has saved without it.\n");
+  }
 }
 
 CLI::App& declare(CLI::App& command, BackupOptions& options, const std::string& folder_help) {
@@ -35,10 +75,8 @@ void add_backup(CLI::App& app) {
                              *options, "A new or empty folder");
   backup.add_option("--allow-incomplete", options->allowed_incomplete,
                     "How many snapshots or models may lack blobs, if those are lost at every replica");
-  backup.callback([options] {
-    const node::DataConfig config = node::read_data_config(options->config);
-    report(node::back_up(config, options->folder, options->allowed_incomplete), options->folder);
-  });
+  backup.add_flag("--allow-behind", options->allow_behind, "Copy a running replica even if it is not healthy");
+  backup.callback([options] { back_up(*options); });
   declare(*app.add_subcommand("restore", "Fill a replica's empty data folder from its backup"), *options,
           "A folder that backup made")
       .callback([options] {

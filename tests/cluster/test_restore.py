@@ -24,6 +24,13 @@ def federation(program, study, tmp_path):
         yield started
 
 
+def is_listening(replica):
+    try:
+        return replica.call("GET", "/v1/health")
+    except OSError:
+        return None
+
+
 def operate(federation, verb, replica):
     settings = federation.folder / f"centers/{replica.center}/replica-{replica.replica}.toml"
     backup = federation.folder / f"backup-{replica.center}-{replica.replica}"
@@ -84,6 +91,26 @@ def test_a_backup_taken_at_any_moment_restores_whole(program, study, tmp_path):
                 shutil.rmtree(backup)
             assert turn < 1000, "too few backups succeed"
         publishing.result()
+
+
+def test_a_replica_that_cannot_know_what_it_has_missed_is_not_backed_up(program, federation, tmp_path):
+    behind, *others = federation.replicas
+    backup = "backup", "--config", behind.command[-1]
+    publish(federation, 1)
+    program.succeed(*backup, tmp_path / "in step")
+    federation.kill(behind)
+    publish(federation, 2, through=federation.one_per_center(1))
+    stopped = program.run(*backup, tmp_path / "stopped")
+    assert (stopped.returncode, "is not serving" in stopped.stderr) == (0, True), stopped
+
+    for replica in others:
+        federation.kill(replica)
+    federation.start([behind])
+    wait_until(lambda: is_listening(behind), "it runs")
+    refused = program.run(*backup, tmp_path / "behind")
+    assert (refused.returncode, "may lack what its center has saved" in refused.stderr) == (1, True), refused
+    assert not (tmp_path / "behind").exists()
+    program.succeed(*backup, tmp_path / "behind", "--allow-behind")
 
 
 def test_a_whole_federation_comes_back_from_backups(federation):
