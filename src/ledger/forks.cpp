@@ -6,7 +6,15 @@
 #include <ranges>
 #include <utility>
 
+#include "ledger/quorum.hpp"
+
 namespace tieline::ledger {
+namespace {
+
+/// Time enough to connect to the replicas that are running, and to compare with them.
+constexpr Duration time_to_object = std::chrono::seconds(2);
+
+}  // namespace
 
 void Forks::hear(ReplicaId from, const peer::LedgerMessage& message) {
   const BootId boot{message.boot()};
@@ -15,12 +23,48 @@ void Forks::hear(ReplicaId from, const peer::LedgerMessage& message) {
     if (BootId{message.other_history()} == context_.boot) {
       add(from, boot);
     }
-  } else if (position == context_.log.position()) {
-    compared(from, boot, message.chain() == context_.log.chain().bytes());
-  } else if (position < context_.log.position() && (message.has_fetch() || message.has_hello() || differs(from))) {
-    compared(from, boot,
-             position == 0 || message.chain() == context_.log.entries(position - 1, 1).front().chain.bytes());
+  } else if (position == 0) {
+    hear_empty(from, boot);
+  } else if (position == context_.log.position() ||
+             (position < context_.log.position() && (message.has_fetch() || message.has_hello() || differs(from)))) {
+    compared(from, boot, message.chain() == context_.log.chain_at(position).bytes());
   }
+}
+
+/// If a quorum is empty the federation is new, and a history on a disk of unknown provenance is left over from another.
+void Forks::hear_empty(ReplicaId replica, BootId boot) {
+  forget(replica, boot);
+  empty_[replica] = boot;
+  if (provenance_ == Provenance::unknown && context_.log.position() > 0 && !agrees_with_quorum() &&
+      is_quorum(context_.membership, [this](ReplicaId each) { return empty_.contains(each); })) {
+    for (const auto& [each, its_boot] : empty_) {
+      if (!differs(each, its_boot)) {
+        compared(each, its_boot, false);
+      }
+    }
+  }
+}
+
+bool Forks::agrees(ReplicaId replica, bool if_empty) const {
+  return replica == context_.self ||
+         (!differs(replica) && (agreeing_.contains(replica) || (if_empty && empty_.contains(replica))));
+}
+
+bool Forks::agrees_with_quorum() const {
+  return is_quorum(context_.membership,
+                   [this](ReplicaId replica) { return agrees(replica, provenance_ == Provenance::own); });
+}
+
+bool Forks::agrees_with_center() const {
+  const auto count = [this](bool if_empty) {
+    return std::ranges::count_if(context_.membership.replicas_of(context_.self.center),
+                                 [&](ReplicaId replica) { return agrees(replica, if_empty); });
+  };
+  // A stray and an emptied sibling are no majority, unless an operator accepts that.
+  const Center& center = context_.membership.at(context_.self.center);
+  return context_.runtime.now() - began_ >= time_to_object &&
+         (count(context_.override_given) >= center.majority() ||
+          count(provenance_ == Provenance::own) == center.replicas);
 }
 
 void Forks::compared(ReplicaId replica, BootId boot, bool same) {
@@ -30,8 +74,16 @@ void Forks::compared(ReplicaId replica, BootId boot, bool same) {
     message.set_other_history(raw(boot));
     context_.send(replica, std::move(message));
     add(replica, boot);
-  } else if (const auto found = differing_.find(replica); found != differing_.end() && found->second != boot) {
-    // A late message of the same boot may be from before the fork.
+  } else {
+    agreeing_.insert(replica);
+    empty_.erase(replica);
+    forget(replica, boot);
+  }
+}
+
+void Forks::forget(ReplicaId replica, BootId boot) {
+  // A late message of the same boot may be from before the fork.
+  if (const auto found = differing_.find(replica); found != differing_.end() && found->second != boot) {
     differing_.erase(found);
     review();
   }
@@ -43,6 +95,7 @@ std::vector<ReplicaId> Forks::differing() const {
 }
 
 void Forks::add(ReplicaId replica, BootId boot) {
+  agreeing_.erase(replica);
   if (!differing_.insert_or_assign(replica, boot).second) {
     return;
   }

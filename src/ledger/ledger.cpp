@@ -24,7 +24,7 @@ constexpr Duration tick_interval = std::chrono::seconds(1);
 class Replica final : public Ledger {
  public:
   Replica(ReplicaId self, Membership membership, Duration grace, Runtime& runtime, Disk& disk,
-          Link<peer::LedgerMessage>& link, Events events)
+          Link<peer::LedgerMessage>& link, Events events, Provenance provenance)
       : events_(std::move(events)),
         context_{.self = self,
                  .boot = BootId{runtime.random() | 1},
@@ -36,6 +36,7 @@ class Replica final : public Ledger {
                  .counted = events_.counted},
         survey_(context_, grace, [this] { proposer_.wake(); }),
         follower_(context_),
+        forks_(context_, provenance, [this] { histories_compared(); }),
         proposer_(context_, survey_, follower_, declarations_,
                   [this](peer::Record record) { announce(std::move(record)); }) {
     runtime.after(context_.jitter(tick_interval), [this] { tick(); });
@@ -59,7 +60,7 @@ class Replica final : public Ledger {
     survey_.hear(from, message);
     switch (message.body_case()) {
       case peer::LedgerMessage::kFetch:
-        follower_.serve(from, message.position());
+        answer_fetch(from, message.position());
         break;
       case peer::LedgerMessage::kEntries:
         learn_batch(from, message);
@@ -92,12 +93,28 @@ class Replica final : public Ledger {
   }
   void override_wait() override { context_.override_given = true; }
   void catch_up() override { follower_.ask_around(); }
+  void follow(ReplicaId replica, Slot position) override {
+    if (context_.membership.has(replica) && !forks_.differs(replica)) {
+      follower_.hear(replica, position);
+    }
+  }
 
   [[nodiscard]] bool enrolled() const override { return enrolled_ && context_.in_force(); }
   [[nodiscard]] std::vector<ReplicaId> absent() const override { return survey_.absent(); }
   [[nodiscard]] std::vector<ReplicaId> other_histories() const override { return forks_.differing(); }
   [[nodiscard]] bool forked() const override { return context_.forked; }
+  [[nodiscard]] bool corroborated() const override {
+    return !context_.forked && (enrolled_ || context_.seated() || forks_.agrees_with_quorum());
+  }
+  [[nodiscard]] bool superseded() const override { return context_.standing() == Standing::superseded; }
+  [[nodiscard]] Kinship kinship(Slot other, std::string_view chain) const override {
+    if (other > position()) {
+      return Kinship::ahead;
+    }
+    return context_.log.chain_at(other).bytes() == chain ? Kinship::prefix : Kinship::other_history;
+  }
   [[nodiscard]] Slot position() const override { return context_.log.position(); }
+  [[nodiscard]] const Digest& chain() const override { return context_.log.chain(); }
   [[nodiscard]] std::vector<Entry> entries(Slot after, std::size_t limit) const override {
     return context_.log.entries(after, limit);
   }
@@ -140,6 +157,17 @@ class Replica final : public Ledger {
       return false;
     }
     return true;
+  }
+
+  void answer_fetch(ReplicaId from, Slot after) {
+    if (after >= position()) {
+      return;
+    }
+    if (corroborated() || (from.center == context_.self.center && !context_.forked && forks_.agrees_with_center())) {
+      follower_.serve(from, after);
+    } else {
+      context_.count("ledger_entries_withheld");
+    }
   }
 
   void answer_request(ReplicaId from, const peer::LedgerMessage& message) {
@@ -258,7 +286,7 @@ class Replica final : public Ledger {
   Survey survey_;
   Follower follower_;
   Declarations declarations_{context_};
-  Forks forks_{context_, [this] { histories_compared(); }};
+  Forks forks_;
   Proposer proposer_;
   Tally tally_{context_};
   bool enrolled_ = false;
@@ -270,9 +298,10 @@ class Replica final : public Ledger {
 }  // namespace
 
 std::unique_ptr<Ledger> Ledger::create(ReplicaId self, Membership membership, Duration cold_start_grace,
-                                       Runtime& runtime, Disk& disk, Link<peer::LedgerMessage>& link, Events events) {
+                                       Runtime& runtime, Disk& disk, Link<peer::LedgerMessage>& link, Events events,
+                                       Provenance provenance) {
   return std::make_unique<Replica>(self, std::move(membership), cold_start_grace, runtime, disk, link,
-                                   std::move(events));
+                                   std::move(events), provenance);
 }
 
 }  // namespace tieline::ledger

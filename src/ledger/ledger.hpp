@@ -23,6 +23,16 @@ struct Entry {
   peer::Record record;
 };
 
+/// Whether anything shows that a disk was written in this federation.
+enum class Provenance { own, unknown };
+
+/// How another replica's log stands to this one.
+enum class Kinship {
+  prefix,  ///< This log has all of it.
+  ahead,   ///< It is longer, so nothing is known yet.
+  other_history,
+};
+
 /// The federation's one log of decisions, at one replica.
 ///
 /// It keeps its own rules in every slot: an ID has one outcome for good, and published IDs increase strictly.
@@ -48,7 +58,8 @@ class Ledger {
 
   /// Starts at once, and calls no event before it returns. Throws InputError for a disk in an unknown format.
   static std::unique_ptr<Ledger> create(ReplicaId self, Membership membership, Duration cold_start_grace,
-                                        Runtime& runtime, Disk& disk, Link<peer::LedgerMessage>& link, Events events);
+                                        Runtime& runtime, Disk& disk, Link<peer::LedgerMessage>& link, Events events,
+                                        Provenance provenance = Provenance::own);
 
   virtual ~Ledger() = default;
 
@@ -66,6 +77,8 @@ class Ledger {
   virtual void override_wait() = 0;
   /// Asks other replicas for entries beyond `position()`, when the caller has heard that there are some.
   virtual void catch_up() = 0;
+  /// Fetches from a replica that the caller has heard to be at this position, if that is ahead.
+  virtual void follow(ReplicaId replica, Slot position) = 0;
 
   [[nodiscard]] virtual bool enrolled() const = 0;
   /// Until it is enrolled: the replicas that do not answer.
@@ -74,7 +87,14 @@ class Ledger {
   [[nodiscard]] virtual std::vector<ReplicaId> other_histories() const = 0;
   /// They are most of some center. This replica is then not enrolled, and its entries must not be served.
   [[nodiscard]] virtual bool forked() const = 0;
+  /// A quorum has seated this run, or has a prefix of its history. Until then its disk may be a stray.
+  [[nodiscard]] virtual bool corroborated() const = 0;
+  /// It has learnt of a charter that replaces this run's membership.
+  [[nodiscard]] virtual bool superseded() const = 0;
+  [[nodiscard]] virtual Kinship kinship(Slot position, std::string_view chain) const = 0;
   [[nodiscard]] virtual Slot position() const = 0;
+  /// At `position`.
+  [[nodiscard]] virtual const Digest& chain() const = 0;
   /// Up to `limit` entries after slot `after`.
   [[nodiscard]] virtual std::vector<Entry> entries(Slot after, std::size_t limit) const = 0;
   /// The `published` or `incomplete` entry of a snapshot.

@@ -76,6 +76,13 @@ void Log::adopt(const Entry& last_approval) {
   seats_.clear();
 }
 
+Digest Log::chain_at(Slot position) const {
+  if (position == position_) {
+    return chain_;
+  }
+  return position == 0 ? Digest() : entries(position - 1, 1).front().chain;
+}
+
 Log::Seat Log::seat(ReplicaId replica) const {
   const auto found = seats_.find(replica);
   return found == seats_.end() ? Seat{.since = amended_slot_} : found->second;

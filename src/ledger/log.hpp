@@ -34,6 +34,8 @@ class Log {
   [[nodiscard]] Slot open_slot() const { return position_ + 1; }
   [[nodiscard]] Slot synced_position() const { return synced_position_; }
   [[nodiscard]] const Digest& chain() const { return chain_; }
+  /// The chain at a position up to this log's.
+  [[nodiscard]] Digest chain_at(Slot position) const;
   /// The one boot of a replica that votes in the open slot; boot 0 if none has joined under this charter.
   [[nodiscard]] Seat seat(ReplicaId replica) const;
   [[nodiscard]] std::vector<Entry> entries(Slot after, std::size_t limit) const;

@@ -1,5 +1,6 @@
 #include "node/ledger_witness.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace tieline::node {
@@ -30,6 +31,14 @@ store::Witness::Declaration LedgerWitness::declared(std::uint32_t replica) const
 std::optional<store::Witness::Declaration> LedgerWitness::declaring() const {
   const peer::Absence* absence = ledger_.declaring();
   return absence == nullptr ? std::nullopt : std::optional(declaration_of(*absence));
+}
+
+bool LedgerWitness::published_without(SnapshotId snapshot, const Digest& submission) const {
+  const std::optional<ledger::Entry> outcome = ledger_.outcome(snapshot);
+  return outcome && outcome->record.has_published() &&
+         std::ranges::none_of(outcome->record.published().areas(), [&](const peer::SealedArea& area) {
+           return CenterId{area.center()} == center_ && area.submission() == submission.bytes();
+         });
 }
 
 store::Witness::Holdings LedgerWitness::holdings(std::uint64_t after) const {

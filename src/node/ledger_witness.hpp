@@ -19,6 +19,7 @@ class LedgerWitness final : public store::Witness {
     return ledger_.caught_up_once({center_, replica});
   }
   [[nodiscard]] std::optional<Declaration> declaring() const override;
+  [[nodiscard]] bool published_without(SnapshotId snapshot, const Digest& submission) const override;
   [[nodiscard]] Holdings holdings(std::uint64_t after) const override;
   void declare(const Declaration& declaration) override;
 

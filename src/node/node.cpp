@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/certificates.hpp"
+#include "node/folder_owner.hpp"
 #include "store/file_disk.hpp"
 
 namespace tieline::node {
@@ -10,6 +11,11 @@ namespace {
 
 /// A second gained nothing, and cost CPU time (journal/a-snapshots-critical-path.md).
 constexpr unsigned reserved_workers = 1;
+
+NodeConfig with_own_folder(NodeConfig config) {
+  require_own_folder(config);
+  return config;
+}
 
 void log_outcome(const FederationConfig& federation, const ledger::Entry& entry) {
   if (entry.record.has_published()) {
@@ -44,18 +50,20 @@ void log_timeline(const round::Timeline& timeline) {
 }  // namespace
 
 Node::Node(NodeConfig config)
-    : config_(std::move(config)),
+    : config_(with_own_folder(std::move(config))),
       certificates_(config_),
       runtime_(config_.threads, core_use, reserved_workers),
       archive_(config_.archive_link),
       disk_(store::open_disk(config_.data_dir, runtime_.poster(), &archive_)),
+      provenance_(take_ownership(config_, *disk_)),
       transport_(Transport::start(config_, metrics_, delivery())),
       replica_({.self = config_.self,
                 .membership = config_.federation.membership,
                 .settings = config_.federation.settings,
                 .center_key = config_.center_key,
                 .grace = config_.grace,
-                .retention = config_.retention},
+                .retention = config_.retention,
+                .provenance = provenance_},
                {runtime_, *disk_, transport_->peers(), transport_->siblings()}) {
   metrics_.certificate_expiry_s.Set(std::chrono::system_clock::to_time_t(*expiry(config_.certificate_pem)));
   replica_.subscribe(reporter());
@@ -69,6 +77,9 @@ std::vector<std::string> Node::warnings() {
   }
   for (const std::filesystem::path& file : misplaced_keys(config_)) {
     found.push_back(fmt::format("{} does not belong on this replica's machine; see tieline pack", file.string()));
+  }
+  if (charter_file_.warning()) {
+    found.push_back(*charter_file_.warning());
   }
   return found;
 }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "node/charter_file.hpp"
 #include "node/config.hpp"
 #include "node/disk_forecast.hpp"
 #include "node/heap.hpp"
@@ -25,7 +26,8 @@ class Node {
   [[nodiscard]] ThreadedRuntime& runtime() { return runtime_; }
   [[nodiscard]] Replica& replica() { return replica_; }
   [[nodiscard]] KnownCertificates& certificates() { return certificates_; }
-  /// What is amiss with this machine's clock and keys.
+  [[nodiscard]] CharterFile& charter_file() { return charter_file_; }
+  /// What is amiss with this machine's clock, keys and charter.
   [[nodiscard]] std::vector<std::string> warnings();
   /// Any thread may ask. Nothing if the file system does not say.
   [[nodiscard]] std::optional<DiskOutlook> disk_outlook() const;
@@ -45,8 +47,10 @@ class Node {
   HeapWatch heap_;
   store::ArchiveReader archive_;
   std::unique_ptr<Disk> disk_;
+  ledger::Provenance provenance_;
   std::unique_ptr<Transport> transport_;
   Replica replica_;
+  CharterFile charter_file_{config_.federation_file, replica_};
 };
 
 }  // namespace tieline::node

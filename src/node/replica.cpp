@@ -1,5 +1,7 @@
 #include "node/replica.hpp"
 
+#include <algorithm>
+
 #include "base/check.hpp"
 
 namespace tieline::node {
@@ -12,10 +14,18 @@ Replica::Replica(Setup setup, Ports ports)
       vault_link_(ports.siblings),
       crew_link_(ports.siblings),
       ledger_(ledger::Ledger::create(setup_.self, setup_.membership, setup_.grace, ports.runtime, ports.disk,
-                                     ledger_link_, ledger_events())),
+                                     ledger_link_, ledger_events(), setup_.provenance)),
       witness_(setup_.self.center, *ledger_),
+      history_check_(ports.runtime, *ledger_, vault_link_,
+                     {.deliver =
+                          [this](ReplicaId from, const auto& message) {
+                            if (hears_siblings()) {
+                              vault_->receive(from, message);
+                            }
+                          },
+                      .counted = [this](std::string_view what) { tell(&Observer::counted, what); }}),
       vault_(store::Vault::create(setup_.self, setup_.membership.at(setup_.self.center), setup_.retention, witness_,
-                                  ports.runtime, ports.disk, vault_link_, vault_events())),
+                                  ports.runtime, ports.disk, history_check_, vault_events())),
       library_(round::Library::create(setup_.self.center, setup_.center_key, setup_.settings.physics, ports.runtime,
                                       *vault_)),
       rounds_(round::Rounds::create({.self = setup_.self,
@@ -33,24 +43,31 @@ Replica::Replica(Setup setup, Ports ports)
 void Replica::receive(ReplicaId from, wire::PeerEnvelope envelope) {
   if (envelope.has_ledger()) {
     ledger_->receive(from, envelope.ledger());
-  } else if (envelope.has_round() && !ledger_->forked()) {
+  } else if (envelope.has_round() && !ledger_->forked() && !is_stray(from)) {
     rounds_->receive(from, std::move(*envelope.mutable_round()));
   }
 }
 
 void Replica::receive(ReplicaId from, wire::CenterEnvelope envelope) {
   check(from.center == setup_.self.center, "a center's own traffic comes from a sibling");
-  if (superseded_) {
-    return;  // The center may have grown, and its old majorities must confirm nothing more.
-  }
-  if (ledger_->forked()) {
-    return;  // Its records are of the other history, and must not spread. The others take it for silent.
+  if (!hears_siblings()) {
+    return;
   }
   if (envelope.has_vault()) {
-    vault_->receive(from, envelope.vault());
-  } else if (envelope.has_crew()) {
+    history_check_.receive(from, std::move(*envelope.mutable_vault()));
+  } else if (envelope.has_crew() && !is_stray(from)) {
     rounds_->receive(from, std::move(*envelope.mutable_crew()));
   }
+}
+
+/// Once it is superseded the center may have grown, and its old majorities must confirm nothing more. Once it has
+/// forked its records are of the other history, and the others take it for silent.
+bool Replica::hears_siblings() const {
+  return !superseded_ && !ledger_->forked();
+}
+
+bool Replica::is_stray(ReplicaId replica) const {
+  return std::ranges::count(ledger_->other_histories(), replica) > 0;
 }
 
 ledger::Ledger::Events Replica::ledger_events() {
@@ -61,6 +78,7 @@ ledger::Ledger::Events Replica::ledger_events() {
               },
           .decided =
               [this](const ledger::Entry& entry) {
+                history_check_.ledger_advanced();
                 if (entry.record.has_absences()) {
                   vault_->witnessed();
                 }

@@ -11,6 +11,7 @@
 #include "base/federation.hpp"
 #include "base/ports.hpp"
 #include "ledger/ledger.hpp"
+#include "node/history_check.hpp"
 #include "node/ledger_witness.hpp"
 #include "proto/envelope.pb.h"
 #include "round/library.hpp"
@@ -31,6 +32,7 @@ class Replica {
     /// How long a cold start waits for more replicas than it needs.
     Duration grace = std::chrono::seconds(10);
     store::Retention retention;
+    ledger::Provenance provenance = ledger::Provenance::own;
   };
 
   struct Ports {
@@ -100,6 +102,8 @@ class Replica {
   [[nodiscard]] store::Vault::Events vault_events();
   [[nodiscard]] round::Rounds::Events round_events();
   void start_when_caught_up();
+  [[nodiscard]] bool hears_siblings() const;
+  [[nodiscard]] bool is_stray(ReplicaId replica) const;
 
   template <typename Event, typename... Arguments>
   void tell(Event Observer::* event, const Arguments&... arguments) const {
@@ -123,6 +127,7 @@ class Replica {
 
   std::unique_ptr<ledger::Ledger> ledger_;
   LedgerWitness witness_;
+  HistoryCheck history_check_;
   std::unique_ptr<store::Vault> vault_;
   std::unique_ptr<round::Library> library_;
   std::unique_ptr<round::Rounds> rounds_;

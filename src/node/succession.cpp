@@ -4,24 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.hpp"
-#include "node/replace_file.hpp"
 
 namespace tieline::node {
-namespace {
-
-/// The file only spares the next start a detour, since the ledger has the charter too.
-void save(const std::filesystem::path& file, const peer::Amendment& amendment) {
-  try {
-    // Replicas on one machine share the file, and one of them may be further on.
-    if (read_federation(file).membership.revision <= amendment.revision()) {
-      replace_file(file, amendment.charter());
-    }
-  } catch (const std::exception& error) {
-    spdlog::warn("event=charter_not_saved cause=\"{}\"", error.what());
-  }
-}
-
-}  // namespace
 
 void require_own_place(const NodeConfig& config) {
   const std::string agreed = config.card().replicas.at(config.self.index).text();
@@ -41,7 +25,7 @@ std::optional<FederationConfig> take_charter(Node& node) {
     return std::nullopt;
   }
   spdlog::info("event=amended revision={}", amendment.revision());
-  save(node.config().federation_file, amendment);
+  node.charter_file().save(amendment);
   return charter;
 }
 

@@ -11,8 +11,8 @@ namespace tieline::node {
 /// Throws InputError if the charter gives this replica's place to another machine.
 void require_own_place(const NodeConfig& config);
 
-/// For a run that is superseded: saves the ledger's charter as `federation.toml`, and gives it. Nothing if the center
-/// has left. Its run should then go on, since it may be the only one that can tell the others.
+/// For a run that is superseded: gives the ledger's charter, and saves it if it can. Nothing if the center has left.
+/// Its run should then go on, since it may be the only one that can tell the others.
 std::optional<FederationConfig> take_charter(Node& node);
 
 }  // namespace tieline::node

@@ -15,9 +15,9 @@ constexpr Duration longest_retry_for_a_blob = 1s;
 constexpr std::int64_t long_reply_bytes = 64 << 10;
 constexpr Duration slow_byte = 5us;
 
-/// Whether a reply promises that something is on the replier's disk.
+/// Whether a reply promises what the replier's next start may undo: that something is on its disk, or past its limits.
 bool is_acknowledged(const Request& request) {
-  return request.has_write() || request.has_raise_position();
+  return request.has_write() || request.has_raise_position() || request.has_past_limits();
 }
 
 std::int64_t blob_bytes(const Calls::Call& call) {

@@ -53,7 +53,9 @@ Record expiry_of(const std::string& name, Record::Expiry expiry) {
 }  // namespace
 
 void Expiry::step() {
-  if (asking_ || rows_.overflowing() || past_limits().records().empty()) {
+  // Siblings take an expiry on this replica's word. With a seat, a copy of the center that runs apart has another
+  // history by then, and they will not listen.
+  if (asking_ || !context_.witness.enrolled() || rows_.overflowing() || past_limits().records().empty()) {
     return;
   }
   asking_ = true;

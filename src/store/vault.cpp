@@ -102,6 +102,11 @@ class ReplicatedVault final : public Vault {
   }
 
   void submit(SnapshotId snapshot, Blob submission, Done done) override {
+    // The ledger remembers what was solved, even if the center was restored from backups or has joined since.
+    if (context_.witness.published_without(snapshot, submission.digest)) {
+      context_.runtime.after({}, [done = std::move(done)] { done(Saved::conflict); });
+      return;
+    }
     majority_.write_content(name_of(snapshot), std::move(submission), std::move(done));
   }
 

@@ -50,6 +50,8 @@ class Witness {
   [[nodiscard]] virtual bool caught_up_once(std::uint32_t replica) const = 0;
   /// This replica's, while it waits to be decided.
   [[nodiscard]] virtual std::optional<Declaration> declaring() const = 0;
+  /// Whether the snapshot was published with anything but this submission from this center, or without the center.
+  [[nodiscard]] virtual bool published_without(SnapshotId snapshot, const Digest& submission) const = 0;
   /// Of a few slots after `after`.
   [[nodiscard]] virtual Holdings holdings(std::uint64_t after) const = 0;
 

@@ -1,6 +1,6 @@
 """Data that a released program stored, and the answers that it gave. Run this to keep those of another release:
 
-PYTHONPATH=. python3 tests/cluster/released_data.py RELEASED_PROGRAM
+PYTHONPATH=. python3 tests/cluster/released_data.py RELEASED_PROGRAM NAME
 """
 
 from __future__ import annotations
@@ -99,7 +99,7 @@ def anonymous(entry: tarfile.TarInfo) -> tarfile.TarInfo:
     return entry
 
 
-def make(program: Program, work: Path) -> None:
+def make(program: Program, name: str, work: Path) -> None:
     program.succeed("synth", work / "study", *SYNTH.split())
     spare_tie = add_rare_elements(work / "study")
     federation = split(program, work / "study", work / "fed")
@@ -116,11 +116,11 @@ def make(program: Program, work: Path) -> None:
         (work / "answers.json").write_text(json.dumps(record_answers(federation)))
         for replica in federation.one_per_center():
             federation.kill(replica)  # It leaves a write-ahead log, which the next program must read too.
-    with tarfile.open(FOLDER / f"{program.succeed('--version').strip()}.tar.xz", "w:xz", preset=9) as archive:
+    with tarfile.open(FOLDER / f"{name}.tar.xz", "w:xz", preset=9) as archive:
         for path in (path for pattern in KEPT for path in sorted(work.glob(pattern))):
             archive.add(path, path.relative_to(work), filter=anonymous)
 
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
-        make(Program(Path(sys.argv[1]).resolve()), Path(scratch))
+        make(Program(Path(sys.argv[1]).resolve()), sys.argv[2], Path(scratch))

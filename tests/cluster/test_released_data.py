@@ -113,3 +113,11 @@ def test_a_submission_of_the_release_may_be_sent_again(stopped):
         path = f"/v1/snapshots/1?measured_at={area['measured_at']}"
         assert replica.call("PUT", path, federation.snapshot_files(1)[replica.center]).status // 100 == 2
         assert replica.call("PUT", path, federation.snapshot_files(4)[replica.center]).status == 409
+
+
+def test_a_neighbours_folder_is_refused_although_it_names_no_owner(program, stopped):
+    own, neighbours = (stopped.folder / f"centers/area-{area}" for area in (1, 2))
+    shutil.rmtree(own / "data")
+    shutil.copytree(neighbours / "data", own / "data")
+    result = program.run("node", "--config", own / "replica-0.toml")
+    assert result.returncode == 2 and "another center's key" in result.stderr

@@ -124,3 +124,19 @@ def test_a_whole_federation_comes_back_from_backups(federation):
     federation.restart(federation.replicas)
     assert told(Assessment(federation.one_per_center(), 1)) == told(first)
     publish(federation, 2)
+
+
+def test_a_restored_center_refuses_other_readings_for_an_id_that_was_published_since(federation):
+    center = federation.centers["area-1"]
+    for replica in center:
+        operate(federation, "backup", replica)
+    (area,) = (each for each in publish(federation, 1).solution["areas"] if each["center"] == "area-1")
+    for replica in center:
+        federation.kill(replica)
+    for replica in center:
+        shutil.rmtree(replica.data_dir)
+        operate(federation, "restore", replica)
+    federation.restart(center)
+    path = f"/v1/snapshots/1?measured_at={area['measured_at']}"
+    assert center[0].call("PUT", path, federation.snapshot_files(2)["area-1"]).status == 409
+    assert center[1].call("PUT", path, federation.snapshot_files(1)["area-1"]).status == 200

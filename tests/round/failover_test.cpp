@@ -200,10 +200,21 @@ void publish_with_lost_details(Federation& federation) {
   spread_out(federation);
   federation.siblings().drop_if(
       [](ReplicaId, ReplicaId, const auto& envelope) { return envelope.crew().has_detail(); });
-  // By now the victim has given final answers, and no center has sealed.
-  federation.on_first(manifests.match(), [&](ReplicaId lead, ReplicaId, const auto&) {
-    federation.machine({lead.center, (lead.index + 1) % busy.replicas}).crash();
-  });
+  std::set<ReplicaId> askers;
+  federation.on_first(
+      [&](ReplicaId from, ReplicaId, const peer::RoundMessage& sent) {
+        if (sent.request().question().has_batch()) {
+          askers.insert(from);
+        }
+        return manifests.begins(sent);
+      },
+      // By now the victim has given final answers, and no center has sealed. It has solved no batch itself, since
+      // nobody could put its own questions again.
+      [&](ReplicaId lead, ReplicaId, const auto&) {
+        const ReplicaId next{lead.center, (lead.index + 1) % busy.replicas};
+        federation.machine(askers.contains(next) ? ReplicaId{lead.center, (lead.index + 2) % busy.replicas} : next)
+            .crash();
+      });
   federation.publish(1);
 }
 

@@ -293,6 +293,13 @@ TEST(RandomFaults, OfEveryKindAmongFarSiblingsBreakNoPromise) {
                 {"published", "seal_rebuilt", "disk lost", "power cut at an outcome"}, 0, 250);
 }
 
+TEST(RandomFaults, WithStrayDisksBreakNoPromise) {
+  for_each_seed([](std::uint64_t seed) { return run_storm(seed, Twist::strays); },
+                {"published", "foreign disk", "passed-over disk", "empty disk", "power cut everywhere",
+                 "sibling_message_refused", "ledger_entries_withheld"},
+                0, 100);
+}
+
 TEST(RandomFaults, ReplayFromTheirSeed) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     EXPECT_EQ(run_storm(seed, Twist::none), run_storm(seed, Twist::none)) << "seed " << seed;

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "round/federation.hpp"
+#include "round/strays.hpp"
 
 namespace tieline::round::testing {
 namespace {
@@ -27,7 +28,15 @@ Federation::Shape draw_shape(std::uint64_t seed, Twist twist) {
 
 class Storm {
  public:
-  Storm(std::uint64_t seed, Twist twist) : federation_(seed, draw_shape(seed, twist)), twist_(twist) {}
+  Storm(std::uint64_t seed, Twist twist) : federation_(seed, draw_shape(seed, twist)), twist_(twist) {
+    if (twist == Twist::strays) {
+      for (const Stray stray : {Stray::foreign, Stray::passed_over}) {
+        stray_disks_[stray] = stray_disks(stray, seed, draw_shape(seed, twist), random_.pick(std::array{1, 4, 16}));
+      }
+      leave_the_common_history(federation_);
+      faults_.insert(faults_.end(), 6, &Storm::stray_disk);
+    }
+  }
 
   simulation::Counters run() {
     draw_conditions();
@@ -37,6 +46,9 @@ class Storm {
     }
     world_.run_for(2 * solve_);
     world_.conditions() = {};
+    if (twist_ == Twist::strays) {
+      empty_the_strays();
+    }
     check_recovery();
     check_without_minorities();
     return world_.counters();
@@ -234,6 +246,33 @@ class Storm {
 
   Task old_disk(ReplicaId id) { return swap_disk(id, backups_[id].empty() ? Image() : random_.pick(backups_[id])); }
 
+  /// It stays until another fault replaces it, or the storm is over.
+  Task stray_disk(ReplicaId id) {
+    const Stray stray = random_.chance(0.5) ? Stray::foreign : Stray::passed_over;
+    Task start = swap_disk(id, stray_disks_.at(stray).at(id));
+    if (federation_.has_amnesia(id)) {
+      world_.count(stray == Stray::foreign ? "foreign disk" : "passed-over disk");
+      had_stray_disk_.insert(id);
+    }
+    return start;
+  }
+
+  /// As the operator's guide says. Only those that were given such a disk may have stopped.
+  void empty_the_strays() {
+    world_.run_for(20s);
+    for (const ReplicaId id : all_) {
+      if (federation_.replica(id)->ledger().forked()) {
+        EXPECT_TRUE(had_stray_disk_.contains(id)) << "a stray disk stopped another replica";
+        empty_disk(id)();
+      }
+    }
+    ASSERT_TRUE(federation_.await_ready(20s)) << "P6: a replica did not recover";
+    for (const Center& center : federation_.membership().centers) {
+      world_.run_for(1s);
+      expect_read_position(federation_, {center.id, 0});
+    }
+  }
+
   /// In one center or in all: one replica may miss what comes next. Then another comes back with the disk that it has
   /// now, while a third falls silent for long.
   Task old_disks_beside_silence(ReplicaId any) {
@@ -322,6 +361,8 @@ class Storm {
   std::vector<Fault> faults_;
   int faults_under_way_ = 0;
   std::map<ReplicaId, std::vector<Image>> backups_;
+  std::map<Stray, Disks> stray_disks_;
+  std::set<ReplicaId> had_stray_disk_;
   std::vector<int> published_;
 };
 

@@ -1,5 +1,6 @@
 #include "store/ledger.hpp"
 
+#include <span>
 #include <utility>
 
 namespace tieline::store {
@@ -26,6 +27,12 @@ SimulatedLedger::View::View(SimulatedLedger& ledger, std::uint32_t replica, simu
 Witness::Declaration SimulatedLedger::View::declared(std::uint32_t replica) const {
   const auto found = state().declared.find(replica);
   return found == state().declared.end() ? Declaration() : found->second;
+}
+
+bool SimulatedLedger::View::published_without(SnapshotId snapshot, const Digest& submission) const {
+  return std::ranges::any_of(std::span(ledger_.slots_).first(position_ + 1), [&](const State& slot) {
+    return slot.solution && slot.solution->snapshot == snapshot && slot.solution->submission != submission;
+  });
 }
 
 Witness::Holdings SimulatedLedger::View::holdings(std::uint64_t after) const {

@@ -39,6 +39,7 @@ class SimulatedLedger {
       return state().caught_up_once.contains(replica);
     }
     [[nodiscard]] std::optional<Declaration> declaring() const override { return declaring_; }
+    [[nodiscard]] bool published_without(SnapshotId snapshot, const Digest& submission) const override;
     [[nodiscard]] Holdings holdings(std::uint64_t after) const override;
     void declare(const Declaration& declaration) override;
 

@@ -65,6 +65,34 @@ TEST(Retention, ALimitThatIsMistypedAtEachReplicaInTurnErasesNothing) {
   }
 }
 
+TEST(Retention, TheOpinionOfARunThatHasEndedDoesNotCount) {
+  SimulatedCenter center({});
+  publish_five(center);
+  const Retention mistyped{.solution_bytes = 2200};
+  restart_with_limits(center, 2, {.detail_bytes = 1});
+  restart_with_limits(center, 0, mistyped);
+  center.machine(1).crash();
+  center.world.run_for(1500ms);  // Replica 2 asks again, and its call stays open for replica 1.
+  center.set_retention(0, {});
+  center.machine(0).restart();
+  ASSERT_TRUE(center.await_healthy(0, 4s));
+  restart_with_limits(center, 1, mistyped);
+  EXPECT_EQ(center.holders(submission_of(1)), 3);
+}
+
+TEST(Retention, NothingExpiresInARunThatHasNoSeatInTheLedger) {
+  SimulatedCenter center({});
+  publish_five(center);
+  center.ledger.cut_off = {0, 1, 2};
+  for (std::uint32_t index = 0; index < center.size(); ++index) {
+    restart_with_limits(center, index, {.solution_bytes = 1});
+  }
+  EXPECT_EQ(center.holders(submission_of(1)), 3);
+  center.ledger.cut_off.clear();
+  center.world.run_for(10s);
+  EXPECT_EQ(center.holders(submission_of(1)), 0);
+}
+
 TEST(Retention, OnlyWhatAMajorityWouldEraseGoes) {
   SimulatedCenter center({});
   publish_five(center);

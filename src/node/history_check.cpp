@@ -1,0 +1,63 @@
+#include "node/history_check.hpp"
+
+#include <utility>
+
+namespace tieline::node {
+namespace {
+
+/// For each sibling. Callers repeat what is dropped.
+constexpr std::size_t most_waiting = 64;
+
+/// Such a request changes no record, and its sender checks the reply. Answering it shows a sibling that is ahead that
+/// this replica is present.
+bool only_reads(const center::VaultRequest& request) {
+  return request.has_pull() || request.has_survey() || request.has_get();
+}
+
+}  // namespace
+
+HistoryCheck::HistoryCheck(Runtime& runtime, ledger::Ledger& ledger, Link<center::VaultMessage>& link, Events events)
+    : runtime_(runtime), ledger_(ledger), link_(link), events_(std::move(events)) {}
+
+void HistoryCheck::send(std::span<const ReplicaId> to, center::VaultMessage message) {
+  message.set_ledger_position(ledger_.position());
+  message.set_ledger_chain(ledger_.chain().bytes());
+  link_.send(to, std::move(message));
+}
+
+void HistoryCheck::receive(ReplicaId from, center::VaultMessage message) {
+  const ledger::Kinship kinship = ledger_.kinship(message.ledger_position(), message.ledger_chain());
+  if (kinship == ledger::Kinship::other_history) {
+    events_.counted("sibling_message_refused");
+  } else if (kinship == ledger::Kinship::prefix || only_reads(message.request())) {
+    events_.deliver(from, message);
+  } else {
+    ledger_.follow(from, message.ledger_position());
+    std::deque<center::VaultMessage>& waiting = waiting_[from];
+    waiting.push_back(std::move(message));
+    if (waiting.size() > most_waiting) {
+      waiting.pop_front();
+    }
+  }
+}
+
+void HistoryCheck::ledger_advanced() {
+  if (!waiting_.empty() && !std::exchange(release_due_, true)) {
+    runtime_.after({}, [this] { release(); });
+  }
+}
+
+void HistoryCheck::release() {
+  release_due_ = false;
+  for (auto& [from, messages] : std::exchange(waiting_, {})) {
+    for (center::VaultMessage& message : messages) {
+      if (message.ledger_position() > ledger_.position()) {
+        waiting_[from].push_back(std::move(message));
+      } else {
+        receive(from, std::move(message));
+      }
+    }
+  }
+}
+
+}  // namespace tieline::node

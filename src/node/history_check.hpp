@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <span>
+#include <string_view>
+
+#include "base/ports.hpp"
+#include "ledger/ledger.hpp"
+#include "proto/vault.pb.h"
+
+namespace tieline::node {
+
+/// Stands between a replica's store and its siblings, so that the store takes nothing from another history.
+///
+/// Every message names the end of its sender's ledger, and counts only once this replica's ledger has that very entry.
+/// One from a sibling that is ahead waits for that, which the store cannot tell from a slow network.
+class HistoryCheck final : public Link<center::VaultMessage> {
+ public:
+  struct Events {
+    std::function<void(ReplicaId from, const center::VaultMessage&)> deliver;
+    std::function<void(std::string_view what)> counted;
+  };
+
+  HistoryCheck(Runtime& runtime, ledger::Ledger& ledger, Link<center::VaultMessage>& link, Events events);
+
+  void send(std::span<const ReplicaId> to, center::VaultMessage message) override;
+  [[nodiscard]] bool connected(ReplicaId replica) const override { return link_.connected(replica); }
+  [[nodiscard]] bool stopped(ReplicaId sibling) const override { return link_.stopped(sibling); }
+  [[nodiscard]] bool reaches_far() const override { return link_.reaches_far(); }
+
+  void receive(ReplicaId from, center::VaultMessage message);
+  /// May be called from within the ledger.
+  void ledger_advanced();
+
+ private:
+  void release();
+
+  Runtime& runtime_;
+  ledger::Ledger& ledger_;
+  Link<center::VaultMessage>& link_;
+  Events events_;
+  std::map<ReplicaId, std::deque<center::VaultMessage>> waiting_;
+  bool release_due_ = false;
+};
+
+}  // namespace tieline::node
