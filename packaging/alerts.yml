@@ -23,7 +23,7 @@ groups:
         expr: up{job="tieline"} == 0 or tieline_ready == 0
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} is down, or has not caught up."}
+        annotations: {summary: "{{ $labels.instance }} is down, is cut off from its center, or has not caught up."}
       - alert: TielineReplicaLagging
         expr: scalar(max(tieline_ledger_position)) - (tieline_ledger_position > 0) > 2
         for: 1m

@@ -114,10 +114,13 @@ void Calls::recover(Request& request, const Respond& respond) {
 }
 
 void Calls::metrics(Request& /*request*/, const Respond& respond) {
-  desk_.newest_known([self = shared_from_this(), respond](const node::Answer<node::SolutionRead>& answer) {
-    const auto* read = std::get_if<node::SolutionRead>(&answer);
-    respond({.content_type = "text/plain; version=0.0.4; charset=utf-8",
-             .start = self->metrics_() + (read != nullptr ? render_verdict_metrics(read->solution->assessment) : "")});
+  desk_.check_health([self = shared_from_this(), respond](const std::optional<node::Hindrance>& hindrance) {
+    self->desk_.newest_known([self, respond, healthy = !hindrance](const node::Answer<node::SolutionRead>& answer) {
+      const auto* read = std::get_if<node::SolutionRead>(&answer);
+      const std::string verdicts = read != nullptr ? render_verdict_metrics(read->solution->assessment) : "";
+      respond(
+          {.content_type = "text/plain; version=0.0.4; charset=utf-8", .start = self->metrics_(healthy) + verdicts});
+    });
   });
 }
 
@@ -217,7 +220,8 @@ void Calls::read(const Request& request, const Respond& respond, Render render) 
   if (request.id == "latest") {
     desk_.latest(allow_stale, or_refuse<node::SolutionRead>(respond, std::move(answer)));
   } else {
-    desk_.solution(parse_snapshot_id(request.id), or_refuse<node::SolutionRead>(respond, std::move(answer)));
+    desk_.solution(parse_snapshot_id(request.id), allow_stale,
+                   or_refuse<node::SolutionRead>(respond, std::move(answer)));
   }
 }
 
@@ -289,7 +293,12 @@ void Calls::area_case(Request& request, const Respond& respond) {
 void Calls::events(Request& request, const Respond& respond) {
   const ledger::Slot last =
       request.last_event_id ? parse_count(*request.last_event_id, "Last-Event-ID") : desk_.position();
-  respond(desk_.healthy() ? event_piece("", last, request.wanted) : failure(node::not_caught_up()));
+  // An id with no data fires no event, but a standard client resumes from it if the stream breaks before the first.
+  const std::string opening = request.last_event_id ? "" : fmt::format("id: {}\n\n", last);
+  desk_.check_health([=, self = shared_from_this(), wanted = request.wanted](const auto& hindrance) {
+    respond(hindrance ? failure({node::Obstacle::unavailable, hindrance->message})
+                      : self->event_piece(opening, last, wanted));
+  });
 }
 
 Response Calls::event_piece(std::string text, ledger::Slot last, const node::Wanted& wanted) {

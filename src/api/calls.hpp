@@ -48,7 +48,7 @@ class Calls : public std::enable_shared_from_this<Calls> {
   node::Desk& desk_;
   Runtime& runtime_;
   std::function<void(Task)> post_;
-  std::function<std::string()> metrics_;
+  std::function<std::string(bool)> metrics_;
   node::KnownCertificates& certificates_;
   std::function<std::vector<std::string>()> machine_warnings_;
   std::function<std::optional<node::DiskOutlook>()> disk_;

@@ -77,9 +77,7 @@ std::vector<std::string> warnings(const node::Overview& overview, const Identity
     found.push_back("this replica's ledger has a different history from that of " +
                     node::names_of(overview.other_histories, identity.membership));
   }
-  if (overview.healthy && !overview.model_versions) {
-    found.emplace_back("no majority of this center's replicas answers this one, so it may be behind");
-  } else if (overview.healthy && overview.model_versions->empty()) {
+  if (overview.model_versions && overview.model_versions->empty()) {
     found.emplace_back("this center has no model yet");
   }
   if (disk) {

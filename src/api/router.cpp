@@ -110,12 +110,10 @@ class Router final : public Service {
         respond(failure({node::Obstacle::bad_input, error.what()}));
       }
     };
-    if (route.role == Role::read && route.needs_desk) {
+    if (route.role == Role::read && route.kind) {
       calls_->post_read(std::move(wanted), std::move(task));
-    } else if (route.needs_desk) {
-      post_(std::move(task));
     } else {
-      task();
+      post_(std::move(task));
     }
   }
 
@@ -174,7 +172,7 @@ const std::vector<Route>& routes() {
        &Calls::area},
       {"GET", "/v1/solutions/{id}/case", Role::admin, {"allow_stale", "contingency"}, 0, &Calls::area_case},
       {"GET", "/v1/events", Role::read, {}, 0, &Calls::events, CallKind::stream},
-      {"GET", "/metrics", Role::read, {}, 0, &Calls::metrics, std::nullopt, false},
+      {"GET", "/metrics", Role::read, {}, 0, &Calls::metrics, std::nullopt},
   };
   return all;
 }

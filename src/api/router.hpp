@@ -18,9 +18,8 @@ struct Route {
   std::optional<node::Role> role;  ///< Absent if it needs no token.
   std::vector<std::string_view> parameters;
   std::size_t most_body_bytes = 0;
-  void (Calls::*call)(Request&, const Respond&) = nullptr;
-  std::optional<CallKind> kind = CallKind::read;  ///< As in Service::Admitted.
-  bool needs_desk = true;                         ///< If so, it runs on the protocol thread.
+  void (Calls::*call)(Request&, const Respond&) = nullptr;  ///< It runs on the protocol thread.
+  std::optional<CallKind> kind = CallKind::read;            ///< As in Service::Admitted.
 };
 
 const std::vector<Route>& routes();

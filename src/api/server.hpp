@@ -26,10 +26,10 @@ class Server {
     Runtime& runtime;
     /// Runs a task on the protocol thread. It is called from the server's thread.
     std::function<void(Task)> post;
-    /// Prometheus text. It is called from the server's thread, so that it answers while the replica is stuck.
-    std::function<std::string()> metrics;
+    /// Prometheus text, given whether the replica is healthy. It is called on the protocol thread.
+    std::function<std::string(bool)> metrics;
     prometheus::Counter& failed_handshakes;
-    /// These two are used on the protocol thread only.
+    /// These three are used on the protocol thread only.
     node::KnownCertificates& certificates;
     std::function<std::vector<std::string>()> machine_warnings;
     std::function<std::optional<node::DiskOutlook>()> disk = [] { return std::nullopt; };

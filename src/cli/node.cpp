@@ -71,7 +71,8 @@ std::optional<node::FederationConfig> serve(node::NodeConfig config) {
     }
   };
   node.replica().subscribe({.superseded = [&] { node.runtime().after(parting, succeed); }});
-  const auto metrics = [&] {
+  const auto metrics = [&](bool healthy) {
+    node.metrics().ready.Set(healthy ? 1 : 0);
     if (const auto disk = node.disk_outlook()) {
       node.metrics().record(*disk);
     }

@@ -35,7 +35,7 @@ Metrics::Metrics()
       failed_client_handshakes(counter(registry_, "failed_client_handshakes", "Failed handshakes at the HTTPS port.")),
       clock_offset_s(gauge(registry_, "clock_offset_seconds", "How far this machine's clock is ahead of the others.")),
       connected_peers(gauge(registry_, "connected_peers", "Other replicas, of any center, that are connected.")),
-      ready(gauge(registry_, "ready", "1 once this replica has caught up.")),
+      ready(gauge(registry_, "ready", "1 while it has caught up, and a majority of its center answers.")),
       other_histories(gauge(registry_, "other_histories", "Replicas whose ledger contradicts this one's.")),
       certificate_expiry_s(gauge(registry_, "certificate_expiry_timestamp_seconds", "When the certificate expires.")),
       disk_free_bytes_(gauge(registry_, "disk_free_bytes", "Room left on the data folder's file system.")),

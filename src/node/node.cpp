@@ -126,33 +126,30 @@ void Node::watch_long_snapshots(SnapshotId oldest, int seconds) {
 }
 
 Replica::Observer Node::reporter() {
-  return {.ready =
-              [this] {
-                metrics_.ready.Set(1);
-                spdlog::info("event=ready slot={}", replica_.ledger().position());
-                certificates_.retire_absent(std::bind_front(&Replica::connected, &replica_));
-              },
-          .decided =
-              [this](const ledger::Entry& entry) {
-                metrics_.record(entry);
-                log_outcome(config_.federation, entry);
-              },
-          .refused = [](SnapshotId snapshot) { spdlog::warn("event=refused_here snapshot={}", raw(snapshot)); },
-          .finished =
-              [this](const round::Timeline& timeline) {
-                metrics_.record(timeline);
-                if (const auto room = room_at(config_.data_dir)) {
-                  forecast_.sample(runtime_.now(), room->available);
-                }
-                log_timeline(timeline);
-                review_heap();
-              },
-          .counted = [this](std::string_view event) { metrics_.count(event); },
-          .histories_compared =
-              [this] {
-                metrics_.other_histories.Set(static_cast<double>(replica_.ledger().other_histories().size()));
-                metrics_.ready.Set(replica_.ready() && !replica_.ledger().forked() ? 1 : 0);
-              }};
+  return {
+      .ready =
+          [this] {
+            spdlog::info("event=ready slot={}", replica_.ledger().position());
+            certificates_.retire_absent(std::bind_front(&Replica::connected, &replica_));
+          },
+      .decided =
+          [this](const ledger::Entry& entry) {
+            metrics_.record(entry);
+            log_outcome(config_.federation, entry);
+          },
+      .refused = [](SnapshotId snapshot) { spdlog::warn("event=refused_here snapshot={}", raw(snapshot)); },
+      .finished =
+          [this](const round::Timeline& timeline) {
+            metrics_.record(timeline);
+            if (const auto room = room_at(config_.data_dir)) {
+              forecast_.sample(runtime_.now(), room->available);
+            }
+            log_timeline(timeline);
+            review_heap();
+          },
+      .counted = [this](std::string_view event) { metrics_.count(event); },
+      .histories_compared =
+          [this] { metrics_.other_histories.Set(static_cast<double>(replica_.ledger().other_histories().size())); }};
 }
 
 }  // namespace tieline::node

@@ -8,6 +8,8 @@
 #include <boost/asio/steady_timer.hpp>
 #include <memory>
 
+#include "base/check.hpp"
+
 namespace tieline::node {
 namespace {
 
@@ -48,7 +50,18 @@ double ThreadedRuntime::load() const {
   return static_cast<double>(use.runnable_threads) / use.cores;
 }
 
+void ThreadedRuntime::check_thread() const {
+  const std::thread::id owner = protocol_thread_.load(std::memory_order_relaxed);
+  check(owner == std::thread::id() || owner == std::this_thread::get_id(), "protocol code runs on the protocol thread");
+}
+
+std::uint64_t ThreadedRuntime::random() {
+  check_thread();
+  return random_();
+}
+
 void ThreadedRuntime::after(Duration delay, Task task) {
+  check_thread();
   if (delay <= Duration::zero()) {
     post(std::move(task));
     return;
@@ -59,6 +72,7 @@ void ThreadedRuntime::after(Duration delay, Task task) {
 }
 
 void ThreadedRuntime::compute(Urgency urgency, Task work, Task done) {
+  check_thread();
   {
     const std::scoped_lock lock(mutex_);
     waiting_.at(raw(urgency)).push_back({urgency, std::move(work), std::move(done), now()});
@@ -87,8 +101,10 @@ void ThreadedRuntime::post(Task task) {
 
 void ThreadedRuntime::run() {
   const auto busy = boost::asio::make_work_guard(context_);
+  protocol_thread_ = std::this_thread::get_id();
   context_.run();
   join_workers();
+  protocol_thread_ = std::thread::id();
 }
 
 bool ThreadedRuntime::may_start(Urgency urgency) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <condition_variable>
 #include <deque>
@@ -27,7 +28,7 @@ class ThreadedRuntime final : public Runtime, private SpareThreads {
 
   [[nodiscard]] Instant now() const override { return std::chrono::steady_clock::now(); }
   [[nodiscard]] WallTime wall_time() const override { return clock_.now({}); }
-  std::uint64_t random() override { return random_(); }
+  std::uint64_t random() override;
   [[nodiscard]] double load() const override;
   void after(Duration delay, Task task) override;
   void compute(Urgency urgency, Task work, Task done) override;
@@ -52,6 +53,8 @@ class ThreadedRuntime final : public Runtime, private SpareThreads {
     Instant queued_at;
   };
 
+  /// Protocol code has no locks, so a call from another thread would tear what clients are shown.
+  void check_thread() const;
   void lend(int most, const Task& help) override;
   void work();
   [[nodiscard]] bool may_start(Urgency urgency) const;
@@ -60,6 +63,7 @@ class ThreadedRuntime final : public Runtime, private SpareThreads {
   void join_workers();
 
   boost::asio::io_context context_{1};
+  std::atomic<std::thread::id> protocol_thread_;  ///< Nobody's, before and after `run`.
   std::mt19937_64 random_;
   AgreedClock clock_;
   std::function<CoreUse()> core_use_;

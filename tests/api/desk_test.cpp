@@ -137,8 +137,8 @@ class DeskTest : public testing::Test {
   Answer<SnapshotState> state(ReplicaId at, std::uint64_t id, Duration wait = 0s) {
     return ask<SnapshotState>(at, &Desk::snapshot, SnapshotId{id}, wait, [] { return true; });
   }
-  Answer<SolutionRead> solution(ReplicaId at, std::uint64_t id) {
-    return ask<SolutionRead>(at, &Desk::solution, SnapshotId{id});
+  Answer<SolutionRead> solution(ReplicaId at, std::uint64_t id, bool allow_stale = false) {
+    return ask<SolutionRead>(at, &Desk::solution, SnapshotId{id}, allow_stale);
   }
   Answer<SolutionRead> latest(ReplicaId at, bool allow_stale = false) {
     return ask<SolutionRead>(at, &Desk::latest, allow_stale);
@@ -166,6 +166,13 @@ class DeskTest : public testing::Test {
         [](ReplicaId from, ReplicaId to, const auto&) { return from != to && (from == third || to == third); });
     publish(id);
     ASSERT_TRUE(world.run_until([&] { return desks[third]->position() == desks[first]->position(); }, 5s));
+  }
+
+  Overview overview(ReplicaId at) {
+    std::optional<Overview> answer;
+    desks.at(at)->overview([&](Overview given) { answer = std::move(given); });
+    world.run_until([&] { return answer.has_value(); }, 5min);
+    return answer.value();
   }
 
   const grid::Grid whole = ring();
@@ -295,6 +302,52 @@ TEST_F(DeskTest, AReplicaWithoutItsSiblingsSoonSaysThatItLacksASolutionAskedForB
   const Duration asked_at = world.elapsed();
   EXPECT_EQ(obstacle(solution(third, 1)), Obstacle::unavailable);
   EXPECT_LT(world.elapsed() - asked_at, 2500ms);
+}
+
+TEST_F(DeskTest, ASolutionThatTheSiblingsWouldDenyIsNotShown) {
+  // The third replica alone hears of the outcome, and from then on is cut off from its siblings.
+  bool parted = false;
+  peers.drop_if([&](ReplicaId from, ReplicaId to, const wire::PeerEnvelope& envelope) {
+    return from != to && (to == first || to == second) && envelope.has_ledger();
+  });
+  const ledger::Slot before = desks[third]->position();
+  siblings.drop_if([&](ReplicaId from, ReplicaId to, const auto&) {
+    parted = parted || desks[third]->position() > before;
+    return parted && from != to && (from == third || to == third);
+  });
+  for (const Center& center : membership.centers) {
+    value(submit({center.id, 0}, file(center.id, 1)));
+  }
+  ASSERT_TRUE(world.run_until([&] { return desks[third]->position() > before; }, 1min));
+  ASSERT_EQ(obstacle(solution(first, 1)), Obstacle::not_found);
+
+  EXPECT_EQ(obstacle(solution(third, 1)), Obstacle::unavailable);
+  EXPECT_EQ(obstacle(state(third, 1)), Obstacle::unavailable);
+  EXPECT_EQ(obstacle(ask<std::vector<SnapshotState>>(third, &Desk::outcomes, before, Duration(0))),
+            Obstacle::unavailable);
+  EXPECT_FALSE(overview(third).latest.has_value());
+  EXPECT_TRUE(value(solution(third, 1, true)).possibly_stale);
+
+  peers.drop_if({});
+  siblings.drop_if({});
+  EXPECT_FALSE(value(solution(third, 1)).possibly_stale);
+  EXPECT_EQ(value(latest(first)).solution->record.snapshot(), 1);
+}
+
+TEST_F(DeskTest, AReplicaThatIsCutOffDoesNotSayThatNothingHasHappened) {
+  value(submit(third, file(third.center, 1)));
+  ASSERT_EQ(value(state(third, 1)).stage, Stage::pending);
+  std::vector<ReplicaId> others = membership.replicas();
+  std::erase(others, third);
+  world.partition(std::vector{third}, others);
+  const Duration parted_at = world.elapsed();
+  EXPECT_EQ(obstacle(state(third, 1, 1min)), Obstacle::unavailable);
+  EXPECT_LT(world.elapsed() - parted_at, 8s) << "the reader has time left to wait at a sibling";
+  EXPECT_EQ(obstacle(state(third, 1)), Obstacle::unavailable);
+  EXPECT_EQ(obstacle(ask<std::vector<SnapshotState>>(third, &Desk::outcomes, desks[third]->position(), Duration(5s))),
+            Obstacle::unavailable);
+  EXPECT_FALSE(overview(third).healthy);
+  EXPECT_TRUE(overview(first).healthy);
 }
 
 TEST_F(DeskTest, AReadWaitsForSiblingsThatAreBeingDialledAgain) {

@@ -11,6 +11,7 @@ class ScriptedDesk : public node::Desk {
   template <typename Value>
   using Answered = node::Answered<Value>;
 
+  MOCK_METHOD(void, caught_up, (), (override));
   MOCK_METHOD(void, decided, (const ledger::Entry&), (override));
   MOCK_METHOD(void, refused, (SnapshotId), (override));
   MOCK_METHOD(void, finished, (const round::Timeline&), (override));
@@ -25,7 +26,7 @@ class ScriptedDesk : public node::Desk {
   MOCK_METHOD(void, outcomes, (ledger::Slot, Duration, Answered<std::vector<node::SnapshotState>>), (override));
   MOCK_METHOD(ledger::Slot, position, (), (const, override));
   MOCK_METHOD(void, latest, (bool, Answered<node::SolutionRead>), (override));
-  MOCK_METHOD(void, solution, (SnapshotId, Answered<node::SolutionRead>), (override));
+  MOCK_METHOD(void, solution, (SnapshotId, bool, Answered<node::SolutionRead>), (override));
   MOCK_METHOD(void, area,
               (std::shared_ptr<const node::Solution>, std::optional<solver::OutageKey>, Answered<node::AreaRead>),
               (override));

@@ -77,8 +77,8 @@ class ServerTest : public testing::Test {
 
   void start() {
     server = Server::start({config, desk, runtime, [this](Task task) { runtime.post(std::move(task)); },
-                            [] { return "up 1\n"; }, metrics.failed_client_handshakes, certificates,
-                            [] { return std::vector<std::string>(); }});
+                            [](bool healthy) { return healthy ? "up 1\n" : "up 0\n"; },
+                            metrics.failed_client_handshakes, certificates, [] { return std::vector<std::string>(); }});
   }
 
   cli::Client client(const std::string& token) {
@@ -111,7 +111,7 @@ class ServerTest : public testing::Test {
       outage.set_no_solution(key == 2 ? peer::REASON_SHORTFALL : peer::REASON_NONE);
     }
     solution->assessment.mutable_outages(3)->add_overloaded_ties(9);
-    ON_CALL(desk, solution).WillByDefault(InvokeArgument<1>(node::SolutionRead{solution}));
+    ON_CALL(desk, solution).WillByDefault(InvokeArgument<2>(node::SolutionRead{solution}));
   }
 
   node::NodeConfig config;
@@ -245,7 +245,7 @@ TEST_F(ServerTest, VerdictsAreCountedAndOrderedByMargin) {
     outage.set_no_solution(reason);
     outage.set_margin(margin);
   }
-  ON_CALL(desk, solution).WillByDefault(InvokeArgument<1>(node::SolutionRead{solution}));
+  ON_CALL(desk, solution).WillByDefault(InvokeArgument<2>(node::SolutionRead{solution}));
   ON_CALL(desk, newest_known).WillByDefault(InvokeArgument<0>(node::SolutionRead{solution}));
   const auto list = [&](const std::string& query) {
     Json found;
@@ -399,6 +399,23 @@ TEST_F(ServerTest, EventsResumeKeepAliveAndBreakOffWhenTheDeskRefuses) {
               testing::MatchesRegex(
                   R"((:[^|]*\|\|){2}id: 12\|data: \{"snapshot":3,[^|]*"late","missing_areas":\["south"\][^|]*\|\|)"));
   EXPECT_TRUE(end.transient());
+}
+
+TEST_F(ServerTest, ANewStreamOpensWithTheIdToResumeFrom) {
+  ON_CALL(desk, position).WillByDefault(Return(41));
+  ON_CALL(desk, outcomes).WillByDefault(InvokeArgument<2>(node::Refusal{node::Obstacle::unavailable}));
+  Socket stream = connect(head("GET", "/v1/events", ""));
+  EXPECT_THAT(std::string(std::istreambuf_iterator(stream), {}), HasSubstr("\r\nid: 41\n\n"));
+}
+
+TEST_F(ServerTest, AScrapeAsksTheDeskOnTheProtocolThreadAndTellsItsHealth) {
+  EXPECT_CALL(desk, newest_known).WillRepeatedly([this](const auto& done) {
+    EXPECT_EQ(std::this_thread::get_id(), protocol.get_id());
+    done(node::Refusal{node::Obstacle::not_found});
+  });
+  EXPECT_EQ(get("/metrics").body, "up 1\n");
+  ON_CALL(desk, healthy).WillByDefault(Return(false));
+  EXPECT_EQ(get("/metrics").body, "up 0\n");
 }
 
 TEST_F(ServerTest, OffLoopbackItSpeaksOnlyHttps) {

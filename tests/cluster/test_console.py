@@ -10,9 +10,10 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.wait import WebDriverWait
 from steps import publish, with_load_in_kilowatts
-from tiny import overloaded_with_a_spur
+from tiny import Bus, Line, Network, overloaded_with_a_spur
 
 from harness.browser import chromium
+from harness.case import REFERENCE
 from harness.federation import now, split
 from harness.replica import PATIENCE_S
 
@@ -144,6 +145,42 @@ def test_an_outages_dialog_marks_standing_violations(program, tmp_path, browser)
         see(browser, "#own", "branch-3")
         browser.find_element(By.CSS_SELECTOR, "#own tbody button").send_keys(Keys.ENTER)
         see(browser, "#outage-violations", "branch 1 (standing)")
+
+
+def test_a_dark_island_without_a_tie_has_a_banner(start, browser):
+    buses = [Bus(1, REFERENCE), Bus(2, pd=100), Bus(1, pd=74)]
+    run = start(Network(buses, lines=[Line(), Line(1, 3, status=0)]))
+    run.publish(1, run.snapshot_files(1))
+    browser.get(f"{run.replicas[0].url}/#token={run.replicas[0].token}")
+    see(browser, "#solution", "Solution 1,")
+    assert "DE-ENERGISED HERE: buses with 74.0 MW" in text(browser, "#alarms .alarm")
+    assert browser.title.startswith("⚠")
+
+
+def test_eight_tabs_of_one_replica_all_update(federation, browser):
+    replica = federation.replicas[0]
+    publish(federation, 1)
+    browser.set_page_load_timeout(PATIENCE_S)
+    for _ in range(8):
+        browser.switch_to.new_window("tab")
+        browser.get(f"{replica.url}/#token={replica.token}")
+        see(browser, "#solution", "Solution 1,")
+    publish(federation, 2)
+    for tab in browser.window_handles[1:]:
+        browser.switch_to.window(tab)
+        see(browser, "#solution", "Solution 2,")
+
+
+def test_a_replica_without_its_siblings_shows_its_solution_as_unsure(federation, browser):
+    replica, *siblings = federation.centers["area-1"]
+    publish(federation, 1)
+    replica.get("/v1/solutions/1/area")
+    for sibling in siblings:
+        federation.kill(sibling)
+    browser.get(f"{replica.url}/#token={replica.token}")
+    see(browser, "#solution", "Solution 1,")
+    see(browser, "#alarms", "NOT UPDATING: no majority")
+    assert replica.metric("ready") == 0
 
 
 def test_only_the_suspects_console_says_where_to_look(federation, browser):

@@ -126,6 +126,16 @@ TEST(ThreadedRuntime, ReadsLeaveAWorkerForTheSnapshot) {
   EXPECT_EQ(reading, 2);
 }
 
+TEST(ThreadedRuntimeDeathTest, ProtocolCodeOnAnotherThreadIsStopped) {
+  const auto set_a_timer_from_a_worker = [] {
+    ThreadedRuntime runtime(1);
+    const Task set_a_timer = [&] { runtime.after(std::chrono::seconds(1), [] {}); };
+    runtime.post([&] { runtime.compute(Urgency::read, set_a_timer, [&] { runtime.stop(); }); });
+    runtime.run();
+  };
+  EXPECT_DEATH(set_a_timer_from_a_worker(), "protocol code runs on the protocol thread");
+}
+
 TEST(ThreadedRuntime, ATimerNeverFiresEarlyOrBeforeTheCallReturns) {
   ThreadedRuntime runtime(1);
   const Instant began = runtime.now();

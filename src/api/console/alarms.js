@@ -15,6 +15,9 @@ function* islandAlarms({ solution: { islands }, area }) {
     const fate = island.status === "de_energised" ? "is de-energised" : `has no solution (${words(island.reason)})`;
     yield ["alarm", `NOT ASSESSED: an island of ${centers(island)} ${fate}.`];
   }
+  if (area.lost_load_mw) {
+    yield ["alarm", `DE-ENERGISED HERE: buses with ${fixed(area.lost_load_mw, 1)} MW of load.`];
+  }
   if (area.unsolved_buses.length) {
     const load = `${fixed(area.unsolved_load_mw, 1)} MW`;
     yield ["alarm", `NOT ASSESSED HERE: ${area.unsolved_buses.length} buses, with ${load} of load, have no solution.`];

@@ -49,7 +49,7 @@ async function previousArea(snapshot) {
   if (!before || before.snapshot === view.latest?.area.snapshot) {
     return view.latest?.area ?? null;
   }
-  return getIfAny(`/v1/solutions/${before.snapshot}/area?lists=violations`);
+  return getIfAny(`/v1/solutions/${before.snapshot}/area?lists=violations&allow_stale=true`);
 }
 
 async function readLatest() {
@@ -63,7 +63,7 @@ async function readLatest() {
     latest.area = view.latest.area;
   } else {
     const [area, previous] =
-      await Promise.all([get(`/v1/solutions/${snapshot}/area?lists=${areaLists}`), previousArea(snapshot)]);
+      await Promise.all([get(`/v1/solutions/${snapshot}/area?lists=${areaLists}&allow_stale=true`), previousArea(snapshot)]);
     latest.area = area;
     showFindings(latest, previous);
   }
@@ -78,12 +78,24 @@ function askForToken(problem) {
   byId("token").focus();
 }
 
+/** A replica that does not serve still describes itself, and may have a solution. */
+async function readStatus() {
+  try {
+    return await get("/v1/status");
+  } catch (error) {
+    if (error.body?.centers) {
+      return error.body;
+    }
+    throw error;
+  }
+}
+
 async function read() {
   try {
-    view.status = await get("/v1/status");
+    view.status = await readStatus();
     showSnapshots(view.status);
     await readLatest();
-    view.problem = null;
+    view.problem = view.status.healthy ? null : `${view.status.message}.`;
   } catch (error) {
     if (error.status === 401) {
       askForToken("That token is not one of this center's.");

@@ -6,6 +6,7 @@ export class Refusal extends Error {
   constructor(status, body) {
     super(body.message);
     this.status = status;
+    this.body = body;
   }
 }
 
@@ -30,12 +31,24 @@ export async function get(path) {
     (key, value) => (key === "snapshot" && value !== null ? BigInt(value) : value));
 }
 
-/** Calls `decided` after each outcome, until the stream breaks. EventSource would not send the token. */
-export async function follow(decided) {
+const otherTabs = new BroadcastChannel("outcomes");
+
+/** EventSource would not send the token. */
+async function readStream(decided) {
   const reader = (await open("/v1/events")).body.pipeThrough(new TextDecoderStream()).getReader();
   for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
     if (piece.value.includes("data:")) {
       decided();
+      otherTabs.postMessage(null);
     }
   }
+}
+
+/**
+ * Calls `decided` after each outcome, until the stream breaks. A browser opens only six connections to a replica, so
+ * one tab holds the stream and tells the others.
+ */
+export function follow(decided) {
+  otherTabs.onmessage = decided;
+  return navigator.locks.request("outcomes", () => readStream(decided));
 }

@@ -24,6 +24,8 @@ using Stage = SnapshotState::Stage;
 constexpr std::size_t recent_outcomes = 20;
 constexpr std::size_t entries_per_read = 256;
 constexpr Duration follower_remembered = std::chrono::minutes(1);
+/// How long a reader is held before this replica makes sure that it has not been cut off from the outcome.
+constexpr Duration longest_unchecked_wait = std::chrono::seconds(5);
 constexpr Duration stale_read_limit = std::chrono::milliseconds(500);
 
 template <typename Id>
@@ -40,11 +42,14 @@ class ReplicaDesk final : public Desk {
 
   void decided(const ledger::Entry& entry) override {
     horizon_.wake();
+    horizon_.keep_up();
     // A client that follows `latest` may next ask in the middle of a solve, when every wait for a thread is long.
     if (entry.record.has_published() && context_.runtime.now() < followed_until_) {
       archive_.solution(entry, [](const auto& /*loaded*/) {});
     }
   }
+
+  void caught_up() override { horizon_.keep_up(); }
 
   void refused(SnapshotId /*snapshot*/) override { horizon_.wake(); }
 
@@ -75,26 +80,30 @@ class ReplicaDesk final : public Desk {
   Answer<Override> override_wait(bool dry_run) override { return node::override_wait(context_, dry_run); }
 
   void overview(std::function<void(Overview)> done) override {
-    if (!healthy()) {
-      done(Overview{.hindrance = hindrance_of(context_),
+    const auto hindered = [this, done](Hindrance hindrance) {
+      done(Overview{.hindrance = std::move(hindrance),
                     .other_histories = context_.ledger.other_histories(),
                     .position = position(),
                     .centers = reachability()});
-      return;
-    }
-    auto answer = [this, done = std::move(done)](const std::optional<std::vector<Digest>>& models) {
-      Overview overview = healthy_overview();
+    };
+    const auto unsure = [this, hindered](const Refusal& refusal) {
+      hindered(without_majority(context_, refusal.message));
+    };
+    auto answer = [this, unsure, done = std::move(done)](const std::optional<std::vector<Digest>>& models) {
       if (!models) {
-        done(std::move(overview));
+        unsure(out_of_touch());
         return;
       }
+      Overview overview = healthy_overview();
       std::ranges::transform(*models, std::back_inserter(overview.model_versions.emplace()), round::model_version);
-      const ledger::Slot newest = overview.latest ? *overview.latest->slot : 0;
-      horizon_.before_showing(newest,
-                              [this, done, overview = std::move(overview)] { diagnose_newest(overview, done); });
+      horizon_.before_showing(overview.latest ? *overview.latest->slot : 0,
+                              then<ledger::Slot>(unsure, [=, this](ledger::Slot) { diagnose_newest(overview, done); }));
     };
-    context_.vault.list_models(
-        or_nothing_after<std::vector<Digest>>(context_.runtime, horizon_.patience(), std::move(answer)));
+    check_health([this, hindered, answer = std::move(answer)](std::optional<Hindrance> hindrance) {
+      hindrance ? hindered(std::move(*hindrance))
+                : context_.vault.list_models(
+                      or_nothing_after<std::vector<Digest>>(context_.runtime, horizon_.patience(), answer));
+    });
   }
 
   void register_model(ModelFiles files, Answered<Registration> done) override {
@@ -119,27 +128,7 @@ class ReplicaDesk final : public Desk {
     if (!healthy() && !(context_.ledger.outcome(snapshot) ? readable(done) : serving(done))) {
       return;
     }
-    const auto settled = [this, snapshot, wanted] {
-      const std::optional<SnapshotState> state = state_of(snapshot);
-      return (state && state->stage != Stage::pending) || !wanted();
-    };
-    horizon_.hold(wait, settled, [this, snapshot, wanted, done = std::move(done)] {
-      if (!wanted()) {
-        done(Refusal{Obstacle::unavailable, "the client has left"});
-        return;
-      }
-      if (std::optional<SnapshotState> state = state_of(snapshot)) {
-        show(std::move(*state), done);
-        return;
-      }
-      horizon_.reach(then<ledger::Slot>(done, [this, snapshot, done](ledger::Slot /*reached*/) {
-        if (std::optional<SnapshotState> state = state_of(snapshot)) {
-          show(std::move(*state), done);
-        } else {
-          done(Refusal{Obstacle::not_found, fmt::format("no center has announced snapshot {}", raw(snapshot))});
-        }
-      }));
-    });
+    await_outcome(snapshot, context_.runtime.now() + wait, wanted, done);
   }
 
   void outcomes(ledger::Slot after, Duration wait, Answered<std::vector<SnapshotState>> done) override {
@@ -147,13 +136,17 @@ class ReplicaDesk final : public Desk {
       return;
     }
     const auto any = [this, after] { return !outcomes_after(after).empty(); };
-    horizon_.hold(wait, any, [this, after, done = std::move(done)] {
-      std::vector<SnapshotState> states = outcomes_after(after);
+    const auto tell = [this, after, done] {
+      const std::vector<SnapshotState> states = outcomes_after(after);
       ledger::Slot newest = 0;
       for (const SnapshotState& state : states) {
         newest = state.stage == Stage::published ? *state.slot : newest;
       }
-      horizon_.before_showing(newest, [done, states = std::move(states)] { done(states); });
+      horizon_.before_showing(newest, then<ledger::Slot>(done, [done, states](ledger::Slot) { done(states); }));
+    };
+    horizon_.hold(wait, any, [this, any, tell, done = std::move(done)] {
+      // "Nothing new" is a claim too, which a replica that is cut off cannot make.
+      any() ? tell() : horizon_.reach(then<ledger::Slot>(done, [tell](ledger::Slot) { tell(); }));
     });
   }
 
@@ -189,12 +182,18 @@ class ReplicaDesk final : public Desk {
     newest ? read_stale(*newest, done) : deny("this replica knows of no solution", done);
   }
 
-  void solution(SnapshotId snapshot, Answered<SolutionRead> done) override {
+  void solution(SnapshotId snapshot, bool allow_stale, Answered<SolutionRead> done) override {
     if (!readable(done)) {
       return;
     }
-    if (context_.ledger.outcome(snapshot)) {
-      read_known(snapshot, done);
+    if (const std::optional<ledger::Entry> entry = context_.ledger.outcome(snapshot)) {
+      if (!allow_stale || !entry->record.has_published()) {
+        read_known(snapshot, done);
+        return;
+      }
+      horizon_.before_showing(entry->slot, [this, entry, done](const Answer<ledger::Slot>& answer) {
+        read(*entry, std::holds_alternative<Refusal>(answer), done);
+      });
     } else {
       horizon_.reach(then<ledger::Slot>(done, [this, snapshot, done](ledger::Slot) { read_known(snapshot, done); }));
     }
@@ -235,7 +234,8 @@ class ReplicaDesk final : public Desk {
     using Shared = std::shared_ptr<const Solution>;
     auto loaded = [this, slot = entry.slot, possibly_stale, done](const Shared& solution) {
       const auto answer = [=, this] { done(SolutionRead{solution, age_s(solution->record), possibly_stale}); };
-      possibly_stale ? answer() : horizon_.before_showing(slot, answer);
+      possibly_stale ? answer()
+                     : horizon_.before_showing(slot, then<ledger::Slot>(done, [answer](ledger::Slot) { answer(); }));
     };
     archive_.solution(entry, then<Shared>(done, std::move(loaded)));
   }
@@ -300,8 +300,38 @@ class ReplicaDesk final : public Desk {
     if (const auto newest = context_.ledger.latest_published(); newest && newest->slot == state.slot) {
       archive_.solution(*newest, [](const auto& /*loaded*/) {});
     }
-    const ledger::Slot slot = *state.slot;
-    horizon_.before_showing(slot, [state = std::move(state), done] { done(state); });
+    horizon_.before_showing(*state.slot, then<ledger::Slot>(done, [state, done](ledger::Slot) { done(state); }));
+  }
+
+  /// Only a replica in touch with its center can say that a snapshot has no outcome yet.
+  void await_outcome(SnapshotId snapshot, Instant until, const Wanted& wanted, const Answered<SnapshotState>& done) {
+    const auto ended = [this, snapshot] {
+      const std::optional<SnapshotState> state = state_of(snapshot);
+      return state && state->stage != Stage::pending;
+    };
+    const auto go_on = [=, this](const Answer<ledger::Slot>& reached) {
+      if (const auto* refusal = std::get_if<Refusal>(&reached); refusal != nullptr && !ended()) {
+        done(*refusal);
+      } else if (!ended() && context_.runtime.now() < until) {
+        await_outcome(snapshot, until, wanted, done);
+      } else if (std::optional<SnapshotState> state = state_of(snapshot)) {
+        show(std::move(*state), done);
+      } else {
+        done(Refusal{Obstacle::not_found, fmt::format("no center has announced snapshot {}", raw(snapshot))});
+      }
+    };
+    const Duration wait = std::min(until - context_.runtime.now(), longest_unchecked_wait);
+    horizon_.hold(
+        wait, [ended, wanted] { return ended() || !wanted(); },
+        [=, this] {
+          if (!wanted()) {
+            done(Refusal{Obstacle::unavailable, "the client has left"});
+          } else if (ended()) {
+            show(*state_of(snapshot), done);
+          } else {
+            horizon_.reach(go_on);
+          }
+        });
   }
 
   [[nodiscard]] std::optional<SnapshotState> state_in(const ledger::Entry& entry) const {
@@ -419,7 +449,8 @@ std::unique_ptr<Desk> Desk::create(Replica& replica) {
   auto desk = create({setup.self, setup.membership, setup.center_key, setup.settings.physics, replica.runtime(),
                       replica.ledger(), replica.vault(), replica.library(), replica.rounds(),
                       std::bind_front(&Replica::connected, &replica), std::bind_front(&Replica::stopped, &replica)});
-  replica.subscribe({.decided = std::bind_front(&Desk::decided, desk.get()),
+  replica.subscribe({.ready = std::bind_front(&Desk::caught_up, desk.get()),
+                     .decided = std::bind_front(&Desk::decided, desk.get()),
                      .refused = std::bind_front(&Desk::refused, desk.get()),
                      .finished = std::bind_front(&Desk::finished, desk.get())});
   return desk;

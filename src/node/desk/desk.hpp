@@ -197,6 +197,7 @@ class Desk {
 
   virtual ~Desk() = default;
 
+  virtual void caught_up() = 0;
   /// From Ledger::Events::decided, after Rounds has heard it.
   virtual void decided(const ledger::Entry& entry) = 0;
   /// From Rounds::Events.
@@ -220,6 +221,7 @@ class Desk {
   virtual void approve(ApprovalRequest request, Answered<std::vector<CenterId>> done) = 0;
 
   /// Holds the answer for up to `wait` while the snapshot is pending or not yet heard of, and is `wanted`.
+  /// Without a majority of its center, this and the next refuse to say that there is no outcome.
   virtual void snapshot(SnapshotId snapshot, Duration wait, Wanted wanted, Answered<SnapshotState> done) = 0;
   /// Some of the ledger's outcomes after slot `after`, in order. While there are none, it holds the answer for up to
   /// `wait`.
@@ -231,7 +233,8 @@ class Desk {
   virtual void latest(bool allow_stale, Answered<SolutionRead> done) = 0;
   /// The newest that this replica knows of, without asking its siblings. It is marked as possibly stale.
   virtual void newest_known(Answered<SolutionRead> done) = 0;
-  virtual void solution(SnapshotId snapshot, Answered<SolutionRead> done) = 0;
+  /// One that no majority knows to have been shown needs `allow_stale`, and is then marked as possibly stale.
+  virtual void solution(SnapshotId snapshot, bool allow_stale, Answered<SolutionRead> done) = 0;
   /// This center's base case, or its state after any center's outage.
   virtual void area(std::shared_ptr<const Solution> solution, std::optional<solver::OutageKey> outage,
                     Answered<AreaRead> done) = 0;

@@ -22,6 +22,11 @@ constexpr std::size_t most_held = 4096;
 
 }  // namespace
 
+Refusal out_of_touch() {
+  return {Obstacle::unavailable,
+          "no majority of this center's replicas answered, so this one may be behind the others"};
+}
+
 void Horizon::hold(Duration limit, std::function<bool()> ready, Task done) {
   if (held_.size() >= most_held) {
     context_.runtime.after(Duration::zero(), [this] { wake(); });  // Most are held for clients that have left.
@@ -65,55 +70,65 @@ Duration Horizon::patience_for(const std::function<bool(ReplicaId)>& may_answer)
              : Duration::zero();
 }
 
-void Horizon::offer(ledger::Slot slot, Duration limit, std::function<void(std::optional<ledger::Slot>)> done) {
-  auto note = [this, slot, done = std::move(done)](std::optional<ledger::Slot> position) {
-    offered_ = std::max({offered_, slot, position.value_or(0)});
-    done(position);
-  };
-  context_.vault.read_position(slot, or_nothing_after<ledger::Slot>(context_.runtime, limit, std::move(note)));
+ledger::Slot Horizon::newest_solution() const {
+  const std::optional<ledger::Entry> newest = context_.ledger.latest_published();
+  return newest ? newest->slot : 0;
 }
 
-void Horizon::before_showing(ledger::Slot slot, Task done) {
-  if (slot <= offered_) {
-    done();
+void Horizon::offer(ledger::Slot slot, Answered<ledger::Slot> done) {
+  // A cut may have ended just now, with the siblings yet to be dialled.
+  const auto limit = [this] { return patience_for(std::not_fn(context_.stopped)); };
+  const auto answer = or_nothing_after<ledger::Slot>(context_.runtime, limit(),
+                                                     [done = std::move(done)](std::optional<ledger::Slot> position) {
+                                                       position ? done(*position) : done(out_of_touch());
+                                                     });
+  context_.vault.read_position(slot, [this, answer](std::optional<ledger::Slot> position) {
+    confirmed_ = std::max(confirmed_, position.value_or(0));
+    answer(position);
+  });
+  context_.runtime.after(redial_limit, [limit, answer] {
+    if (limit() == Duration::zero()) {
+      answer(std::nullopt);
+    }
+  });
+}
+
+void Horizon::before_showing(ledger::Slot slot, Answered<ledger::Slot> done) {
+  if (slot <= confirmed_) {
+    done(slot);
   } else {
-    offer(slot, patience(), [done = std::move(done)](std::optional<ledger::Slot> /*position*/) { done(); });
+    offer(slot, then<ledger::Slot>(done, [slot, done](ledger::Slot /*position*/) { done(slot); }));
   }
 }
 
-void Horizon::reach(Answered<ledger::Slot> done) {
-  const std::optional<ledger::Entry> newest = context_.ledger.latest_published();
-  // A cut may have ended just now, with the siblings yet to be dialled.
-  const Duration limit = patience_for(std::not_fn(context_.stopped));
-  const auto waiting = std::make_shared<Answered<ledger::Slot>>(std::move(done));
-  const auto go_on = [this, waiting](std::optional<ledger::Slot> position) {
-    const Answered<ledger::Slot> done = std::exchange(*waiting, nullptr);
-    if (!done) {
-      return;
-    }
-    if (!position) {
-      done(Refusal{Obstacle::unavailable,
-                   "no majority of this center's replicas answered, so this one may be behind the others"});
-      return;
-    }
-    const auto reached = [this, position] { return context_.ledger.position() >= *position; };
-    if (!reached()) {
-      context_.ledger.catch_up();
-    }
-    hold(catch_up_limit, reached, [reached, position, done] {
-      if (reached()) {
-        done(*position);
-      } else {
-        done(Refusal{Obstacle::unavailable, "this replica is behind its siblings, and is catching up"});
-      }
+void Horizon::keep_up() {
+  const ledger::Slot newest = newest_solution();
+  if (keeping_up_ || newest <= confirmed_ || !context_.vault.healthy() || context_.ledger.forked()) {
+    return;
+  }
+  keeping_up_ = true;
+  offer(newest, [this](const Answer<ledger::Slot>& answer) {
+    context_.runtime.after(std::holds_alternative<Refusal>(answer) ? majority_limit : Duration::zero(), [this] {
+      keeping_up_ = false;
+      keep_up();
     });
-  };
-  offer(newest ? newest->slot : 0, limit, go_on);
-  context_.runtime.after(redial_limit, [this, go_on] {
-    if (patience_for(std::not_fn(context_.stopped)) == Duration::zero()) {
-      go_on(std::nullopt);
-    }
   });
+}
+
+void Horizon::reach(Answered<ledger::Slot> done) {
+  offer(newest_solution(), then<ledger::Slot>(done, [this, done](ledger::Slot position) {
+          const auto reached = [this, position] { return context_.ledger.position() >= position; };
+          if (!reached()) {
+            context_.ledger.catch_up();
+          }
+          hold(catch_up_limit, reached, [reached, position, done] {
+            if (reached()) {
+              done(position);
+            } else {
+              done(Refusal{Obstacle::unavailable, "this replica is behind its siblings, and is catching up"});
+            }
+          });
+        }));
 }
 
 }  // namespace tieline::node

@@ -8,6 +8,9 @@
 
 namespace tieline::node {
 
+/// The answer of a replica that cannot tell what its center has shown.
+Refusal out_of_touch();
+
 /// How far into the ledger this center's clients have seen, whichever replica they asked.
 ///
 /// The center's read position is the slot of the newest solution that it has shown. A replica raises it on a majority
@@ -20,8 +23,11 @@ class Horizon {
   void hold(Duration limit, std::function<bool()> ready, Task done);
   void wake();
 
-  /// Calls `done` when the solution in `slot` may be shown by its ID. Without a majority it may be shown all the same.
-  void before_showing(ledger::Slot slot, Task done);
+  /// Gives `slot` once a majority knows that its solution may have been shown, so that no sibling denies it afterwards.
+  void before_showing(ledger::Slot slot, Answered<ledger::Slot> done);
+  /// Raises the read position to this replica's newest solution before any client asks, so that it can still be shown
+  /// if the siblings are lost.
+  void keep_up();
   /// Raises the read position to this replica's newest solution, and gives it once this replica has reached it.
   void reach(Answered<ledger::Slot> done);
 
@@ -37,12 +43,15 @@ class Horizon {
   void release(std::uint64_t ticket);
   /// No wait at all unless this replica and the siblings that `may_answer` are a majority.
   [[nodiscard]] Duration patience_for(const std::function<bool(ReplicaId)>& may_answer) const;
-  void offer(ledger::Slot slot, Duration limit, std::function<void(std::optional<ledger::Slot>)> done);
+  [[nodiscard]] ledger::Slot newest_solution() const;
+  /// Raises the read position to at least `slot`, and gives it.
+  void offer(ledger::Slot slot, Answered<ledger::Slot> done);
 
   const Desk::Context& context_;
   std::map<std::uint64_t, Held> held_;
   std::uint64_t next_ticket_ = 0;
-  ledger::Slot offered_ = 0;  ///< The highest slot that a finished call has offered to the siblings.
+  ledger::Slot confirmed_ = 0;  ///< The highest read position that a majority is known to have.
+  bool keeping_up_ = false;
 };
 
 }  // namespace tieline::node
