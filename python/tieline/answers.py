@@ -20,7 +20,7 @@ COLUMNS = {
     "dc_terminals": "line bus running p_mw q_mvar",
     "islands": "centers status reason ties",
     "violations": "contingency center kind element value base_value limit standing",
-    "losses": "contingency center lost_load_mw dark_buses",
+    "losses": "contingency center lost_load_mw dark_buses lost_generation_mw",
     "no_solution": "contingency center reason margin unstudied",
     "gave_way": "contingency center margin bus vm_pu base_vm_pu",
 }
@@ -151,6 +151,7 @@ class Area:
     snapshot: int
     age_s: float
     lost_load_mw: float
+    lost_generation_mw: float
     slack_mw: float
     unrated_branches: int
     """No violation can name these."""
@@ -172,7 +173,15 @@ class Area:
     @classmethod
     def of(cls, answer: Any) -> Area:
         tables = _state_tables(answer) | _outage_tables(answer, "violations", "losses", "no_solution", "gave_way")
-        figures = "snapshot", "age_s", "lost_load_mw", "unsolved_load_mw", "slack_mw", "unrated_branches"
+        figures = (
+            "snapshot",
+            "age_s",
+            "lost_load_mw",
+            "lost_generation_mw",
+            "unsolved_load_mw",
+            "slack_mw",
+            "unrated_branches",
+        )
         return cls(
             **{name: answer[name] for name in figures},
             **tables,

@@ -29,21 +29,26 @@ def _says_nothing(column: str, readings: pd.DataFrame) -> bool:
     return column in ("index", "unnamed: 0") or (column.startswith("unnamed: ") and bool(readings[column].isna().all()))
 
 
+def _element_cell(element: object) -> object:
+    """The end marker's empty cell makes pandas read a file's elements as floats. Text is for the center to judge."""
+    return int(element) if isinstance(element, float) and element.is_integer() else element
+
+
 def _snapshot_text(readings: pd.DataFrame, complete: bool) -> bytes:
     named = readings.rename(columns=lambda column: str(column).strip().lower())
     if missing := [column for column in SNAPSHOT_COLUMNS if column not in named]:
         raise ValueError(f"the DataFrame lacks the columns {', '.join(missing)}")
     # Other columns go along, so that the center refuses one that could change the meaning, such as a unit.
     others = [column for column in named if column not in SNAPSHOT_COLUMNS and not _says_nothing(column, named)]
-    is_end = named["table"].astype(str).str.strip().str.lower() == "end"
+    words = named[SNAPSHOT_COLUMNS].astype("string").fillna("").apply(lambda column: column.str.strip().str.lower())
+    is_end = (words == ["end", "", "", ""]).all(axis="columns")
     if not (complete or is_end.any()):
         raise ValueError(
             "the DataFrame lacks the row 'end,,,', so the file that it was read from may be cut off; "
             "if your program built it, or has checked it, pass complete=True"
         )
     rows = named.loc[~is_end, SNAPSHOT_COLUMNS + others]
-    # The end marker's empty cell makes pandas read a file's elements as floats. A fraction is refused here.
-    rows = rows.assign(element=pd.to_numeric(rows["element"]).astype("Int64"))
+    rows = rows.assign(element=pd.Series(map(_element_cell, rows["element"]), index=rows.index, dtype=object))
     return f"{rows.to_csv(index=False)}end,,,\n".encode()
 
 

@@ -3,14 +3,27 @@
 from __future__ import annotations
 
 from pathlib import Path
+from typing import Any
 
 
 def is_mat_file(content: bytes) -> bool:
     return content[126:128] in (b"IM", b"MI") and 0 in content[124:126]
 
 
+def _value_text(name: str, value: Any) -> str:
+    """What is no table keeps only its kind, which is all that the center judges it by."""
+    table = value.toarray() if hasattr(value, "toarray") else value
+    if table.size == 0:
+        return "[]"
+    if table.dtype.kind in "fiuc" and table.ndim == 2:
+        return "\n".join(["[", *(" ".join(map(repr, row)) for row in table.tolist()), "]"])
+    if name == "version" and table.size == 1 and str(table.item()).isdigit():
+        return f"'{table.item()}'"
+    return "{}" if table.dtype.kind == "O" else "no_table_of_numbers"
+
+
 def case_text(file: Path) -> str:
-    """Every numeric field of the case, for the center to take or refuse as it does those of a `.m` file."""
+    """Every field of the case, for the center to take or refuse as it does those of a `.m` file."""
     from scipy.io import loadmat  # Only these files need SciPy.
 
     try:
@@ -21,9 +34,4 @@ def case_text(file: Path) -> str:
     if len(cases) > 1:
         raise ValueError(f"{file} holds several cases; save one alone")
     fields = dict(zip(cases[0].dtype.names, cases[0].item(), strict=True)) if cases else variables
-    lines = []
-    for name, table in fields.items():
-        if table.dtype.kind in "fiuc" and table.ndim == 2:
-            full = table.toarray() if hasattr(table, "toarray") else table
-            lines += [f"mpc.{name} = [", *(" ".join(map(repr, row)) for row in full.tolist()), "];"]
-    return "\n".join([*lines, "end\n"])
+    return "".join(f"mpc.{name} = {_value_text(name, value)};\n" for name, value in fields.items()) + "end\n"

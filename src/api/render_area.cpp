@@ -8,6 +8,7 @@
 #include <ranges>
 #include <span>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "api/names.hpp"
 #include "api/verdicts.hpp"
@@ -38,6 +39,7 @@ class AreaWriter {
         .field("contingency", choice_.outage ? std::optional(key_name(raw(*choice_.outage))) : std::nullopt)
         .field("share", share_)
         .field("lost_load_mw", report_.lost_load_mw)
+        .field("lost_generation_mw", report_.lost_generation_mw)
         .field("unsolved_load_mw", report_.unsolved_load_mw)
         .field("slack_mw", report_.slack_mw)
         .field("unrated_branches", report_.unrated_branches);
@@ -106,9 +108,13 @@ class AreaWriter {
           .field("limit", violation.limit)
           .field("standing", violation.standing);
     });
-    list("losses", report_.losses, [&](const solver::LossReport& loss) {
+    // The parts of an outage are concluded one by one, and a dark one may be before another is found to collapse.
+    const auto is_solved = [&](const solver::LossReport& loss) { return !unsolved_.contains(loss.outage); };
+    list("losses", report_.losses | std::views::filter(is_solved), [&](const solver::LossReport& loss) {
       write_outage(loss.outage);
-      json_.field("lost_load_mw", loss.lost_load_mw).field("dark_buses", loss.dark_buses);
+      json_.field("lost_load_mw", loss.lost_load_mw)
+          .field("lost_generation_mw", loss.lost_generation_mw)
+          .field("dark_buses", loss.dark_buses);
     });
   }
 
@@ -149,6 +155,9 @@ class AreaWriter {
     for (const peer::OutageResult& outage : solution_.assessment.outages()) {
       if (const auto owner = owners_.find(solver::OutageKey{outage.key()}); owner != owners_.end()) {
         owner->second = membership_.name_of(CenterId{outage.center()});
+        if (outage.no_solution() != peer::REASON_NONE) {
+          unsolved_.insert(owner->first);
+        }
       }
     }
   }
@@ -168,6 +177,7 @@ class AreaWriter {
   const AreaChoice& choice_;
   const Membership& membership_;
   std::unordered_map<solver::OutageKey, std::string> owners_;  ///< Of the outages that the report mentions.
+  std::unordered_set<solver::OutageKey> unsolved_;             ///< Among those.
   JsonWriter json_;
 };
 

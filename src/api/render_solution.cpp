@@ -36,11 +36,17 @@ void write_area(JsonWriter& json, const peer::SealedArea& area, const Membership
       .field("partial", area.partial());
 }
 
-void write_tie(JsonWriter& json, const peer::TieFlow& tie, const Membership& membership) {
+void write_tie(JsonWriter& json, const peer::TieFlow& tie, const peer::Published& record,
+               const Membership& membership) {
+  // An open tie may lead to a center that had no part in the solution, and whose name comes with a later charter.
+  const auto name = [&](std::uint32_t center) {
+    const bool took_part = std::ranges::count(record.areas(), center, &peer::SealedArea::center) > 0;
+    return took_part ? membership.name_of(CenterId{center}) : Membership().name_of(CenterId{center});
+  };
   const auto limit = [](double mva) { return mva > 0 ? std::optional(mva) : std::nullopt; };
   json.field("id", tie.id())
-      .field("from_center", membership.name_of(CenterId{tie.from_center()}))
-      .field("to_center", membership.name_of(CenterId{tie.to_center()}))
+      .field("from_center", name(tie.from_center()))
+      .field("to_center", name(tie.to_center()))
       .field("p_from_mw", tie.p_from_mw())
       .field("q_from_mvar", tie.q_from_mvar())
       .field("p_to_mw", tie.p_to_mw())
@@ -147,7 +153,8 @@ std::string render_solution(const node::Solution& solution, const Membership& me
     json.objects("areas", record.areas(), [&](const auto& area) { write_area(json, area, membership); });
     json.objects("islands", solution.assessment.islands(),
                  [&](const auto& island) { write_island(json, island, membership); });
-    json.objects("ties", solution.assessment.ties(), [&](const auto& tie) { write_tie(json, tie, membership); });
+    json.objects("ties", solution.assessment.ties(),
+                 [&](const auto& tie) { write_tie(json, tie, solution.record, membership); });
   });
   return json.take() + '}';
 }

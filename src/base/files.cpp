@@ -19,7 +19,15 @@ namespace {
 using File = std::unique_ptr<std::FILE, decltype([](std::FILE* file) { std::fclose(file); })>;
 
 [[noreturn]] void fail(std::string_view action, const std::filesystem::path& path) {
-  throw InputError(fmt::format("cannot {} {}: {}", action, path.string(), std::generic_category().message(errno)));
+  const int cause = errno;
+  const std::string message =
+      fmt::format("cannot {} {}: {}", action, path.string(), std::generic_category().message(cause));
+  // These are the machine's trouble, and the same command may well succeed later.
+  if (cause == ENOSPC || cause == EDQUOT || cause == EFBIG || cause == EIO || cause == EMFILE || cause == ENFILE ||
+      cause == ENOMEM) {
+    throw std::runtime_error(message);
+  }
+  throw InputError(message);
 }
 
 }  // namespace

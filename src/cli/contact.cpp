@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/check.hpp"
+#include "cli/commands.hpp"
 #include "cli/wording.hpp"
 
 namespace tieline::cli {
@@ -93,6 +94,17 @@ Json expect(const Response& response) {
     throw InputError(message);
   }
   throw std::runtime_error(message);
+}
+
+Json read_solution(Contact& contact, std::uint64_t snapshot, const std::string& more, Client::Timeout timeout) {
+  const Response response = contact.get(solution_path(snapshot) + more, timeout);
+  if (response.status == 404 && snapshot != 0) {
+    if (const Response state = contact.get(fmt::format("/v1/snapshots/{}", snapshot)); state.ok()) {
+      fmt::print(stderr, "tieline: {}\n", state_line(expect(state)));
+      throw Exit{ExitCode::incomplete};
+    }
+  }
+  return expect(response);
 }
 
 std::function<bool()> for_seconds(double seconds) {

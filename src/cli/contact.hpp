@@ -43,6 +43,9 @@ std::string solution_path(std::uint64_t snapshot);
 /// The answer's JSON. Throws InputError if the request was at fault, and std::runtime_error otherwise.
 Json expect(const Response& response);
 
+/// The solution, or the part that `more` adds to its path. If the snapshot has none, it says why and throws Exit.
+Json read_solution(Contact& contact, std::uint64_t snapshot, const std::string& more, Client::Timeout timeout);
+
 /// Holds until `seconds` from now.
 std::function<bool()> for_seconds(double seconds);
 

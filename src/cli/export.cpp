@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -33,8 +34,8 @@ const std::map<std::string, Columns>& tables() {
       {"branches", {"element", "p_from_mw", "q_from_mvar", "p_to_mw", "q_to_mvar"}},
       {"ties", {"id", "p_mw", "q_mvar"}},
       {"violations", {"contingency", "name", "center", "kind", "element", "value", "base_value", "limit", "standing"}},
-      {"losses", {"contingency", "name", "center", "lost_load_mw", "dark_buses"}},
-      {"no_solution", {"contingency", "name", "center", "reason", "margin"}},
+      {"losses", {"contingency", "name", "center", "lost_load_mw", "dark_buses", "lost_generation_mw"}},
+      {"no_solution", {"contingency", "name", "center", "reason", "margin", "unstudied"}},
       {"gave_way", {"contingency", "name", "center", "margin", "bus", "vm_pu", "base_vm_pu"}}};
   return all;
 }
@@ -73,6 +74,13 @@ void write_tables(Json area, const fs::path& folder) {
   if (fs::create_directories(folder)) {
     fs::permissions(folder, fs::perms::owner_all);
   }
+  // No table names its solution, so a failure part of the way must not leave those of two.
+  const auto draft_of = [&](const std::string& table) { return folder / (table + ".csv.new"); };
+  const absl::Cleanup remove_drafts = [&] {
+    for (std::error_code ignored; const auto& [table, columns] : tables()) {
+      fs::remove(draft_of(table), ignored);
+    }
+  };
   for (const auto& [table, columns] : tables()) {
     // Without a byte-order mark, Excel reads names in the system's own encoding.
     std::string text = fmt::format("\xEF\xBB\xBF{}\r\n", fmt::join(columns, ","));
@@ -85,15 +93,17 @@ void write_tables(Json area, const fs::path& folder) {
         text.append(cell(row.at(column))).append(&column == &columns.back() ? "\r\n" : ",");
       }
     }
-    write_file(folder / (table + ".csv"), text, FileMode::owner_only);
+    write_file(draft_of(table), text, FileMode::owner_only);
+  }
+  for (const auto& [table, columns] : tables()) {
+    fs::rename(draft_of(table), folder / (table + ".csv"));
   }
 }
 
 void export_solution(const ExportOptions& options) {
   const node::Role role = options.case_file.empty() ? node::Role::read : node::Role::admin;
   Contact contact = options.where.contact(role, Whereabouts::Default::only_center);
-  const Json outline =
-      expect(contact.get(solution_path(options.snapshot) + "/area?lists=contingencies", Client::usual_timeout));
+  const Json outline = read_solution(contact, options.snapshot, "/area?lists=contingencies", Client::usual_timeout);
   const std::string id = text_of(outline.at("snapshot"));
   const std::string query =
       options.contingency.empty() ? "" : "?contingency=" + key_of(options.contingency, names_in(outline));
@@ -116,7 +126,8 @@ void add_export(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("export", "Write a center's part of a solution as CSV or a MATPOWER case");
   options->where.declare(command);
   add_solution_id(command, options->snapshot);
-  command.add_option("--contingency", options->contingency, "The state after this outage: an own name, or any key");
+  command.add_option("--contingency", options->contingency, "The state after this outage: an own name, or any key")
+      ->check(not_empty());
   CLI::App& format = *command.add_option_group("Format")->require_option(1);
   format.add_option("--csv", options->csv_folder, "A folder, for one file per table");
   format.add_option("--matpower", options->case_file,

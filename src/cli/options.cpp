@@ -31,6 +31,10 @@ CLI::Validator positive_id() {
   return {complaint, "ID"};
 }
 
+CLI::Validator not_empty() {
+  return {[](const std::string& text) { return text.empty() ? "it must not be empty" : ""; }, ""};
+}
+
 void add_solution_id(CLI::App& command, std::uint64_t& snapshot) {
   const auto take = [&snapshot](const std::string& text) {
     if (!absl::SimpleAtoi(text, &snapshot)) {

@@ -17,6 +17,9 @@ void read_whole_numbers_as_decimal(CLI::App& app);
 /// Accepts a positive whole number.
 CLI::Validator positive_id();
 
+/// Refuses what a script's unset variable gives, which would else be taken for no option at all.
+CLI::Validator not_empty();
+
 /// The positional ID of a solution. `snapshot` stays 0 for the latest.
 void add_solution_id(CLI::App& command, std::uint64_t& snapshot);
 

@@ -41,7 +41,7 @@ struct Member {
   std::map<SnapshotId, fs::path> snapshots;
   Contact contact;
   const NodeEntry* started = nullptr;
-  std::optional<std::string> model_version;
+  std::optional<std::string> model_version;  ///< Of the last snapshot.
 };
 
 /// What one center saw of one snapshot.
@@ -90,8 +90,10 @@ std::optional<std::string> choose_model(const Member& member, const Json& versio
   if (member.started == nullptr || !member.started->replaced_models.contains(newest)) {
     return newest;
   }
-  fmt::print(stderr, "{} uses model {}, which `up` has loaded in place of {}\n", member.name,
-             member.started->model_version, newest);
+  if (member.model_version != member.started->model_version) {
+    fmt::print(stderr, "{} uses model {}, which `up` has loaded in place of {}\n", member.name,
+               member.started->model_version, newest);
+  }
   return member.started->model_version;
 }
 
@@ -102,9 +104,8 @@ Witness take_part(Member& member, Submission submission, const std::function<boo
                                  keep_trying);
   };
   try {
-    if (!member.model_version) {
-      member.model_version = choose_model(member, expect(get("/v1/status")).at("model_versions"));
-    }
+    member.model_version = choose_model(member, expect(get("/v1/status")).at("model_versions"));
+    witness.began = Clock::now();
     submission.model_version = member.model_version;
     expect(submit(member.contact, submission, keep_trying));
     witness.state = expect(member.contact.await_outcome(submission.snapshot, keep_trying));

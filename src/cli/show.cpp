@@ -163,11 +163,11 @@ void print_findings(const Json& area, std::size_t rows) {
   }
   if (outage.is_null()) {
     print_unsolved(area, names, rows);
-    Table losses({"outage", ">lost MW", ">dark buses"});
+    Table losses({"outage", ">lost MW", ">dark buses", ">lost generation MW"});
     for (const Json* loss :
          worst_first(area.at("losses"), [](const Json& each) { return each.at("lost_load_mw").get<double>(); })) {
       losses.add({outage_text(loss->at("contingency"), loss->at("center"), names), fixed(loss->at("lost_load_mw"), 1),
-                  text_of(loss->at("dark_buses"))});
+                  text_of(loss->at("dark_buses")), fixed(loss->at("lost_generation_mw"), 1)});
     }
     losses.print("Outages that darken buses here", rows);
   }
@@ -247,17 +247,6 @@ void print_outages(const Json& outages, const Names& names, std::size_t rows) {
   table.print("Outages, gravest first", rows);
 }
 
-Json read_solution(Contact& contact, const ShowOptions& options) {
-  const Response response =
-      contact.get(fmt::format("{}?allow_stale={}", solution_path(options.snapshot), options.allow_stale));
-  if (response.status == 404 && options.snapshot != 0) {
-    fmt::print(stderr, "tieline: {}\n",
-               state_line(expect(contact.get(fmt::format("/v1/snapshots/{}", options.snapshot)))));
-    throw Exit{ExitCode::incomplete};
-  }
-  return expect(response);
-}
-
 /// A part is asked for by ID, so only `read` knows whether that ID may be stale. Parsing costs ten times the call.
 void print_json(const Response& part, const Json& read) {
   if (part.ok() && read.at("possibly_stale") == false) {
@@ -271,9 +260,13 @@ void print_json(const Response& part, const Json& read) {
 
 void show(const ShowOptions& options) {
   Contact contact = options.where.contact(node::Role::read, Whereabouts::Default::first_center);
-  const Json read = read_solution(contact, options);
+  const Json read = read_solution(contact, options.snapshot, fmt::format("?allow_stale={}", options.allow_stale),
+                                  std::chrono::seconds(5));
   const auto fetch = [&](const std::string& part) {
-    return contact.get(solution_path(read.at("solution").at("snapshot")) + "/" + part, Client::usual_timeout);
+    const std::string stale = !options.allow_stale                  ? ""
+                              : part.find('?') == std::string::npos ? "?allow_stale=true"
+                                                                    : "&allow_stale=true";
+    return contact.get(solution_path(read.at("solution").at("snapshot")) + "/" + part + stale, Client::usual_timeout);
   };
   const auto get = [&](const std::string& part) { return expect(fetch(part)); };
   const auto own_names = [&] { return names_in(get("area?lists=contingencies")); };
@@ -314,9 +307,10 @@ void add_show(CLI::App& app) {
   options->where.declare(command);
   add_solution_id(command, options->snapshot);
   CLI::Option* area = command.add_flag("--area", options->area, "Also the center's voltages, outputs and flows");
-  CLI::Option* outage =
-      command.add_option("--contingency", options->contingency,
-                         "The state after one outage: this center's name for it, or any center's key");
+  CLI::Option* outage = command
+                            .add_option("--contingency", options->contingency,
+                                        "The state after one outage: this center's name for it, or any center's key")
+                            ->check(not_empty());
   command.add_flag("--last-state", options->last_state, "Of a collapse: the last state that held on the way")
       ->needs(outage);
   CLI::Option* ties = command.add_flag("--ties", options->ties, "Every tie's flow instead")->excludes(area, outage);

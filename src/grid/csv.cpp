@@ -49,6 +49,9 @@ CsvReader::CsvReader(std::string_view text, std::string_view file_name, std::ini
     throw;
   }
   numbers_ = DecimalReader(file_name, separator_);
+  if (separator_ == ',') {
+    splits_.emplace(file_name, places_, cells_.size());
+  }
   check_other_columns();
   check_title_rows();
 }
@@ -200,10 +203,16 @@ bool CsvReader::next() {
       }
     }
     if (!std::ranges::all_of(cells_, &std::string_view::empty) && !row_is_header()) {
+      if (splits_) {
+        splits_->take_row(cells_, row_line_);
+      }
       return true;
     }
   }
   numbers_.require_certain();
+  if (splits_) {
+    splits_->require_certain();
+  }
   return false;
 }
 

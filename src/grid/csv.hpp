@@ -5,11 +5,13 @@
 #include <deque>
 #include <initializer_list>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "grid/csv_numbers.hpp"
+#include "grid/csv_splits.hpp"
 
 namespace tieline::grid {
 
@@ -67,6 +69,7 @@ class CsvReader {
   std::vector<std::string_view> cells_;
   std::deque<std::string> unescaped_;  ///< Backs the cells that held doubled quotes.
   DecimalReader numbers_;
+  std::optional<SplitNumbers> splits_;  ///< Where commas part the cells.
 };
 
 /// `text` as one cell, which CsvReader reads back unchanged.

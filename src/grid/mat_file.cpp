@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <boost/endian/conversion.hpp>
+#include <csignal>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -37,6 +38,7 @@ bool is_cut_off(std::string_view bytes) {
 
 /// matio trusts the sizes in a file, so a damaged one can crash it or keep it busy. A child process tries first.
 bool is_survived(const std::function<void()>& read) {
+  std::signal(SIGCHLD, SIG_DFL);  // If whoever started this program ignores it, the child's status is thrown away.
   const pid_t child = ::fork();
   check(child >= 0, "a process can be started");
   if (child == 0) {

@@ -80,13 +80,13 @@ class StatementReader {
     const std::string_view content = trimmed(text_.substr(0, end));
     text_.remove_prefix(std::min(text_.size(), end + (text_.substr(end).starts_with("\r\n") ? 2 : 1)));
     ++line_;
-    comment_depth_ += content == "%{" ? 1 : 0;
+    comment_depth_ += content == "%{" || content == "#{" ? 1 : 0;
     buffer_.assign(comment_depth_ > 0 ? "" : content).push_back('\n');
     // A case that was copied from a web page has these.
     if (constexpr const char* no_break_space = "\xC2\xA0"; buffer_.find(no_break_space) != none) {
       absl::StrReplaceAll({{no_break_space, " "}}, &buffer_);
     }
-    comment_depth_ -= content == "%}" && comment_depth_ > 0 ? 1 : 0;
+    comment_depth_ -= (content == "%}" || content == "#}") && comment_depth_ > 0 ? 1 : 0;
     rest_ = buffer_;
     return true;
   }
@@ -222,9 +222,12 @@ class ScriptReader {
 
   /// Passes over `if SWITCH ... end`, which published cases use for optional changes.
   void skip_block(const Statement& opening) {
-    static const std::set<std::string_view> other_flow = {"if", "else", "elseif", "for", "while", "switch", "try"};
+    // With Octave's words too. Each of these has an end of its own, or shows that this block has none.
+    static const std::set<std::string_view> other_flow = {
+        "if",   "else", "elseif",         "for",      "parfor",      "while", "switch", "try",
+        "spmd", "do",   "unwind_protect", "function", "endfunction", "end",   "endif"};
     while (const auto statement = statements_.next()) {
-      if (trimmed(statement->code) == "end") {
+      if (const std::string_view code = trimmed(statement->code); code == "end" || code == "endif") {
         return;
       }
       if (other_flow.contains(leading_name(statement->code))) {

@@ -223,6 +223,11 @@ class CaseReader {
     if (add_branch_shunts(file.grid)) {
       file.remarks.emplace_back("Branches' iron losses and unequal charging are added to their buses' GS and BS");
     }
+    for (const char* table : {"dcline", "tie", "dc_terminal"}) {
+      if (structure_.passed_over.contains(table)) {
+        reject(file_name_, 0, fmt::format("mpc.{} is a cell array; it must be a table of numbers", table));
+      }
+    }
     std::vector<std::string_view> unknown;
     std::ranges::copy_if(structure_.passed_over, std::back_inserter(unknown),
                          [](std::string_view field) { return field_use(field) != FieldUse::no_effect; });

@@ -177,7 +177,9 @@ std::optional<std::vector<std::int64_t>> in_decimals(std::span<const double> val
   return integers;
 }
 
+/// The form in which 0.4.0 stored voltages: steps from one value to the next, and further bits where there are any.
 std::vector<double> unpack_series(const std::vector<std::int64_t>& steps, const center::PackedReals& packed) {
+  constexpr int usual_fraction_bits = 28;
   const Naturals further = unpack_naturals(packed.further_bits());
   require(packed.fraction_bits() == usual_fraction_bits && further.size() == steps.size());
   constexpr double unit = 1.0 / (1 << usual_fraction_bits);
@@ -243,27 +245,6 @@ center::PackedReals pack_leading_bits(std::span<const double> values, int signif
     integer = static_cast<std::int64_t>(static_cast<std::uint64_t>(integer) - packed.middle());
   }
   *packed.mutable_integers() = pack_integers(integers);
-  return packed;
-}
-
-center::PackedReals pack_series(std::span<const double> values) {
-  if (!std::ranges::all_of(values, [](double value) { return std::abs(value) < 0x1p20; })) {
-    return pack_exactly(values);
-  }
-  std::vector<std::int64_t> steps(values.size());
-  Naturals further(values.size());
-  std::int64_t previous = 0;
-  for (std::size_t place = 0; place < values.size(); ++place) {
-    const double fine = std::floor(values[place] * (1 << usual_fraction_bits) * 0x1p32) * 0x1p-32;
-    const double whole = std::floor(fine);
-    steps[place] = static_cast<std::int64_t>(whole) - previous;
-    previous += steps[place];
-    further[place] = reversed(static_cast<std::uint32_t>((fine - whole) * 0x1p32));
-  }
-  center::PackedReals packed;
-  packed.set_fraction_bits(usual_fraction_bits);
-  *packed.mutable_integers() = pack_integers(steps);
-  *packed.mutable_further_bits() = pack_naturals(further);
   return packed;
 }
 

@@ -19,11 +19,6 @@ center::PackedReals pack_exactly(std::span<const double> values);
 /// Cuts each value toward zero, to at most 53 significant bits.
 center::PackedReals pack_leading_bits(std::span<const double> values, int significant_bits);
 
-inline constexpr int usual_fraction_bits = 28;
-/// Short for values that are near the one before, and have few bits after the point beyond the usual ones. Bits after
-/// the 60th may be lost.
-center::PackedReals pack_series(std::span<const double> values);
-
 /// They throw std::runtime_error for a malformed column.
 std::vector<std::int64_t> unpack(const center::PackedIntegers& packed);
 std::vector<double> unpack(const center::PackedReals& packed);

@@ -1,6 +1,7 @@
 #include "solver/packed_results.hpp"
 
 #include <array>
+#include <limits>
 #include <stdexcept>
 #include <utility>
 
@@ -14,22 +15,16 @@ namespace {
 using Integers = std::vector<std::int64_t>;
 using peer::TieFlow;
 
-/// The last bit of 1,000 MW is then a quarter of a watt, and a tie's tolerance is 10 kW.
-constexpr int flow_bits = 32;
-/// A mismatch only tells how closely the solve ended.
-constexpr int mismatch_bits = 8;
-
 struct TieColumn {
   double (TieFlow::*get)() const;
   void (TieFlow::*set)(double);
-  std::optional<int> significant_bits;  ///< None for all of them.
 };
 
-constexpr std::array<TieColumn, 7> tie_columns{{{&TieFlow::p_from_mw, &TieFlow::set_p_from_mw, flow_bits},
-                                                {&TieFlow::q_from_mvar, &TieFlow::set_q_from_mvar, flow_bits},
-                                                {&TieFlow::p_to_mw, &TieFlow::set_p_to_mw, flow_bits},
-                                                {&TieFlow::q_to_mvar, &TieFlow::set_q_to_mvar, flow_bits},
-                                                {&TieFlow::mismatch_pu, &TieFlow::set_mismatch_pu, mismatch_bits},
+constexpr std::array<TieColumn, 7> tie_columns{{{&TieFlow::p_from_mw, &TieFlow::set_p_from_mw},
+                                                {&TieFlow::q_from_mvar, &TieFlow::set_q_from_mvar},
+                                                {&TieFlow::p_to_mw, &TieFlow::set_p_to_mw},
+                                                {&TieFlow::q_to_mvar, &TieFlow::set_q_to_mvar},
+                                                {&TieFlow::mismatch_pu, &TieFlow::set_mismatch_pu},
                                                 {&TieFlow::base_limit_mva, &TieFlow::set_base_limit_mva},
                                                 {&TieFlow::outage_limit_mva, &TieFlow::set_outage_limit_mva}}};
 
@@ -87,14 +82,13 @@ void add_rows(const Integers& flags, const google::protobuf::RepeatedPtrField<Ro
 }
 
 void pack_ties(google::protobuf::RepeatedPtrField<TieFlow>& ties, center::PackedAssessment& packed) {
-  for (const auto& [get, set, significant_bits] : tie_columns) {
+  for (const auto& [get, set] : tie_columns) {
     std::vector<double> values;
     for (TieFlow& tie : ties) {
       values.push_back((tie.*get)());
       (tie.*set)(0);
     }
-    *packed.add_tie_columns() =
-        significant_bits ? grid::pack_leading_bits(values, *significant_bits) : grid::pack_exactly(values);
+    *packed.add_tie_columns() = grid::pack_exactly(values);
   }
   Integers flags;
   Integers id_steps;
@@ -165,7 +159,7 @@ center::Roster pack_outages(google::protobuf::RepeatedPtrField<peer::OutageResul
     flags.push_back(flag | keep_rest(outage, *packed.mutable_rest()->mutable_outages()));
   }
   *packed.mutable_outage_flags() = grid::pack_integers(flags);
-  *packed.mutable_outage_mismatches_pu() = grid::pack_leading_bits(mismatches, mismatch_bits);
+  *packed.mutable_outage_mismatches_pu() = grid::pack_leading_bits(mismatches, std::numeric_limits<float>::digits);
   *roster.mutable_center_steps() = grid::pack_integers(center_steps);
   rotations.AppendToString(&states);
   return roster;
@@ -251,8 +245,8 @@ Blob pack(center::AreaResults results) {
       state.clear_va();
     }
   }
-  *packed.mutable_vm() = grid::pack_series(vm);
-  *packed.mutable_va() = grid::pack_series(va);
+  *packed.mutable_vm() = grid::pack_exactly(vm);
+  *packed.mutable_va() = grid::pack_exactly(va);
   *packed.mutable_rest() = std::move(results);
   return Blob::of(packed.SerializeAsString());
 }

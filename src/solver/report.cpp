@@ -28,6 +28,8 @@ class Baseline {
       found.all.push_back({0, &results.base(), division_.whole(), std::move(base)});
     }
     list_elements();
+    const Network& network = *division_.whole().network;
+    blank_.least_impedance_pu = least_impedance_of(network) * division_.whole().grid->base_mva / network.base_mva;
     for (std::size_t bus = 0; bus < found.of_bus.size(); ++bus) {
       blank_.buses[bus].unsolved = found.of_bus[bus] >= 0 && found.all[found.of_bus[bus]].saved == nullptr;
     }
@@ -35,6 +37,9 @@ class Baseline {
       if (const std::uint32_t number = island.number; island.saved != nullptr) {
         blank_.unrated_branches += islands.try_emplace(number, std::move(island)).first->second.unrated_branches();
       }
+    }
+    for (const center::OutageFindings& findings : results.findings()) {
+      islands.at(findings.island()).add_weak_buses(findings, blank_);
     }
   }
 
@@ -44,11 +49,17 @@ class Baseline {
     for (const auto& [number, island] : islands) {
       add(island, report);
     }
-    for (std::size_t bus = 0; bus < report.buses.size(); ++bus) {
+    std::vector<Node> dark;
+    std::vector<Node> unsolved;
+    for (Node bus = 0; bus < std::ssize(report.buses); ++bus) {
       if (const BusReport& row = report.buses[bus]; !row.energised) {
-        (row.unsolved ? report.unsolved_load_mw : report.lost_load_mw) += division_.whole().grid->buses[bus].pd_mw;
+        (row.unsolved ? unsolved : dark).push_back(bus);
       }
     }
+    const Stake lost = stake_at(*division_.whole().network, dark);
+    report.lost_load_mw = lost.load_mw;
+    report.lost_generation_mw = lost.generation_mw;
+    report.unsolved_load_mw = stake_at(*division_.whole().network, unsolved).load_mw;
     return report;
   }
 

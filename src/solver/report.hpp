@@ -59,6 +59,7 @@ struct LossReport {
   OutageKey outage{};
   double lost_load_mw = 0;
   std::uint32_t dark_buses = 0;
+  std::optional<double> lost_generation_mw;  ///< Version 0.4.0 did not store it.
 };
 
 struct WeakBusReport {
@@ -76,10 +77,12 @@ struct AreaReport {
   std::vector<ViolationReport> violations;
   std::vector<LossReport> losses;
   std::map<OutageKey, std::vector<WeakBusReport>> gave_way;  ///< For each collapse, the fastest first.
-  double lost_load_mw = 0;                                   ///< In the state shown.
+  double lost_load_mw = 0;                                   ///< In the state shown, as is the next.
+  double lost_generation_mw = 0;
   double unsolved_load_mw = 0;
   double slack_mw = 0;
   std::uint32_t unrated_branches = 0;
+  double least_impedance_pu = 0;  ///< On the model's base. A branch of less was solved as a reactance of this size.
 };
 
 /// The base case, with the violations and losses of the base case and of every outage.

@@ -9,7 +9,6 @@
 #include <tuple>
 
 #include "base/check.hpp"
-#include "solver/area/saved_state.hpp"
 #include "solver/island.hpp"
 #include "solver/sort_unique.hpp"
 
@@ -268,11 +267,6 @@ AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<cons
   AreaRecord record{.states = join_states(states, shared.exponents.SerializeAsString())};
   record.results.set_base_result(stable_bytes(base));
   record.results.mutable_islands()->Swap(base_detail(center, base, find).mutable_islands());
-  for (center::IslandState& island : *record.results.mutable_islands()) {
-    if (island.has_state()) {
-      round_base(*island.mutable_state());
-    }
-  }
   for (const SerialisedItem& item : findings) {
     *record.results.add_findings() = parse<center::OutageFindings>(item.bytes);
   }

@@ -43,6 +43,10 @@ void take_state(grid::Grid& area, const AreaReport& report) {
   }
   for (grid::Branch& branch : area.branches) {
     branch.circuit.in_service = branch.circuit.in_service && lit(branch.from) && lit(branch.to);
+    if (std::hypot(branch.circuit.r_pu, branch.circuit.x_pu) < report.least_impedance_pu) {
+      branch.circuit.r_pu = 0;
+      branch.circuit.x_pu = report.least_impedance_pu;
+    }
   }
 }
 

@@ -201,6 +201,16 @@ TEST_F(ServerTest, NumbersReadBackExactlyAndNaNIsNull) {
   EXPECT_EQ(Json::parse(get("/v1/solutions/7").body)["age_s"], 4) << "the age is not cached with the solution";
 }
 
+TEST_F(ServerTest, ATieIsNamedAlikeBeforeAndAfterItsFarCenterJoins) {
+  auto solution = std::make_shared<node::Solution>();
+  solution->record.add_areas()->set_center(1);
+  peer::TieFlow& tie = *solution->assessment.add_ties();
+  tie.set_from_center(1);
+  tie.set_to_center(2);
+  ON_CALL(desk, solution).WillByDefault(InvokeArgument<2>(node::SolutionRead{solution}));
+  EXPECT_THAT(get("/v1/solutions/7").body, HasSubstr(R"("from_center":"north","to_center":"center-2")"));
+}
+
 TEST_F(ServerTest, ContingenciesAreFilteredAndPaged) {
   script_solution();
   const auto list = [&](const std::string& query) {

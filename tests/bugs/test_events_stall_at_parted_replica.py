@@ -4,14 +4,13 @@ import json
 import subprocess
 
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from wide_area import WideArea
 
 PATIENCE_S = 30
 """Twice the clients' limit on silence."""
 
 
-@open_bug("events-stall-at-parted-replica")
 @in_namespaces
 def test_watch_moves_on_from_a_replica_that_is_cut_off_from_its_peers(program, study, tmp_path):
     output = tmp_path / "watched"

@@ -3,7 +3,7 @@
 import time
 
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from wide_area import WideArea
 
 from harness.replica import wait_until
@@ -13,7 +13,6 @@ BLOBS_ONCE_SEALED = 5
 """The submission, and the seal with what it names."""
 
 
-@open_bug("shown-solution-denied-by-healthy-siblings", is_race=True)
 @in_namespaces
 def test_a_partition_between_the_seal_and_the_decision_takes_no_solution_back(program, study, tmp_path):
     federation = WideArea(program, study, tmp_path)

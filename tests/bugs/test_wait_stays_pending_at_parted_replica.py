@@ -1,14 +1,13 @@
 """A snapshot has one outcome, whichever replica a client asks first."""
 
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from wide_area import WideArea
 
 from harness.federation import now
 from harness.replica import wait_until
 
 
-@open_bug("wait-stays-pending-at-parted-replica")
 @in_namespaces
 def test_status_tells_of_a_publication_that_the_first_replica_has_missed(program, study, tmp_path):
     with WideArea(program, study, tmp_path).running() as federation:

@@ -1,14 +1,16 @@
 """What `export` writes is the solution, and other programs can use it."""
 
 import csv
+import subprocess
 
 import numpy as np
 import pytest
 from scipy.optimize import root
 from steps import publish
+from tiny import Bus, Line, Network
 
 from harness.case import ISOLATED, PQ, REFERENCE, read_case
-from harness.federation import split
+from harness.federation import now, split
 from harness.physics import branch_ends, branch_flows
 
 FORMULAS = ["=1+1", "@SUM(A1)", "-2", "x;=1", "y; @z;-1", "12e3"]
@@ -101,9 +103,40 @@ def test_the_model_needs_the_admin_token(federation, assessment):
     [
         ((9, "--csv"), 1, "no solution"),
         (("--contingency", "typo", "--csv"), 2, "typo"),
+        (("--contingency", "", "--csv"), 2, "must not be empty"),
         (("--contingency",), 2, "--csv"),
     ],
 )
 def test_a_refusal_writes_nothing(program, federation, assessment, tmp_path, words, code, cause):
     result = program.run("export", federation.folder / "centers/area-1", *words, tmp_path / "out")
     assert (result.returncode, cause in result.stderr, (tmp_path / "out").exists()) == (code, True, False), result
+
+
+def test_a_branch_of_zero_impedance_is_exported_as_it_was_solved(program, start, tmp_path):
+    network = Network([Bus(1, REFERENCE), Bus(1, pd=50), Bus(2, pd=50)], lines=[Line(1, 2, x=0), Line(2, 3)])
+    federation = start(network, "--replicas", 1)
+    [coupler] = publish(federation, 1).areas[0]["branches"]
+    program.succeed("export", federation.folder / "centers/area-1", "--matpower", tmp_path / "area.m")
+    case = read_case(tmp_path / "area.m")
+    from_mva, _ = branch_flows(case, case.bus["vm"] * np.exp(1j * np.radians(case.bus["va"])))
+    assert from_mva[0] == pytest.approx(coupler["p_from_mw"] + 1j * coupler["q_from_mvar"], abs=1e-3)
+    assert coupler["p_from_mw"] == pytest.approx(100, abs=1e-2)
+
+
+def test_the_exit_code_tells_a_pending_snapshot_from_a_full_disk(program, start, tmp_path):
+    federation = start(Network(), "--replicas", 1)
+    publish(federation, 1)
+    federation.replicas[0].submit(2, now(), federation.snapshot_files(1)["area-1"])
+    center = federation.folder / "centers/area-1"
+    assert program.run("export", center, 2, "--csv", tmp_path / "out").returncode == 3
+    assert program.run("export", center, 1, "--matpower", "/dev/full").returncode == 1
+
+
+def test_an_export_that_fails_leaves_the_earlier_tables(program, federation, assessment, tmp_path):
+    center = federation.folder / "centers/area-1"
+    program.succeed("export", center, "--csv", tmp_path)
+    before = {file.name: file.read_bytes() for file in tmp_path.iterdir()}
+    limit = max(len(text) for text in before.values()) * 3 // 4
+    words = ["prlimit", f"--fsize={limit}", program.path, "export", center, "--contingency", "=1+1", "--csv", tmp_path]
+    assert subprocess.run(["env", "--ignore-signal=XFSZ", *words], capture_output=True).returncode == 1
+    assert {file.name: file.read_bytes() for file in tmp_path.iterdir()} == before

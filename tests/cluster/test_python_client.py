@@ -87,6 +87,21 @@ def test_a_dataframe_is_the_same_submission_as_its_file(clients):
         client.submit(snapshot + 1, readings, measured_at=measured_at)
 
 
+def test_a_dataframes_text_is_judged_as_a_files_is(clients):
+    snapshot, folder, client = unused_id(clients), next(iter(clients)), first(clients)
+    measured_at = publish(clients, snapshot)
+    readings = pd.read_csv(folder / "snapshots/1.csv", dtype=str)
+    client.submit(snapshot, readings, measured_at=measured_at)
+    for row, cause in [
+        (["branch", "1.000", "status", "0"], "not a plain whole number"),
+        (["branch", "1E+01", "status", "0"], "not a plain whole number"),
+        (["end", "7", "status", "0"], "end"),
+    ]:
+        flawed = pd.concat([pd.DataFrame([row], columns=readings.columns), readings])
+        with pytest.raises(tieline.Refused, match=cause):
+            client.submit(snapshot, flawed, measured_at=measured_at)
+
+
 def test_a_dataframe_from_a_file_that_was_cut_off_is_refused(clients):
     snapshot, folder, client = unused_id(clients), next(iter(clients)), first(clients)
     text = (folder / "snapshots/1.csv").read_text()

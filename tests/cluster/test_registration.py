@@ -1,7 +1,10 @@
 """Registering models: files that were cut off, files in other forms, and what the answer tells."""
 
 import json
+import signal
+import subprocess
 
+import numpy as np
 import pytest
 from scipy.io import savemat
 from steps import publish
@@ -88,6 +91,36 @@ def test_a_mat_file_is_the_same_model_by_every_way_in(program, center, admin, tm
     with pytest.raises(tieline.Refused, match="Excel"):
         admin.register_model(center / "model.m", tmp_path / "list.xlsx")
     assert "Excel" in program.run("submit", center, *files[:3], tmp_path / "list.xlsx").stderr
+
+
+@pytest.mark.parametrize(
+    "field",
+    [{"storage": {"bus": 1}}, {"dcline": np.ones((1, 17), object)}, {"dcline": np.ones((1, 17, 2))}, {"version": "1"}],
+)
+def test_the_python_client_refuses_the_mat_files_that_the_command_does(program, center, admin, tmp_path, field):
+    case = {"baseMVA": 100, "bus": BUSES[:1], "gen": UNITS, "branch": [], "tie": []}
+    savemat(tmp_path / "model.mat", {"mpc": case | field})
+    [name] = field
+    with pytest.raises(tieline.Refused, match=name):
+        admin.register_model(tmp_path / "model.mat")
+    assert name in program.run("submit", center, "--model", tmp_path / "model.mat").stderr
+
+
+def test_a_mat_file_is_read_by_a_program_that_inherits_an_ignored_sigchld(program, tmp_path):
+    lines = [[1, 2, 0, 0.1, 0, 0, 0, 0, 0, 0, 1]]
+    savemat(tmp_path / "case.mat", {"baseMVA": 100, "bus": BUSES, "gen": UNITS, "branch": lines})
+    subprocess.run(["env", "--ignore-signal=CHLD", program.path, "check", tmp_path / "case.mat"], check=True)
+
+
+def test_a_running_replay_takes_up_a_new_model(program, federation):
+    words = [program.path, "replay", federation.folder, "--count", "3", "--period", "2", "--json"]
+    with subprocess.Popen(words, stdout=subprocess.PIPE) as replay:
+        replay.stdout.readline()
+        replay.send_signal(signal.SIGSTOP)
+        version = federation.load_another_model("area-1")
+        replay.send_signal(signal.SIGCONT)
+        assert replay.wait() == 0
+    assert federation.replicas[0].get("/v1/solutions/3")["solution"]["areas"][0]["model_version"] == version
 
 
 def test_a_study_may_be_a_mat_file_with_a_change_table(program, tmp_path):

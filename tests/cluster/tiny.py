@@ -18,10 +18,11 @@ class Bus:
     va: float = 0
     vmax: float = 1.1
     vmin: float = 0.9
+    gs: float = 0
 
     def row(self, number: int) -> str:
         voltages = f"{self.vm!r} {self.va!r} 400 1 {self.vmax} {self.vmin}"
-        return f"{number} {self.type} {self.pd} {self.qd} 0 0 {self.area} {voltages}"
+        return f"{number} {self.type} {self.pd} {self.qd} {self.gs} 0 {self.area} {voltages}"
 
 
 @dataclass

@@ -55,6 +55,9 @@ TEST(Matpower, OtherSpellingsGiveTheSameGrid) {
            appended("mpc.gencost = [2 0 0 1/3];\nmpc.gencost(:, 1) = 1;\nend\n"),
            appended("mpc.owner = {\n 'O''Neill } % east';\n \"west\";\n};\n"),
            appended("fixed = 0;\nif fixed\n mpc.gen(:, 2) = 0;\nend\n"),
+           appended("if 0\n mpc.gen(:, 2) = 0;\nendif\nendfunction\n"),
+           replaced(clean, "mpc.gen = [",
+                    "mpc.gen = [\n#{\n1 9 0 9 -9 1 100 1 9 0;\n#{\n%}\n1 9 0 9 -9 1 100 1 9 0;\n#}"),
        }) {
     EXPECT_EQ(encode(Model{read(text)}), encode(Model{four_bus_grid()})) << text;
   }
@@ -69,6 +72,9 @@ TEST(Matpower, RefusesCodeAndWhatIsNotModelled) {
            {"mpc.('baseMVA') = 10;", "line 21"},
            {"fixed = 0; fixed = 1;\nif fixed\n mpc.gen(:, 2) = 0;\nend", "line 22: 'if fixed'"},
            {"fixed = 0;\nif fixed\nelse\n mpc.gen(:, 2) = 0;\nend", "line 22: 'if fixed'"},
+           {"if 0\n x = 1;\nendif\nmpc.bus(:, 3) = 2 * mpc.bus(:, 3);\nend", "line 24: 'mpc.bus(:, 3)"},
+           {"if 0\n parfor k = 1:2\n end\n mpc.dcline = [];\nend", "line 21: 'if 0'"},
+           {"mpc.dcline = {1 2 1};", "mpc.dcline is a cell array"},
            {"mpc.gencost = [1]'; mpc.bus(1, 3) = 5; % '", "line 21: 'mpc.bus(1, 3)"},
            {"mpc.baseMVA = 10;", "line 21: mpc.baseMVA was set on line 3"},
            {"mpc.busdc = [1 2 3];", "line 21: mpc.busdc is not modelled"},

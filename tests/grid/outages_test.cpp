@@ -27,6 +27,13 @@ TEST(Outages, RowsThatShareAnIdAreLostTogether) {
                           FieldsAre("007", IsEmpty(), IsEmpty(), ElementsAre(1), IsEmpty())));
 }
 
+TEST(Outages, AThousandsSeparatorNeverNamesAnotherElement) {
+  for (const std::string row : {"North,branch,1,234,\n", "North,branch,1,234\n"}) {
+    EXPECT_THAT([&] { read_outages("id,kind,element,comment\n" + row, "contingencies.csv", four_bus_grid()); },
+                refuses_with("line 2: '1,234' could be one number"));
+  }
+}
+
 TEST(Outages, AnEmptyListMustBeClosed) {
   EXPECT_THAT([] { read_rows(""); }, refuses_with("no outage"));
   EXPECT_THAT([] { read_rows("end"); }, refuses_with("line 2"));

@@ -53,15 +53,12 @@ TEST(PackedNumbers, LeadingBitsNeverRaiseAValue) {
   }
 }
 
-TEST(PackedNumbers, ASeriesKeepsSixtyBitsAfterThePoint) {
-  auto values = drawn(1000, [](auto& random) {
-    const double steps = std::ldexp(1, 20 + static_cast<int>(random() % 41));
-    return std::round(std::normal_distribution<>()(random) * steps) / steps;
-  });
-  values.insert(values.end(), {1.04, -0.98, 0, -0x1p-60});
-  EXPECT_EQ(unpack(pack_series(values)), values);
-  values.push_back(1e30);
-  EXPECT_EQ(unpack(pack_series(values)), values);
+TEST(PackedNumbers, AStoredSeriesOfVoltagesIsRead) {
+  center::PackedReals packed;
+  packed.set_fraction_bits(28);
+  *packed.mutable_integers() = pack_integers(std::vector<std::int64_t>{1 << 28, 3, -(1 << 29)});
+  *packed.mutable_further_bits() = pack_integers(std::vector<std::int64_t>{0, 1, 2});
+  EXPECT_EQ(unpack(packed), (std::vector<double>{1, 1 + 3.5 * 0x1p-28, -1 + 3.25 * 0x1p-28}));
 }
 
 TEST(PackedNumbers, TheBytesAreThoseOfStoredData) {

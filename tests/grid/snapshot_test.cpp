@@ -127,6 +127,29 @@ TEST(Snapshot, RefusesWhatItCouldOnlyGuessAt) {
   }
 }
 
+TEST(Snapshot, ANumberThatACommaHasSplitIntoTheRemarksIsRefused) {
+  const std::string header = "table,element,field,value,comment\n";
+  for (const std::string& text : {
+           header + "bus,2,pd,1,104.00,\nbus,2,qd,20.5,\n",
+           header + "bus,2,pd,-1,104,\nbus,2,qd,20.5,\n",
+           header + "bus,2,pd,101,25,\nbus,2,qd,20.5,\n",
+           header + "bus,2,pd,1,104.00\nbus,2,qd,20.5\n",
+           header + "bus,2,pd,1,104\nbus,2,qd,20.5,checked\n",
+           std::string("table,element,field,value,name,note\nbus,2,pd,1,104.00,North\nbus,2,qd,20.5,North\n"),
+           std::string("table,field,element,value,comment\nbus,pd,2,345,50.0,\n"),
+       }) {
+    EXPECT_THAT([&] { read(text); }, refuses_with("could be one number")) << text;
+  }
+}
+
+TEST(Snapshot, RemarksMayBeNumbersWhereNoCommaCanHaveSplitOne) {
+  for (const char* rows : {"bus,2,pd,1,104\nbus,2,qd,20.5,104\n", "bus,2,pd,1,104\nbus,2,qd,20.5,\n",
+                           "bus,2,pd,1,\"104\"\nbus,2,qd,20.5\n", "bus,2,pd,1.0,104\nbus,2,qd,20.5\n"}) {
+    const Snapshot snapshot = read(std::string("table,element,field,value,name\n") + rows);
+    EXPECT_EQ(encode(snapshot), encode(read("table,element,field,value\nbus,2,pd,1\nbus,2,qd,20.5\n"))) << rows;
+  }
+}
+
 TEST(Snapshot, ATruncatedExportIsRefusedWhereverItStops) {
   EXPECT_EQ(read(whole_export, Coverage::whole).readings.size(), 7);
   for (const Coverage coverage : {Coverage::whole, Coverage::partial}) {

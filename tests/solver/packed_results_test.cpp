@@ -3,7 +3,6 @@
 #include <google/protobuf/text_format.h>
 #include <gtest/gtest.h>
 
-#include "solver/area/saved_state.hpp"
 #include "solver/results.hpp"
 
 namespace tieline::solver {
@@ -17,15 +16,15 @@ Message from_text(const std::string& text) {
 }
 
 const std::string ties = R"(
-    ties { id: 3 from_center: 2 to_center: 1 p_from_mw: 100.5 q_from_mvar: -3 p_to_mw: -100 q_to_mvar: 2.25
-           mismatch_pu: 0.0625 from_closed: true to_closed: true energised: true base_limit_mva: 120.1
+    ties { id: 3 from_center: 2 to_center: 1 p_from_mw: 100.51234567890123 q_from_mvar: -3 p_to_mw: -100 q_to_mvar: 2.25
+           mismatch_pu: 6.251234567890123e-7 from_closed: true to_closed: true energised: true base_limit_mva: 120.1
            outage_limit_mva: 150.3 }
     ties { id: 9 from_center: 1 to_center: 2 to_closed: true })";
 
 peer::Assessment an_assessment() {
   return from_text<peer::Assessment>(ties + R"(
     snapshot: 7 max_tie_mismatch_pu: 1e-7 islands { members { center: 1 } ties: [3, 9] }
-    outages { key: 40 center: 1 islanding: true max_tie_mismatch_pu: 0.125 rotation_rad: 0.1 }
+    outages { key: 40 center: 1 islanding: true max_tie_mismatch_pu: 1.234567e-5 rotation_rad: 0.1 }
     outages { key: 50 center: 1 no_solution: REASON_COLLAPSE margin: 0.7 rotation_rad: -0.3 }
     outages { key: 0 center: 2 }
     outages { key: 30 center: 2 overloaded_ties: 3 rotations { island: 1 rotation_rad: 0.2 } })");
@@ -57,7 +56,7 @@ TEST(PackedResults, SolutionsWithTheSameOutagesShareTheirRoster) {
 
 TEST(PackedResults, AnAreasResultsComeBackWithTheTiesFromTheAssessment) {
   auto results = from_text<center::AreaResults>(R"(
-    islands { buses: 0 state { vm: [1.04, 0.99] va: [-0.25, 0.3] modes: "\001" slack: 0.1 } }
+    islands { buses: 0 state { vm: [1.04, 0.99] va: [-1.2345678901234567e-9, 0.3] modes: "\001" slack: 0.1 } }
     islands { island: 5 buses: 1 }
     islands { island: 6 buses: 2 state { vm: 1.01 va: 0 } }
     findings { key: 40 violations { index: 2 value_pu: 1.1 } })");
@@ -66,15 +65,6 @@ TEST(PackedResults, AnAreasResultsComeBackWithTheTiesFromTheAssessment) {
   center::AreaResults back;
   unpack(*pack(results).content, an_assessment(), back);
   EXPECT_EQ(back.DebugString(), results.DebugString());
-}
-
-TEST(PackedResults, RoundingSparesSetpointsAndXNodes) {
-  auto state = from_text<center::SavedState>(
-      R"(vm: [1.04, 1.04, 1.04] va: [0.3, 0.3, 0.3] modes: "\001\000" fraction_bits: "\002\003")");
-  round_base(state);
-  EXPECT_EQ(
-      state.DebugString(),
-      from_text<center::SavedState>(R"(vm: [1.04, 1, 1.04] va: [0.25, 0.25, 0.3] modes: "\001\000")").DebugString());
 }
 
 }  // namespace

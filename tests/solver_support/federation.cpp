@@ -44,6 +44,7 @@ void append(AreaReport& whole, const AreaReport& part) {
   add(whole.violations, part.violations);
   add(whole.losses, part.losses);
   whole.lost_load_mw += part.lost_load_mw;
+  whole.lost_generation_mw += part.lost_generation_mw;
   whole.unsolved_load_mw += part.unsolved_load_mw;
   whole.slack_mw += part.slack_mw;
   whole.unrated_branches += part.unrated_branches;

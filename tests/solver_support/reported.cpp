@@ -52,7 +52,7 @@ class Check : public Reported {
   Check(const AreaReport& report, const grid::Grid& grid, Physics physics, const Reported* base)
       : network_(grid, physics,
                  base != nullptr ? surviving_islands(grid, base->state.islands) : solved_islands(report, grid)) {
-    read_buses(report, grid);
+    read_buses(report, grid, base);
     read_outputs(report, grid);
     check_slack(report);
     check_buses(grid, physics);
@@ -64,7 +64,7 @@ class Check : public Reported {
   }
 
  private:
-  void read_buses(const AreaReport& report, const grid::Grid& grid) {
+  void read_buses(const AreaReport& report, const grid::Grid& grid, const Reported* base) {
     require(report.buses.size() == grid.buses.size(), "not every bus is reported once");
     std::unordered_map<std::int64_t, const BusReport*> rows;
     for (const BusReport& row : report.buses) {
@@ -81,6 +81,16 @@ class Check : public Reported {
       voltages_.push_back(std::polar(state.vm.back(), state.va.back()));
       lost_mw += state.islands.of_bus[bus] != Islands::dark ? 0 : grid.buses[bus].pd_mw;
     }
+    double lost_generation_mw = 0;
+    for (std::size_t index = 0; index < grid.generators.size(); ++index) {
+      const grid::Generator& unit = grid.generators[index];
+      scheduled_mw.push_back(unit.in_service && grid.buses[unit.bus].type != grid::BusType::isolated ? unit.pg_mw : 0);
+      if (const double before_mw = (base != nullptr ? base : this)->scheduled_mw[index];
+          state.islands.of_bus[unit.bus] == Islands::dark) {
+        (before_mw < 0 ? lost_mw : lost_generation_mw) += std::abs(before_mw);
+      }
+    }
+    require(std::abs(lost_generation_mw - report.lost_generation_mw) < 1e-6, "the lost generation is wrong");
     require(std::abs(lost_mw - report.lost_load_mw) < 1e-6, "the lost load is wrong");
     for (const Slack& slack : network_.slacks) {
       require(slack.reference >= 0, "an island with no unit is solved");

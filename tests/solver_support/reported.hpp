@@ -27,6 +27,7 @@ struct Reported {
   std::vector<int> limit_by_output;
   std::vector<Phasor> outputs;                   ///< By source.
   std::vector<std::pair<double, double>> flows;  ///< By branch, at each end.
+  std::vector<double> scheduled_mw;              ///< By generator, and 0 for one that is out.
 };
 
 /// By bus, unchecked. Zero where there is none.

@@ -55,6 +55,8 @@ const tables = {
       outageColumn,
       { title: "Lost load", number: true, value: (row) => row.lost_load_mw,
         cell: (row) => `${fixed(row.lost_load_mw, 1)} MW` },
+      { title: "Lost generation", number: true, value: (row) => row.lost_generation_mw ?? 0,
+        cell: (row) => (row.lost_generation_mw === null ? "" : `${fixed(row.lost_generation_mw, 1)} MW`) },
       { title: "Dark buses", number: true, value: (row) => row.dark_buses },
     ],
     sortBy: 1, pageSize: 5, text: searchText, none: "None.",

@@ -30,7 +30,11 @@ std::shared_ptr<const solver::AreaSolver> with_physics(std::shared_ptr<const sol
                                     {present->keys().begin(), present->keys().end()}, physics);
 }
 
-std::optional<double> share_of(std::span<const center::OutageState> states) {
+/// Before 0.5.0 only the areas that an outage reached kept its share.
+std::optional<double> share_of(const peer::OutageResult& outage, std::span<const center::OutageState> states) {
+  if (outage.has_last_share()) {
+    return outage.last_share();
+  }
   const auto found = std::ranges::find_if(states, [](const auto& state) { return state.saved().has_share(); });
   return found == states.end() ? std::nullopt : std::optional(found->saved().share());
 }
@@ -167,10 +171,6 @@ void Archive::report_outage(const SharedPart& part, int position, const Answered
     auto rebuild = [part, position, states = std::move(states)]() -> Answer<AreaRead> {
       const peer::OutageResult outage = states->with_rotation(part->solution->assessment, position);
       const auto state = states->find(solver::OutageKey{outage.key()});
-      if (state && state->empty() && outage.no_solution() == peer::REASON_COLLAPSE) {
-        return Refusal{Obstacle::not_found,
-                       fmt::format("no state beyond the base case held here for contingency {:016x}", outage.key())};
-      }
       if (!state) {
         throw std::runtime_error(fmt::format("this center's state after outage {:016x} is malformed", outage.key()));
       }
@@ -178,7 +178,7 @@ void Archive::report_outage(const SharedPart& part, int position, const Answered
                       std::make_shared<const solver::AreaReport>(
                           solver::report_outage(*part->solver, part->readings, part->results, outage, *state)),
                       {part, &part->readings},
-                      share_of(*state)};
+                      share_of(outage, *state)};
     };
     compute_answer(context_.runtime, Urgency::read, std::move(rebuild), done);
   };

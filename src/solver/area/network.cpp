@@ -19,10 +19,12 @@ constexpr double least_impedance_on_any_base_pu = 1e-8;
 constexpr std::uint32_t most_base_decades = 5;
 /// A unit with no PMAX shares the slack as one of this size does.
 constexpr double unlimited_unit_mw = 10'000;
+/// Files also write "no limit" as the largest number there is. A unit of this weight takes all of the slack just as
+/// well, and the sums of such weights stay within single precision.
+constexpr double greatest_weight_pu = 1e18;
 
 Complex series_admittance(const grid::Circuit& circuit, const Network& network) {
-  const double scale = network.rules == Rules::current ? network.base_mva / usual_base_mva : 1;
-  const double least_pu = std::max(least_impedance_pu * scale, least_impedance_on_any_base_pu);
+  const double least_pu = least_impedance_of(network);
   const Complex impedance(circuit.r_pu, circuit.x_pu);
   const double square = std::norm(impedance);
   return square < least_pu * least_pu ? Complex(0, -1 / least_pu) : std::conj(impedance) / square;
@@ -59,9 +61,12 @@ Unit unit_of(const grid::Generator& generator, grid::BusType type, double base_m
             .p_max = generator.pmax_mw / base_mva};
   limit_reactive(unit, generator.qmin_mvar / base_mva, generator.qmax_mvar / base_mva, physics);
   // Many cases leave the reference unit's PG at 0, for the power flow to find.
-  const bool shares = generator.pg_mw > 0 || (type == grid::BusType::reference && physics.rules == Rules::current);
+  const bool shares = generator.pg_mw > 0 || (type == grid::BusType::reference && physics.rules != Rules::before_0_4);
   if (physics.slack == SlackRule::shared && shares && generator.pmax_mw > 0) {
     unit.weight = std::isinf(unit.p_max) ? unlimited_unit_mw / base_mva : unit.p_max;
+    if (physics.rules == Rules::current) {
+      unit.weight = std::min(unit.weight, greatest_weight_pu);
+    }
     unit.room_up = std::max(generator.pmax_mw - generator.pg_mw, 0.0) / base_mva;
     unit.room_down = std::max(generator.pg_mw - generator.pmin_mw, 0.0) / base_mva;
   }
@@ -85,7 +90,7 @@ void add_dc_terminals(const grid::Grid& grid, Physics physics, Network& network)
     limit_reactive(unit, terminal.qmin_mvar / network.base_mva, terminal.qmax_mvar / network.base_mva, physics);
     const int index = static_cast<int>(network.units.size()) - 1;
     if (const auto [first, is_first] = first_ends.try_emplace(terminal.element, index);
-        !is_first && terminal.link == 0 && physics.rules == Rules::current) {
+        !is_first && terminal.link == 0 && physics.rules != Rules::before_0_4) {
       unit.partner = first->second;
       network.units[first->second].partner = index;
     }
@@ -132,16 +137,32 @@ void propagate(Network& network) {
 
 }  // namespace
 
+double least_impedance_of(const Network& network) {
+  const double scale = network.rules != Rules::before_0_4 ? network.base_mva / usual_base_mva : 1;
+  return std::max(least_impedance_pu * scale, least_impedance_on_any_base_pu);
+}
+
 std::uint32_t base_decades_for(const grid::Grid& grid) {
   double load_mva = 0;
   for (const grid::Bus& bus : grid.buses) {
-    load_mva += std::abs(bus.pd_mw) + std::abs(bus.qd_mvar);
+    load_mva += std::abs(bus.pd_mw) + std::abs(bus.qd_mvar) + std::abs(bus.gs_mw) + std::abs(bus.bs_mvar);
   }
-  double generation_mw = 0;
+  const auto add_charging = [&](const auto& lines) {
+    for (const auto& line : lines) {
+      load_mva += line.circuit.in_service ? std::abs(line.circuit.b_pu) * grid.base_mva : 0;
+    }
+  };
+  add_charging(grid.branches);
+  add_charging(grid.ties);
+  double generation_mva = 0;
   for (const grid::Generator& unit : grid.generators) {
-    generation_mw += unit.in_service ? std::abs(unit.pg_mw) : 0;
+    const double fixed_mvar = grid.buses[unit.bus].type == grid::BusType::pq ? unit.qg_mvar : 0;
+    generation_mva += unit.in_service ? std::abs(unit.pg_mw) + std::abs(fixed_mvar) : 0;
   }
-  const double size_mva = std::max(load_mva, generation_mw);
+  for (const grid::DcTerminal& terminal : grid.dc_terminals) {
+    generation_mva += terminal.in_service ? std::abs(terminal.p_mw) + std::abs(terminal.q_mvar) : 0;
+  }
+  const double size_mva = std::max(load_mva, generation_mva);
   std::uint32_t decades = 0;
   while (decades < most_base_decades && 5 * size_mva < base_mva_at(decades)) {
     ++decades;
@@ -162,7 +183,7 @@ grid::Circuit rebased(grid::Circuit circuit, double from_mva, double to_mva) {
 }
 
 Network build_network(const grid::Grid& grid, Physics physics) {
-  Network network{.base_mva = physics.rules == Rules::current ? grid.working_base_mva : grid.base_mva,
+  Network network{.base_mva = physics.rules != Rules::before_0_4 ? grid.working_base_mva : grid.base_mva,
                   .rules = physics.rules,
                   .branch_count = static_cast<int>(grid.branches.size())};
   const double per_unit = 1 / network.base_mva;

@@ -118,6 +118,9 @@ struct Change {
 /// Every bus that is not of the isolated type is energised, until a scope says which are in the island.
 Network build_network(const grid::Grid& grid, Physics physics);
 
+/// A line of less impedance is solved as a reactance of this size, in pu of the network's base.
+double least_impedance_of(const Network& network);
+
 /// Also stops the lines and units of the dark buses, and the partners of lost DC terminals.
 void apply(Network& network, const Change& change);
 

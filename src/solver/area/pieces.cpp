@@ -83,11 +83,11 @@ double measure_of(const Network& network, const Piece& piece, Survey::Quantity q
 }  // namespace
 
 double counted_load_w(const Network& network, const Bus& bus) {
-  return network.rules == Rules::current ? std::round(std::abs(bus.load_mw) * 1e6) : bus.load_mw * 1e6;
+  return network.rules != Rules::before_0_4 ? std::round(std::abs(bus.load_mw) * 1e6) : bus.load_mw * 1e6;
 }
 
 double counted_load_w(const Network& network, const Unit& unit) {
-  const bool draws = unit.generates() && unit.scheduled.real() < 0 && network.rules == Rules::current;
+  const bool draws = unit.generates() && unit.scheduled.real() < 0 && network.rules != Rules::before_0_4;
   return draws ? std::round(-unit.scheduled.real() * network.base_mva * 1e6) : 0;
 }
 
@@ -123,7 +123,7 @@ void Pieces::name_untied(std::vector<Piece> untied) {
   std::ranges::stable_sort(untied, std::greater{}, [this](const Piece& piece) {
     const auto measure = [&](Survey::Quantity quantity) { return measure_of(network_, piece, quantity); };
     return std::tuple(std::round(piece.load_w), measure(Survey::REFERENCE_RANK), measure(Survey::LARGEST_PMAX),
-                      network_.rules == Rules::current ? measure(Survey::ROW_OF_LARGEST) : 0);
+                      network_.rules != Rules::before_0_4 ? measure(Survey::ROW_OF_LARGEST) : 0);
   });
   int name = network_.tie_count();
   for (const Piece& piece : untied) {

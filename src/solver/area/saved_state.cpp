@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "base/check.hpp"
-#include "grid/packed_numbers.hpp"
 #include "solver/area/flow_sketch.hpp"
 #include "solver/area/pieces.hpp"
 #include "solver/lanes/boundary_code.hpp"
@@ -13,31 +12,6 @@ namespace tieline::solver {
 namespace {
 
 constexpr unsigned mode_count = 4;
-/// The most that the last bit of a stored voltage moves the power at its bus.
-constexpr double stored_power_step_pu = interior_tolerance_pu / 32;
-/// With this many bits after the point, rounding leaves a voltage as it is.
-constexpr int all_fraction_bits = 120;
-
-/// A stiffer bus needs more. The reference bus keeps its angle.
-std::string fraction_bits_of(const Network& network) {
-  std::vector<double> admittances(network.node_count());
-  for (const Line& line : network.lines) {
-    if (line.live) {
-      const double admittance = std::abs(line.y_ft.real()) + std::abs(line.y_ft.imag());
-      admittances[line.from] += admittance;
-      admittances[line.to] += admittance;
-    }
-  }
-  std::string bits(network.bus_count(), '\0');
-  for (Node bus = 0; bus < network.bus_count(); ++bus) {
-    const int needed = std::ilogb(1 + admittances[bus] / stored_power_step_pu) + 1;
-    bits[bus] = static_cast<char>(std::clamp(needed, grid::usual_fraction_bits, all_fraction_bits));
-  }
-  if (const std::optional<Node> reference = reference_bus(network)) {
-    bits[*reference] = all_fraction_bits;
-  }
-  return bits;
-}
 
 /// What the two messages have alike.
 template <typename Saved>
@@ -90,19 +64,7 @@ center::SavedState save_base(const Interior& interior) {
   saved.mutable_vm()->Add(state.vm.begin(), state.vm.end());
   saved.mutable_va()->Add(state.va.begin(), state.va.end());
   saved.set_modes(state.modes.data(), state.modes.size());
-  saved.set_fraction_bits(fraction_bits_of(*interior.problem().network));
   return saved;
-}
-
-void round_base(center::SavedState& saved) {
-  for (int bus = 0; bus < std::ssize(saved.fraction_bits()); ++bus) {
-    const double steps = std::ldexp(1.0, saved.fraction_bits()[bus]);
-    saved.set_va(bus, std::round(saved.va(bus) * steps) / steps);
-    if (static_cast<Mode>(saved.modes()[bus]) != Mode::holding) {
-      saved.set_vm(bus, std::round(saved.vm(bus) * steps) / steps);
-    }
-  }
-  saved.clear_fraction_bits();
 }
 
 State load_base(const center::SavedState& saved, const Network& network) {

@@ -12,8 +12,6 @@
 namespace tieline::solver {
 
 center::SavedState save_base(const Interior& interior);
-/// Drops the bits of the voltages that move no power worth keeping. Setpoints and X-nodes stay as they are.
-void round_base(center::SavedState& saved);
 State load_base(const center::SavedState& saved, const Network& network);
 
 /// What determines an area's state after an outage. The lanes pack it as a BatchState, whose X-node voltages are those

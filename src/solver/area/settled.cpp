@@ -250,11 +250,13 @@ center::Detail Settled::conclude(const Interior& interior, const Change& change,
       weak.set_vm_pu(interior.state().vm[bus]);
     }
   }
+  std::vector<Node> dark;
   for (Node bus = 0; is_solution && bus < network.bus_count(); ++bus) {
     if (network.energised[bus] != base_->network.energised[bus]) {
-      add_dark_bus(findings, network, bus);
+      dark.push_back(bus);
     }
   }
+  set_dark_buses(findings, base_->network, dark);
   answer.set_islanding(findings.dark_buses() > 0);
   for (const TieId tie : overloaded_ties(findings, model_grid())) {
     answer.add_overloaded_ties(raw(tie));

@@ -8,6 +8,9 @@
 namespace tieline::solver {
 namespace {
 
+/// Files write "no limit" as any huge number. Beside a wider range than this, an output would be lost in rounding.
+constexpr double widest_range_pu = 1e9;
+
 /// Each unit goes as far through its range as the others. If a range is unlimited, each makes the same, as far as its
 /// limits allow.
 std::vector<double> share_reactive(std::span<const Unit* const> units, const Plant& plant, double total) {
@@ -21,7 +24,7 @@ std::vector<double> share_reactive(std::span<const Unit* const> units, const Pla
     }
     return sum;
   };
-  if (std::isfinite(range)) {
+  if (range < widest_range_pu) {
     const double part = range > 0 ? std::clamp((total - plant.q_min) / range, 0.0, 1.0) : 0;
     fill([&](const Unit& unit) { return std::lerp(unit.q_min, unit.q_max, part); });
     return shares;
@@ -37,7 +40,8 @@ std::vector<double> share_reactive(std::span<const Unit* const> units, const Pla
 
 }  // namespace
 
-std::vector<Complex> unit_powers(const Network& network, const State& state, std::span<const Complex> voltages) {
+std::vector<Complex> unit_powers(const Network& network, const State& state, std::span<const Complex> voltages,
+                                 std::span<const Complex> stand_ins) {
   std::vector<Complex> outputs(network.units.size());
   std::map<Node, std::vector<const Unit*>> regulating;
   for (std::size_t index = 0; index < outputs.size(); ++index) {
@@ -48,7 +52,10 @@ std::vector<Complex> unit_powers(const Network& network, const State& state, std
       }
     }
   }
-  const std::vector<Complex> powers = node_powers(network, voltages);
+  std::vector<Complex> powers = node_powers(network, voltages);
+  for (std::size_t bus = 0; bus < stand_ins.size(); ++bus) {
+    powers[bus] -= stand_ins[bus];
+  }
   for (const auto& [node, units] : regulating) {
     const Bus& bus = network.buses[node];
     const Mode mode = state.modes[node];

@@ -22,7 +22,7 @@ Thresholds plain_thresholds(const grid::Grid& grid, const Network& network, std:
   }
   for (const grid::Bus& bus : grid.buses) {
     thresholds.vm_low.push_back(bus.vmin_pu - voltage_band_pu);
-    const bool unlimited = bus.vmax_pu == 0 && network.rules == Rules::current;
+    const bool unlimited = bus.vmax_pu == 0 && network.rules != Rules::before_0_4;
     thresholds.vm_high.push_back(unlimited ? std::numeric_limits<double>::infinity() : bus.vmax_pu + voltage_band_pu);
   }
   return thresholds;
@@ -115,9 +115,29 @@ void add_violation(center::OutageFindings& findings, center::ViolationKind kind,
   violation.set_value_pu(value_pu);
 }
 
-void add_dark_bus(center::OutageFindings& findings, const Network& network, Node bus) {
-  findings.set_dark_buses(findings.dark_buses() + 1);
-  findings.set_lost_load_mw(findings.lost_load_mw() + network.buses[bus].load_mw);
+Stake stake_at(const Network& network, std::span<const Node> buses) {
+  Stake stake;
+  std::vector<bool> is_among(network.buses.size());
+  for (const Node bus : buses) {
+    is_among[bus] = true;
+    stake.load_mw += network.buses[bus].load_mw;
+  }
+  for (const Unit& unit : network.units) {
+    if (unit.generates() && is_among[unit.bus]) {
+      const double power_mw = unit.scheduled.real() * network.base_mva;
+      (power_mw < 0 ? stake.load_mw : stake.generation_mw) += std::abs(power_mw);
+    }
+  }
+  return stake;
+}
+
+void set_dark_buses(center::OutageFindings& findings, const Network& network, std::span<const Node> dark) {
+  if (!dark.empty()) {
+    const Stake lost = stake_at(network, dark);
+    findings.set_dark_buses(dark.size());
+    findings.set_lost_load_mw(lost.load_mw);
+    findings.set_lost_generation_mw(lost.generation_mw);
+  }
 }
 
 std::vector<TieId> overloaded_ties(const center::OutageFindings& findings, const grid::Grid& grid) {

@@ -41,7 +41,16 @@ center::OutageFindings find_violations(const Network& network, const State& stat
 void add_violation(center::OutageFindings& findings, center::ViolationKind kind, int index, double value_pu);
 
 /// For a bus of `network` that an outage darkens.
-void add_dark_bus(center::OutageFindings& findings, const Network& network, Node bus);
+
+/// What some buses draw and make, by the snapshot's readings. A running unit with negative PG is load.
+struct Stake {
+  double load_mw = 0;
+  double generation_mw = 0;
+};
+Stake stake_at(const Network& network, std::span<const Node> buses);
+
+/// `network` is the one before the outage.
+void set_dark_buses(center::OutageFindings& findings, const Network& network, std::span<const Node> dark);
 
 /// The ties that are listed at this area's end.
 std::vector<TieId> overloaded_ties(const center::OutageFindings& findings, const grid::Grid& grid);

@@ -41,7 +41,7 @@ Division::Division(std::shared_ptr<const ModelSolver> solver, grid::Grid at_snap
   grid->working_base_mva = base_mva_at(base_decades);
   const auto network = std::make_shared<Network>(build_network(*grid, physics));
   pieces_.emplace(*network);
-  if (!grid->dc_terminals.empty() && physics.rules == Rules::current) {
+  if (!grid->dc_terminals.empty() && physics.rules != Rules::before_0_4) {
     link_dc_lines(*grid, *pieces_);
     *network = build_network(*grid, physics);
   }

@@ -63,9 +63,14 @@ void IslandReport::add_outage(const peer::OutageResult& outage, const Settled* a
   const double rotation_rad = rotation_of(outage, island_.number);
   const Interior interior = rebuild(*area, *state, rotation_rad);
   const Network& network = *interior.problem().network;
+  std::vector<Complex> stand_ins = interior.problem().relief;
+  for (Complex& power : stand_ins) {
+    power *= 1 - interior.ramp();
+  }
   // An area that is the whole island has no X-node to keep it in the gauge that it was solved in.
   describe(network, interior.state(),
-           interior.problem().anchor ? rotation_to_reference(network, interior.state(), grid_) : rotation_rad, report);
+           interior.problem().anchor ? rotation_to_reference(network, interior.state(), grid_) : rotation_rad, report,
+           stand_ins);
   add_findings(findings, report);
   add_standing(findings, network, interior.state(), report);
 }
@@ -79,15 +84,24 @@ void IslandReport::add_findings(const center::OutageFindings& findings, AreaRepo
     if (report.losses.empty() || report.losses.back().outage != key) {
       report.losses.push_back({key});
     }
-    report.losses.back().lost_load_mw += findings.lost_load_mw();
-    report.losses.back().dark_buses += findings.dark_buses();
-  }
-  for (const center::WeakBus& weak : findings.gave_way()) {
-    report.gave_way[key].push_back({grid_.buses[weak.index()].number, weak.vm_pu(), state_.vm[weak.index()]});
+    LossReport& loss = report.losses.back();
+    loss.lost_load_mw += findings.lost_load_mw();
+    loss.dark_buses += findings.dark_buses();
+    if (findings.has_lost_generation_mw()) {
+      loss.lost_generation_mw = loss.lost_generation_mw.value_or(0) + findings.lost_generation_mw();
+    }
   }
 }
 
-void IslandReport::describe(const Network& network, const State& state, double rotation_rad, AreaReport& report) const {
+void IslandReport::add_weak_buses(const center::OutageFindings& findings, AreaReport& report) const {
+  for (const center::WeakBus& weak : findings.gave_way()) {
+    report.gave_way[OutageKey{findings.key()}].push_back(
+        {grid_.buses[weak.index()].number, weak.vm_pu(), state_.vm[weak.index()]});
+  }
+}
+
+void IslandReport::describe(const Network& network, const State& state, double rotation_rad, AreaReport& report,
+                            std::span<const Complex> stand_ins) const {
   const IslandModel& model = island_.model;
   const std::vector<Complex> voltages = phasors(state);
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
@@ -98,7 +112,7 @@ void IslandReport::describe(const Network& network, const State& state, double r
       row.va_deg = (state.va[bus] + rotation_rad) * 180 / std::numbers::pi;
     }
   }
-  const std::vector<Complex> outputs = unit_powers(network, state, voltages);
+  const std::vector<Complex> outputs = unit_powers(network, state, voltages, stand_ins);
   const int generator_count = static_cast<int>(grid_.generators.size());
   for (int index = 0; index < std::ssize(outputs); ++index) {
     if (const Unit& unit = network.units[index]; unit.generates()) {

@@ -27,9 +27,11 @@ class IslandReport {
   void add_outage(const peer::OutageResult& outage, const Settled* area, const center::OutageState* state,
                   const center::OutageFindings& findings, AreaReport& report) const;
   void add_findings(const center::OutageFindings& findings, AreaReport& report) const;
+  void add_weak_buses(const center::OutageFindings& findings, AreaReport& report) const;
 
  private:
-  void describe(const Network& network, const State& state, double rotation_rad, AreaReport& report) const;
+  void describe(const Network& network, const State& state, double rotation_rad, AreaReport& report,
+                std::span<const Complex> stand_ins = {}) const;
   void add_standing(const center::OutageFindings& own, const Network& network_after, const State& state_after,
                     AreaReport& report) const;
   ViolationReport& add_violation(const center::Violation& violation, std::optional<OutageKey> outage,

@@ -278,6 +278,7 @@ class OutageStudy {
     }
     if (result().no_solution() != peer::REASON_NONE) {
       result().clear_max_tie_mismatch_pu();
+      result().set_last_share(share_);
     }
     // All of the owner's states go out with the last step.
     for (peer::UsedAnswer& used : *step_.finished.mutable_used()) {

@@ -135,9 +135,7 @@ void LaneCase::record(const LaneArea& area, const BoundaryGrid& grid, std::strin
   }
 
   center::OutageFindings findings = violations;
-  for (const Node bus : change.dark) {
-    add_dark_bus(findings, area.base->network, bus);
-  }
+  set_dark_buses(findings, area.base->network, change.dark);
   add_findings(detail, key, std::move(findings));
 }
 
