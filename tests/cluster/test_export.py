@@ -118,6 +118,7 @@ def test_a_branch_of_zero_impedance_is_exported_as_it_was_solved(program, start,
     [coupler] = publish(federation, 1).areas[0]["branches"]
     program.succeed("export", federation.folder / "centers/area-1", "--matpower", tmp_path / "area.m")
     case = read_case(tmp_path / "area.m")
+    assert case.branch["x"][0] > 0
     from_mva, _ = branch_flows(case, case.bus["vm"] * np.exp(1j * np.radians(case.bus["va"])))
     assert from_mva[0] == pytest.approx(coupler["p_from_mw"] + 1j * coupler["q_from_mvar"], abs=1e-3)
     assert coupler["p_from_mw"] == pytest.approx(100, abs=1e-2)

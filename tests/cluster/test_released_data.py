@@ -59,6 +59,13 @@ def without_standing_violations(answer):
     return answer
 
 
+def with_every_collapses_buses(answers, path, then):
+    """An outage's view in 0.4.0 named the buses that gave way in that outage alone. The base view named them all."""
+    if "contingency=" in path and "no_solution" in then:
+        return then | {"no_solution": answers[path.partition("?")[0]][1]["no_solution"]}
+    return then
+
+
 def changed_answers(released, replicas, leave_out=()):
     text = (released / "answers.json").read_text()
     answers, lists_standing = json.loads(text), '"standing"' in text
@@ -68,6 +75,7 @@ def changed_answers(released, replicas, leave_out=()):
             if path in leave_out:
                 continue
             answer = replica.call("GET", path)
+            then = with_every_collapses_buses(answers[replica.center], path, then)
             # A refusal's message is for people, and may be reworded.
             expected = [status, then if status == 200 else {"error": then["error"]}]
             today = [answer.status, answer.json() if lists_standing else without_standing_violations(answer.json())]

@@ -307,8 +307,8 @@ BUGS = (
     Bug(
         "stale-latest",
         "src/node/desk/horizon.cpp",
-        "offer(newest ? newest->slot : 0, limit,",
-        "[&](auto answer) { answer(std::optional<ledger::Slot>(newest ? newest->slot : 0)); }(",
+        "offer(newest_solution(),",
+        "[&](auto answer) { answer(newest_solution()); }(",
         (simulator("api", "DeskTest.*"), history("cut_minority_from_other_centers")),
     ),
     Bug(
