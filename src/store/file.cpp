@@ -47,6 +47,13 @@ bool File::write(std::string_view bytes) const {
   return is_open();
 }
 
+bool File::allocate(std::uintmax_t bytes) const {
+  if (is_open()) {
+    errno = ::posix_fallocate(descriptor_, 0, static_cast<off_t>(bytes));
+  }
+  return is_open() && errno == 0;
+}
+
 bool File::sync() const {
   return is_open() && ::fsync(descriptor_) == 0;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cerrno>
+#include <cstdint>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -19,6 +20,8 @@ class File {
   [[nodiscard]] bool is_open() const { return descriptor_ >= 0; }
   [[nodiscard]] std::optional<std::string> read() const;
   [[nodiscard]] bool write(std::string_view bytes) const;
+  /// Takes room on the disk for this many bytes.
+  [[nodiscard]] bool allocate(std::uintmax_t bytes) const;
   [[nodiscard]] bool sync() const;
   /// Syncs the whole file system that it is on.
   [[nodiscard]] bool sync_everything() const;

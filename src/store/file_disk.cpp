@@ -17,6 +17,7 @@
 #include "store/blob_files.hpp"
 #include "store/data_folder.hpp"
 #include "store/patrol.hpp"
+#include "store/reserve.hpp"
 
 namespace tieline::store {
 namespace {
@@ -37,6 +38,7 @@ class FileDisk final : public Disk {
         writer_(open_rows(folder)),
         reader_(folder / "rows.db", Database::Access::read),
         files_(folder / "blobs", folder / "damaged"),
+        reserve_(folder / "reserve"),
         patrol_(folder / "rows.db", stop) {
     require(sync_path(folder), folder);
     for (int first_byte = 0; first_byte < 256; ++first_byte) {
@@ -71,7 +73,7 @@ class FileDisk final : public Disk {
   void put_blob(Blob blob, Synced done) override {
     const auto& strand = strand_of(blob.digest);
     asio::post(strand, [this, blob = std::move(blob), done = std::move(done)]() mutable {
-      post_([done = std::move(done), synced = files_.put(blob)] { done(synced); });
+      post_([done = std::move(done), synced = may_store(blob) && files_.put(blob)] { done(synced); });
     });
   }
 
@@ -155,6 +157,23 @@ class FileDisk final : public Disk {
   /// Keeps the calls for one digest in order.
   const Strand& strand_of(const Digest& digest) const { return strands_[digest.value.front()]; }
 
+  /// One that has a file already takes no more room.
+  bool may_store(const Blob& blob) {
+    std::error_code ignored;
+    return reserve_.keep() || fs::exists(blob_path(folder_ / "blobs", blob.digest), ignored);
+  }
+
+  bool commit_rows(std::span<const Write> writes) {
+    if (writer_->commit(writes)) {
+      return true;
+    }
+    if (!reserve_.give_up()) {
+      return false;
+    }
+    writer_->checkpoint();
+    return writer_->commit(writes);
+  }
+
   Group take_group() {
     const std::lock_guard guard(group_mutex_);
     return std::exchange(group_, {});
@@ -162,13 +181,14 @@ class FileDisk final : public Disk {
 
   void commit_group() {
     Group group = take_group();
-    const bool synced = or_stop([&] { return writer_->commit(group.writes); });
+    const bool synced = or_stop([&] { return commit_rows(group.writes); });
     post_([waiting = std::move(group.waiting), synced] {
       for (const Synced& done : waiting) {
         done(synced);
       }
     });
-    if (writer_->checkpoint_due()) {
+    // A log that is emptied at once does not grow, which leaves the reserve to the rows themselves.
+    if (writer_->checkpoint_due() || reserve_.given_up()) {
       or_stop([&] { writer_->checkpoint(); });
     }
   }
@@ -181,6 +201,7 @@ class FileDisk final : public Disk {
   mutable std::mutex reader_mutex_;
   mutable Database reader_;
   BlobFiles files_;
+  Reserve reserve_;
   Patrol patrol_;
   std::mutex group_mutex_;
   Group group_;

@@ -12,7 +12,7 @@ import pytest
 from steps import publish, told
 
 from harness.checker import Assessment
-from harness.federation import Program, split
+from harness.federation import Program, now, split
 from harness.replica import wait_until
 
 FAILURE, BAD_INPUT = 1, 2
@@ -100,12 +100,57 @@ def a_full_archive_takes_nothing_from_the_replica(federation, disk):
         assert all((disk / "data" / path.relative_to("before")).exists() for path in Path("before").glob("blobs/*/*"))
 
 
+def small_disks_for_all(federation, disk):
+    disks = [disk, *(mount(Path(f"disk-{index}").resolve(), "8m") for index in (1, 2))]
+    for index in 1, 2:
+        settings = federation.folder / f"centers/area-1/replica-{index}.toml"
+        settings.write_text(settings.read_text().replace(f"data/replica-{index}", f"{disks[index]}/data"))
+    return disks
+
+
+def the_latest_solution_stays_readable(federation, disk):
+    disks = small_disks_for_all(federation, disk)
+    with federation.running():
+        publish(federation, 1)
+        at = now()
+        for replica in federation.one_per_center():
+            replica.submit(2, at, federation.snapshot_files(2)[replica.center])
+        assert federation.replicas[-1].outcome(2)["state"] == "published"
+        for each in disks:
+            fill(each)
+        for replica in federation.centers["area-1"]:
+            assert replica.get("/v1/solutions/latest")["solution"]["snapshot"] == 2
+
+
+def a_retention_limit_frees_disks_that_have_long_been_full(federation, disk):
+    disks = small_disks_for_all(federation, disk)
+    with federation.running():
+        center = federation.centers["area-1"]
+        for number in range(1, 31):
+            publish(federation, number, 1 + number % 4)
+        for each in disks:
+            fill(each)
+        for number in range(31, 131):
+            center[0].call("PUT", f"/v1/snapshots/{number}?measured_at={now()}", federation.snapshot_files(1)["area-1"])
+        for replica in center:
+            settings = Path(replica.command[-1])
+            settings.write_text(f"{settings.read_text()}[retention]\nsolution_gb = 0.000001\n")
+            federation.kill(replica)
+            federation.restart([replica])
+        wait_until(lambda: center[0].call("GET", "/v1/solutions/29").status == 410, "old solutions have expired")
+        for each in disks:
+            wait_until(lambda each=each: len(list(each.glob("data/blobs/*/*"))) < 20, "their files are erased")
+        publish(federation, 131, through=federation.one_per_center())
+
+
 SCENES = [
     the_days_left_are_told,
     a_start_fails_until_archive_has_made_room,
     a_first_start_fails_for_now_and_a_wrong_folder_for_good,
     a_running_replica_takes_writes_again_after_archive,
     a_full_archive_takes_nothing_from_the_replica,
+    the_latest_solution_stays_readable,
+    a_retention_limit_frees_disks_that_have_long_been_full,
 ]
 
 

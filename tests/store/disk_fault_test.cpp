@@ -23,12 +23,15 @@ using Presence = Disk::Presence;
 using Source = Disk::Read::Source;
 using AllRows = std::vector<Disk::Row>;
 
-/// While it lives, `count` of SQLite's reads fail with EIO, after `sound` that do not.
+/// While it lives, one of SQLite's reads fails with EIO, after `sound` that do not.
 class FailingReads {
  public:
-  FailingReads(int sound, int count) {
+  /// Which of the later reads fail too.
+  enum class Later { none, same_place, all };
+
+  FailingReads(int sound, Later which) {
     until_first = sound;
-    failures = count;
+    later = which;
     set(reinterpret_cast<sqlite3_syscall_ptr>(&read));
   }
   ~FailingReads() { set(nullptr); }
@@ -44,7 +47,9 @@ class FailingReads {
     }
   }
   static ssize_t read(int descriptor, void* bytes, std::size_t size, off_t place) {
-    if (until_first-- <= 0 && failures-- > 0) {
+    const int left = until_first--;
+    if (left == 0 || (left < 0 && (later == Later::all || (later == Later::same_place && place == bad_place)))) {
+      bad_place = place;
       errno = EIO;
       return -1;
     }
@@ -52,7 +57,8 @@ class FailingReads {
   }
 
   static inline std::atomic<int> until_first;
-  static inline std::atomic<int> failures;
+  static inline std::atomic<Later> later;
+  static inline std::atomic<off_t> bad_place;
 };
 
 /// While it lives, `file` opens but cannot be read: a folder stands in its place.
@@ -127,12 +133,13 @@ TEST_F(RealFaults, AFailedReadAnywhereInAStartSetsNothingAside) {
   commit_scattered_rows(10);
   const AllRows rows = all_rows();
   const fs::path killed = as_if_killed("killed");
-  for (const int failures : {1, 1'000'000}) {
+  using Later = FailingReads::Later;
+  for (const Later later : {Later::none, Later::same_place, Later::all}) {
     int sound = 0;
     for (bool struck = true; struck; ++sound) {
       put_back(killed);
       {
-        const FailingReads failing(sound, failures);
+        const FailingReads failing(sound, later);
         passing_failure_of_a_start();
         struck = FailingReads::struck();
       }

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <mutex>
+
+namespace tieline::store {
+
+/// Room that a file keeps free for the rows. On a full disk a replica must still note what has been read, what has been
+/// refused and what has expired, or it could neither serve nor erase anything. Any thread may call it.
+class Reserve {
+ public:
+  explicit Reserve(std::filesystem::path file);
+
+  /// Takes the room again if it has been given up. False while there is too little, which must then go to no blob.
+  bool keep();
+  /// False if it has been given up already.
+  bool give_up();
+  [[nodiscard]] bool given_up() const { return !kept_; }
+
+ private:
+  std::filesystem::path file_;
+  std::mutex mutex_;
+  std::atomic<bool> kept_ = false;
+};
+
+}  // namespace tieline::store
