@@ -140,16 +140,19 @@ bool Database::has_tally() {
 // A log that is damaged after a checkpoint is replayed in part over the newer file. Each page is then sound, and so is
 // each row, but rows that had moved between pages are gone. Only a sum over all of them shows that.
 void Database::keep_tally() {
-  if (!has_tally() &&
-      !execute("BEGIN IMMEDIATE;"
-               "CREATE TABLE tally AS SELECT coalesce(sum(checksum), 0) AS checksums FROM rows;"
-               "CREATE TRIGGER tally_put BEFORE INSERT ON rows BEGIN UPDATE tally SET checksums = checksums + "
-               "NEW.checksum - coalesce((SELECT checksum FROM rows WHERE key = NEW.key), 0); END;"
-               "CREATE TRIGGER tally_erase BEFORE DELETE ON rows BEGIN UPDATE tally SET checksums = checksums - "
-               "OLD.checksum; END;"
-               "COMMIT")) {
-    roll_back();
+  if (has_tally()) {
+    return;
   }
+  const bool added = execute(
+      "BEGIN IMMEDIATE;"
+      "CREATE TABLE tally AS SELECT coalesce(sum(checksum), 0) AS checksums FROM rows;"
+      "CREATE TRIGGER tally_put BEFORE INSERT ON rows BEGIN UPDATE tally SET checksums = checksums + "
+      "NEW.checksum - coalesce((SELECT checksum FROM rows WHERE key = NEW.key), 0); END;"
+      "CREATE TRIGGER tally_erase BEFORE DELETE ON rows BEGIN UPDATE tally SET checksums = checksums - "
+      "OLD.checksum; END;"
+      "COMMIT");
+  // The file must have it, to be judged without its log.
+  added ? checkpoint() : roll_back();
 }
 
 bool Database::commit(std::span<const Disk::Write> writes) {

@@ -62,6 +62,12 @@ def history(fault: str) -> Check:
     return Check("history checker", ("tieline",), command, "VIOLATION")
 
 
+def cluster(test: str) -> Check:
+    return Check(
+        "real processes", ("tieline",), (sys.executable, "-m", "pytest", f"tests/cluster/{test}"), "AssertionError"
+    )
+
+
 def audit(tests: str) -> Check:
     return gtest("privacy audit", "privacy", tests)
 
@@ -181,6 +187,13 @@ BUGS = (
             gtest("simulator", "store", "SeededFaults.*LostFiles", "Value of: violations_in"),
             simulator("store", "Lost*"),
         ),
+    ),
+    Bug(
+        "backup-judged-by-later-rows",
+        "src/store/whole_copy.cpp",
+        "is_whole(*rows_, entry.second",
+        "is_whole(*read_rows(plan_.from.data), entry.second",
+        (cluster("test_backup_and_verify.py::test_records_that_arrive_during_a_backup_are_restored"),),
     ),
     Bug(
         "sweep-ignores-the-ledger",
