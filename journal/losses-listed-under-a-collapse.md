@@ -10,4 +10,4 @@ not.
 **Fix.** The verdict decides: an outage without a solution lists no losses. Doing that when the answer is written also
 mends stored solutions.
 
-**Test.** `test_a_collapse_lists_no_losses_whoever_owns_it`.
+**Test.** `test_a_collapse_lists_no_losses_and_has_one_share_whoever_owns_it`.

@@ -164,8 +164,8 @@ void print_findings(const Json& area, std::size_t rows) {
   if (outage.is_null()) {
     print_unsolved(area, names, rows);
     Table losses({"outage", ">lost MW", ">dark buses", ">lost generation MW"});
-    for (const Json* loss :
-         worst_first(area.at("losses"), [](const Json& each) { return each.at("lost_load_mw").get<double>(); })) {
+    for (const Json* loss : worst_first(
+             area.at("losses"), [](const Json& each) { return std::abs(each.at("lost_load_mw").get<double>()); })) {
       losses.add({outage_text(loss->at("contingency"), loss->at("center"), names), fixed(loss->at("lost_load_mw"), 1),
                   text_of(loss->at("dark_buses")), fixed(loss->at("lost_generation_mw"), 1)});
     }

@@ -119,7 +119,7 @@ std::vector<std::string> compare_replicas(Contact& contact, const Json& first) {
       continue;
     }
     for (const Json& warning : status.at("warnings")) {
-      if (text_of(warning).starts_with("this replica")) {
+      if (text_of(warning).starts_with("this replica") || std::ranges::count(first.at("warnings"), warning) == 0) {
         warnings.push_back(name_in(status) + ": " + text_of(warning));
       }
     }

@@ -1,6 +1,6 @@
 #include "grid/csv.hpp"
 
-#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -120,7 +120,7 @@ void CsvReader::check_title_rows() {
   for (read_row(); row_line_ < header_line; read_row()) {
     const bool filled =
         std::ranges::all_of(places_, [&](auto place) { return place < cells_.size() && !cells_[place].empty(); });
-    if (filled && std::ranges::all_of(text(element), absl::ascii_isdigit)) {
+    if (filled && parse_number(absl::StrReplaceAll(std::string(text(element)), {{",", "."}}))) {
       fail(fmt::format("this row of data stands above the header, which is on line {}", header_line));
     }
   }

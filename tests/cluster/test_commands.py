@@ -9,8 +9,10 @@ import subprocess
 import tomllib
 from contextlib import suppress
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
+from canned import replica_answering
 
 from harness.federation import now, split
 from harness.replica import PATIENCE_S, wait_until
@@ -121,6 +123,16 @@ def test_submit_saves_a_snapshot_and_can_wait_for_its_outcome(program, federatio
     assert submit("area-1", 2).returncode == BAD_INPUT
     assert submit("area-2", 1, "--wait", 0.1).returncode == NOT_PUBLISHED
     assert json.loads(submit("area-3", 1, "--wait", 60, "--json").stdout)["state"] == "published"
+
+
+def test_status_passes_on_any_warning_that_only_a_sibling_has(program, federation, replayed, tmp_path):
+    shutil.copytree(federation.folder, tmp_path / "copy", ignore=shutil.ignore_patterns("data"))
+    sibling = federation.centers["area-1"][2]
+    status = sibling.get("/v1/status") | {"warnings": ["keys/authority.key does not belong on this replica's machine"]}
+    settings = tmp_path / "copy/centers/area-1/replica-2.toml"
+    with replica_answering(200, json.dumps(status).encode()) as url:
+        settings.write_text(settings.read_text().replace(urlsplit(sibling.url).netloc, urlsplit(url).netloc))
+        assert "area-1/2: keys/authority.key does not belong" in program.succeed("status", settings.parent)
 
 
 def test_up_on_a_running_federation_starts_nothing_twice(program, federation):

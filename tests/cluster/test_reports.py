@@ -55,12 +55,16 @@ def test_what_units_drew_is_lost_load_and_what_they_made_is_lost_generation(star
 
 
 @pytest.mark.parametrize("tie", [Line(1, 2, x=0.03), Line(2, 1, x=0.03)])
-def test_a_collapse_lists_no_losses_whoever_owns_it(start, tie):
+def test_a_collapse_lists_no_losses_and_has_one_share_whoever_owns_it(start, tie):
     buses = [Bus(1, REFERENCE, pd=10), Bus(2, pd=300, qd=30), Bus(2, PV), Bus(2, pd=7)]
     lines = [tie, Line(2, 3, x=0.25), Line(1, 4, x=0.05)]
-    assessment = publish(start(Network(buses, [Unit(1, 220), Unit(3, 100)], lines, ["branch-1"]), "--replicas", 1), 1)
+    federation = start(Network(buses, [Unit(1, 220), Unit(3, 100)], lines, ["branch-1"]), "--replicas", 1)
+    assessment = publish(federation, 1)
     assert assessment.outages["branch-1"]["reason"] == "collapse"
     assert [area["losses"] for area in assessment.areas] == [[], []]
+    query = f"contingency={keys_of(assessment)['branch-1']}&last_state=true"
+    [share] = {view(federation, center, query)["share"] for center in federation.centers}
+    assert share == approx(assessment.outages["branch-1"]["margin"], abs=0.08)
 
 
 @pytest.fixture

@@ -120,6 +120,8 @@ TEST(Snapshot, RefusesWhatItCouldOnlyGuessAt) {
            {"table,element,field,value,comment\nbus,2,pd,101,25,\n", "line 2: '101,25' could be one number"},
            {"table,element,field,value,value\n", "the column 'value'"},
            {"bus,2,pd,1\ntable,element,field,value\n", "line 1: this row of data stands above the header"},
+           {"bus,2.0,pd,1\ntable,element,field,value\n", "line 1: this row of data stands above the header"},
+           {"bus;2,00;pd;1\ntable;element;field;value\n", "line 1: this row of data stands above the header"},
            {"table;element;field;value\nbus;2;pd;1.234\n", "decimals or thousands"},
            {std::string("\xFF\xFEt\0a\0", 6), "UTF-16"},
        }) {

@@ -70,7 +70,7 @@ const tables = {
 
 function tile(title, figure, level, note, onclick) {
   const heading = onclick ? html("button", { "data-focus": title, onclick }, title) : title;
-  return html("div", { class: figure > 0 ? level : "" },
+  return html("div", { class: figure !== 0 ? level : "" },
     html("dt", {}, heading), html("dd", { class: "figure" }, count(figure)), html("dd", { class: "note" }, note));
 }
 
@@ -79,8 +79,9 @@ function showTiles({ solution, area }, previous) {
   const fresh = previous
     ? `${count(after.filter((found) => found.isNew).length)} new since solution ${previous.snapshot}`
     : "No earlier solution to compare with";
-  const shedding = area.losses.filter((loss) => loss.contingency !== null && loss.lost_load_mw > 0);
-  const worstMw = shedding.reduce((worst, loss) => Math.max(worst, loss.lost_load_mw), 0);
+  // Where generation is written as negative load, the net figure can be below zero though customers go dark.
+  const shedding = area.losses.filter((loss) => loss.contingency !== null && loss.lost_load_mw !== 0);
+  const worstMw = shedding.reduce((worst, loss) => Math.max(worst, Math.abs(loss.lost_load_mw)), 0);
   const counts = solution.contingencies;
   const margin = solution.smallest_margin === null ? "" : `; smallest margin ${percent(solution.smallest_margin)}`;
   redraw(byId("tiles"), [
