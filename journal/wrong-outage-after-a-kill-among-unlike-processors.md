@@ -32,6 +32,7 @@ weighted sum of the flows would need a tolerance of several times that of a tie.
 area and the combiner.
 
 **Cost.** Nine bytes in each later question and for each used answer, and hashing the voltages and corrections at both ends.
+The batches of `stitched-62k` went from 9.432 to 9.442 MB. Their CPU time changed by less than it varied on a busy machine.
 
 **Tests.** `LaterQuestions.NameTheAnswerBeforeThemByItsContent`, `AJacobian.IsNamedByAllThatIsSentAndNoMore`, and
 `MisreadAnswer`, which changes one center's flows by 1e-5 pu on their way. Each fails without its part of the fix. Every

@@ -351,6 +351,20 @@ BUGS = (
         (audit("Traffic.*"),),
     ),
     Bug(
+        "misread-answer-sealed",
+        "src/solver/results.cpp",
+        "used.has_flows() && !has_flows(find(answer), used.flows())",
+        "used.has_flows() && !has_flows(find(answer), used.flows()) && used.flows() == 0",
+        (simulator("round", "*MisreadAnswer*"),),
+    ),
+    Bug(
+        "exact-slack-range",
+        "src/solver/continuation/slack_ends.cpp",
+        "range.set_most(told(exact.most));",
+        "range.set_most(exact.most);",
+        (audit("Traffic.*"), REAL_AUDIT),
+    ),
+    Bug(
         "unsalted-outage-keys",
         "src/round/library.cpp",
         'Digest::keyed(center_key, "outage " + outage.id)',

@@ -68,6 +68,30 @@ TEST_F(Forged, NumbersOfEveryType) {
                                       "Scope.dead_ties: a marked value"));
 }
 
+TEST_F(Forged, AUnitsHeadroomOverItsPmax) {
+  grid::Generator unit{.pg_mw = 122, .pmax_mw = 212};
+  marks.plant_value(unit.pg_mw);
+  marks.plant_value(unit.pmax_mw);
+  marks.derive_from(unit);
+  const double share = (unit.pmax_mw - unit.pg_mw) / unit.pmax_mw;
+  peer::Equivalent& equivalent = *response.mutable_equivalent();
+  equivalent.mutable_slack_range()->set_most(0.25);
+  EXPECT_THAT(findings(), ElementsAre());
+  equivalent.set_slack(share);
+  equivalent.mutable_slack_range()->set_most(static_cast<float>(share));
+  EXPECT_THAT(findings(), ElementsAre("Equivalent.slack: a marked value", HasSubstr("slack_range: more bits")));
+}
+
+TEST_F(Forged, ACloseEndOfTheSlackThatNobodyAskedFor) {
+  peer::SlackRange& range = *response.mutable_answer()->mutable_path()->mutable_slack_range();
+  range.set_most(0.3125);
+  EXPECT_THAT(findings(), ElementsAre(HasSubstr("PathAnswer.slack_range: more bits")));
+  ask().mutable_path()->set_slack_end(0.25);
+  EXPECT_THAT(findings(), ElementsAre());
+  range.set_most(0.3);
+  EXPECT_THAT(findings(), ElementsAre(HasSubstr("PathAnswer.slack_range: more bits")));
+}
+
 TEST_F(Forged, MarksInsideADigest) {
   peer::Scope varint;
   varint.set_whole_island(bus);

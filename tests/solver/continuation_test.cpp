@@ -9,6 +9,7 @@
 
 #include "base/spare_threads.hpp"
 #include "small_grids.hpp"
+#include "solver/abandoned_exchanges.hpp"
 #include "solver/constants.hpp"
 #include "solver_support/kept_case.hpp"
 #include "solver_support/random_grids.hpp"
@@ -254,8 +255,10 @@ TEST(HardOutages, StayInTheirBudgetOfExchanges) {
   const auto most_exchanges = [](const RandomStudy& study) {
     int most = 0;
     for (const grid::Outage& outage : study.outages) {
-      const auto run = Federation(study.grid, {&outage, 1}, {.physics = study.conditions.physics}).solve();
-      most = std::max(most, run->batches.exchanges + run->hard_outages[outage.id].exchanges);
+      AbandonedExchanges abandoned;
+      const Tap tap = std::ref(abandoned);
+      const auto run = Federation(study.grid, {&outage, 1}, {.physics = study.conditions.physics, .tap = &tap}).solve();
+      most = std::max(most, run->batches.exchanges + run->hard_outages[outage.id].exchanges - abandoned.count());
     }
     return most;
   };

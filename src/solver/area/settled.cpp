@@ -12,6 +12,7 @@
 #include "solver/area/starts.hpp"
 #include "solver/area/unit_outputs.hpp"
 #include "solver/area/violations.hpp"
+#include "solver/continuation/slack_ends.hpp"
 #include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
@@ -144,9 +145,7 @@ void Settled::describe(std::span<const Complex> voltages) {
   equivalent_.mutable_outline()->set_is_small(is_small(network));
   equivalent_.mutable_outline()->set_is_modest(is_modest(network));
   equivalent_.mutable_outline()->set_has_series_capacitor(is_modest(network) && has_series_capacitor(network));
-  const SlackRange range = slack_range_of(network);
-  equivalent_.mutable_slack_range()->set_least(range.least);
-  equivalent_.mutable_slack_range()->set_most(range.most);
+  *equivalent_.mutable_slack_range() = told_slack_range(network);
   for (const int tie : live_ties(network)) {
     const Line& line = network.lines[network.branch_count + tie];
     const Complex flow = line_flows(line, voltages).second;

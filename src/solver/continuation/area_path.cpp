@@ -11,6 +11,7 @@
 #include "solver/continuation/linear_step.hpp"
 #include "solver/continuation/lockstep.hpp"
 #include "solver/continuation/short_move.hpp"
+#include "solver/continuation/slack_ends.hpp"
 #include "solver/continuation/tracer.hpp"
 
 namespace tieline::solver {
@@ -324,9 +325,7 @@ void describe_state(const Interior& area, Answer& answer) {
     overdrawn_pu += unit.spread * std::abs(area.slack_range().excess(state.slack));
   }
   answer.set_overdrawn(overdrawn_pu > interior_tolerance_pu / 10);
-  const SlackRange range = slack_range_of(network);
-  answer.mutable_slack_range()->set_least(range.least);
-  answer.mutable_slack_range()->set_most(range.most);
+  *answer.mutable_slack_range() = told_slack_range(network);
 }
 
 bool is_solved(const Answer& answer) {

@@ -113,7 +113,8 @@ void describe_nose(const Linearisation& point, std::span<const int> x_nodes, pee
 // It keeps room for the exchanges under way, the next, the one that concludes, and one more in case those are longer.
 bool Coordinator::has_budget() const {
   const std::int64_t reserve = (traffic_->under_way + 3) * traffic_->last_bytes;
-  return exchanges_ < budget_ && traffic_->bytes + reserve <= parties_->most_bytes;
+  return !parties_->slack_ends.must_restart() && exchanges_ < budget_ &&
+         traffic_->bytes + reserve <= parties_->most_bytes;
 }
 
 Coordinator Coordinator::on(Channel& channel) const {
@@ -133,6 +134,47 @@ peer::Move Coordinator::plain_move() const {
   return move;
 }
 
+Task<SlackRange> Coordinator::learn_slack_range(const CheckedPoint& first) {
+  const std::optional<Interior>& own = first->at.area;
+  if (parties_->others.empty()) {
+    co_return slack_range_of(own.value().network());
+  }
+  SlackRange range{0, 0};
+  const auto join = [&range](const peer::SlackRange& told) { range = range.joined({told.least(), told.most()}); };
+  (void)first.any([&](const Answer& answer) {
+    join(answer.slack_range());
+    return false;
+  });
+  const std::vector<double> wanted = parties_->slack_ends.wanted_of(range);
+  for (const double end : wanted) {
+    if (own) {
+      join(told_slack_range(own->network(), end));
+    }
+    for (std::size_t party = 0; party < parties_->others.size(); ++party) {
+      const Equivalent& area = *first.others()[party];
+      if (area.answer.slack_range().least() == end || area.answer.slack_range().most() == end) {
+        peer::PathQuestion& question = *channel_->questions[parties_->others[party].center].mutable_path();
+        question = question_for(party, area, {}, true);
+        question.set_slack_end(end);
+      }
+    }
+    if (!channel_->questions.empty()) {
+      co_await channel_->exchange();
+      for (const auto& [center, answer] : *channel_->answers) {
+        join(answer.path().slack_range());
+      }
+    }
+  }
+  co_return range;
+}
+
+bool Coordinator::must_restart_at(const Position& position) const {
+  if (slack_range_ && !parties_->others.empty()) {
+    parties_->slack_ends.note(*slack_range_, position.boundary.rbegin()[1]);
+  }
+  return parties_->slack_ends.must_restart();
+}
+
 Task<CheckedPoint> Coordinator::begin(Position position, bool restarts, std::uint64_t draw) {
   slack_range_.reset();
   stops_at_set_points_ = false;
@@ -149,16 +191,16 @@ Task<CheckedPoint> Coordinator::begin(Position position, bool restarts, std::uin
   request.relieves = (restarts || outage_ == OutageKey{}) && position.parameter == 0;
   request.concludes = position.parameter == 1;
   CheckedPoint first = co_await ask(std::move(position), request, {});
-  if (!first) {
+  if (!first || parties_->slack_ends.must_restart()) {
+    first.point = nullptr;
     co_return first;
   }
-  SlackRange range{0, 0};
-  (void)first.any([&](const Answer& answer) {
-    range = range.joined({answer.slack_range().least(), answer.slack_range().most()});
-    return false;
-  });
+  const SlackRange range = co_await learn_slack_range(first);
   slack_range_ = range;
   position = first->at;
+  if (must_restart_at(position)) {
+    co_return CheckedPoint{};
+  }
   double& slack = position.boundary.rbegin()[1];
   const bool is_spent = range.is_spent_at(slack);
   slack = range.nearest(slack);
@@ -331,7 +373,7 @@ Task<PerCenter<peer::Answer>> Coordinator::exchange(const EquivalentList& areas,
 }
 
 Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer own) {
-  if (!(has_budget() || request.is_last) || own.failed()) {
+  if (must_restart_at(position) || !(has_budget() || request.is_last) || own.failed()) {
     co_return failure_among(own, {}).value_or(CheckedPoint{});
   }
   const Equivalents& before = equivalents_at(position);

@@ -66,7 +66,7 @@ class Coordinator {
   void set_budget(int exchanges) { budget_ = exchanges; }
   /// Counts the exchanges of others that ran beside each other on its channel.
   void catch_up(int exchanges) { exchanges_ = exchanges; }
-  /// Of exchanges, and of the bytes that the parties allow.
+  /// Of exchanges, and of the bytes that the parties allow. A solve that must restart, by their `slack_ends`, has none.
   [[nodiscard]] bool has_budget() const;
 
   /// From now on, the other areas' plants switch by one state in each exchange at most.
@@ -117,6 +117,9 @@ class Coordinator {
   [[nodiscard]] peer::PathQuestion question_for(std::size_t party, const Equivalent& area, const Request& request,
                                                 bool whole_path) const;
   [[nodiscard]] peer::Move plain_move() const;
+  /// Only an area that may have the island's end is asked for it closely.
+  Task<SlackRange> learn_slack_range(const CheckedPoint& first);
+  [[nodiscard]] bool must_restart_at(const Position& position) const;
 
   Channel* channel_;
   std::shared_ptr<const Parties> parties_;

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "solver/continuation/linearisation.hpp"
+#include "solver/continuation/slack_ends.hpp"
 #include "solver/continuation/updated_reduction.hpp"
 #include "solver/solver.hpp"
 
@@ -32,6 +33,7 @@ struct Parties {
   int x_count = 0;
   bool send_updates = false;  ///< A whole Jacobian would have all of a large island reduced again.
   std::int64_t most_bytes = std::numeric_limits<std::int64_t>::max();  ///< Of all questions and answers of a solve.
+  mutable SlackEnds slack_ends;                                        ///< One thread at a time runs a conductor.
 };
 
 /// The moves that an area has made, from the last one back.

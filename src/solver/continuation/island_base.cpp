@@ -38,7 +38,10 @@ class TiedIsland {
         parties_->x_count <= continuation::small_network_ties &&
         std::ranges::all_of(parties_->others, [&](const auto& each) { return outlines_.at(each.center).is_small(); });
     const IslandProblem problem{parties_, is_small, [this](Start::Kind kind) { return start(kind); }};
-    const Verdict verdict = co_await solve_base_case(channel, problem);
+    Verdict verdict = co_await solve_base_case(channel, problem);
+    while (parties_->slack_ends.restart()) {
+      verdict = co_await solve_base_case(channel, problem);
+    }
     peer::BaseResult result;
     result.set_refusal(verdict.reason);
     for (const CenterId center : verdict.suspects) {

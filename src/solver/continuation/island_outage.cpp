@@ -191,7 +191,10 @@ Task<IslandOutcome> solve_island_outage(Channel& channel, const OwnerView& view,
       view.equivalents, [](const auto& each) { return each.second.outline().has_series_capacitor(); });
   const IslandProblem problem{parties,  is_small(view), start,
                               handover, has_capacitor,  all_areas_are(view, &peer::Outline::is_modest)};
-  const Verdict verdict = co_await solve_outage(channel, problem, key);
+  Verdict verdict = co_await solve_outage(channel, problem, key);
+  while (parties->slack_ends.restart()) {
+    verdict = co_await solve_outage(channel, problem, key);
+  }
 
   Conclusion conclusion(owner, key, verdict.reason, share, verdict.margin,
                         verdict.point ? verdict.point->at.parameter : 0);

@@ -9,7 +9,11 @@ namespace tieline::solver {
 
 Reply PathServer::answer(const peer::PathQuestion& question, AnswerId id) const {
   Reply reply;
-  if (question.scope().has_whole_island()) {
+  if (question.has_slack_end()) {
+    const auto start = [&] { return start_(question.scope(), question.start()); };
+    const PathPoint point = question.moves().empty() ? start() : cache_.reach(question, start).value();
+    *reply.answer.mutable_path()->mutable_slack_range() = told_slack_range(point.area.network(), question.slack_end());
+  } else if (question.scope().has_whole_island()) {
     reply = solve_alone(question);
   } else if (question.moves().empty()) {
     Interior dark = start_(question.scope(), question.start()).area;

@@ -23,6 +23,13 @@ constexpr double rounding = 1e-14;
 /// Among millions of 32-bit words one matches a mark by chance. Two in one list or digest do not.
 constexpr int telling_matches = 2;
 constexpr std::string_view unknown_origin = "changes from something that has not crossed";
+constexpr std::string_view too_exact = "more bits than the solver needs";
+
+/// For an end of the slack's range.
+bool is_close(double end) {
+  const double steps = std::ldexp(end, 27);
+  return steps == std::trunc(steps);
+}
 
 template <typename Word>
 Word word_at(std::string_view bytes, std::size_t at, bool reversed) {
@@ -90,6 +97,11 @@ void Audit::inspect(const wire::PeerEnvelope& envelope) {
     inspect_question(request.question());
     questions_[request.nonce()] = request.question();
   }
+  const peer::Equivalent& equivalent = envelope.round().response().equivalent();
+  expect_coarse(equivalent.slack_range(), {}, "Equivalent.slack_range");
+  for (const peer::Equivalent& other : equivalent.other_islands()) {
+    expect_coarse(other.slack_range(), {}, "Equivalent.slack_range");
+  }
   if (const peer::Response& response = envelope.round().response(); response.has_answer()) {
     const auto question = questions_.find(response.nonce());
     inspect_answer(question == questions_.end() ? peer::Question::default_instance() : question->second,
@@ -108,6 +120,10 @@ void Audit::inspect_question(const peer::Question& question) {
     }
   } else if (question.has_path()) {
     inspect_moves(question.path());
+    for (const peer::Move& move : question.path().moves()) {
+      expect(is_close(move.slack_range().least()) && is_close(move.slack_range().most()), "Move.slack_range",
+             too_exact);
+    }
   }
 }
 
@@ -122,6 +138,7 @@ void Audit::inspect_answer(const peer::Question& question, const peer::Answer& a
     inspect_corrections(question.batch(), answer.batch(), id);
   } else if (answer.has_path()) {
     inspect_path_flows(question.path(), answer.path());
+    expect_coarse(answer.path().slack_range(), question.path().slack_end(), "PathAnswer.slack_range");
   }
 }
 
@@ -379,6 +396,15 @@ void Audit::expect_no_mark(std::span<const double> values, int exponent, const s
            (unit < finest_match * std::abs(value) && marks_.has_value(value, unit / std::abs(value)));
   };
   expect(std::ranges::count_if(values, is_marked) < telling_matches, field, "a marked value");
+}
+
+void Audit::expect_coarse(const peer::SlackRange& range, double asked_end, const std::string& field) {
+  for (const double end : {range.least(), range.most()}) {
+    int exponent = 0;
+    const bool was_asked = end / asked_end >= 1 && end / asked_end < 2;
+    const bool is_coarse = !std::isnormal(end) || std::abs(std::frexp(end, &exponent)) == 0.5;
+    expect(was_asked ? is_close(end) : is_coarse, field, too_exact);
+  }
 }
 
 void Audit::expect(bool holds, std::string_view field, std::string_view problem) {

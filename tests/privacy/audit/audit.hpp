@@ -57,6 +57,8 @@ class Audit {
 
   void expect_no_integer(std::span<const double> counts, const std::string& field);
   void expect_no_mark(std::span<const double> values, int exponent, const std::string& field);
+  /// Each end is a power of two, but for the one that was asked for. That is 0 if none was.
+  void expect_coarse(const peer::SlackRange& range, double asked_end, const std::string& field);
   void expect(bool holds, std::string_view field, std::string_view problem);
 
   const Marks& marks_;

@@ -49,6 +49,17 @@ void Marks::plant_value(double& value) {
   value = std::copysign(mark, value);
 }
 
+void Marks::derive_from(const grid::Generator& unit) {
+  for (const double room_mw : {unit.pmax_mw - unit.pg_mw, unit.pg_mw - unit.pmin_mw, unit.pg_mw}) {
+    for (const double form : {room_mw, room_mw / base_mva, room_mw / unit.pmax_mw}) {
+      // Two marks can differ by a factor of two, and so short a quotient stands in many fields by chance.
+      if (const auto single = static_cast<float>(form); std::isnormal(form) && std::abs(form / single - 1) > 1e-12) {
+        values_.insert(std::abs(form));
+      }
+    }
+  }
+}
+
 bool Marks::has_integer(std::int64_t integer) const {
   return integers_.contains(integer);
 }
@@ -73,6 +84,11 @@ MarkedStudy::MarkedStudy(int buses, int numbering) : first_row_(1'919'000'000 + 
     mark(snapshots_[number] = synth::make_snapshot(study_, options, number));
   }
   mark_whole(1'717'000'000 + numbering * 1'234'567);
+  for (const auto& [number, snapshot] : snapshots_) {
+    for (const grid::Generator& unit : grid::with_snapshot(study_.grid, snapshot).generators) {
+      marks_.derive_from(unit);
+    }
+  }
   split();
 }
 

@@ -22,6 +22,8 @@ class Marks {
   [[nodiscard]] bool has_integer(std::int64_t integer) const;
   /// Also true of an integer, of a value in per unit, and of one that has been through single precision.
   [[nodiscard]] bool has_value(double value, double relative_tolerance) const;
+  /// Notes what a unit's values give when they are put together: its headroom either way, in MW and over its PMAX.
+  void derive_from(const grid::Generator& unit);
 
  private:
   std::set<std::int64_t> integers_;
