@@ -17,31 +17,61 @@ struct Finder::Search {
   Found found;
   std::vector<std::uint32_t> unasked;
   std::set<std::uint32_t> awaited;
+  bool own_disk_awaited = true;
+  bool overdue = false;         ///< The siblings were asked before this disk had answered.
   bool marked_expired = false;  ///< By a sibling.
   std::size_t unneeded_at = 0;  ///< How many siblings said so.
 
   void finish() {
     if (done) {
       std::exchange(done, nullptr)(found);
+      found.blob.reset();  // A disk that hangs keeps the search.
     }
   }
 };
 
 void Finder::find(const Digest& digest, Purpose purpose, Done done) {
-  shelf_.read(digest, [this, digest, purpose, done = std::move(done)](Disk::Read read) {
-    const auto search = std::make_shared<Search>(Search{digest, done});
-    search->found.blob = std::move(read.blob);
-    if (!search->found.blob) {
-      review_expiry(*search);
-      std::ranges::copy_if(order_, std::back_inserter(search->unasked), [&](std::uint32_t sibling) {
-        return purpose == Purpose::read ? !calls_.stopped(sibling) : calls_.connected(sibling);
-      });
-    }
-    ask_next(search);
-    if (purpose == Purpose::read && search->done) {
-      unless_finished(search, hedge_delay, [this](const auto& slow) { expect_signs_of_life(slow); });
+  const auto search = std::make_shared<Search>(Search{digest, std::move(done)});
+  shelf_.read(digest, [this, search, purpose](Disk::Read read) {
+    search->own_disk_awaited = false;
+    overdue_reads_ -= search->overdue ? 1 : 0;
+    if (read.blob) {
+      search->found = {{std::move(read.blob)}};
+      search->finish();
+    } else {
+      search->overdue ? ask_next(search) : ask_siblings(search, purpose);
     }
   });
+  if (purpose == Purpose::read) {
+    unless_finished(search, overdue_reads_ > 0 ? hedge_delay : reader_patience,
+                    [this](const auto& slow) { pass_own_disk(slow); });
+  }
+}
+
+/// A disk that hangs never answers. One that is merely slow may have the only copy, so it gets some more time.
+void Finder::pass_own_disk(const std::shared_ptr<Search>& search) {
+  if (!search->own_disk_awaited) {
+    return;
+  }
+  context_.count("own_disk_overdue");
+  search->overdue = true;
+  ++overdue_reads_;
+  ask_siblings(search, Purpose::read);
+  unless_finished(search, context_.patience, [this](const auto& slow) {
+    slow->own_disk_awaited = false;
+    ask_next(slow);
+  });
+}
+
+void Finder::ask_siblings(const std::shared_ptr<Search>& search, Purpose purpose) {
+  review_expiry(*search);
+  std::ranges::copy_if(order_, std::back_inserter(search->unasked), [&](std::uint32_t sibling) {
+    return purpose == Purpose::read ? !calls_.stopped(sibling) : calls_.connected(sibling);
+  });
+  ask_next(search);
+  if (purpose == Purpose::read && search->done) {
+    unless_finished(search, hedge_delay, [this](const auto& slow) { expect_signs_of_life(slow); });
+  }
 }
 
 void Finder::copy(const Want& want, std::function<void(bool, const Found&)> done) {
@@ -60,7 +90,7 @@ void Finder::copy(const Want& want, std::function<void(bool, const Found&)> done
 
 void Finder::ask_next(const std::shared_ptr<Search>& search) {
   if (!search->done || search->unasked.empty()) {
-    if (search->awaited.empty()) {
+    if (search->awaited.empty() && !search->own_disk_awaited) {
       search->finish();
     }
     return;

@@ -35,6 +35,8 @@ class Finder {
   struct Search;
   using Step = std::function<void(const std::shared_ptr<Search>&)>;
 
+  void pass_own_disk(const std::shared_ptr<Search>& search);
+  void ask_siblings(const std::shared_ptr<Search>& search, Purpose purpose);
   void ask_next(const std::shared_ptr<Search>& search);
   void expect_signs_of_life(const std::shared_ptr<Search>& search);
   void unless_finished(const std::shared_ptr<Search>& search, Duration delay, Step step);
@@ -46,6 +48,8 @@ class Finder {
   Calls& calls_;
   /// The sibling that last gave a blob is first, so a paused one delays only one search.
   std::vector<std::uint32_t> order_;
+  /// While there are any, the next read waits only briefly for this disk.
+  std::size_t overdue_reads_ = 0;
 };
 
 }  // namespace tieline::store

@@ -162,6 +162,10 @@ void SimulatedDisk::put_blob(Blob blob, Synced done) {
 }
 
 void SimulatedDisk::get_blob(const Digest& digest, std::function<void(Read)> done) {
+  if (reads_hang_) {
+    hung_reads_.push_back(std::move(done));
+    return;
+  }
   machine_.after(world_.conditions().sync.draw(world_.random()) / 4, [this, digest, done = std::move(done)] {
     if (unreadable_ && visible_.blobs.contains(digest)) {
       done({.source = Read::Source::unreadable});

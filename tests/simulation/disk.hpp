@@ -34,6 +34,8 @@ class SimulatedDisk final : public Disk {
   void mislay(const Digest& blob);
   /// While it lasts, no blob can be read, and no byte changes.
   void set_unreadable(bool unreadable) { unreadable_ = unreadable; }
+  /// From now on, no read of a blob returns.
+  void hang_reads() { reads_hang_ = true; }
   /// A full disk refuses every write, except a commit that only erases.
   void set_full(bool full) { full_ = full; }
   /// Crashes the machine once `count` more writes are synced, before the program hears of the last. 0 disarms it.
@@ -74,6 +76,8 @@ class SimulatedDisk final : public Disk {
   Duration last_sync_{};
   bool full_ = false;
   bool unreadable_ = false;
+  bool reads_hang_ = false;
+  std::vector<std::function<void(Read)>> hung_reads_;
   std::uint64_t writes_to_crash_ = 0;
 };
 

@@ -66,6 +66,16 @@ TEST_F(LostBlobs, ReadErrorsAtEveryReplicaLeaveAllAsItWas) {
   EXPECT_EQ(center.world.counted("blob_damaged") + center.world.counted("blob_from_sibling"), 0);
 }
 
+TEST_F(LostBlobs, ADiskThatHangsIsPassedOverAndNoReadWaitsForEver) {
+  center.disk(0).hang_reads();
+  EXPECT_TRUE(center.fetch(0, oldest).blob);
+  const Duration before = center.world.elapsed();
+  EXPECT_TRUE(center.fetch(0, submission_of(1)).blob);
+  EXPECT_LT(center.world.elapsed() - before, 500ms);
+  center.isolate(0);
+  EXPECT_FALSE(center.fetch(0, oldest).blob);
+}
+
 TEST_F(LostBlobs, WhatTheLedgerNamesIsNotSweptThoughEveryRecordIsLost) {
   const std::size_t files = center.disk(0).image().blobs.size();
   for (std::uint32_t index = 0; index < center.size(); ++index) {
