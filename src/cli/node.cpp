@@ -11,6 +11,7 @@
 #include <cstdlib>
 
 #include "api/server.hpp"
+#include "base/check.hpp"
 #include "cli/commands.hpp"
 #include "cli/processes.hpp"
 #include "node/scheduling.hpp"
@@ -89,7 +90,15 @@ std::optional<node::FederationConfig> serve(node::NodeConfig config) {
                                           .disk = [&] { return node.disk_outlook(); }});
   spdlog::info("event=started pid={} url={} threads={} revision={}", getpid(), node.config().http.url(),
                node.config().threads, node.config().federation.membership.revision);
+  bool displaced = false;
+  node.replica().subscribe({.displaced = [&] {
+    displaced = true;
+    node.runtime().stop();
+  }});
   node.runtime().run();
+  if (displaced) {
+    throw InputError("another process has started as this replica, and has taken its place in the federation");
+  }
   return next;
 }
 

@@ -22,7 +22,7 @@ std::vector<ReplicaId> Context::others() const {
 }
 
 void Context::send(std::span<const ReplicaId> to, peer::LedgerMessage message) const {
-  if (to.empty()) {
+  if (to.empty() || displaced) {
     return;
   }
   message.set_format(wire_format);

@@ -30,12 +30,14 @@ struct Context {
   bool override_given = false;
   /// Most replicas of some center have another history.
   bool forked = false;
+  /// Another process has taken this boot's seat. It sends nothing more, lest it be seated again in turn.
+  bool displaced = false;
 
   [[nodiscard]] Standing standing() const;
   /// Whether this run counts the open slot's quorums rightly. If not, it proposes nothing.
-  [[nodiscard]] bool in_force() const { return standing() == Standing::in_force && !forked; }
+  [[nodiscard]] bool in_force() const { return standing() == Standing::in_force && !forked && !displaced; }
   /// A vote is the same under any charter, so an early run casts it. A superseded one is about to end.
-  [[nodiscard]] bool votes() const { return standing() != Standing::superseded && !forked; }
+  [[nodiscard]] bool votes() const { return standing() != Standing::superseded && !forked && !displaced; }
   /// Whether this boot votes on ordinary ballots in the open slot.
   [[nodiscard]] bool seated() const { return votes() && log.seat(self).boot == boot; }
   /// An operator's override serves for this start only.

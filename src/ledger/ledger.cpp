@@ -235,8 +235,19 @@ class Replica final : public Ledger {
   }
 
   void report(const Entry& entry) {
+    watch_seat();
     proposer_.slot_filled();
     events_.decided(entry);
+  }
+
+  /// A boot takes a seat only after it has seen the holder take it. So the two have run at the same time.
+  void watch_seat() {
+    const BootId holder = context_.log.seat(context_.self).boot;
+    if (holder == context_.boot) {
+      was_seated_ = true;
+    } else if (was_seated_ && holder != BootId{} && !std::exchange(context_.displaced, true) && events_.displaced) {
+      events_.displaced();
+    }
   }
 
   void learned() {
@@ -290,6 +301,7 @@ class Replica final : public Ledger {
   Proposer proposer_;
   Tally tally_{context_};
   bool enrolled_ = false;
+  bool was_seated_ = false;
   std::optional<Request> early_request_;  ///< For a slot that is not open here yet.
   std::optional<Instant> accepted_at_;
   std::set<ReplicaId> refused_;

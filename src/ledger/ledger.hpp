@@ -54,6 +54,8 @@ class Ledger {
     Task superseded;
     /// Optional. `other_histories` has changed, and perhaps `forked`.
     Task histories_compared;
+    /// Optional. Another process runs as this replica, and has taken its seat. This run is over. Called once.
+    Task displaced;
   };
 
   /// Starts at once, and calls no event before it returns. Throws InputError for a disk in an unknown format.

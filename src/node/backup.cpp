@@ -6,6 +6,7 @@
 
 #include "ledger/ledger.hpp"
 #include "ledger/rows.hpp"
+#include "node/folder_owner.hpp"
 #include "node/stored_ledger.hpp"
 #include "proto/ledger_rows.pb.h"
 
@@ -72,6 +73,7 @@ store::Copied check_backup(const DataConfig& config, const std::filesystem::path
 }
 
 store::Copied back_up(const DataConfig& config, const std::filesystem::path& backup, std::size_t allowed_incomplete) {
+  require_own_folder(config);
   return store::back_up(folders_of(config), backup, owner_of(config), parts_published_by(config.self.center),
                         allowed_incomplete);
 }
@@ -81,6 +83,7 @@ store::Copied restore(const DataConfig& config, const std::filesystem::path& bac
 }
 
 store::Archived move_to_archive(const DataConfig& config, const std::filesystem::path& archive, std::uint64_t keep) {
+  require_own_folder(config);
   return store::move_to_archive(folders_of(config), archive, owner_of(config), keep, require_same_ledger);
 }
 

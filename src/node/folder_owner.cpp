@@ -62,7 +62,7 @@ std::optional<Owner> named_owner(const DataConfig& config) {
 
 [[noreturn]] void refuse(const DataConfig& config, const std::string& finding) {
   throw InputError(
-      fmt::format("cannot use the data folder {} for {}: {}. Correct `data_dir`, or move its content elsewhere: "
+      fmt::format("cannot use the data folder {} for {}: {}. Correct the settings, or move its content elsewhere: "
                   "a replica with an empty folder copies from its siblings",
                   config.data_dir.string(), config.federation.name_of(config.self), finding));
 }
@@ -123,7 +123,11 @@ void require_own_folder(const DataConfig& config) {
     refuse(config, fmt::format("it belongs to {}", named->replica));
   }
   if (named->center_key != own.center_key) {
-    refuse(config, fmt::format("it belongs to {} of another federation, with another center key", named->replica));
+    refuse(
+        config,
+        fmt::format(
+            "it belongs to {} of another federation, or the `center_key` file is not the one that it was written with",
+            named->replica));
   }
   if (named->founders != own.founders && named->founders != unknown_founders && own.founders != unknown_founders) {
     refuse(config, fmt::format("it belongs to {} of another federation, with other founders", named->replica));
@@ -133,7 +137,7 @@ void require_own_folder(const DataConfig& config) {
 ledger::Provenance take_ownership(const DataConfig& config, const Disk& disk) {
   const std::optional<bool> own = holds_own_content(config, disk);
   if (own == false) {
-    refuse(config, "what it holds was stored under another center's key, or in another federation");
+    refuse(config, "what it holds was stored under another center's key than that in the `center_key` file");
   }
   if (named_owner(config)) {
     return ledger::Provenance::own;

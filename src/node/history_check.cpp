@@ -1,5 +1,7 @@
 #include "node/history_check.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 namespace tieline::node {
@@ -7,6 +9,7 @@ namespace {
 
 /// For each sibling. Callers repeat what is dropped.
 constexpr std::size_t most_waiting = 64;
+constexpr std::size_t fingerprint_bytes = 8;
 
 /// Such a request changes no record, and its sender checks the reply. Answering it shows a sibling that is ahead that
 /// this replica is present.
@@ -16,16 +19,30 @@ bool only_reads(const center::VaultRequest& request) {
 
 }  // namespace
 
-HistoryCheck::HistoryCheck(Runtime& runtime, ledger::Ledger& ledger, Link<center::VaultMessage>& link, Events events)
-    : runtime_(runtime), ledger_(ledger), link_(link), events_(std::move(events)) {}
+HistoryCheck::HistoryCheck(std::string_view center_key, Runtime& runtime, ledger::Ledger& ledger,
+                           Link<center::VaultMessage>& link, Events events)
+    : key_fingerprint_(Digest::keyed(center_key, "siblings").bytes().substr(0, fingerprint_bytes)),
+      runtime_(runtime),
+      ledger_(ledger),
+      link_(link),
+      events_(std::move(events)) {}
 
 void HistoryCheck::send(std::span<const ReplicaId> to, center::VaultMessage message) {
   message.set_ledger_position(ledger_.position());
   message.set_ledger_chain(ledger_.chain().bytes());
+  message.set_center_key(key_fingerprint_);
   link_.send(to, std::move(message));
 }
 
 void HistoryCheck::receive(ReplicaId from, center::VaultMessage message) {
+  if (message.center_key() != key_fingerprint_) {
+    if (other_keys_.insert(from).second) {
+      spdlog::error(
+          "event=other_center_key replica={}: its `center_key` file differs from this one's, so it is ignored",
+          from.index);
+    }
+    return;
+  }
   const ledger::Kinship kinship = ledger_.kinship(message.ledger_position(), message.ledger_chain());
   if (kinship == ledger::Kinship::other_history) {
     events_.counted("sibling_message_refused");

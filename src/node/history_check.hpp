@@ -3,7 +3,9 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "base/ports.hpp"
@@ -12,7 +14,8 @@
 
 namespace tieline::node {
 
-/// Stands between a replica's store and its siblings, so that the store takes nothing from another history.
+/// Stands between a replica's store and its siblings, so that the store takes nothing from another history, or
+/// from under another center key.
 ///
 /// Every message names the end of its sender's ledger, and counts only once this replica's ledger has that very entry.
 /// One from a sibling that is ahead waits for that, which the store cannot tell from a slow network.
@@ -23,7 +26,8 @@ class HistoryCheck final : public Link<center::VaultMessage> {
     std::function<void(std::string_view what)> counted;
   };
 
-  HistoryCheck(Runtime& runtime, ledger::Ledger& ledger, Link<center::VaultMessage>& link, Events events);
+  HistoryCheck(std::string_view center_key, Runtime& runtime, ledger::Ledger& ledger, Link<center::VaultMessage>& link,
+               Events events);
 
   void send(std::span<const ReplicaId> to, center::VaultMessage message) override;
   [[nodiscard]] bool connected(ReplicaId replica) const override { return link_.connected(replica); }
@@ -37,6 +41,8 @@ class HistoryCheck final : public Link<center::VaultMessage> {
  private:
   void release();
 
+  std::string key_fingerprint_;
+  std::set<ReplicaId> other_keys_;  ///< Those that have been logged.
   Runtime& runtime_;
   ledger::Ledger& ledger_;
   Link<center::VaultMessage>& link_;

@@ -16,7 +16,7 @@ Replica::Replica(Setup setup, Ports ports)
       ledger_(ledger::Ledger::create(setup_.self, setup_.membership, setup_.grace, ports.runtime, ports.disk,
                                      ledger_link_, ledger_events(), setup_.provenance)),
       witness_(setup_.self.center, *ledger_),
-      history_check_(ports.runtime, *ledger_, vault_link_,
+      history_check_(setup_.center_key, ports.runtime, *ledger_, vault_link_,
                      {.deliver =
                           [this](ReplicaId from, const auto& message) {
                             if (hears_siblings()) {
@@ -61,9 +61,10 @@ void Replica::receive(ReplicaId from, wire::CenterEnvelope envelope) {
 }
 
 /// Once it is superseded the center may have grown, and its old majorities must confirm nothing more. Once it has
-/// forked its records are of the other history, and the others take it for silent.
+/// forked its records are of the other history, and the others take it for silent. Once it is displaced, it
+/// would be a second voter under one name.
 bool Replica::hears_siblings() const {
-  return !superseded_ && !ledger_->forked();
+  return !superseded_ && !ledger_->forked() && !displaced_;
 }
 
 bool Replica::is_stray(ReplicaId replica) const {
@@ -95,6 +96,11 @@ ledger::Ledger::Events Replica::ledger_events() {
               [this] {
                 start_when_caught_up();
                 tell(&Observer::histories_compared);
+              },
+          .displaced =
+              [this] {
+                displaced_ = true;
+                tell(&Observer::displaced);
               }};
 }
 

@@ -56,6 +56,8 @@ class Replica {
     Task superseded;
     /// As Ledger::Events::histories_compared.
     Task histories_compared;
+    /// As Ledger::Events::displaced.
+    Task displaced;
   };
 
   /// Starts at once. An observer that subscribes before the protocol thread's next task misses nothing.
@@ -119,6 +121,7 @@ class Replica {
   std::vector<Observer> observers_;
   bool ready_ = false;
   bool superseded_ = false;
+  bool displaced_ = false;
 
   Enclosing<peer::LedgerMessage, wire::PeerEnvelope, &wire::PeerEnvelope::mutable_ledger> ledger_link_;
   Enclosing<peer::RoundMessage, wire::PeerEnvelope, &wire::PeerEnvelope::mutable_round> round_link_;

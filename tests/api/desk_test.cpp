@@ -98,6 +98,7 @@ class DeskTest : public testing::Test {
     peers.listen(id, receive);
     siblings.listen(id, receive);
     desks[id] = program->desk.get();
+    vaults[id] = &program->replica.vault();
     return program;
   }
 
@@ -180,10 +181,21 @@ class DeskTest : public testing::Test {
   Membership membership;
   std::map<CenterId, std::string> versions;
   std::map<ReplicaId, Desk*> desks;
+  std::map<ReplicaId, store::Vault*> vaults;
   simulation::World world{7};
   simulation::Network<wire::PeerEnvelope> peers{world};
   simulation::Network<wire::CenterEnvelope> siblings{world};
 };
+
+TEST_F(DeskTest, AReadPositionThatNamesNoSolutionGivesTheNewest) {
+  publish(5);
+  world.machine(third).restart();
+  await_health();
+  world.run_for(1s);
+  vaults.at(first)->read_position(desks.at(first)->position(), [](auto /*position*/) {});
+  world.run_for(1s);
+  EXPECT_EQ(value(latest(second)).solution->record.snapshot(), 5);
+}
 
 TEST_F(DeskTest, EveryReplicaReadsTheSameSolutionAndItsOwnArea) {
   EXPECT_EQ(obstacle(latest(first)), Obstacle::not_found);

@@ -82,6 +82,10 @@ def test_a_siblings_folder_is_refused_and_left_as_it_is(program, study, tmp_path
         before = {path: path.read_bytes() for path in Path(owner.data_dir).iterdir() if path.is_file()}
         stray.set("data_dir", owner.data_dir)
         assert "it belongs to area-1/1" in refusal(stray)
+        for command in ("backup", "archive"):
+            assert (
+                "it belongs to area-1/1" in program.run(command, "--config", stray.settings, tmp_path / command).stderr
+            )
         assert {path: path.read_bytes() for path in before} == before
 
 
@@ -94,6 +98,23 @@ def test_a_damaged_name_does_not_lock_a_replica_out(program, study, tmp_path):
         file.write_text(name.replace("area-1/0", "area-1/1"))
         federation.restart([replica])
         assert file.read_text() == name
+
+
+def test_a_replica_with_a_damaged_center_key_never_serves(program, study, tmp_path):
+    federation = deploy(program, study, tmp_path)
+    federation.move_to_own_folders("area-1")
+    with federation.running():
+        replica = federation.replicas[0]
+        federation.kill(replica)
+        key = replica.folder / "keys/center.key"
+        key.write_text("x" + key.read_text()[1:])
+        assert "`center_key`" in refusal(replica)
+
+        shutil.rmtree(replica.data_dir)
+        federation.start([replica])
+        wait_until(lambda: federation.log(replica).count("event=other_center_key") == 2, "it names the key")
+        federation.must_publish(1, federation.one_per_center(1))
+        assert not replica.is_healthy()
 
 
 def test_a_center_that_keeps_its_key_cannot_bring_a_rehearsals_folder(program, study, tmp_path, rehearsal):

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "ledger/cluster.hpp"
+#include "ledger/context.hpp"
 
 namespace tieline::ledger {
 namespace {
@@ -67,6 +68,33 @@ TEST_P(Fork, ACenterWithAnotherHistoryStopsBothSidesUntilOneIsEmptied) {
   ASSERT_TRUE(cluster.settle(5s));
   EXPECT_TRUE(cluster.publish(replica(3, 0), 101));
   EXPECT_EQ(cluster.violation(), "");
+}
+
+TEST(Seat, AReplicaThatWasReplacedWhileItHungDoesNotTakeItsSeatBack) {
+  Cluster cluster(1, {3, 3, 3});
+  cluster.start_all();
+  ASSERT_TRUE(cluster.settle(5s));
+  const ReplicaId hung = replica(1, 0);
+  const ReplicaId joiner = replica(2, 0);
+  cluster.machine(hung).pause();
+  cluster.world().run_for(1s);
+
+  // The replacement greets a replica that is about to propose seats.
+  cluster.machine(joiner).restart();
+  peer::LedgerMessage greeting;
+  greeting.set_format(wire_format);
+  greeting.set_boot(77);
+  greeting.set_position(cluster.history().size());
+  greeting.set_chain(cluster.history().back().chain.bytes());
+  cluster.network().inject(hung, joiner, greeting);
+  cluster.world().run_for(3s);
+  const std::size_t slots = cluster.history().size();
+  ASSERT_EQ(cluster.history().back().record.joined().boots(0).id(), 77);
+
+  cluster.machine(hung).resume();
+  cluster.world().run_for(5s);
+  EXPECT_FALSE(cluster.ledger(hung).enrolled());
+  EXPECT_EQ(cluster.history().size(), slots);
 }
 
 INSTANTIATE_TEST_SUITE_P(ShorterOrLonger, Fork, testing::Values(2, 20, 40));

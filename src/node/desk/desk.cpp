@@ -154,6 +154,11 @@ class ReplicaDesk final : public Desk {
     if (!readable(done)) {
       return;
     }
+    // Its charter file may be from before the center grew, and then it is no majority. Only a seat rules that out.
+    if (context_.membership.at(context_.self.center).replicas == 1 && !healthy()) {
+      allow_stale ? newest_known(done) : done(Refusal{Obstacle::unavailable, hindrance_of(context_).message});
+      return;
+    }
     followed_until_ = context_.runtime.now() + follower_remembered;
     horizon_.reach([this, allow_stale, done = std::move(done)](const Answer<ledger::Slot>& reached) {
       if (const auto* refusal = std::get_if<Refusal>(&reached)) {
@@ -168,8 +173,9 @@ class ReplicaDesk final : public Desk {
       } else {
         // Not this replica's newest, which may have arrived since the majority answered.
         const std::vector<ledger::Entry> entries = context_.ledger.entries(slot - 1, 1);
-        check(entries.size() == 1 && entries.front().record.has_published(), "the read position names a solution");
-        read(entries.front(), false, done);
+        // Earlier versions took positions from stray disks. No reader can have been shown more than the newest.
+        const auto named = entries.at(0).record.has_published() ? entries.front() : context_.ledger.latest_published();
+        named ? read(*named, false, done) : deny("no solution has been published yet", done);
       }
     });
   }
@@ -227,7 +233,7 @@ class ReplicaDesk final : public Desk {
   /// many a reader must have. So they go on while the other centers are down.
   template <typename Value>
   bool readable(const Answered<Value>& done) const {
-    return (context_.vault.healthy() && !context_.ledger.forked()) || serving(done);
+    return (context_.vault.healthy() && !context_.ledger.forked() && !context_.ledger.superseded()) || serving(done);
   }
 
   void read(const ledger::Entry& entry, bool possibly_stale, const Answered<SolutionRead>& done) {

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "node/federation_config.hpp"
+
 namespace tieline::node {
 namespace {
 
@@ -38,6 +40,14 @@ Hindrance hindrance_of(const Desk::Context& context) {
                     "\"A different history\" in the operator's guide",
                     names_of(context.ledger.other_histories(), context.membership))};
   }
+  if (const auto amendment = context.ledger.amendment(); amendment && context.ledger.superseded()) {
+    const Membership members = parse_federation(amendment->charter(), "the ledger's charter").membership;
+    return {fmt::format("{} under revision {}",
+                        members.find(context.self.center) == nullptr
+                            ? "this replica no longer serves: its center has left the federation"
+                            : "this replica is starting afresh",
+                        amendment->revision())};
+  }
   Hindrance hindrance{not_caught_up().message, absent_siblings(context)};
   if (!context.ledger.enrolled()) {
     std::ranges::copy_if(context.ledger.absent(), std::back_inserter(hindrance.awaited),
@@ -49,9 +59,10 @@ Hindrance hindrance_of(const Desk::Context& context) {
   hindrance.message = "this replica has not caught up since it started, and waits for " +
                       names_of(hindrance.awaited, context.membership);
   if (context.vault.healthy()) {
-    hindrance.message +=
+    hindrance.message += fmt::format(
         ": too few replicas answer to show that its ledger is whole. It serves the solutions that its "
-        "center has shown, and takes no submission";
+        "center has shown{}, and takes no submission",
+        context.membership.at(context.self.center).replicas == 1 ? ", but only by ID or as possibly stale" : "");
   } else if (const std::string obstacle = context.vault.wait().obstacle; !obstacle.empty()) {
     hindrance.message += ": " + obstacle;
   }
