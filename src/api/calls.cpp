@@ -32,6 +32,14 @@ Text share(std::string text) {
   return std::make_shared<const std::string>(std::move(text));
 }
 
+node::Refusal too_many_violations(std::size_t count) {
+  return {node::Obstacle::too_large,
+          fmt::format("this solution has {} violations here after outages, and one answer lists at most {}; check the "
+                      "units of the ratings and voltage limits. Each outage's view lists its own, and lists= without "
+                      "violations gives the rest",
+                      count, node::most_listed_violations)};
+}
+
 node::ModelFiles read_model_files(const std::string& body) {
   using Json = nlohmann::json;
   constexpr const char* form = R"(the body must be JSON of the form {"case": TEXT, "contingencies": TEXT})";
@@ -160,10 +168,11 @@ void Calls::approve(Request& request, const Respond& respond) {
   const CenterId own = identity_.self.center;
   const Center* after = next.membership.find(own);
   const bool grows = after != nullptr && after->replicas > present.at(own).replicas;
-  desk_.approve({.amendment = motion.amendment, .grows_here = grows, .dry_run = dry_run},
-                or_refuse<std::vector<CenterId>>(respond, [respond, motion, present](const auto& awaited) {
-                  respond({.start = render_approval(motion.amendment.revision(), motion.changes, awaited, present)});
-                }));
+  desk_.approve(
+      {.amendment = motion.amendment, .grows_here = grows, .dry_run = dry_run, .physics = next.settings.physics},
+      or_refuse<std::vector<CenterId>>(respond, [respond, motion, present](const auto& awaited) {
+        respond({.start = render_approval(motion.amendment.revision(), motion.changes, awaited, present)});
+      }));
 }
 
 void Calls::retire(Request& request, const Respond& respond) {
@@ -256,6 +265,10 @@ void Calls::area(Request& request, const Respond& respond) {
                                                                     node::Answered<Text> done) {
          const auto load = [self, solution, choice](const node::Answered<Text>& loaded) {
            auto render = [self, solution, choice, loaded](const node::AreaRead& area) {
+             if (area.report->unlisted_violations > 0 && choice.has("violations")) {
+               loaded(too_many_violations(area.report->unlisted_violations));
+               return;
+             }
              auto work = [=] { return share(render_area(*solution, area, choice, self->identity_.membership)); };
              node::compute_answer(self->runtime_, Urgency::read, std::move(work), loaded);
            };

@@ -68,6 +68,8 @@ Response failure(const node::Refusal& refusal) {
       return failure(503, "unavailable", refusal.message);
     case node::Obstacle::disk_full:
       return failure(507, "disk_full", refusal.message);
+    case node::Obstacle::too_large:
+      return failure(413, "too_large", refusal.message);
     case node::Obstacle::broken:
       break;
   }

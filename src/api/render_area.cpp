@@ -56,7 +56,7 @@ class AreaWriter {
  private:
   template <typename Items, typename Fields>
   void list(std::string_view name, Items&& items, const Fields& fields) {
-    if (!choice_.lists || std::ranges::find(*choice_.lists, name) != choice_.lists->end()) {
+    if (choice_.has(name)) {
       json_.objects(name, items, fields);
     }
   }
@@ -182,6 +182,10 @@ class AreaWriter {
 };
 
 }  // namespace
+
+bool AreaChoice::has(std::string_view list) const {
+  return !lists || std::ranges::find(*lists, list) != lists->end();
+}
 
 AreaChoice read_area_choice(const Query& query) {
   AreaChoice choice{.outage = query.key("contingency"), .last_state = query.flag("last_state").value_or(false)};

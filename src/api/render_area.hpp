@@ -13,6 +13,8 @@ struct AreaChoice {
   std::optional<solver::OutageKey> outage;
   bool last_state = false;                        ///< The outage is a collapse, and the last state that held is wanted.
   std::optional<std::vector<std::string>> lists;  ///< Absent for all of them.
+
+  [[nodiscard]] bool has(std::string_view list) const;
 };
 
 /// Throws InputError.

@@ -32,6 +32,9 @@ std::vector<std::string> disk_warnings(const node::DiskOutlook& disk) {
   if (free_bytes < notice_share * static_cast<double>(disk.size_bytes)) {
     found.push_back(fmt::format("this replica's disk is nearly full: {:.1f} GB are left", free_bytes / 1e9));
   }
+  if (disk.lacks_inodes) {
+    found.emplace_back("this replica's disk is nearly out of inodes; `tieline archive` frees some");
+  }
   if (disk.fills_soon) {
     found.push_back(fmt::format("this replica's disk will be full in {:.1f} days; `tieline archive` makes room",
                                 days_left(disk).value_or(0)));

@@ -1,5 +1,7 @@
 #include "node/disk_forecast.hpp"
 
+#include <sys/statvfs.h>
+
 #include <algorithm>
 #include <chrono>
 #include <vector>
@@ -15,34 +17,43 @@ constexpr int gaps_per_window = 1000;
 /// The median of so many spans is not moved by three one-off changes, such as an archiving or a copied file.
 constexpr std::size_t most_spans = 7;
 constexpr Seconds notice = std::chrono::days(14);
-/// A burst, such as a replay, says little about the next fortnight.
-constexpr double most_extrapolation = 100;
+constexpr double few_inodes_share = 0.05;
 
 }  // namespace
 
-void DiskForecast::sample(Instant now, std::uint64_t free_bytes) {
+std::optional<Room> room_at(const std::filesystem::path& folder) {
+  struct statvfs system{};
+  if (::statvfs(folder.c_str(), &system) != 0) {
+    return std::nullopt;
+  }
+  return Room{system.f_bavail * system.f_frsize, system.f_blocks * system.f_frsize, system.f_favail, system.f_files};
+}
+
+void DiskForecast::sample(Instant now, const Room& room) {
   const std::lock_guard guard(mutex_);
   if (samples_.empty() || now - samples_.back().at > (now - samples_.front().at) / gaps_per_window) {
-    samples_.push_back({now, static_cast<double>(free_bytes)});
+    samples_.push_back({now, room});
   }
   while (now - samples_.front().at > window) {
     samples_.pop_front();
   }
 }
 
-DiskOutlook DiskForecast::outlook(std::uint64_t free_bytes, std::uint64_t size_bytes) const {
+DiskOutlook DiskForecast::outlook(const Room& room) const {
   const std::lock_guard guard(mutex_);
-  DiskOutlook outlook{.free_bytes = free_bytes, .size_bytes = size_bytes};
-  if (const double loss = loss_bytes_per_s(); loss > 0) {
-    const Seconds left(static_cast<double>(free_bytes) / loss);
-    const Seconds observed = samples_.back().at - samples_.front().at;
-    outlook.left_s = left.count();
-    outlook.fills_soon = left < std::min(notice, most_extrapolation * observed);
+  DiskOutlook outlook{.free_bytes = room.free_bytes, .size_bytes = room.size_bytes};
+  for (const Measure free : {&Room::free_bytes, &Room::free_inodes}) {
+    if (const double loss = loss_per_s(free); loss > 0) {
+      const double left_s = static_cast<double>(room.*free) / loss;
+      outlook.left_s = std::min(left_s, outlook.left_s.value_or(left_s));
+    }
   }
+  outlook.fills_soon = outlook.left_s && *outlook.left_s < notice.count();
+  outlook.lacks_inodes = static_cast<double>(room.free_inodes) < few_inodes_share * static_cast<double>(room.inodes);
   return outlook;
 }
 
-double DiskForecast::loss_bytes_per_s() const {
+double DiskForecast::loss_per_s(Measure free) const {
   if (samples_.size() < 2) {
     return 0;
   }
@@ -52,7 +63,8 @@ double DiskForecast::loss_bytes_per_s() const {
   for (std::size_t span = 0; span < spans; ++span) {
     const Sample& first = samples_[span * gaps / spans];
     const Sample& last = samples_[(span + 1) * gaps / spans];
-    losses.push_back((first.free_bytes - last.free_bytes) / Seconds(last.at - first.at).count());
+    const double lost = static_cast<double>(first.room.*free) - static_cast<double>(last.room.*free);
+    losses.push_back(lost / Seconds(last.at - first.at).count());
   }
   std::ranges::sort(losses);
   return losses[spans / 2];

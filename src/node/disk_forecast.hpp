@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <filesystem>
 #include <mutex>
 #include <optional>
 
@@ -15,25 +16,37 @@ struct DiskOutlook {
   std::uint64_t size_bytes = 0;
   /// Until the disk is full, at the recent pace. Absent while it is not seen to fill.
   std::optional<double> left_s;
-  /// That time is short, and the pace has lasted long enough to be believed.
+  bool lacks_inodes = false;  ///< Few are left, however many bytes are.
   bool fills_soon = false;
   bool archive_in_reach = true;
 };
+
+/// A file system is full when either its bytes or its inodes are used up.
+struct Room {
+  std::uint64_t free_bytes = 0;
+  std::uint64_t size_bytes = 0;
+  std::uint64_t free_inodes = 0;
+  std::uint64_t inodes = 0;  ///< 0 where there is no such limit.
+};
+
+std::optional<Room> room_at(const std::filesystem::path& folder);
 
 /// Follows the free room of a file system, whoever uses it up. Any thread may call.
 class DiskForecast {
  public:
   /// Once for each snapshot, so that every span between samples holds whole snapshots.
-  void sample(Instant now, std::uint64_t free_bytes);
-  [[nodiscard]] DiskOutlook outlook(std::uint64_t free_bytes, std::uint64_t size_bytes) const;
+  void sample(Instant now, const Room& room);
+  [[nodiscard]] DiskOutlook outlook(const Room& room) const;
 
  private:
+  using Measure = std::uint64_t Room::*;
+
   struct Sample {
     Instant at;
-    double free_bytes = 0;
+    Room room;
   };
 
-  [[nodiscard]] double loss_bytes_per_s() const;
+  [[nodiscard]] double loss_per_s(Measure free) const;
 
   mutable std::mutex mutex_;
   std::deque<Sample> samples_;

@@ -33,12 +33,6 @@ void log_outcome(const FederationConfig& federation, const ledger::Entry& entry)
   }
 }
 
-std::optional<std::filesystem::space_info> room_at(const std::filesystem::path& folder) {
-  std::error_code error;
-  const std::filesystem::space_info room = std::filesystem::space(folder, error);
-  return error ? std::nullopt : std::optional(room);
-}
-
 void log_timeline(const round::Timeline& timeline) {
   std::string phases;
   for (const auto& [name, at] : timeline.phases) {
@@ -89,7 +83,7 @@ std::optional<DiskOutlook> Node::disk_outlook() const {
   if (!room) {
     return std::nullopt;
   }
-  DiskOutlook outlook = forecast_.outlook(room->available, room->capacity);
+  DiskOutlook outlook = forecast_.outlook(*room);
   outlook.archive_in_reach = archive_.in_reach();
   return outlook;
 }
@@ -142,7 +136,7 @@ Replica::Observer Node::reporter() {
           [this](const round::Timeline& timeline) {
             metrics_.record(timeline);
             if (const auto room = room_at(config_.data_dir)) {
-              forecast_.sample(runtime_.now(), room->available);
+              forecast_.sample(runtime_.now(), *room);
             }
             log_timeline(timeline);
             review_heap();

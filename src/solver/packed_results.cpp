@@ -258,7 +258,7 @@ void unpack(std::string_view stored, const peer::Assessment& assessment, center:
   }
   center::PackedResults packed;
   parse(stored, packed);
-  results = packed.rest();
+  results = std::move(*packed.mutable_rest());
   edit_base(results, [&](peer::BaseResult& base) {
     require(base.islands_size() == assessment.islands_size());
     *base.mutable_ties() = assessment.ties();

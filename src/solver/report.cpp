@@ -91,11 +91,20 @@ class Baseline {
 
 }  // namespace
 
-AreaReport report_base(const AreaSolver& solver, const grid::Snapshot& snapshot, const center::AreaResults& results) {
+AreaReport report_base(const AreaSolver& solver, const grid::Snapshot& snapshot, const center::AreaResults& results,
+                       std::size_t most_violations) {
   const Baseline base(solver, snapshot, results);
   AreaReport report = base.report([](const IslandReport& island, AreaReport& rows) { island.add_base(rows); });
+  std::size_t count = 0;
   for (const center::OutageFindings& findings : results.findings()) {
-    base.islands.at(findings.island()).add_findings(findings, report);
+    count += findings.violations_size();
+  }
+  report.unlisted_violations = count > most_violations ? count : 0;
+  for (const center::OutageFindings& findings : results.findings()) {
+    if (report.unlisted_violations == 0) {
+      base.islands.at(findings.island()).add_violations(findings, report);
+    }
+    add_losses(findings, report);
   }
   return report;
 }

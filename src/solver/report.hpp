@@ -75,6 +75,7 @@ struct AreaReport {
   std::vector<TieReport> ties;
   std::vector<DcTerminalReport> dc_terminals;
   std::vector<ViolationReport> violations;
+  std::size_t unlisted_violations = 0;
   std::vector<LossReport> losses;
   std::map<OutageKey, std::vector<WeakBusReport>> gave_way;  ///< For each collapse, the fastest first.
   double lost_load_mw = 0;                                   ///< In the state shown, as is the next.
@@ -85,8 +86,10 @@ struct AreaReport {
   double least_impedance_pu = 0;  ///< On the model's base. A branch of less was solved as a reactance of this size.
 };
 
-/// The base case, with the violations and losses of the base case and of every outage.
-AreaReport report_base(const AreaSolver& solver, const grid::Snapshot& snapshot, const center::AreaResults& results);
+/// The base case, with the violations and losses of the base case and of every outage. If the outages have more than
+/// `most_violations`, it has their count in place of any of them.
+AreaReport report_base(const AreaSolver& solver, const grid::Snapshot& snapshot, const center::AreaResults& results,
+                       std::size_t most_violations = SIZE_MAX);
 
 /// The state after one solved outage of any center, rebuilt from its `states`, with that outage's violations and
 /// losses, and the standing violations that outlast it.

@@ -111,7 +111,9 @@ void prepare(const fs::path& data, const fs::path& archive, std::string_view own
 
 class Move {
  public:
-  Move(fs::path data, fs::path archive) : data_(std::move(data)), archive_(std::move(archive)) {}
+  /// `made_room` is called after each batch of blobs has left the data folder.
+  Move(fs::path data, fs::path archive, Task made_room)
+      : data_(std::move(data)), archive_(std::move(archive)), made_room_(std::move(made_room)) {}
 
   Archived run(std::uint64_t keep) {
     for_each_record(*read_rows(archive_), [&](const Record& record) {
@@ -170,10 +172,12 @@ class Move {
       }
     }
     batch_.clear();
+    made_room_();
   }
 
   fs::path data_;
   fs::path archive_;
+  Task made_room_;
   std::set<Digest> staying_;
   std::set<Digest> in_both_;
   std::vector<std::pair<Digest, std::size_t>> batch_;
@@ -193,8 +197,15 @@ Archived move_to_archive(const Folders& folders, const fs::path& archive, std::s
   }
   const std::unique_ptr<File> lock = lock_folder(to);
   prepare(folders.data, to, owner, require_same_ledger);
-  link(folders, to);
-  return Move(folders.data, to).run(keep);
+  // On a full disk the link may need the room that the first blobs leave. Until then the replica reads them elsewhere.
+  try {
+    link(folders, to);
+  } catch (const fs::filesystem_error& error) {
+    if (error.code() != std::errc::no_space_on_device) {
+      throw;
+    }
+  }
+  return Move(folders.data, to, [&] { link(folders, to); }).run(keep);
 }
 
 }  // namespace tieline::store

@@ -362,6 +362,20 @@ TEST_F(DeskTest, AReplicaThatIsCutOffDoesNotSayThatNothingHasHappened) {
   EXPECT_TRUE(overview(first).healthy);
 }
 
+TEST_F(DeskTest, AFullDiskLeavesASubmissionInDoubtAndSaysSo) {
+  for (const ReplicaId id : {first, second}) {
+    world.machine(id).disk().set_full(true);
+  }
+  const SnapshotFile sent = file(first.center, 1);
+  const Refusal refusal = std::get<Refusal>(submit(first, sent));
+  EXPECT_EQ(refusal.obstacle, Obstacle::disk_full);
+  EXPECT_THAT(refusal.message, HasSubstr("may still take effect"));
+  for (const ReplicaId id : {first, second}) {
+    world.machine(id).disk().set_full(false);
+  }
+  EXPECT_EQ(value(submit(first, sent)), versions[first.center]);
+}
+
 TEST_F(DeskTest, AReadWaitsForSiblingsThatAreBeingDialledAgain) {
   for (const std::uint64_t id : {1, 2}) {
     publish_without_third(id);

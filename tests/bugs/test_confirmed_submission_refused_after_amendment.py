@@ -2,7 +2,7 @@
 
 from amendments import approve, await_adoption, draft_command, write_cards
 from deployment import Deployment, with_rows
-from open_bugs import open_bug, promised
+from open_bugs import promised
 
 from harness.federation import now
 
@@ -13,7 +13,6 @@ def swap_reactive_limits(units):
     units[0][QMAX], units[0][QMIN] = units[0][QMIN], units[0][QMAX]
 
 
-@open_bug("confirmed-submission-refused-after-amendment")
 def test_a_confirmed_submission_is_confirmed_again_once_reactive_limits_are_on(program, study, tmp_path):
     federation = Deployment(program, study, tmp_path, "--no-q-limits", "--replicas", 1)
     replica, measured_at, draft = federation.replicas[0], now(), tmp_path / "next.toml"

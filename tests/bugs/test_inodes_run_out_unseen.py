@@ -5,7 +5,7 @@ import time
 
 from deployment import Deployment
 from namespaces import in_namespaces, mount_disk
-from open_bugs import open_bug, promised
+from open_bugs import promised
 
 INODES = 200
 
@@ -18,7 +18,6 @@ def on_a_disk_with_few_inodes(program, study, folder):
     return federation, disk
 
 
-@open_bug("inodes-run-out-unseen")
 @in_namespaces
 def test_the_forecast_follows_the_inodes(program, study, tmp_path):
     federation, disk = on_a_disk_with_few_inodes(program, study, tmp_path)
@@ -30,7 +29,6 @@ def test_the_forecast_follows_the_inodes(program, study, tmp_path):
         promised(left_s < taken_s, f"90% of the inodes went in {taken_s:.0f} s; {left_s:.0f} s more are forecast")
 
 
-@open_bug("inodes-run-out-unseen")
 @in_namespaces
 def test_archive_makes_room_when_no_inode_is_left(program, study, tmp_path):
     federation, disk = on_a_disk_with_few_inodes(program, study, tmp_path)

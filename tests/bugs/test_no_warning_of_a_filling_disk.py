@@ -5,10 +5,9 @@ from pathlib import Path
 
 from deployment import Deployment
 from namespaces import in_namespaces, mount_disk
-from open_bugs import open_bug, promised
+from open_bugs import promised
 
 
-@open_bug("no-warning-of-a-filling-disk")
 @in_namespaces
 def test_a_disk_with_hours_left_has_a_warning(program, study, tmp_path):
     federation = Deployment(program, study, tmp_path, "--replicas", 1)

@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 
 from deployment import Deployment, synth, with_rows
-from open_bugs import open_bug, promised
+from open_bugs import promised
 
 MOST_BYTES = 2**29
 """A quarter of the machine that the docs ask for. The replica is killed when it has grown by so much."""
@@ -24,7 +24,6 @@ def read_and_forget(replica, path):
             pass
 
 
-@open_bug("one-read-exhausts-memory")
 def test_a_solution_with_millions_of_violations_is_read_in_bounded_memory(program, tmp_path):
     study = synth(program, tmp_path, "--areas 3 --buses 14000 --ties 100 --contingencies 3000")
     (study / "case.m").write_text(with_rows((study / "case.m").read_text(), "branch", rate_in_per_unit))
@@ -40,3 +39,9 @@ def test_a_solution_with_millions_of_violations_is_read_in_bounded_memory(progra
         while not wait([read], 0.02).done:
             promised(largest.anonymous_bytes() - before < MOST_BYTES, f"one read takes over {MOST_BYTES >> 20} MB")
         read.result()
+
+        refusal = largest.call("GET", "/v1/solutions/1/area?lists=violations")
+        assert (refusal.status, "ratings" in refusal.json()["message"]) == (413, True)
+        key = largest.get("/v1/solutions/1/contingencies?status=solved&limit=1")["contingencies"][0]["key"]
+        assert largest.get(f"/v1/solutions/1/area?contingency={key}&lists=violations")["violations"]
+        assert largest.get("/v1/solutions/1/area?lists=buses")["buses"]

@@ -8,6 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint64_t size_bytes = 100'000'000'000;
+constexpr std::uint64_t inodes = 20 * 4 * 2880;
 constexpr std::int64_t gigabyte_a_day = 1'000'000'000 / 2880;
 
 class Forecast : public testing::Test {
@@ -16,15 +17,19 @@ class Forecast : public testing::Test {
     for (const Instant end = now + during; now < end;) {
       now += cycle;
       free_bytes -= bytes_each;
-      forecast.sample(now, free_bytes);
+      free_inodes -= inodes_each;
+      forecast.sample(now, room());
     }
   }
-  [[nodiscard]] DiskOutlook outlook() const { return forecast.outlook(free_bytes, size_bytes); }
+  [[nodiscard]] DiskOutlook outlook() const { return forecast.outlook(room()); }
+  [[nodiscard]] Room room() const { return {free_bytes, size_bytes, free_inodes, inodes}; }
   [[nodiscard]] double days_left() const { return outlook().left_s.value_or(-1) / 86'400; }
 
   DiskForecast forecast;
   Instant now;
   std::uint64_t free_bytes = size_bytes;
+  std::uint64_t free_inodes = inodes;
+  std::uint64_t inodes_each = 0;
 };
 
 TEST_F(Forecast, ASteadyPaceIsKnownFromTheSecondSnapshotAndWarnsAFortnightAhead) {
@@ -57,12 +62,20 @@ TEST_F(Forecast, ItFollowsANewPaceWithinADay) {
   EXPECT_FALSE(outlook().left_s);
 }
 
-TEST_F(Forecast, ABurstWarnsOnlyOnceItHasLasted) {
-  publish(1min, gigabyte_a_day, 100ms);
-  EXPECT_LT(days_left(), 1);
-  EXPECT_FALSE(outlook().fills_soon);
-  publish(10min, gigabyte_a_day, 100ms);
+TEST_F(Forecast, ADiskWithDaysLeftWarnsFromTheSecondSnapshot) {
+  publish(1min, 10 * gigabyte_a_day);
+  EXPECT_NEAR(days_left(), 10, 0.01);
   EXPECT_TRUE(outlook().fills_soon);
+}
+
+TEST_F(Forecast, ItFollowsTheInodesWhereTheyRunOutFirst) {
+  inodes_each = 4;
+  publish(7 * 24h, gigabyte_a_day);
+  EXPECT_NEAR(days_left(), 13, 0.01);
+  EXPECT_TRUE(outlook().fills_soon);
+  EXPECT_FALSE(outlook().lacks_inodes);
+  publish(12 * 24h + 1h, gigabyte_a_day);
+  EXPECT_TRUE(outlook().lacks_inodes);
 }
 
 }  // namespace

@@ -1,6 +1,10 @@
 #include "node/desk/approval.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+
+#include "grid/unit_limits.hpp"
 
 namespace tieline::node {
 namespace {
@@ -9,6 +13,21 @@ constexpr Duration ledger_patience = std::chrono::seconds(10);
 
 bool is_awaited(const Desk::Context& context, const peer::Amendment& amendment) {
   return std::ranges::count(context.ledger.awaited(amendment), context.self.center) > 0;
+}
+
+/// Other physics may put to use a value that makes no sense, and then no submission against the model would be taken.
+std::optional<Refusal> objection_to(Physics physics, const solver::AreaSolver* newest) {
+  if (newest == nullptr) {
+    return Refusal{Obstacle::unavailable, "no replica in reach has this center's newest model"};
+  }
+  const grid::Grid& grid = newest->model().grid;
+  if (const auto found = grid::find_contradiction(grid.generators, grid.buses, physics)) {
+    return Refusal{Obstacle::conflict,
+                   fmt::format("this center's newest model cannot meet the amendment's settings: generator {}: {}. "
+                               "Register a corrected model first",
+                               grid.generators[found->unit].element, found->cause)};
+  }
+  return std::nullopt;
 }
 
 void propose(const Desk::Context& context, Horizon& horizon, const peer::Amendment& amendment,
@@ -31,23 +50,34 @@ void propose(const Desk::Context& context, Horizon& horizon, const peer::Amendme
 
 void record_approval(const Desk::Context& context, Horizon& horizon, const ApprovalRequest& request,
                      const Answered<std::vector<CenterId>>& done) {
-  if (request.dry_run || !is_awaited(context, request.amendment)) {
+  if (!is_awaited(context, request.amendment)) {
     done(context.ledger.awaited(request.amendment));
     return;
   }
   // The larger center starts only from a majority of disks that have served, and that may be all there are now.
-  if (request.grows_here &&
+  if (request.grows_here && !request.dry_run &&
       !std::ranges::all_of(context.membership.replicas_of(context.self.center), context.connected)) {
     done(Refusal{Obstacle::conflict, "a center can grow only while all its present replicas are running"});
     return;
   }
   // A majority answers only once it has caught up, so one change of replicas is complete before the next begins.
-  context.vault.list_models([&context, &horizon, amendment = request.amendment, done](const auto& models) {
-    if (models) {
-      propose(context, horizon, amendment, done);
-    } else {
+  context.vault.list_models([&context, &horizon, request, done](const auto& models) {
+    if (!models) {
       done(Refusal{Obstacle::unavailable, "a majority of this center's replicas must be healthy to approve"});
+      return;
     }
+    const auto go_on = [&context, &horizon, request, done] {
+      request.dry_run ? done(context.ledger.awaited(request.amendment))
+                      : propose(context, horizon, request.amendment, done);
+    };
+    if (models->empty() || request.physics == context.physics) {
+      go_on();
+      return;
+    }
+    context.library.load(models->back(), [=](const std::shared_ptr<const solver::AreaSolver>& newest) {
+      const std::optional<Refusal> refusal = objection_to(request.physics, newest.get());
+      refusal ? done(*refusal) : go_on();
+    });
   });
 }
 

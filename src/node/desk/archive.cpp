@@ -209,10 +209,10 @@ void Archive::area(const std::shared_ptr<const Solution>& solution, std::optiona
       return;
     }
     auto rebuild = [part] {
-      return AreaRead{
-          part->solver,
-          std::make_shared<const solver::AreaReport>(solver::report_base(*part->solver, part->readings, part->results)),
-          {part, &part->readings}};
+      return AreaRead{part->solver,
+                      std::make_shared<const solver::AreaReport>(
+                          solver::report_base(*part->solver, part->readings, part->results, most_listed_violations)),
+                      {part, &part->readings}};
     };
     compute_answer(context_.runtime, Urgency::read, std::move(rebuild), done);
   };

@@ -32,6 +32,7 @@ enum class Obstacle {
   expired,      ///< Never to be had here.
   unavailable,  ///< Not now, or not at this replica. A write may still take effect, and may be tried again.
   disk_full,
+  too_large,
   broken,  ///< Stored data that this program cannot read, or a fault of its own.
 };
 
@@ -128,6 +129,9 @@ struct SolutionRead {
   bool possibly_stale = false;
 };
 
+/// Of all outages, in one answer. So many take 170 MB as text, and up to three times that while it is written.
+inline constexpr std::size_t most_listed_violations = 1'000'000;
+
 struct AreaRead {
   std::shared_ptr<const solver::AreaSolver> solver;
   std::shared_ptr<const solver::AreaReport> report;
@@ -173,6 +177,7 @@ struct ApprovalRequest {
   peer::Amendment amendment;
   bool grows_here = false;  ///< This center gets more replicas.
   bool dry_run = false;
+  Physics physics;  ///< The amendment's.
 };
 
 class Desk {

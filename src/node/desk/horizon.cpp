@@ -93,7 +93,7 @@ void Horizon::offer(ledger::Slot slot, Answered<ledger::Slot> done) {
   });
 }
 
-void Horizon::before_showing(ledger::Slot slot, Answered<ledger::Slot> done) {
+void Horizon::before_showing(ledger::Slot slot, const Answered<ledger::Slot>& done) {
   if (slot <= confirmed_) {
     done(slot);
   } else {
@@ -115,7 +115,7 @@ void Horizon::keep_up() {
   });
 }
 
-void Horizon::reach(Answered<ledger::Slot> done) {
+void Horizon::reach(const Answered<ledger::Slot>& done) {
   offer(newest_solution(), then<ledger::Slot>(done, [this, done](ledger::Slot position) {
           const auto reached = [this, position] { return context_.ledger.position() >= position; };
           if (!reached()) {

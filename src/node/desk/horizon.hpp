@@ -24,12 +24,12 @@ class Horizon {
   void wake();
 
   /// Gives `slot` once a majority knows that its solution may have been shown, so that no sibling denies it afterwards.
-  void before_showing(ledger::Slot slot, Answered<ledger::Slot> done);
+  void before_showing(ledger::Slot slot, const Answered<ledger::Slot>& done);
   /// Raises the read position to this replica's newest solution before any client asks, so that it can still be shown
   /// if the siblings are lost.
   void keep_up();
   /// Raises the read position to this replica's newest solution, and gives it once this replica has reached it.
-  void reach(Answered<ledger::Slot> done);
+  void reach(const Answered<ledger::Slot>& done);
 
   /// How long a read that can do without a majority waits for one.
   [[nodiscard]] Duration patience() const;

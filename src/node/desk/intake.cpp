@@ -54,7 +54,9 @@ Answer<std::string> receipt(store::Saved saved, std::string_view what, const Dig
       return Refusal{Obstacle::expired,
                      fmt::format("{} has ended while rival submissions of it were tied; use a new ID", what)};
     case store::Saved::disk_full:
-      return Refusal{Obstacle::disk_full, fmt::format("{} is not saved: a replica's disk is full", what)};
+      return Refusal{Obstacle::disk_full, fmt::format("{} is not confirmed: a replica's disk is full. It may still "
+                                                      "take effect once there is room; send the same again",
+                                                      what)};
     case store::Saved::unwitnessed:
       return Refusal{Obstacle::unavailable,
                      fmt::format("{} is not confirmed: a replica of this center lacks it, and the other centers could "

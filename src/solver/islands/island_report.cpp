@@ -71,15 +71,19 @@ void IslandReport::add_outage(const peer::OutageResult& outage, const Settled* a
   describe(network, interior.state(),
            interior.problem().anchor ? rotation_to_reference(network, interior.state(), grid_) : rotation_rad, report,
            stand_ins);
-  add_findings(findings, report);
+  add_violations(findings, report);
+  add_losses(findings, report);
   add_standing(findings, network, interior.state(), report);
 }
 
-void IslandReport::add_findings(const center::OutageFindings& findings, AreaReport& report) const {
-  const OutageKey key{findings.key()};
+void IslandReport::add_violations(const center::OutageFindings& findings, AreaReport& report) const {
   for (const center::Violation& violation : findings.violations()) {
-    add_violation(violation, key, report);
+    add_violation(violation, OutageKey{findings.key()}, report);
   }
+}
+
+void add_losses(const center::OutageFindings& findings, AreaReport& report) {
+  const OutageKey key{findings.key()};
   if (findings.dark_buses() > 0) {
     if (report.losses.empty() || report.losses.back().outage != key) {
       report.losses.push_back({key});

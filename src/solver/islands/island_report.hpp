@@ -26,7 +26,7 @@ class IslandReport {
   /// `state` is null if the outage leaves this island as it is.
   void add_outage(const peer::OutageResult& outage, const Settled* area, const center::OutageState* state,
                   const center::OutageFindings& findings, AreaReport& report) const;
-  void add_findings(const center::OutageFindings& findings, AreaReport& report) const;
+  void add_violations(const center::OutageFindings& findings, AreaReport& report) const;
   void add_weak_buses(const center::OutageFindings& findings, AreaReport& report) const;
 
  private:
@@ -44,5 +44,7 @@ class IslandReport {
   std::vector<FlowLimits> limits_;
   std::vector<Complex> voltages_;
 };
+
+void add_losses(const center::OutageFindings& findings, AreaReport& report);
 
 }  // namespace tieline::solver
