@@ -72,6 +72,15 @@ def audit(tests: str) -> Check:
     return gtest("privacy audit", "privacy", tests)
 
 
+STRAY_STORM = gtest("simulator", "round", "RandomFaults.WithStrayDisks*", r"P\d: |a stray disk stopped")
+
+STRAY_FOLDERS = Check(
+    "real processes",
+    ("tieline",),
+    (sys.executable, "-m", "pytest", "-x", "tests/cluster/test_stray_disks.py", "-k", "another_federation_or_center"),
+    "TimeoutExpired",
+)
+
 REAL_AUDIT = Check(
     "privacy audit",
     ("recording_tieline", "marked_study"),
@@ -107,6 +116,34 @@ BUGS = (
         "rows_.flush(synced);",
         "rows_.flush([](bool) {}); synced(true);",
         (gtest("simulator", "store", "SeededFaults.*", "Value of: violations_in"), simulator("store", "PowerCut.*")),
+    ),
+    Bug(
+        "store-hears-another-history",
+        "src/node/history_check.cpp",
+        'events_.counted("sibling_message_refused");',
+        "events_.deliver(from, message);",
+        (STRAY_STORM,),
+    ),
+    Bug(
+        "store-trusts-a-longer-history",
+        "src/node/history_check.cpp",
+        "kinship == ledger::Kinship::prefix ||",
+        "kinship != ledger::Kinship::other_history ||",
+        (STRAY_STORM,),
+    ),
+    Bug(
+        "stray-hands-out-its-ledger",
+        "src/ledger/ledger.cpp",
+        "if (corroborated() ||",
+        "if (!context_.forked ||",
+        (simulator("round", "*StrayDisk.IsNotCopied*"),),
+    ),
+    Bug(
+        "unnamed-folder-is-taken-for-own",
+        "src/node/folder_owner.cpp",
+        "if (own == false)",
+        "if (false)",
+        (STRAY_FOLDERS,),
     ),
     Bug(
         "expiry-without-a-majority",
