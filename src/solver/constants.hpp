@@ -28,6 +28,11 @@ inline constexpr int most_rounds = 20;
 /// Past a fold every plant switches the wrong way, and hundreds follow. With this many switched, one case in a thousand
 /// comes back.
 inline constexpr int most_switches_past_fold = 48;
+/// An outage with more lines and units takes the general path. Its dense equations have up to four rows for each.
+inline constexpr std::size_t most_elements = 64;
+/// A batch is halved until those of its outages that the lanes may take have no more. It keeps the response of each
+/// one's rows to every other's, which is then some 30 MB.
+inline constexpr std::size_t most_elements_in_a_batch = 512;
 /// The cubes of the sizes of a case's dense factorisations may add up to this, which is some 20 ms.
 inline constexpr double most_dense_work = 1e9;
 /// The most that the residuals may still move a tie flow, times its weight. No mismatch shows that part, and a read,

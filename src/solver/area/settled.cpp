@@ -35,10 +35,33 @@ std::vector<int> number_x_nodes(const grid::Grid& grid, const Network& network, 
   return numbers;
 }
 
-std::vector<double> flows_by_slack(const BaseSolution& base, std::span<const int> ties) {
+/// The slack's column, after the forward solve.
+std::vector<Pair> halfway_by_slack(const BaseSolution& base) {
   std::vector<Pair> side(base.network.node_count());
   std::ranges::transform(base.p_by_slack, side.begin(), [](double slope) { return Pair{slope, 0}; });
   base.factors.forward(side);
+  return side;
+}
+
+/// On either side of zero. It is rounded up, since it only says how closely the slack must be found.
+float move_by_slack(const BaseSolution& base) {
+  double most = 0;
+  for (const double past_zero : {0, 1}) {
+    std::vector<Pair> step = halfway_by_slack(base);
+    std::ranges::transform(step, base.kink.halfway, step.begin(), [=](const Pair& here, const Pair& kink) {
+      return Pair{here.p + past_zero * kink.p, here.q + past_zero * kink.q};
+    });
+    std::fill(step.begin() + base.network.bus_count(), step.end(), Pair{});
+    base.factors.backward(step);
+    for (const Pair& bus : step) {
+      most = std::max({most, std::abs(bus.p), std::abs(bus.q)});
+    }
+  }
+  return static_cast<float>(std::exp2(std::ceil(std::log2(most))));
+}
+
+std::vector<double> flows_by_slack(const BaseSolution& base, std::span<const int> ties) {
+  const std::vector<Pair> side = halfway_by_slack(base);
   std::vector<double> flows;
   for (const int tie : ties) {
     flows.insert(flows.end(), {side[base.network.bus_count() + tie].p, side[base.network.bus_count() + tie].q});
@@ -132,6 +155,7 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
   base->part.jacobian = unpack(equivalent_.jacobian(), static_cast<int>(ties.size()));
   base->kink = find_kink(base->network, base->state.slack, base->factors);
   equivalent_.mutable_kink()->Assign(base->kink.flows.begin(), base->kink.flows.end());
+  equivalent_.set_move_by_slack(move_by_slack(*base));
   base->resonates = resonates(*base);
   base_ = std::move(base);
 

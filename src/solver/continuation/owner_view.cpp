@@ -46,6 +46,7 @@ std::shared_ptr<const OwnerView> view_interconnection(std::shared_ptr<const Sett
       part.x_nodes.push_back(static_cast<int>(found - whole->x_nodes.begin()));
     }
     whole->kinks[center].assign(equivalent->kink().begin(), equivalent->kink().end());
+    whole->move_by_slack = std::max<double>(whole->move_by_slack, equivalent->move_by_slack());
     view->equivalents[center] = without_values(*equivalent);
   }
   for_each_index(

@@ -63,7 +63,6 @@ class BatchAnswerer {
       is_plain_.at(assumed.outage()) = false;
     }
     answer_.set_without_prediction(question.equivalent() != area.prediction.fingerprint());
-    answer_.set_reference_turn_by_slack(area.turn_by_slack);
     answer_.mutable_reference_turns_rad()->Resize(area.base->reference ? count_ : 0, 0);
   }
 
@@ -155,7 +154,8 @@ class BatchAnswerer {
     std::vector<LaneCase> cases;
     cases.reserve(places.size());
     for (const int place : places) {
-      const std::optional<Change> found = area_.pieces.without(opened_[place]);
+      const std::optional<Change> found =
+          opened_[place].size() > lanes::most_elements ? std::nullopt : area_.pieces.without(opened_[place]);
       Change change = found.value_or(Change{});
       std::vector<int> dead_ties(change.lines.size());
       std::ranges::transform(change.lines, dead_ties.begin(),

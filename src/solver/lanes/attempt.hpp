@@ -14,9 +14,10 @@ namespace tieline::solver {
 struct Attempt {
   /// What one exchange found.
   struct Trial {
-    std::vector<double>
-        voltages;       ///< z without the slack, and then the turn of the reference bus. Not kept if the first closes.
-    double gap_pu = 0;  ///< The most by which the c_a were out, weighted. But for rounding, that is the mismatch.
+    /// z, with the slack as the most that it moves a bus, and then the turn of the reference bus. Not kept if the first
+    /// closes.
+    std::vector<double> voltages;
+    double gap_pu = 0;       ///< The most by which the c_a were out, weighted. But for rounding, that is the mismatch.
     double gap_norm_pu = 0;  ///< The root of the sum of all their squares.
   };
 

@@ -89,7 +89,9 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     std::vector<std::pair<int, OwnersChange>> admitted;
     std::vector<int> lines;
     for (const int outage : outages_) {
-      if (auto found = owner_->surroundings ? owner_->general.local_change(outage) : std::nullopt) {
+      const bool may_fit =
+          owner_->surroundings && element_count(area_.base->solver->model().outages[outage]) <= lanes::most_elements;
+      if (auto found = may_fit ? owner_->general.local_change(outage) : std::nullopt) {
         lines.insert(lines.end(), found->change.lines.begin(), found->change.lines.end());
         admitted.emplace_back(outage, std::move(*found));
       } else {

@@ -17,6 +17,7 @@ class OutageMemory;
 struct Layout;
 struct Schedule;
 
+std::size_t element_count(const grid::Outage& outage);
 /// Each batch's positions in the outage list.
 std::vector<std::vector<int>> plan_batches(const grid::Model& model);
 

@@ -109,7 +109,7 @@ Attempt::Trial trial_of(const Owner& owner, const Attempt& attempt) {
 }
 
 /// Gives the last trials of the attempts that have not closed their voltages.
-void note_voltages(Attempts attempts, const Matrix& boundaries) {
+void note_voltages(const Owner& owner, Attempts attempts, const Matrix& boundaries) {
   std::vector<int> places;
   std::vector<Attempt::Trial*> trials;
   for (int place = 0; place < std::ssize(attempts); ++place) {
@@ -122,7 +122,8 @@ void note_voltages(Attempts attempts, const Matrix& boundaries) {
   for (const int place : places) {
     Attempt& attempt = *attempts[place];
     clear_dark_rows(attempt, attempt.last_trial.voltages);
-    attempt.last_trial.voltages.back() = attempt.own.reference_turn_rad;
+    attempt.last_trial.voltages.back() *= owner.interconnection->move_by_slack;
+    attempt.last_trial.voltages.push_back(attempt.own.reference_turn_rad);
   }
 }
 
@@ -188,7 +189,7 @@ bool is_at_rest(const Owner& owner, const Attempt& attempt) {
 }
 
 void mark_closed(const Owner& owner, const LinearModel& model, std::span<Attempt* const> attempts,
-                 const Matrix& boundaries, double turn_by_slack) {
+                 const Matrix& boundaries) {
   const Matrix mismatches = mismatches_of(owner, attempts, boundaries);
   const std::vector<double> worst = worst_of(*owner.interconnection, mismatches, boundaries);
   std::vector<int> places;
@@ -205,7 +206,7 @@ void mark_closed(const Owner& owner, const LinearModel& model, std::span<Attempt
   }
   Matrix reduced = columns_of(mismatches, places);
   owner.reduction->reduce(reduced);
-  const std::vector<double> errors = boundary_errors(owner, reduced, turn_by_slack);
+  const std::vector<double> errors = boundary_errors(owner, reduced);
   std::vector<int> surprised;
   std::vector<LaneCase*> corrected;
   for (std::size_t index = 0; index < places.size(); ++index) {
@@ -253,9 +254,7 @@ PerCenter<std::uint64_t> judge_answers(const Owner& owner, const LinearModel& mo
     attempt->answered.assign(attempt->corrections.size(), 0);
   }
   PerCenter<std::uint64_t> digests;
-  double turn_by_slack = owner.area->turn_by_slack;
   for (const Owner::Party& party : owner.others) {
-    turn_by_slack += answers.at(party.center).batch().reference_turn_by_slack();
     digests[party.center] = read_flows(owner, party, answers.at(party.center).batch(), attempts, boundaries);
     read_findings(answers.at(party.center).batch(), attempts);
   }
@@ -265,7 +264,7 @@ PerCenter<std::uint64_t> judge_answers(const Owner& owner, const LinearModel& mo
     lasts.push_back(std::exchange(attempt->last_trial, trial_of(owner, *attempt)));
   }
   if (exchanges > 1) {
-    note_voltages(attempts, boundaries);
+    note_voltages(owner, attempts, boundaries);
   }
   std::vector<Attempt*> hopeful;
   std::vector<int> places;
@@ -281,12 +280,12 @@ PerCenter<std::uint64_t> judge_answers(const Owner& owner, const LinearModel& mo
     }
   }
   if (hopeful.size() == attempts.size()) {
-    mark_closed(owner, model, hopeful, boundaries, turn_by_slack);
+    mark_closed(owner, model, hopeful, boundaries);
   } else if (!hopeful.empty()) {
-    mark_closed(owner, model, hopeful, columns_of(boundaries, places), turn_by_slack);
+    mark_closed(owner, model, hopeful, columns_of(boundaries, places));
   }
   if (exchanges == 1) {
-    note_voltages(attempts, boundaries);
+    note_voltages(owner, attempts, boundaries);
   }
   return digests;
 }

@@ -15,18 +15,6 @@ std::vector<int> half_ties_of(const Network& network) {
   return lines;
 }
 
-float turn_by_slack_of(const BaseSolution& base) {
-  if (!base.reference) {
-    return 0;
-  }
-  std::vector<Pair> side(base.network.node_count());
-  std::ranges::transform(base.p_by_slack, side.begin(), [](double slope) { return Pair{-slope, 0}; });
-  base.factors.forward(side);
-  std::fill(side.begin() + base.network.bus_count(), side.end(), Pair{});
-  base.factors.backward(side);
-  return static_cast<float>(side[*base.reference].p);
-}
-
 std::vector<float> tie_gains_of(const Tables& tables) {
   std::vector<float> largest(tables.bus_count);
   std::mutex mutex;
@@ -47,7 +35,6 @@ LaneArea::LaneArea(const Schedule& schedule, std::shared_ptr<const Settled> area
       live_ties(solver::live_ties(base->network)),
       prediction(base->part, base->kink.flows, base->state.slack),
       tie_gains(tie_gains_of(tables)),
-      turn_by_slack(turn_by_slack_of(*base)),
       held(tables, live_ties, nullptr, ends_of(half_ties_of(base->network))),
       pieces(*base) {
   for (const int tie : live_ties) {

@@ -37,7 +37,6 @@ class LaneArea {
   std::vector<double> base_flows_pu;  ///< P and Q into each, at its X-node.
   const Prediction prediction;
   const std::vector<float> tie_gains;  ///< See Kernels::tie_gains.
-  const float turn_by_slack;           ///< Of the reference bus while the X-nodes stand still; 0 if it is not here.
   const LinearModel held;              ///< For other centers' outages, as is the next.
   const TiedPieces pieces;
   mutable AnsweredQuestions answered;

@@ -9,7 +9,7 @@ namespace tieline::solver {
 /// How far an outage's voltages move, across the interconnection, for one pu of weighted tie mismatch.
 class Looseness {
  public:
-  /// Closing a gap has moved the X-nodes or the reference bus so far.
+  /// Closing a gap has moved the X-nodes, or some bus through the slack, so far.
   void note_exchange(double gap_pu, double moved_pu) { seen_pu_ = std::max(seen_pu_, moved_pu / gap_pu); }
   /// Some area's buses move much further than its X-nodes.
   void note_magnified() { is_magnified_ = true; }

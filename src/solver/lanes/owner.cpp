@@ -62,6 +62,7 @@ Surroundings surroundings_of(const BaseSolution& own, const BoundaryPart& outsid
 }
 
 /// How far each X-node moves for mismatches of one pu at them all: the root mean square over a few draws of the signs.
+/// Every mismatch also moves the slack, so none counts for less than the bus that moves furthest with that.
 std::vector<double> impedances_of(const Owner& owner) {
   constexpr int draws = 8;
   std::minstd_rand random;  // NOLINT(cert-msc32-c,cert-msc51-cpp): replicas draw the same.
@@ -70,12 +71,14 @@ std::vector<double> impedances_of(const Owner& owner) {
                   [&] { return random() > std::minstd_rand::max() / 2 ? 1 : -1; });
   owner.reduction->reduce(steps);
   owner.solve_reduced(steps);
-  std::vector<double> impedances(owner.halves.size());
+  const auto move_of = [&](int row) {
+    return std::sqrt(std::transform_reduce(steps[row], steps[row] + draws, steps[row], 0.0) / draws);
+  };
+  std::vector<double> impedances(owner.halves.size(), move_of(steps.rows() - 1) * owner.interconnection->move_by_slack);
   for (int row = 0; row + 1 < steps.rows(); ++row) {
-    const double moved = std::sqrt(std::transform_reduce(steps[row], steps[row] + draws, steps[row], 0.0) / draws);
     // The middle of a long tie moves far by itself, which no bus feels.
     impedances[row / 2] =
-        std::max(impedances[row / 2], moved - 1 / owner.interconnection->x_nodes[row / 2].admittance_pu);
+        std::max(impedances[row / 2], move_of(row) - 1 / owner.interconnection->x_nodes[row / 2].admittance_pu);
   }
   return impedances;
 }

@@ -10,6 +10,7 @@
 #include <queue>
 #include <utility>
 
+#include "solver/constants.hpp"
 #include "solver/lanes/batches.hpp"
 #include "solver/lanes/kernels.hpp"
 #include "solver/lanes/rows.hpp"
@@ -103,7 +104,27 @@ class Reach {
   std::vector<bool> radial_;    ///< By branch.
 };
 
+/// As many as the lanes may have to take out. An outage with too many goes to the general path at once.
+std::size_t elements_in_lanes(const grid::Outage& outage) {
+  const std::size_t count = element_count(outage);
+  return count > lanes::most_elements ? 0 : count;
+}
+
+void add_batch(const grid::Model& model, std::span<const int> outages, std::vector<std::vector<int>>& batches) {
+  const auto add = [&](std::size_t sum, int outage) { return sum + elements_in_lanes(model.outages[outage]); };
+  if (std::accumulate(outages.begin(), outages.end(), std::size_t{0}, add) <= lanes::most_elements_in_a_batch) {
+    batches.emplace_back(outages.begin(), outages.end());
+  } else {
+    add_batch(model, outages.first(outages.size() / 2), batches);
+    add_batch(model, outages.subspan(outages.size() / 2), batches);
+  }
+}
+
 }  // namespace
+
+std::size_t element_count(const grid::Outage& outage) {
+  return outage.branches.size() + outage.ties.size() + outage.generators.size() + outage.dc_lines.size();
+}
 
 std::vector<std::vector<int>> plan_batches(const grid::Model& model) {
   const Reach reach(model.grid);
@@ -114,14 +135,14 @@ std::vector<std::vector<int>> plan_batches(const grid::Model& model) {
   std::ranges::stable_sort(order, std::greater{}, [&](int index) { return reaches[index]; });
 
   // A batch is one thread's job at the owner, so the first is the smallest. A short remainder is not worth its
-  // exchanges. Other centers see the sizes, which therefore say nothing of the area.
+  // exchanges. Other centers see the sizes, which therefore say nothing of the area unless its outages are large.
   constexpr std::ptrdiff_t first_size = 4 * most_lanes;
   constexpr std::ptrdiff_t later_size = 8 * most_lanes;
   std::vector<std::vector<int>> batches;
   for (auto next = order.begin(); next != order.end();) {
     const auto size = batches.empty() ? first_size : later_size;
     const auto end = order.end() - next < size + size / 2 ? order.end() : next + size;
-    batches.emplace_back(std::exchange(next, end), end);
+    add_batch(model, {std::exchange(next, end), end}, batches);
   }
   return batches;
 }

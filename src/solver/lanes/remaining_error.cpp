@@ -12,9 +12,9 @@ void raise_each(std::span<double> errors, const Value* steps, double weight = 1)
                  [weight](double error, Value step) { return std::max(error, weight * std::abs(step)); });
 }
 
-void raise_by_boundary(std::span<double> errors, const Matrix& steps, double turn_by_slack) {
+void raise_by_boundary(std::span<double> errors, const Owner& owner, const Matrix& steps) {
   for (int row = 0; row < steps.rows(); ++row) {
-    raise_each(errors, steps[row], row + 1 < steps.rows() ? 1 : turn_by_slack);
+    raise_each(errors, steps[row], row + 1 < steps.rows() ? 1 : owner.interconnection->move_by_slack);
   }
 }
 
@@ -50,10 +50,10 @@ void respond(const LinearModel& model, std::span<LaneCase* const> cases, View<do
 
 }  // namespace
 
-std::vector<double> boundary_errors(const Owner& owner, Matrix mismatches, double turn_by_slack) {
+std::vector<double> boundary_errors(const Owner& owner, Matrix mismatches) {
   owner.solve_reduced(mismatches);
   std::vector<double> errors(mismatches.columns());
-  raise_by_boundary(errors, mismatches, std::abs(turn_by_slack));
+  raise_by_boundary(errors, owner, mismatches);
   return errors;
 }
 
@@ -68,7 +68,7 @@ std::vector<double> corrected_errors(const Owner& owner, const LinearModel& mode
   }
   scatter(own, owner.own_rows, mismatches);
   owner.reduction->expand(mismatches);
-  raise_by_boundary(errors, mismatches, 0);
+  raise_by_boundary(errors, owner, mismatches);
   return errors;
 }
 
