@@ -39,7 +39,8 @@ TEST(SlackError, DoesNotShowAtTheOneUnitWithHeadroom) {
       outages.push_back(branch_outage(element));
     }
     const auto run = Federation(grid, outages).solve();
-    std::erase_if(outages, [&](const grid::Outage& each) { return run->outage(each.id).no_solution() != peer::REASON_NONE; });
+    std::erase_if(outages,
+                  [&](const grid::Outage& each) { return run->outage(each.id).no_solution() != peer::REASON_NONE; });
     EXPECT_GT(outages.size(), 5);
     EXPECT_THAT(audit(*run, grid, outages, {}).faults, ::testing::IsEmpty());
   }
