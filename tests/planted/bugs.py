@@ -78,7 +78,7 @@ STRAY_FOLDERS = Check(
     "real processes",
     ("tieline",),
     (sys.executable, "-m", "pytest", "-x", "tests/cluster/test_stray_disks.py", "-k", "another_federation_or_center"),
-    "TimeoutExpired",
+    r"FAILED .*is_refused\[False\]",
 )
 
 REAL_AUDIT = Check(
