@@ -2,12 +2,10 @@
 
 import json
 import shutil
-import tarfile
 
 import pytest
-from released_data import FOLDER, PUBLISHED, set_center_keys
-
-from harness.federation import split
+from released_copies import COPIES, federation_on, unpack
+from released_data import FOLDER, PUBLISHED
 
 STORED_PU = 1e-7
 """The rounding of the recorded answers."""
@@ -18,23 +16,18 @@ PER_PU = {"vm_pu": 0.1, "va_deg": 57.3}
 
 
 @pytest.fixture(scope="module", params=sorted(FOLDER.glob("*.tar.xz")), ids=lambda path: path.name)
-def released(request, tmp_path_factory):
-    folder = tmp_path_factory.mktemp("released")
-    with tarfile.open(request.param) as archive:
-        archive.extractall(folder)
-    return folder
+def release(request):
+    return request.param
+
+
+@pytest.fixture(scope="module")
+def released(release, tmp_path_factory):
+    return unpack(release, tmp_path_factory.mktemp("released"))
 
 
 @pytest.fixture
 def stopped(program, released, tmp_path):
-    """The release's models and data, with new certificates, tokens and ports."""
-    federation = split(program, released / "study/case.m", tmp_path / "fed")
-    set_center_keys(federation.folder)
-    modes = {center: center.stat().st_mode for center in federation.folder.glob("centers/*")}
-    shutil.copytree(released / "fed", federation.folder, dirs_exist_ok=True)
-    for center, mode in modes.items():
-        center.chmod(mode)
-    return federation
+    return federation_on(program, released, tmp_path / "fed")
 
 
 def differences(then, today, tolerance_pu, where):
@@ -112,6 +105,22 @@ def test_every_answer_is_the_same_before_and_after_a_new_solution(program, relea
         assert publication.outcome["state"] == "published", publication.outcome
         assert changed_answers(released, federation.one_per_center(1), {"/v1/solutions/latest"})[:10] == []
         program.succeed("verify", "--config", federation.folder / "centers/area-2/replica-0.toml", 5, "--outages", 0)
+
+
+def test_a_backup_and_an_archive_of_the_release_give_every_answer(program, release, released, stopped, tmp_path):
+    copies = unpack(COPIES / release.name, tmp_path / "copies")
+    center = stopped.folder / "centers/area-1"
+    settings = "--config", center / "replica-0.toml"
+    assert "of all 3 solutions" in program.succeed("verify", *settings, "--data", copies / "backup")
+    shutil.rmtree(center / "data")
+    if release.name != "0.3.0.tar.xz":  # It had no archives.
+        assert "solved outages meet them" in program.succeed("verify", *settings, 1, "--data", copies / "archive")
+        (center / "replica-0.archive").symlink_to(copies / "archive")
+    restored = program.run("restore", *settings, copies / "backup")
+    assert (restored.returncode, restored.stderr) == (0, "")
+    with stopped.running() as federation:
+        program.succeed("archive", *settings, copies / "archive", "--keep", 1)
+        assert changed_answers(released, federation.centers["area-1"][:1])[:10] == []
 
 
 def test_a_submission_of_the_release_may_be_sent_again(stopped):
