@@ -143,6 +143,10 @@ bool has_rows_set_aside(const fs::path& folder) {
   return fs::exists(folder / "damaged/rows.db", failure) || failure;
 }
 
+bool has_present_format(const fs::path& folder) {
+  return format_in(folder / "format") == format_version;
+}
+
 std::unique_ptr<Database> read_rows(const fs::path& folder) {
   try {
     if (format_in(folder / "format").empty()) {

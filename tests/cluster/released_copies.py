@@ -24,9 +24,9 @@ def unpack(file: Path, folder: Path) -> Path:
     return folder
 
 
-def federation_on(program: Program, released: Path, folder: Path) -> Federation:
+def federation_on(program: Program, released: Path, folder: Path, *options: object) -> Federation:
     """The release's models and data, with new certificates, tokens and ports."""
-    federation = split(program, released / "study/case.m", folder)
+    federation = split(program, released / "study/case.m", folder, *options)
     set_center_keys(federation.folder)
     modes = {center: center.stat().st_mode for center in federation.folder.glob("centers/*")}
     shutil.copytree(released / "fed", federation.folder, dirs_exist_ok=True)

@@ -1,5 +1,6 @@
 """What a released program stored opens whole, and gives the answers that it gave."""
 
+import fcntl
 import json
 import shutil
 
@@ -138,3 +139,15 @@ def test_a_neighbours_folder_is_refused_although_it_names_no_owner(program, stop
     shutil.copytree(neighbours / "data", own / "data")
     result = program.run("node", "--config", own / "replica-0.toml")
     assert result.returncode == 2 and "another center's key" in result.stderr
+
+
+def test_archive_refuses_a_folder_that_an_earlier_version_is_using(program, stopped, tmp_path):
+    """Version 0.3.0 looks in no archive, and a package upgrade leaves it running."""
+    center = stopped.folder / "centers/area-1"
+    words = "archive", "--config", center / "replica-0.toml", tmp_path / "archive", "--keep", 1
+    is_earlier = (center / "data/replica-0/format").read_text() == "tieline-store 1\n"
+    with (center / "data/replica-0/lock").open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        result = program.run(*words)
+    assert (result.returncode, (tmp_path / "archive").exists()) == ((2, False) if is_earlier else (0, True))
+    program.succeed(*words)

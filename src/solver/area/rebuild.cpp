@@ -40,6 +40,11 @@ class Reading {
       Interior interior = standing_at(base_.state);
       return settle(interior) ? std::optional(std::move(interior)) : std::nullopt;
     }
+    if (base_.network.rules == Rules::before_0_4 && stored_.flow_sketch.empty()) {
+      if (std::optional<Interior> interior = as_first_read()) {
+        return interior;
+      }
+    }
     const Interior start = factored(standing_at(base_.state));
     Interior interior = standing_at(first_step(start), start.tangent());
     if (interior.converge() && (std::ranges::all_of(gaps_of(interior), is_negligible) || settle(interior))) {
@@ -58,6 +63,36 @@ class Reading {
   static Interior factored(Interior interior) {
     interior.refactor();
     return interior;
+  }
+
+  /// Version 0.3.0 stored no sketch that tells twin roots apart. It tried whether these very steps lead back.
+  [[nodiscard]] std::optional<Interior> as_first_read() const {
+    constexpr double chord_stride = 0.1;
+    constexpr double least_gain = 0.2;
+    constexpr int most_steps = 80;
+    const auto problem = std::make_shared<Problem>(problem_);
+    problem->start = base_.state;
+    problem->start.modes = stored_.state.modes;
+    fit_modes(*problem->network, problem->start.modes);
+    Interior start(problem, {}, packed_);
+    start.evaluate();
+    start.refactor();
+    Interior interior = standing_at(first_step(start), start.tangent());
+    bool is_due = interior.distance_from(base_.state) > chord_stride;
+    for (int steps = 0; steps < most_steps && interior.is_sane() && !interior.is_balanced(); ++steps) {
+      if (is_due) {
+        interior.refactor();
+      }
+      const double before_pu = interior.residual_pu();
+      Interior whole_step = interior;
+      const std::vector<Pair> step = interior.response(interior.residuals());
+      whole_step.take(step, -1);
+      const double stride = whole_step.distance_from(interior.state());
+      interior.take(step, -std::min(1.0, longest_stride / stride));
+      interior.evaluate();
+      is_due = stride > chord_stride || (!is_due && interior.residual_pu() > least_gain * before_pu);
+    }
+    return interior.is_balanced() ? std::optional(std::move(interior)) : std::nullopt;
   }
 
   /// With the stored modes, slack and share.
