@@ -205,8 +205,17 @@ inline constexpr double parameter_weight = 0.1;
 inline constexpr double farthest_start = 0.4;
 /// Newton's method takes a smaller flow that circulates at the start in its stride, as a flat start has at every tap.
 inline constexpr double least_circulating_pu = 5;
-/// A voltage that falls by less than this part of a rise in the setpoints is taken to stand still.
-inline constexpr double slight_fall = 0.05;
+/// Beside a series capacitor a bus may fall with the setpoints on the upper branch too: by the second part of their
+/// rise or, near a nose, of what its neighbours rise further. On its lower branch a bus falls by about its voltage or
+/// more, so one with a low voltage is allowed only the first part.
+inline constexpr double slight_fall = 0.1;
+inline constexpr double countermove = 0.3;
+inline constexpr double low_vm_pu = 0.7;
+/// The upper twin of a lower root is sought from this part of the lift, and then from the whole. That is so many times
+/// the estimated gap, or reaches the highest plausible voltage. Newton's method comes down from anywhere above the
+/// nose.
+inline constexpr float first_lift = 0.375F;
+inline constexpr double lifted_gaps = 4;
 /// A nose is bracketed to this share of the outage. The middle is then good to 0.05, with room for the equivalents.
 inline constexpr double margin_resolution = 0.08;
 /// A margin claims no more than this beyond the last state that held.
@@ -380,15 +389,18 @@ inline constexpr int lockstep_curve_exchanges = 150;
 inline constexpr int lockstep_exchanges = 188;
 /// Of the fallback, side by side.
 inline constexpr int switching_attempts = 16;
+/// The first from each start are a central solver's: with the equations divided or not, and with the plants in the
+/// start's limit states or all holding their voltages.
+inline constexpr int textbook_attempts = 4;
 /// For an outage in long steps, those of the lanes included, and how many of them its last state may need.
 inline constexpr int outage_exchanges = 40;
 inline constexpr int last_state_exchanges = 2;
-/// Between centers, for an outage of a large island. The lanes may have used the rest of its 5 MB.
-inline constexpr std::int64_t outage_bytes = 4'700'000;
-/// Where the Jacobians are so large that they would not fit in that, it may send each twice.
-inline constexpr int outage_bytes_per_entry = 2;
-/// A base case follows up to four paths, which must leave the fallback its part.
-inline constexpr int base_path_exchanges = 28;
+/// Between centers, for an outage of a large island. Half of it serves the curve of any in the shared studies.
+inline constexpr std::int64_t outage_bytes = 10'000'000;
+/// Where the Jacobians are so large that they would not fit in that, it may send each four times.
+inline constexpr int outage_bytes_per_entry = 4;
+/// For each curve of a base case, and half as many for a direct start. Most end within a dozen, but not near a nose.
+inline constexpr int base_path_exchanges = 56;
 /// A small network's fallback has at least this many, for its rounds of switching and its draws.
 inline constexpr int base_fallback_exchanges = 80;
 /// With no series capacitor a curve hardly ever goes on past a nose, so only this many outages of a batch search there.

@@ -32,9 +32,9 @@ PathPoint IslandCase::start(const peer::Scope& scope, const peer::PathStart& sta
   auto network = std::make_shared<Network>(*network_);
   confine(*network, scope, *grid_, physics);
   auto problem = std::make_shared<Problem>(Problem{solver_->layout(), network,
-                                                   start.kind() == peer::PathStart::MODEL ? stored_ : seeded_, scope,
-                                                   anchor_of(*network, scope), base_tolerance_pu});
-  problem->last_vm = is_small(*network) ? seeded_.vm : std::vector<double>();
+                                                   start.kind() == peer::PathStart::LAST_SOLUTION ? seeded_ : stored_,
+                                                   scope, anchor_of(*network, scope), base_tolerance_pu});
+  problem->last_vm = is_small(*network) ? problem->start.vm : std::vector<double>();
   std::vector<double> boundary(start.voltages().begin(), start.voltages().end());
   if (start.kind() == peer::PathStart::NO_LOAD) {
     problem->start = no_load_state(*network, boundary);

@@ -2,7 +2,8 @@
 //
 // Each is a line `BUSES SHARE LACKS_HEADROOM ID`, and then that many complex doubles, zero where there is no voltage.
 // SHARE is 1, or where the curve from the base case turns back. The state is the one at the end of that curve or else,
-// if plain Newton finds one, another root. Without a solution BUSES is 0.
+// if plain Newton finds one, another root. An ordinary one comes first, and one on the lower branch does not count.
+// Without a solution BUSES is 0.
 
 #include <fmt/core.h>
 
@@ -71,10 +72,13 @@ std::vector<Phasor> outputs_in(const CentralState& state, const WholeNetwork& ne
 void write_outage(const std::string& id, const grid::Grid& after, Physics physics, const CentralState& base,
                   std::span<const Phasor> outputs) {
   const Curve curve = follow_outage(after, physics, base, outputs, fewest_steps);
-  std::optional<CentralState> state = curve.state;
-  if (!curve.is_solved()) {
-    state = solve_centrally(after, physics, &base);
-    state = state && state->is_plausible() ? state : std::nullopt;
+  const Quality quality = curve.is_solved() ? quality_of(after, physics, curve.state) : Quality::lower_branch;
+  std::optional<CentralState> state = quality == Quality::lower_branch ? std::nullopt : std::optional(curve.state);
+  if (quality != Quality::ordinary) {
+    const std::optional<CentralState> other = solve_centrally(after, physics, &base);
+    if (other && (state ? quality_of(after, physics, *other) == Quality::ordinary : other->is_plausible())) {
+      state = other;
+    }
   }
   // The losses rise steeply over the last step to a nose, which is not taken.
   constexpr double last_step_pu = 0.01;

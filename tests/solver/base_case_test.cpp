@@ -19,7 +19,7 @@ TEST_P(TangledPlants, AreRelaxedToALegalState) {
   const Audit found = survey(*run, grid, {}, conditions);
   EXPECT_THAT(found.faults, ::testing::IsEmpty());
   EXPECT_EQ(found.both_solved + found.only_federation_solved, 1);
-  EXPECT_LT(run->base_case.exchanges, 80);
+  EXPECT_LT(run->base_case.exchanges, 80 + 2 * 28 + 1) << "two curves may take 56 each, and one tests the branch";
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TangledPlants,

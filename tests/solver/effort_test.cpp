@@ -5,6 +5,7 @@
 #include "solver/area_solver.hpp"
 #include "solver/small_grids.hpp"
 #include "solver_support/audit.hpp"
+#include "solver_support/random_grids.hpp"
 #include "synth/synth.hpp"
 
 namespace tieline::solver::testing {
@@ -26,9 +27,12 @@ TEST(Effort, OrdinarySnapshotsTakeAFewExchangesAndStayInTheLanes) {
   for (int number = 1; number <= 4; ++number) {
     const auto run = federation.solve(synth::make_snapshot(study, options, number));
     ASSERT_EQ(run->base().refusal(), peer::REASON_NONE);
-    EXPECT_LE(run->base_case.exchanges, 6);
+    // These switch breakers, so a root beside the last solution may be sought from the model again. Each is tested.
+    EXPECT_LE(run->base_case.exchanges, 2 * (6 + 1));
     EXPECT_LE(run->hard_outages.size(), study.outages.size() / 10);
   }
+  const grid::Snapshot last = synth::make_snapshot(study, options, 4);
+  EXPECT_LE(federation.solve(drifted(study.grid, last, 1))->base_case.exchanges, 6);
 }
 
 // With one area there are no corrections to remember, so the gain is the curvature's.
@@ -121,7 +125,7 @@ TEST(Effort, OrdinaryOutagesTakeFewExchangesOnTheGeneralPathToo) {
   for (const auto& [id, cost] : run->hard_outages) {
     sum += cost;
   }
-  EXPECT_LE(sum.exchanges, 3 * std::ssize(study.outages));
+  EXPECT_LE(sum.exchanges, (3 + 1) * std::ssize(study.outages)) << "one of each tests the branch";
 }
 
 TEST(Effort, AHopelessBaseCaseIsRefusedSoon) {
@@ -131,7 +135,7 @@ TEST(Effort, AHopelessBaseCaseIsRefusedSoon) {
   }
   const auto run = Federation(study.grid, study.outages).solve();
   EXPECT_NE(run->base().refusal(), peer::REASON_NONE);
-  EXPECT_LE(run->base_case.exchanges, 120);
+  EXPECT_LE(run->base_case.exchanges, 2 * 120) << "each curve may take 56, and two more starts are tried";
 }
 
 }  // namespace

@@ -88,14 +88,19 @@ TEST(PathCode, AnExchangeTakesHalfTheBytesOfItsVoltagesAndFlowsAsDoubles) {
   options.ties = 200;
   options.contingencies = 20;
   const synth::Study study = synth::make_study(options);
-  const auto run = Federation(study.grid, study.outages, {.lanes = false}).solve();
+  std::size_t branch_test_bytes = 0;  // These do not travel rounded.
+  const Tap tap = [&](CenterId, const peer::Question& question, const peer::Answer& answer) {
+    const std::size_t values = question.path().rises_size() + answer.path().by_set_points_size();
+    branch_test_bytes += question.path().outage() != 0 ? values * sizeof(double) : 0;
+  };
+  const auto run = Federation(study.grid, study.outages, {.lanes = false, .tap = &tap}).solve();
   Cost sum;
   for (const auto& [id, cost] : run->hard_outages) {
     sum += cost;
   }
   // Three of the four areas are asked. Each row has a voltage, a flow, a balanced flow and a slope.
   const int asked_rows = 3 * options.ties;
-  EXPECT_LT(sum.bytes, sum.exchanges * asked_rows * 4 * sizeof(double) / 2);
+  EXPECT_LT(sum.bytes - branch_test_bytes, sum.exchanges * asked_rows * 4 * sizeof(double) / 2);
 }
 
 /// Of two areas that are stiff sources at every X-node, to a conductor that would go on asking.

@@ -53,15 +53,16 @@ TEST(LargerNetworks, AreSolvedThoughTheContinuationStalls) {
   }
 }
 
-// The audit allows `undetermined` where there is no solution, and an ordinary root where the curve runs away.
+// The audit allows `undetermined` where there is no solution, so these name their results.
 std::unique_ptr<Solve> solve_kept(const std::string& name) {
   const RandomStudy study = read_kept_case(TIELINE_SOURCE_DIR "/tests/solver/cases/" + name).study;
   return Federation(study.grid, study.outages, study.conditions).solve();
 }
 
-TEST(RareCurves, AreFollowedToTheirEndThoughTheVoltagesRunAway) {
+// The curve ends at 12 pu, with no voltage held.
+TEST(RareCurves, GiveWayToAnOrdinaryStateWhereTheVoltagesRunAway) {
   const AreaReport report = solve_kept("curve-runs-away/174000855.m")->report("busbar-127");
-  EXPECT_NEAR(std::ranges::max(report.buses, {}, &BusReport::vm_pu).vm_pu, 12.114, 1e-3);
+  EXPECT_NEAR(std::ranges::max(report.buses, {}, &BusReport::vm_pu).vm_pu, 1.077, 1e-3);
 }
 
 TEST(RareCurves, CollapseWhereAVoltageFallsToZero) {
@@ -96,8 +97,9 @@ TEST_P(RareNetwork, SatisfiesTheRulesAndMatchesTheCentralSolver) {
   const auto [study, may_collapse] = read_kept_case(GetParam());
   const Audit found = audit_study(study, may_collapse);
   EXPECT_THAT(found.faults, ::testing::IsEmpty());
+  const std::string kind = GetParam().parent_path().filename();
   EXPECT_EQ(found.both_solved + found.only_federation_solved == 0,
-            GetParam().parent_path().filename() == "no-plausible-root");
+            kind == "no-plausible-root" || kind == "only-a-lower-root");
 }
 
 /// A case's folder says what it once showed, and its name is the seed that drew it.

@@ -21,6 +21,9 @@ constexpr double margin_tolerance = 0.05;
 constexpr double last_state_tolerance = 0.1;
 constexpr double share_tolerance = 0.005;
 constexpr double same_root_pu = 0.03;
+/// The product takes a fall of 0.1 with the setpoints for the lower branch. The oracle's own roots must be clear of
+/// that on the other side.
+constexpr double clear_fall = 0.11;
 /// A bus between these voltages is on no low-voltage root, and in no resonance.
 constexpr double lowest_normal_pu = 0.95;
 constexpr double highest_normal_pu = 1.1;
@@ -33,10 +36,6 @@ double lowest_pu(const CentralState& state) {
     lowest = state.energised[bus] ? std::min(lowest, state.vm[bus]) : lowest;
   }
   return lowest;
-}
-
-bool is_normal(const CentralState& state) {
-  return lowest_pu(state) >= lowest_normal_pu && std::ranges::max(state.vm) <= highest_normal_pu;
 }
 
 double distance_pu(const CentralState& ours, const CentralState& other) {
@@ -76,15 +75,24 @@ struct Case {
   [[nodiscard]] bool agrees(const CentralState& ours) const {
     return central && distance_pu(ours, *central) < tolerance_pu;
   }
-  /// An implausible root can confirm ours, but is no reason to expect it, unless the curve leads there.
-  [[nodiscard]] bool is_solvable() const { return central && (is_connected || central->is_plausible()); }
+  /// An implausible root can confirm ours, but is no reason to expect it, unless the curve leads there. Nor is a
+  /// twinless one.
+  [[nodiscard]] bool is_solvable() const {
+    return central &&
+           (is_connected || (central->is_plausible() && quality_of(grid, physics, *central) != Quality::twinless));
+  }
   [[nodiscard]] std::string solution() const {
     return fmt::format("the central {} solves it, between {:.3f} and {:.3f} pu",
                        is_connected ? "continuation" : "solver", std::ranges::min(central->vm),
                        std::ranges::max(central->vm));
   }
+  [[nodiscard]] bool is_ordinary(const CentralState& state) const {
+    return quality_of(grid, physics, state) == Quality::ordinary;
+  }
+  /// The upper branch comes first, and then an ordinary state.
   void prefer(const Curve& curve) {
-    if (curve.is_solved()) {
+    const Quality quality = curve.is_solved() ? quality_of(grid, physics, curve.state) : Quality::lower_branch;
+    if (quality == Quality::ordinary || (quality != Quality::lower_branch && !(central && is_ordinary(*central)))) {
       central = curve.state;
       is_connected = true;
     }
@@ -122,8 +130,24 @@ void judge_other_state(const CentralState& ours, const Case& each, Audit& audit)
   ++audit.other_limit_states;
 }
 
+/// A plant that is at its setpoint and at its limit, within the tolerances, may be taken for either.
+Quality quality_of(const Reported& report, const Case& each) {
+  CentralState other = report.state;
+  other.limit = report.limit_by_output;
+  const Quality quality = quality_of(each.grid, each.physics, report.state, clear_fall);
+  return quality == Quality::ordinary ? quality
+                                      : std::max(quality, quality_of(each.grid, each.physics, other, clear_fall));
+}
+
 void judge_solved(const Reported& report, const Case& each, Audit& audit) {
   const CentralState& ours = report.state;
+  const Quality quality = quality_of(report, each);
+  require(quality != Quality::lower_branch, "it is on the lower branch, between {:.3f} and {:.3f} pu", lowest_pu(ours),
+          std::ranges::max(ours.vm));
+  if (quality != Quality::ordinary && each.central && lowest_pu(*each.central) > 0.5 && !each.agrees(ours)) {
+    require(!each.is_ordinary(*each.central), "it is no ordinary state, between {:.3f} and {:.3f} pu; {}",
+            lowest_pu(ours), std::ranges::max(ours.vm), each.solution());
+  }
   if (each.agrees(ours)) {
     ++audit.both_solved;
     audit.largest_difference_pu = distance_pu(ours, *each.central);
@@ -210,7 +234,8 @@ void judge_island(const std::string& name, peer::Reason refusal, const std::opti
   if (!ours || !each.agrees(ours->state) || lowest_pu(ours->state) < lowest_normal_pu) {
     // A lighter load may itself have several solutions, so this curve only offers a higher one.
     const std::optional<Curve> curve = follow_loading(grid, physics, island);
-    if (curve && curve->is_solved() && (!each.is_solvable() || lowest_pu(curve->state) > lowest_pu(*each.central))) {
+    if (curve && curve->is_solved() && each.is_ordinary(curve->state) &&
+        (!each.is_solvable() || lowest_pu(curve->state) > lowest_pu(*each.central))) {
       each.central = curve->state;
     }
   }
@@ -284,9 +309,9 @@ Audit judge_outage(const Solve& run, const std::string& id, const Reported& base
       if (!curve.is_solved() || distance_pu(after.state, curve.state) >= each.tolerance_pu) {
         curve = follow(steps);
       }
-      // A curve can run away to voltages that no grid has. Plain Newton's root, or a normal state, may then stand in.
-      const bool is_ordinary = is_normal(after.state) || (each.agrees(after.state) && each.central->is_plausible());
-      if (curve.state.is_plausible() || !is_ordinary) {
+      // A curve can lead to where no plant holds a voltage, or to voltages that no grid has. An ordinary state then
+      // comes first.
+      if (!curve.is_solved() || each.is_ordinary(curve.state) || quality_of(after, each) != Quality::ordinary) {
         each.prefer(curve);
       }
       audit.solved_beyond_a_nose += curve.is_complete() ? 0 : 1;
@@ -299,6 +324,10 @@ Audit judge_outage(const Solve& run, const std::string& id, const Reported& base
   each.prefer(curve);
   judge_unsolved(result.no_solution(), each, audit);
   if (result.no_solution() == peer::REASON_COLLAPSE) {
+    if (each.central && each.is_ordinary(*each.central)) {
+      require(is_regulated(grid, physics, curve.state), "a collapse on a curve on which no plant holds a voltage; {}",
+              each.solution());
+    }
     judge_collapse(run, each, base, curve, steps, audit);
   } else if (result.no_solution() == peer::REASON_SHORTFALL) {
     // An outage that would also use up the headroom is a collapse if the curve turns back before it has.

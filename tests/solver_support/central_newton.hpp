@@ -51,6 +51,11 @@ class Newton {
   bool solve_with_limits(CentralState& state);
   /// After a solve: for each bus that breaks the limit rules, by how much, the bus, and its right limit. Worst first.
   [[nodiscard]] std::vector<std::tuple<double, int, int>> breaches(const CentralState& state) const;
+  /// By bus: how far its voltage rises at a root if all setpoints rise by 1. In an island where none is held, every
+  /// bus is fed reactive power instead, until one has moved by 1.
+  [[nodiscard]] std::vector<double> rises(const CentralState& state);
+  /// Whether a plant holds a voltage in that island.
+  [[nodiscard]] bool is_regulated(const CentralState& state, int island) const;
 
  private:
   [[nodiscard]] bool is_held(const CentralState& state, int bus) const;

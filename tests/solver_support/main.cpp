@@ -12,6 +12,7 @@
 #include "solver_support/kept_case.hpp"
 #include "solver_support/parallel.hpp"
 #include "solver_support/random_grids.hpp"
+#include "solver_support/shocks.hpp"
 
 namespace tieline::solver::testing {
 namespace {
@@ -23,6 +24,7 @@ struct Options {
   Conditions conditions;
   int areas = 0;
   int more_buses = 0;
+  int idle_buses = 0;
   int snapshots = 3;
   std::size_t outages = 1'000'000;
   std::set<std::string> only;
@@ -32,7 +34,8 @@ struct Options {
   std::uint64_t cut_seed = 0;
   std::string audit;
   double load_factor = 1;
-  std::pair<int, int> seeds;  ///< The first, and how many.
+  std::pair<int, int> seeds;   ///< The first, and how many.
+  std::pair<int, int> shocks;  ///< Likewise.
 };
 
 void print(std::string_view phase, const Cost& cost) {
@@ -129,6 +132,7 @@ std::size_t count_faults(const Solve& run, const grid::Grid& whole, const grid::
 Audit survey_small(RandomStudy study, const Options& options) {
   auto& [grid, outages, conditions] = study;
   select(outages, options);
+  enlarge(grid, 0, options.idle_buses);
   conditions.threads = 1;
   conditions.groups = options.conditions.groups;
   const auto run = Federation(grid, outages, conditions).solve();
@@ -172,8 +176,24 @@ int run_kept(const Options& options) {
   });
 }
 
+int run_shocks(const grid::Grid& grid, const Options& options) {
+  std::atomic<int> returns = 0;
+  const int code = run_each(options.shocks.second, options, [&](std::size_t index) {
+    const int seed = options.shocks.first + static_cast<int>(index);
+    auto [found, has_returned] = shock_and_return(grid, seed);
+    returns += has_returned ? 1 : 0;
+    found.label(fmt::format("seed {}, ", seed));
+    return found;
+  });
+  fmt::print("  returns {}\n", returns.load());
+  return code;
+}
+
 int run(const Options& options) {
   const grid::Study study = load(options);
+  if (options.shocks.second > 0) {
+    return run_shocks(study.grid, options);
+  }
   grid::Grid start = study.grid;
   for (grid::Bus& bus : start.buses) {
     bus.vm_pu = options.flat ? 1 : bus.vm_pu;
@@ -217,12 +237,16 @@ int main(int argc, char** argv) try {
                    "Audit a case of tests/solver/cases under its own conditions, or a folder of them");
   app.add_option("--write", options.write, "Also write each random network here, as a study folder named by its seed");
   app.add_option("--more-buses", options.more_buses, "Give each random network this many more");
+  app.add_option("--idle-buses", options.idle_buses,
+                 "Hang this many unloaded buses on each, so that it counts as large");
   app.add_option("--areas", options.areas, "Partition the case anew");
   app.add_option("--snapshots", options.snapshots, "At most this many");
   app.add_option("--outages", options.outages, "At most this many");
   app.add_option("--only", options.only, "Some outages, by their IDs")->delimiter(',');
   app.add_option("--drift", options.drifts, "Take the snapshots in turn, each drifted anew: the first, and how many")
       ->check(CLI::PositiveNumber);
+  app.add_option("--shocks", options.shocks,
+                 "Shock the case and send its first readings again: the first seed, and how many");
   app.add_option("--cut-seed", options.cut_seed, "Cut the areas at random");
   app.add_option("--load-factor", options.load_factor, "Scale the case's loads and generation");
   app.add_option("--audit", options.audit, "Judge the outages by the rules and a central solver")

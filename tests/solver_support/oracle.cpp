@@ -3,9 +3,31 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <ranges>
 #include <utility>
 
 namespace tieline::solver::testing {
+namespace {
+
+/// Whether Newton's method leads back to a root from above, if the buses that fall are lifted, and never to another.
+bool comes_back(Newton& newton, const CentralState& root, const std::vector<double>& rises) {
+  const double deepest = 1 - std::ranges::min(rises);
+  bool has_come_back = false;
+  for (const double lift_pu : {0.05, 0.3, 0.9}) {
+    CentralState state = root;
+    for (std::size_t bus = 0; bus < rises.size(); ++bus) {
+      state.vm[bus] += lift_pu * std::max(0.0, 1 - rises[bus]) / deepest;
+    }
+    has_come_back = newton.solve_with_limits(state) && state.is_plausible();
+    const auto is_same = [](double one, double other) { return std::abs(one - other) < 1e-3; };
+    if (has_come_back && !std::ranges::equal(state.vm, root.vm, is_same)) {
+      return false;
+    }
+  }
+  return has_come_back;
+}
+
+}  // namespace
 
 CentralState start_of(const grid::Grid& grid, const WholeNetwork& network, const CentralState* base) {
   const auto stored_va = [&](int bus) { return grid.buses[bus].va_deg / 180 * std::numbers::pi; };
@@ -28,6 +50,36 @@ CentralState start_of(const grid::Grid& grid, const WholeNetwork& network, const
   return state;
 }
 
+bool is_regulated(const grid::Grid& grid, Physics physics, const CentralState& state) {
+  const WholeNetwork network(grid, physics, state.islands);
+  const Newton newton(network, {});
+  return std::ranges::all_of(network.slacks,
+                             [&](const Slack& slack) { return newton.is_regulated(state, slack.island); });
+}
+
+Quality quality_of(const grid::Grid& grid, Physics physics, const CentralState& state, double slight_fall) {
+  const WholeNetwork network(grid, physics, state.islands);
+  Newton newton(network, {});
+  CentralState lit = state;
+  for (std::size_t bus = 0; bus < lit.vm.size(); ++bus) {
+    lit.vm[bus] = lit.energised[bus] ? lit.vm[bus] : 1;
+  }
+  const std::vector<double> rises = newton.rises(lit);
+  // Near a nose, a bus beside a series capacitor moves against those that rise far.
+  const double allowed = slight_fall * std::max(1.0, std::ranges::max(rises) - 1);
+  const auto falls = [&](std::size_t bus) { return !(rises[bus] > -(lit.vm[bus] < 0.7 ? 1 : 3) * allowed); };
+  if (std::ranges::any_of(std::views::iota(std::size_t{0}, rises.size()), falls)) {
+    const bool is_only_root = lit.is_plausible() && is_regulated(grid, physics, lit) && comes_back(newton, lit, rises);
+    return is_only_root ? Quality::twinless : Quality::lower_branch;
+  }
+  const auto is_past_right_angle = [&](const grid::Branch& branch) {
+    const double across = lit.va[branch.from] - lit.va[branch.to] - branch.circuit.shift_deg / 180 * std::numbers::pi;
+    return branch.circuit.in_service && lit.energised[branch.from] && lit.energised[branch.to] && std::cos(across) < 0;
+  };
+  const bool is_plausible = lit.is_plausible() && std::ranges::none_of(grid.branches, is_past_right_angle);
+  return is_plausible && is_regulated(grid, physics, lit) ? Quality::ordinary : Quality::unusual;
+}
+
 std::optional<CentralState> solve_islands(const grid::Grid& grid, Physics physics, const Islands& islands,
                                           const CentralState* base) {
   const WholeNetwork network(grid, physics, islands);
@@ -35,12 +87,15 @@ std::optional<CentralState> solve_islands(const grid::Grid& grid, Physics physic
     return std::nullopt;
   }
   std::optional<CentralState> found;
+  bool has_root = false;
   struct Attempt {
     bool hasty = false;
     bool released = false;
+    bool flat = false;  ///< Only where the others have found a root that will not do.
   };
-  for (const Attempt attempt : {Attempt{.hasty = true}, Attempt{}, Attempt{.released = true}}) {
-    if (attempt.hasty && grid.buses.size() < least_buses_for_haste) {
+  for (const Attempt attempt :
+       {Attempt{.hasty = true}, Attempt{}, Attempt{.released = true}, Attempt{.released = true, .flat = true}}) {
+    if ((attempt.hasty && grid.buses.size() < least_buses_for_haste) || (attempt.flat && !has_root)) {
       continue;
     }
     Newton newton(network, {.hasty = attempt.hasty});
@@ -48,10 +103,18 @@ std::optional<CentralState> solve_islands(const grid::Grid& grid, Physics physic
     if (attempt.released) {
       std::ranges::fill(state.limit, 0);
     }
-    if (newton.solve_with_limits(state) && (!found || state.is_plausible())) {
+    if (attempt.flat) {
+      std::ranges::fill(state.vm, 1);
+    }
+    if (!newton.solve_with_limits(state)) {
+      continue;
+    }
+    has_root = true;
+    const Quality quality = quality_of(grid, physics, state);
+    if (quality != Quality::lower_branch && (!found || state.is_plausible())) {
       found = std::move(state);
     }
-    if (found && found->is_plausible()) {
+    if (quality == Quality::ordinary) {
       break;
     }
   }

@@ -8,6 +8,16 @@
 
 namespace tieline::solver::testing {
 
+/// An unusual root is on the upper branch, but is outside 0.25 to 1.5 pu, has a line past a right angle, or has an
+/// island in which no voltage is held. At a twinless one a bus falls, but no upper branch lies within those voltages.
+enum class Quality : std::uint8_t { lower_branch, twinless, unusual, ordinary };
+
+/// On the lower branch, some voltage falls by `slight_fall` or more when all setpoints rise by 1.
+Quality quality_of(const grid::Grid& grid, Physics physics, const CentralState& state, double slight_fall = 0.07);
+
+/// A plant holds a voltage in every solved island.
+bool is_regulated(const grid::Grid& grid, Physics physics, const CentralState& state);
+
 /// The stored voltages, or those of `base` with its limit states, turned to the reference buses of `network`.
 CentralState start_of(const grid::Grid& grid, const WholeNetwork& network, const CentralState* base);
 

@@ -3,28 +3,13 @@
 #include <algorithm>
 #include <array>
 #include <map>
-#include <random>
 #include <string>
 
 #include "grid/outages.hpp"
+#include "solver_support/dice.hpp"
 
 namespace tieline::solver::testing {
 namespace {
-
-/// The standard fixes the engine's output, but not that of the distributions.
-class Dice {
- public:
-  explicit Dice(std::uint64_t seed) : engine_(seed) {}
-
-  int below(std::size_t bound) { return static_cast<int>(engine_() % bound); }
-  double between(double low, double high) {
-    return low + (high - low) * static_cast<double>(engine_() >> 11) * 0x1p-53;
-  }
-  bool chance(double probability) { return between(0, 1) < probability; }
-
- private:
-  std::mt19937_64 engine_;
-};
 
 grid::Circuit random_circuit(Dice& dice) {
   grid::Circuit circuit{.x_pu = dice.between(0.02, 0.15), .b_pu = dice.between(0, 0.06)};
@@ -224,6 +209,14 @@ grid::Grid random_grid(int bus_count, std::uint64_t seed) {
   }
   add_units(grid, dice);
   return grid;
+}
+
+void enlarge(grid::Grid& grid, int bus, int added) {
+  for (int count = 0; count < added; ++count) {
+    grid.buses.push_back({.number = 100000 + count, .area = grid.buses[bus].area, .base_kv = grid.buses[bus].base_kv});
+    const int element = static_cast<int>(grid.branches.size()) + 1;
+    grid.branches.push_back({element, bus, static_cast<int>(grid.buses.size()) - 1, {.x_pu = 0.1}});
+  }
 }
 
 grid::Outage busbar_outage(const grid::Grid& grid, int bus) {

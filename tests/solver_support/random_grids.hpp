@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "grid/model.hpp"
+#include "solver/constants.hpp"
 #include "solver_support/federation.hpp"
 
 namespace tieline::solver::testing {
@@ -15,6 +16,9 @@ void cut_at_random(grid::Grid& grid, int areas, std::uint64_t seed);
 /// A small, unkind network: spurs, parallel circuits, transformers, shifters, series capacitors, links of almost no
 /// impedance, tight limits, several units on a bus, and elements out of service. Its stored voltages are flat.
 grid::Grid random_grid(int bus_count, std::uint64_t seed);
+
+/// Hangs unloaded buses on one bus, by default until its area counts as large.
+void enlarge(grid::Grid& grid, int bus, int added = continuation::modest_area_buses);
 
 /// The loss of every branch at a bus.
 grid::Outage busbar_outage(const grid::Grid& grid, int bus);

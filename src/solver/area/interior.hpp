@@ -33,7 +33,7 @@ struct Problem {
   /// If set, the share goes through these networks instead.
   std::function<Network(double share)> ramped;
   int base_sign = 1;            ///< Of the determinant behind the area's equivalent, while that stands in for it.
-  std::vector<double> last_vm;  ///< In a small area's base case: of the last solution, or else of the model.
+  std::vector<double> last_vm;  ///< In a small area's base case: of the last solution or the model, as it began.
 };
 
 /// Gives `problem` the reliefs with which its start is a solution. `reactive` is as for `relief_at`.

@@ -137,6 +137,7 @@ grid::Grid ramped(grid::Grid grid, const State& no_load, double share) {
   for (grid::DcTerminal& terminal : grid.dc_terminals) {
     terminal.p_mw *= share;
     terminal.q_mvar *= share;
+    terminal.vm_pu = terminal.vm_pu > 0 ? std::lerp(1.0, terminal.vm_pu, share) : terminal.vm_pu;
   }
   const auto ramp_circuit = [&](grid::Circuit& circuit, Node from, Node to) {
     const double across_deg = (no_load.va[from] - no_load.va[to]) * 180 / std::numbers::pi;

@@ -13,6 +13,7 @@
 #include "solver/continuation/short_move.hpp"
 #include "solver/continuation/slack_ends.hpp"
 #include "solver/continuation/tracer.hpp"
+#include "solver/continuation/upper_branch.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -212,27 +213,7 @@ bool take_short_move(Interior& area, const peer::Move& move) {
   return moved.has_value();
 }
 
-/// On the upper branch of the curve every voltage rises with the setpoints, and on the lower one some voltage falls.
-/// This tests the area with its X-nodes rising too, and lets the conductor test the X-nodes.
-void test_branch(const Interior& area, Answer& answer) {
-  const Network& network = area.network();
-  std::vector<Pair> step(network.node_count());
-  for (Node bus = 0; bus < network.bus_count(); ++bus) {
-    step[bus].q = network.energised[bus] != 0 && is_held(area.state(), bus) ? 1 : 0;
-  }
-  area.tangent().factors->forward(step);
-  for (const int tie : area.ties()) {
-    answer.add_by_set_points(-step[network.bus_count() + tie].p);
-    answer.add_by_set_points(-step[network.bus_count() + tie].q);
-  }
-  std::fill(step.begin() + network.bus_count(), step.end(), Pair{0, 1});
-  area.tangent().factors->backward(step);
-  if (std::ranges::any_of(step, [](const Pair& rise) { return rise.q < -continuation::slight_fall; })) {
-    answer.set_falls_with_set_points(true);
-  }
-}
-
-/// Rounded up. A bus that was as low in the last snapshot does not count, so in most this is 0 and tells nothing.
+/// Rounded up. A bus that was as low at the start does not count, so in most snapshots this is 0 and tells nothing.
 float sag_of(const Interior& area) {
   const std::vector<double>& last_vm = area.problem().last_vm;
   double sag = 0;
@@ -287,6 +268,9 @@ void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
     if (step.flattens()) {
       flatten(area);
     }
+    if (step.lift() > 0) {
+      lift(area, step);
+    }
     if (step.droops()) {
       area.mark();
     }
@@ -298,7 +282,6 @@ void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
   if (!answer.failed()) {
     renew_factors(area, move);
     answer.set_has_jumped(area.distance_from_mark() > 2 * continuation::longest_switchback);
-    answer.set_has_shifted(area.distance_from_mark() > continuation::longest_switchback);
   }
 }
 
@@ -317,6 +300,7 @@ void describe_state(const Interior& area, Answer& answer) {
   answer.set_implausible(lowest_pu < continuation::lowest_plausible_vm_pu ||
                          highest_pu > continuation::highest_plausible_vm_pu || has_line_past_right_angle(area));
   answer.set_sag(sag_of(area));
+  answer.set_has_shifted(area.distance_from_mark() > continuation::longest_switchback);
   answer.set_is_balanced(area.is_balanced() && !area.droops());
   answer.set_wants_switching(area.droops() ? !area.droops()->is_at_rest() : !area.breaches().empty());
 
@@ -354,8 +338,8 @@ PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
   }
   describe_state(next.area, next.answer);
   next.answer.set_is_negative(next.area.sign() < 0);
-  if (is_base_case && next.area.ramp() == 1) {
-    test_branch(next.area, next.answer);
+  if (next.area.ramp() == 1 && is_solved(next.answer)) {
+    assign(next.answer.mutable_by_set_points(), flows_by_set_points(next.area));
   }
 
   const ReducedArea reduced(next.area, next.area.state().slack);

@@ -4,6 +4,7 @@
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/relaxation.hpp"
 #include "solver/continuation/switching.hpp"
+#include "solver/continuation/upper_branch.hpp"
 #include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
@@ -13,10 +14,6 @@ using Answer = peer::PathAnswer;
 using Start = peer::PathStart;
 
 constexpr Tolerance base_tolerance{continuation::base_tie_tolerance_pu, continuation::last_boundary_step};
-
-bool is_on_upper_branch(const CheckedPoint& root) {
-  return !root.any(&Answer::falls_with_set_points) && equivalents_at(root->at).rises_with_set_points();
-}
 
 /// The conductor sees only the X-nodes, and the lower of two roots may show at none of them.
 float sag_of(const CheckedPoint& root) {
@@ -29,7 +26,7 @@ float sag_of(const CheckedPoint& root) {
 
 double rank_as_base_case(const Verdict& verdict) {
   const float sag = sag_of(verdict.point);
-  const double rank = rank_of(verdict, is_on_upper_branch(verdict.point));
+  const double rank = rank_of(verdict);
   return sag > 0 ? std::min(rank, 1.0) - sag : rank;
 }
 
@@ -59,31 +56,28 @@ class BaseCase {
   BaseCase(Channel& channel, const IslandProblem& problem)
       : problem_(problem), coordinator_(channel, problem.parties, {}) {}
 
+  /// Earlier snapshots must not choose among the roots. So the last solution decides only if a sound root lies beside
+  /// it, as in most snapshots, or if no start that is always the same leads to one.
   Task<Verdict> solve() {
-    // Most snapshots are so near the last solution that Newton's method can start at the end of the curve.
-    if (Position end = problem_.start(Start::LAST_SOLUTION); !end.area) {
-      end.parameter = end.boundary.back() = 1;
-      co_await follow_from(std::move(end), false, base_tolerance);
+    Verdict warm;
+    if (problem_.has_last_solution) {
+      warm = co_await solve_directly(Start::LAST_SOLUTION);
     }
-    if (!is_settled()) {
-      starts_.push_back(co_await follow_from(problem_.start(Start::LAST_SOLUTION), false, base_tolerance));
+    const bool is_near = warm.is_root() && !warm.point.any(&Answer::has_shifted);
+    if (is_near && warm.lift) {
+      warm = co_await upper_twin_of(coordinator_, std::move(warm), base_tolerance);
     }
-    // If a root from that start is in doubt, the relaxation mostly finds it again, and no load is the better witness.
-    const bool relaxes_first = problem_.is_small || !best_.is_root();
-    if (!is_settled() && relaxes_first) {
-      co_await relax_from(starts_.front());
+    if (is_near && warm.reason == peer::REASON_NONE && (warm.is_sound() || warm.standing == Standing::twinless)) {
+      best_ = std::move(warm);
+    } else {
+      co_await search_afresh();
+      if (problem_.has_last_solution && !is_answer(best_)) {
+        consider(std::move(warm));
+        co_await search_from(Start::LAST_SOLUTION);
+      }
     }
-    if (!is_settled()) {
-      co_await follow_from_no_load();
-    }
-    if (!is_settled() && !relaxes_first && !last_.is_root()) {
-      co_await relax_from(starts_.front());
-    }
-    if (problem_.is_small && !is_settled()) {
-      co_await fall_back(
-          std::max(continuation::lockstep_exchanges - coordinator_.exchanges(), continuation::base_fallback_exchanges));
-    } else if (problem_.is_small && sag_of(best_.point) > 0) {
-      co_await fall_back(continuation::brief_search_exchanges);
+    if (best_.reason == peer::REASON_SHORTFALL && !origin_) {
+      origin_ = co_await begin(problem_.start(Start::MODEL));  // It tells whose ties the snapshot moves.
     }
     if (best_.reason == peer::REASON_NONE && !best_.is_concluded()) {
       best_.point = co_await coordinator_.conclude(best_.point);
@@ -95,47 +89,103 @@ class BaseCase {
   }
 
  private:
-  /// A large network takes any root on the upper branch. A small one can afford to look further, unless it is ordinary.
-  [[nodiscard]] bool is_settled() const {
-    if (!best_.is_root()) {
-      return false;
-    }
-    return problem_.is_small ? rank_of(best_, is_on_upper_branch(best_.point)) >= 1
-                             : !best_.point.any(&Answer::implausible) && is_on_upper_branch(best_.point);
+  [[nodiscard]] static bool is_answer(const Verdict& verdict) {
+    return verdict.reason == peer::REASON_NONE && verdict.is_sound();
   }
 
-  void consider(Verdict verdict) {
+  /// A small network can afford to look beyond a sound root, unless that is ordinary and has headroom.
+  [[nodiscard]] bool is_settled() const { return best_.is_sound() && (!problem_.is_small || rank_of(best_) >= 1); }
+
+  Task<bool> search_afresh() {
+    const int spent = coordinator_.exchanges();
+    consider(co_await solve_directly(Start::MODEL));
+    co_await search_from(Start::MODEL);
+    if (!is_settled()) {
+      co_await follow_from_no_load();
+    }
+    if (!best_.is_sound()) {
+      consider(co_await upper_twin_of(coordinator_, lower_, base_tolerance));
+    }
+    if (problem_.is_small && !is_settled()) {
+      co_await fall_back(std::max(continuation::lockstep_exchanges - (coordinator_.exchanges() - spent),
+                                  continuation::base_fallback_exchanges));
+    } else if (problem_.is_small && sag_of(best_.point) > 0) {
+      co_await fall_back(continuation::brief_search_exchanges);
+    } else if (!is_settled()) {
+      co_await solve_as_textbook();
+    }
+    co_return true;
+  }
+
+  /// Only a curve vouches for a root at implausible voltages.
+  void consider(Verdict verdict, Standing least = Standing::twinless) {
+    if (verdict.is_root() && verdict.standing < least) {
+      if (verdict.lift) {
+        lower_ = std::move(verdict);
+      }
+      return;
+    }
     ran_out_ = ran_out_ || verdict.reason == peer::REASON_SHORTFALL;
     if (verdict.is_root() && (!best_.is_root() || rank_as_base_case(verdict) > rank_as_base_case(best_))) {
       best_ = std::move(verdict);
     }
   }
 
-  /// Gives the start, and leaves the verdict in `last_`.
-  Task<CheckedPoint> follow_from(Position position, bool restarts, Tolerance tolerance) {
+  Task<CheckedPoint> begin(Position position, bool restarts = false) {
     coordinator_.set_budget(coordinator_.exchanges() + continuation::base_path_exchanges);
-    CheckedPoint start = co_await coordinator_.begin(std::move(position), restarts);
-    last_ = {};
-    const bool is_guide = restarts || tolerance.step != base_tolerance.step ||
-                          (start && start->length_of(1 - start->at.parameter) < continuation::farthest_start);
-    if (start && is_guide) {
-      last_ = co_await follow_curve(coordinator_, start, tolerance);
+    return coordinator_.begin(std::move(position), restarts);
+  }
+
+  /// A start from which the curve leads far is no guide, unless it `is_trusted`.
+  Task<Verdict> follow_from(CheckedPoint start, bool is_trusted = false) {
+    if (!start || (!is_trusted && !(start->length_of(1 - start->at.parameter) < continuation::farthest_start))) {
+      co_return Verdict{};
     }
-    if (folded_.empty() && starts_.empty()) {
-      folded_ = last_.folded;
+    Verdict verdict = co_await follow_curve(coordinator_, std::move(start), base_tolerance);
+    co_return co_await with_standing(coordinator_, std::move(verdict));
+  }
+
+  /// Newton's method starts at the end of the curve, unless the island lies in one area, where steps cost no exchange.
+  Task<Verdict> solve_directly(Start::Kind kind) {
+    Position position = problem_.start(kind);
+    position.parameter = position.boundary.back() = position.area ? 0 : 1;
+    const CheckedPoint start = co_await begin(std::move(position));
+    coordinator_.set_budget(coordinator_.budget() - continuation::base_path_exchanges / 2);
+    co_return co_await follow_from(start);
+  }
+
+  /// Along the curve from that start, and then by relaxation.
+  Task<bool> search_from(Start::Kind kind) {
+    const auto is_done = [&] { return kind == Start::MODEL ? is_settled() : is_answer(best_); };
+    if (is_done()) {
+      co_return true;
     }
-    if (tolerance.step == base_tolerance.step) {
-      consider(last_);
+    origin_ = co_await begin(problem_.start(kind));
+    const Verdict verdict = co_await follow_from(origin_);
+    folded_ = verdict.folded;
+    consider(verdict, Standing::implausible);
+    if (!is_done()) {
+      co_await relax_from(origin_);
     }
-    co_return start;
+    co_return true;
   }
 
   /// First with all units sharing the imbalance: losses grow with the square of the load, and one
   /// reference bus could not take the difference on the way.
   Task<bool> follow_from_no_load() {
-    co_await follow_from(problem_.start(Start::NO_LOAD), false, rough_tolerance);
-    if (last_.is_root()) {
-      starts_.push_back(co_await follow_from(last_.point->at, true, base_tolerance));
+    const CheckedPoint unloaded = co_await begin(problem_.start(Start::NO_LOAD));
+    if (!unloaded) {
+      co_return true;
+    }
+    const Verdict loaded = co_await follow_curve(coordinator_, unloaded, rough_tolerance);
+    if (loaded.is_root()) {
+      loaded_ = co_await begin(loaded.point->at, true);
+      consider(co_await follow_from(loaded_, true), Standing::implausible);
+    }
+    // An area that resonates with its half ties can end that curve, but not a relaxation from the same flat voltages.
+    if (!best_.is_sound()) {
+      const CheckedPoint flat = co_await begin(unloaded->at, true);
+      co_await relax_from(flat);
     }
     co_return true;
   }
@@ -152,7 +202,7 @@ class BaseCase {
     coordinator_.set_budget(coordinator_.exchanges() + exchanges);
     std::vector<CheckedPoint> starts(1);
     starts[0] = co_await coordinator_.begin(problem_.start(Start::MODEL));
-    starts.insert(starts.end(), starts_.rbegin(), starts_.rend());
+    starts.insert(starts.end(), {loaded_, origin_});
     std::erase_if(starts, [](const CheckedPoint& start) { return !start; });
     if (!starts.empty()) {
       const Search search{.starts = std::move(starts),
@@ -165,10 +215,19 @@ class BaseCase {
     co_return true;
   }
 
+  /// The part of the fallback that a large network can afford.
+  Task<bool> solve_as_textbook() {
+    if (origin_) {
+      coordinator_.set_budget(coordinator_.exchanges() + continuation::base_fallback_exchanges);
+      consider(co_await solve_as_central_solver(coordinator_, origin_, base_tolerance, rank_as_base_case));
+    }
+    co_return true;
+  }
+
   [[nodiscard]] Verdict refusal() const {
     Verdict verdict{ran_out_ ? peer::REASON_SHORTFALL : peer::REASON_DIVERGED};
-    if (!starts_.empty() && starts_.front()) {
-      verdict.suspects = most_changed(*problem_.parties, starts_.front(), ran_out_);
+    if (origin_) {
+      verdict.suspects = most_changed(*problem_.parties, origin_, ran_out_);
     }
     if (!ran_out_ && !folded_.empty()) {
       // An area may also fold because its neighbour drags it down, so those whose own data moved come first.
@@ -181,9 +240,10 @@ class BaseCase {
 
   const IslandProblem& problem_;
   Coordinator coordinator_;
-  std::vector<CheckedPoint> starts_;
-  Verdict last_;
+  CheckedPoint origin_;  ///< The model's start or, once that has been tried, the last solution's.
+  CheckedPoint loaded_;  ///< Where the curve from no load has ended.
   Verdict best_;
+  Verdict lower_;  ///< The last root on the lower branch that may have a twin.
   bool ran_out_ = false;
   std::vector<CenterId> folded_;
 };

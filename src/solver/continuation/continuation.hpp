@@ -8,6 +8,16 @@
 
 namespace tieline::solver {
 
+/// What a root is worth. upper_branch.hpp has the rule.
+enum class Standing : std::uint8_t {
+  untested,
+  lower_branch,  ///< It is never published.
+  implausible,   ///< No grid runs at such voltages. It counts only if the curve leads there, and no better is found.
+  twinless,      ///< A bus falls, but its curve has no other branch. It counts if no sound one is found.
+  unregulated,   ///< No plant holds a voltage. It counts if no sound one is found.
+  sound
+};
+
 struct Verdict {
   peer::Reason reason = peer::REASON_UNDETERMINED;
   /// The solution or, before a nose, the last state that held.
@@ -18,6 +28,9 @@ struct Verdict {
   std::vector<CenterId> folded;  ///< The other areas that met a nose of their own on the way.
   std::vector<CenterId> suspects;
   bool has_strayed = false;  ///< Some point on the way lay past a fold, or behind the start.
+  Standing standing = Standing::untested;
+  /// On the lower branch, if a voltage is held: the step that lifts the buses that fall to near their upper roots.
+  std::optional<peer::NewtonStep> lift;
 
   /// Of a collapse, whose margin then claims little more than that state shows. Without one, nothing was shown.
   void set_last_state(CheckedPoint last);
@@ -25,6 +38,7 @@ struct Verdict {
   [[nodiscard]] bool is_concluded() const;
   /// A solution of the equations, with or without headroom.
   [[nodiscard]] bool is_root() const { return point && point->at.parameter == 1; }
+  [[nodiscard]] bool is_sound() const { return standing == Standing::sound; }
 };
 
 /// At a point that meets the tolerance.

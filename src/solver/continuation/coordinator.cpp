@@ -9,6 +9,7 @@
 #include "solver/continuation/area_path.hpp"
 #include "solver/continuation/path_code.hpp"
 #include "solver/continuation/tracer.hpp"
+#include "solver/continuation/upper_branch.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -27,6 +28,10 @@ peer::Move placed(peer::Move move, std::span<const double> boundary, std::span<c
     list->Assign(part.begin(), part.end());
   };
   place(boundary, move.mutable_boundary());
+  if (move.newton().lift() > 0) {
+    auto* rises = move.mutable_newton()->mutable_rises();
+    place({rises->data(), rises->data() + rises->size()}, rises);
+  }
   if (move.has_curve()) {
     for (auto* list : {move.mutable_curve()->mutable_corrector(), move.mutable_curve()->mutable_tangent()}) {
       place({list->data(), list->data() + list->size()}, list);
@@ -241,6 +246,10 @@ Task<CheckedPoint> Coordinator::step_in_lockstep(const CurvePoint& from, double 
   for (std::size_t row = 0; step.flattens() && row < position.boundary.size(); ++row) {
     position.boundary[row] = static_cast<double>(row % 2);
   }
+  for (int row = 1; row + 2 < step.rises_size(); row += 2) {
+    // A dead X-node is in no equation, so nothing would bring it back.
+    position.boundary[row] += step.rises(row) == 0 ? 0 : lift_of(step, step.rises(row));
+  }
   if (double& slack = position.boundary.rbegin()[1]; step.droops()) {
     slack = slack_range_.value().toward(from->at.boundary.rbegin()[1], slack);
   }
@@ -292,6 +301,10 @@ Task<CheckedPoint> Coordinator::predict_limits(const CurvePoint& from, double sh
   return ask_in_lockstep(from->at, std::move(move), change.rank > 0 ? std::optional(change.party) : std::nullopt);
 }
 
+Task<CheckedPoint> Coordinator::test_branch(const CheckedPoint& root, std::vector<double> rises) {
+  return ask(root->at, {.rises = std::move(rises), .is_last = true}, {});
+}
+
 Task<CheckedPoint> Coordinator::conclude(const CheckedPoint& point) {
   budget_ = exchanges_ + 1;
   Request request{.concludes = true, .nose = point->at.parameter == 1 ? nullptr : point.point, .is_last = true};
@@ -312,6 +325,10 @@ peer::PathQuestion Coordinator::question_for(std::size_t party, const Equivalent
   question.set_concludes(request.concludes);
   if (request.nose) {
     describe_nose(*request.nose, parties_->others[party].x_nodes, question);
+  }
+  if (!request.rises.empty()) {
+    const std::vector<double> rises = part_of(request.rises, parties_->others[party].x_nodes);
+    question.mutable_rises()->Assign(rises.begin(), rises.end());
   }
   std::vector<const Path*> links;
   for (const Path* link = area.path.get(); link != nullptr; link = link->earlier.get()) {

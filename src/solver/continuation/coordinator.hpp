@@ -88,6 +88,8 @@ class Coordinator {
   /// Nothing moves. Each area says whether Newton's step to `share` would break a limit rule, or one plant
   /// switches, and only its area is asked.
   Task<CheckedPoint> predict_limits(const CurvePoint& from, double share, PlantSwitch change = {});
+  /// Has the areas test their buses at a root whose boundary `rises` so with the setpoints. It may exceed the budget.
+  Task<CheckedPoint> test_branch(const CheckedPoint& root, std::vector<double> rises);
   /// Has the areas conclude at a point where they were not asked to. It may exceed the budget.
   Task<CheckedPoint> conclude(const CheckedPoint& point);
 
@@ -99,6 +101,7 @@ class Coordinator {
     CurvePoint nose;
     bool relieves = false;
     std::optional<std::size_t> only_switcher;
+    std::vector<double> rises;
     bool is_last = false;  ///< The budget has kept room for it.
   };
 

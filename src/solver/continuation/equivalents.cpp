@@ -7,7 +7,6 @@
 #include "base/check.hpp"
 #include "base/spare_threads.hpp"
 #include "solver/area/jacobian.hpp"
-#include "solver/constants.hpp"
 #include "solver/continuation/jacobian_update.hpp"
 
 namespace tieline::solver {
@@ -222,23 +221,28 @@ std::vector<double> Equivalents::mismatches_pu(const Position& position) const {
   return mismatches;
 }
 
-bool Equivalents::rises_with_set_points() const {
+std::vector<double> Equivalents::rises(const Position& root, const ReducedArea* own, bool injects) const {
   if (!reduction_) {
-    return true;
+    return solve_alone(*own, root.boundary.size()).tangent;
   }
   Matrix rises(2 * parties_->x_count + 1, 1);
   for (const auto& area : areas_) {
     add_column(area->answer.by_set_points(), -1, area->part->x_nodes, 0, rises);
-  }
-  with_updates(reduction_->without_updates(), areas_, rises);
-  closed_with(nullptr).solve(rises);
-  reduction_->expand(rises);
-  for (int x_node = 0; x_node < parties_->x_count; ++x_node) {
-    if (!(rises[2 * x_node + 1][0] > -continuation::slight_fall)) {
-      return false;
+    for (const int x_node : area->part->x_nodes) {
+      rises[2 * x_node + 1][0] += injects ? 1 : 0;
     }
   }
-  return true;
+  with_updates(reduction_->without_updates(), areas_, rises);
+  if (own != nullptr) {
+    add_column(own->flows(ReducedArea::by_share), -1, own_x_nodes(), 0, rises);
+  }
+  closed_with(own).solve(rises);
+  reduction_->expand(rises);
+  std::vector<double> boundary(rises.rows() + 1, 1);
+  for (int row = 0; row < rises.rows(); ++row) {
+    boundary[row] = rises[row][0];
+  }
+  return boundary;
 }
 
 void Equivalents::relieve(std::span<const double> own_flows) {

@@ -70,8 +70,9 @@ class Equivalents final : public BoundaryCondition {
 
   /// By X-node, of power or of current, where every area has answered at the position.
   [[nodiscard]] std::vector<double> mismatches_pu(const Position& position) const;
-  /// With no area of the conductor's own: whether every X-node rises when all setpoints do.
-  [[nodiscard]] bool rises_with_set_points() const;
+  /// How the boundary moves at a root when all setpoints rise together, or when it `injects` reactive power at every
+  /// X-node. The share of `own` does the same in the conductor's own area.
+  [[nodiscard]] std::vector<double> rises(const Position& root, const ReducedArea* own, bool injects) const;
   /// From now on, injections at the X-nodes cancel their present mismatches at a share of 0.
   void relieve(std::span<const double> own_flows);
 

@@ -2,6 +2,8 @@
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/outage_in_lockstep.hpp"
 #include "solver/continuation/relaxation.hpp"
+#include "solver/continuation/switching.hpp"
+#include "solver/continuation/upper_branch.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -32,10 +34,7 @@ class OutageInLongSteps {
         is_in_doubt(verdict)) {
       co_return co_await solve_in_lockstep(coordinator_, problem_, start_);
     }
-    if (may_have_left_curve(verdict)) {
-      verdict = co_await follow_from(start_, continuation::careful_share);
-      verdict = verdict.has_strayed ? Verdict{} : std::move(verdict);
-    }
+    verdict = co_await keep_to_curve(std::move(verdict), start_);
     verdict = co_await pass_switchbacks(std::move(verdict));
     coordinator_.set_budget(budget_);
     if (verdict.reason == peer::REASON_COLLAPSE) {
@@ -53,6 +52,15 @@ class OutageInLongSteps {
     return follow_curve(
         coordinator_, std::move(point), outage_tolerance, [this](Coordinator& each) { return fall_back(each); },
         widest_share);
+  }
+
+  /// A root that was reached by way of a fold counts only if shorter steps from the same point pass none.
+  Task<Verdict> keep_to_curve(Verdict verdict, CheckedPoint from) {
+    if (!may_have_left_curve(verdict)) {
+      co_return verdict;
+    }
+    verdict = co_await follow_from(std::move(from), continuation::careful_share);
+    co_return verdict.has_strayed ? Verdict{} : std::move(verdict);
   }
 
   /// Past a fold the root may be the lower one, unless its voltages are much as they were.
@@ -84,6 +92,7 @@ class OutageInLongSteps {
         break;
       }
       verdict = co_await follow_from(past.point);
+      verdict = co_await keep_to_curve(std::move(verdict), past.point);
     }
     // If no voltage moves at all, it is more likely a switchback that was missed.
     co_return is_flat_nose(verdict, continuation::least_believed_tangent) && verdict.folded.empty() ? Verdict{}
@@ -95,6 +104,46 @@ class OutageInLongSteps {
   int budget_;  ///< What the lanes have left, but for the exchange that concludes.
   CheckedPoint start_;
 };
+
+/// The curve has led to a root that is not sound, or has ended where no plant holds a voltage.
+bool has_left_upper_branch(const Verdict& verdict) {
+  if (verdict.is_root()) {
+    return !verdict.is_sound();
+  }
+  const CheckedPoint& last = verdict.point ? verdict.point : verdict.furthest;
+  return !last || !last.any(&Answer::holds_voltage);
+}
+
+/// Lets the plants move toward their setpoints and then, if it is `thorough`, starts as a central solver would.
+Task<Verdict> seek_sound_root(Coordinator& coordinator, CheckedPoint start, bool thorough) {
+  coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
+  const Verdict relaxed = co_await relax(coordinator, start, outage_tolerance);
+  if (relaxed.is_sound() || !thorough) {
+    co_return relaxed;
+  }
+  coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
+  co_return co_await solve_as_central_solver(coordinator, start, outage_tolerance, rank_of);
+}
+
+/// The upper branch comes before the state that is connected to the base case.
+Task<Verdict> on_upper_branch(Coordinator& coordinator, CheckedPoint start, Verdict verdict) {
+  verdict = co_await with_standing(coordinator, std::move(verdict));
+  if (!has_left_upper_branch(verdict)) {
+    co_return verdict;
+  }
+  Verdict found = co_await upper_twin_of(coordinator, verdict, outage_tolerance);
+  const bool is_twinless = found.standing == Standing::twinless;
+  if (is_twinless) {
+    verdict.standing = Standing::twinless;
+  }
+  if (!found.is_sound()) {
+    found = co_await seek_sound_root(coordinator, std::move(start), !is_twinless);
+  }
+  if (found.is_sound() && (found.reason == peer::REASON_NONE || verdict.reason == peer::REASON_UNDETERMINED)) {
+    co_return found;
+  }
+  co_return verdict.reason == peer::REASON_NONE&& verdict.standing == Standing::lower_branch ? Verdict{} : verdict;
+}
 
 }  // namespace
 
@@ -112,6 +161,7 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
     OutageInLongSteps outage(coordinator, problem, start);
     verdict = co_await outage.solve();
   }
+  verdict = co_await on_upper_branch(coordinator, start, std::move(verdict));
   // Where no unit can move either way, the headroom has ended before any nose.
   const auto is_fixed = [](const peer::PathAnswer& area) {
     return area.slack_range().least() == area.slack_range().most();

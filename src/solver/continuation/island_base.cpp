@@ -37,7 +37,8 @@ class TiedIsland {
     const bool is_small =
         parties_->x_count <= continuation::small_network_ties &&
         std::ranges::all_of(parties_->others, [&](const auto& each) { return outlines_.at(each.center).is_small(); });
-    const IslandProblem problem{parties_, is_small, [this](Start::Kind kind) { return start(kind); }};
+    IslandProblem problem{parties_, is_small, [this](Start::Kind kind) { return start(kind); }};
+    problem.has_last_solution = midpoint_voltages(Start::LAST_SOLUTION) != midpoint_voltages(Start::MODEL);
     Verdict verdict = co_await solve_base_case(channel, problem);
     while (parties_->slack_ends.restart()) {
       verdict = co_await solve_base_case(channel, problem);

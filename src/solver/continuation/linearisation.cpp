@@ -37,8 +37,8 @@ std::vector<double> coordinates_of(const Position& position, std::span<const dou
 
 }  // namespace
 
-ReducedArea::ReducedArea(const Interior& area, double slack)
-    : area_(area), columns_{area.residuals(), std::vector<Pair>(area.residuals().size()), area.residuals_by_share()} {
+ReducedArea::ReducedArea(const Interior& area, double slack, std::vector<Pair> slopes)
+    : area_(area), columns_{area.residuals(), std::vector<Pair>(area.residuals().size()), std::move(slopes)} {
   const SlackRange& range = area.slack_range();
   const double now = area.state().slack;
   for (const Unit& unit : area.packed().sharing_units) {

@@ -23,7 +23,9 @@ class ReducedArea {
   enum Column : std::uint8_t { residuals, by_slack, by_share };
 
   /// `area` has factors, and outlives this. Its units are linearised at `slack`.
-  ReducedArea(const Interior& area, double slack);
+  ReducedArea(const Interior& area, double slack) : ReducedArea(area, slack, area.residuals_by_share()) {}
+  /// With another parameter in the share's place: `slopes` is dF by that.
+  ReducedArea(const Interior& area, double slack, std::vector<Pair> slopes);
 
   [[nodiscard]] const Interior& area() const { return area_; }
   /// Of the flows into the live halves: their values with the buses in balance, or their derivatives.

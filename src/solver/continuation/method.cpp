@@ -5,14 +5,10 @@
 
 namespace tieline::solver {
 
-using Answer = peer::PathAnswer;
-
-double rank_of(const Verdict& verdict, bool is_upper) {
-  const bool is_sound =
-      is_upper && !verdict.point.any(&Answer::implausible) && verdict.point.any(&Answer::holds_voltage);
+double rank_of(const Verdict& verdict) {
   const auto [lowest, highest] = voltage_range_of(verdict.point->at);
   return 1 + continuation::ordinary_deviation_pu - std::min(std::max(1 - lowest, highest - 1), 1.0) -
-         (is_sound ? 0 : continuation::ordinary_deviation_pu) - (verdict.reason == peer::REASON_NONE ? 0 : 2);
+         (verdict.is_sound() ? 0 : 2) - (verdict.reason == peer::REASON_NONE ? 0 : 4);
 }
 
 bool has_concluded(const Verdict& verdict, Tolerance tolerance) {

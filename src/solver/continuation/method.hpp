@@ -25,15 +25,16 @@ struct IslandProblem {
   Handover handover;
   bool has_series_capacitor = true;  ///< Or may have.
   bool is_modest = false;            ///< It can afford lockstep at a few noses.
+  bool has_last_solution = false;    ///< Of a base case: that start is not just the model's.
 };
 
 inline constexpr Tolerance outage_tolerance{continuation::outage_tie_tolerance_pu, continuation::last_boundary_step};
 /// For a state that is only the start of another path.
 inline constexpr Tolerance rough_tolerance{std::numeric_limits<double>::infinity(), 1e-3};
 
-/// Limits can allow several roots. One with headroom comes first, then one on the upper branch with a voltage held,
-/// then the one whose voltages are most ordinary. At 1 or more, it leaves nothing to be desired.
-double rank_of(const Verdict& verdict, bool is_upper);
+/// Limits can allow several roots. One with headroom comes first, then a sound one, then the one whose
+/// voltages are most ordinary. At 1 or more, it leaves nothing to be desired.
+double rank_of(const Verdict& verdict);
 
 /// A replica that has taken over follows the path for itself, and may end elsewhere.
 bool has_concluded(const Verdict& verdict, Tolerance tolerance);

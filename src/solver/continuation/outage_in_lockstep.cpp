@@ -5,6 +5,7 @@
 #include "solver/continuation/lockstep.hpp"
 #include "solver/continuation/switchback.hpp"
 #include "solver/continuation/switching.hpp"
+#include "solver/continuation/upper_branch.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -23,6 +24,7 @@ class OutageInLockstep {
     const CheckedPoint released = co_await leave_vertical_start();
     Verdict verdict = co_await follow_from(released ? released : start_);
     verdict = co_await pass_switchbacks(std::move(verdict));
+    verdict = co_await with_standing(coordinator_, std::move(verdict));
     if (verdict.reason == peer::REASON_COLLAPSE) {
       coordinator_.set_budget(continuation::lockstep_exchanges - 1);
       const CheckedPoint last = co_await last_state(verdict);
@@ -98,7 +100,7 @@ class OutageInLockstep {
   [[nodiscard]] double rank(const Verdict& root) const {
     // Of two roots that are both unusual, the one with the low voltage is the one that has collapsed.
     const bool has_sunk = voltage_range_of(root.point->at).min < continuation::lowest_usual_vm_pu;
-    const double by_voltages = rank_of(root, true) - (has_sunk ? continuation::sunk_root_pu : 0);
+    const double by_voltages = rank_of(root) - (has_sunk ? continuation::sunk_root_pu : 0);
     return root.point->sign == start_->sign ? by_voltages : std::min(by_voltages, 1.0) - continuation::twin_roots_pu;
   }
 
@@ -158,12 +160,14 @@ class OutageInLockstep {
     if (verdict.reason == peer::REASON_NONE) {
       return found.reason == peer::REASON_NONE && rank(found) > rank(verdict) ? found : verdict;
     }
+    // A nose at the whole outage shows no collapse, and the connected state may lie just there.
+    if (verdict.reason == peer::REASON_COLLAPSE && verdict.margin > 1 - continuation::doubtful_share) {
+      const bool is_there = found.reason == peer::REASON_NONE &&
+                            distance_between(verdict.furthest->at, found.point->at) <= continuation::longest_switchback;
+      return is_there ? found : Verdict{};
+    }
     if (found.reason == peer::REASON_NONE) {
-      const bool may_be_connected =
-          verdict.reason == peer::REASON_COLLAPSE && verdict.margin > 1 - continuation::doubtful_share;
-      const bool is_elsewhere = may_be_connected && distance_between(verdict.furthest->at, found.point->at) >
-                                                        continuation::longest_switchback;
-      return is_elsewhere ? Verdict{} : found;
+      return found;
     }
     // On the lower branch the losses are high, so a lack of headroom there shows nothing.
     const bool shows_shortfall =

@@ -4,6 +4,7 @@
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/path_code.hpp"
 #include "solver/continuation/tracer.hpp"
+#include "solver/continuation/upper_branch.hpp"
 
 namespace tieline::solver {
 
@@ -27,6 +28,10 @@ Reply PathServer::answer(const peer::PathQuestion& question, AnswerId id) const 
     peer::PathAnswer& answer = *reply.answer.mutable_path() = std::move(point->answer);
     if (!answer.failed() && point->jacobian->sent.id() != question.known_jacobian()) {
       *answer.mutable_jacobian() = point->jacobian->sent;
+    }
+    if (!question.rises().empty() && !answer.failed()) {
+      const std::vector<double> rises(question.rises().begin(), question.rises().end());
+      test_branch(point->area, rises, answer);
     }
     if (question.concludes() && is_solved(answer)) {
       peer::PathQuestion whole = question;
@@ -57,6 +62,8 @@ Reply PathServer::solve_alone(const peer::PathQuestion& question) const {
   const Position start = problem.start(peer::PathStart::LAST_SOLUTION);
   problem.is_small = is_small(start.area->network());
   problem.is_modest = is_modest(start.area->network());
+  problem.has_last_solution =
+      question.outage() == 0 && distance_between(start, problem.start(peer::PathStart::MODEL)) > 0;
   Script<Verdict> script;
   const Verdict verdict = script
                               .advance({},

@@ -4,6 +4,7 @@
 
 #include "solver/constants.hpp"
 #include "solver/continuation/pivoting.hpp"
+#include "solver/continuation/upper_branch.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -42,7 +43,7 @@ class Attempt {
     const CheckedPoint& start = search_.starts[number_ % search_.starts.size()];
     Verdict verdict;
     const bool starts_flat = search_.tries_flat_start && number_ + 1 == search_.attempts;
-    if (kind_ < textbook_kinds || starts_flat) {
+    if (kind_ < continuation::textbook_attempts || starts_flat) {
       peer::NewtonStep first = plain_step(0);
       first.set_releases(kind_ / 2 == 1 || starts_flat);
       first.set_flattens(starts_flat);
@@ -58,9 +59,6 @@ class Attempt {
   }
 
  private:
-  /// With the equations divided or not, and with the plants in the start's limit states or all holding their voltages.
-  static constexpr int textbook_kinds = 4;
-
   [[nodiscard]] peer::NewtonStep plain_step(double length) const {
     peer::NewtonStep step;
     step.set_length(length);
@@ -80,7 +78,9 @@ class Attempt {
     Places passed;
     for (int failures = 0; last;) {
       if (here && search_.tolerance.is_met_at(here, search_.share) && !here.any(&Answer::implausible)) {
-        co_return verdict_at_root(std::move(here));
+        Verdict verdict = co_await with_standing(coordinator_, verdict_at_root(std::move(here)));
+        co_return verdict.standing == Standing::lower_branch && !search_.gives_lower_roots ? Verdict{}
+                                                                                           : std::move(verdict);
       }
       const bool goes_on = here && here.any(&Answer::wants_switching);
       last = goes_on ? here : last;
@@ -164,6 +164,16 @@ Task<Verdict> switch_between_solves(Coordinator& coordinator, const Search& sear
     }
   }
   co_return best;
+}
+
+Task<Verdict> solve_as_central_solver(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance,
+                                      std::function<double(const Verdict&)> rank) {
+  const Search search{.starts = {std::move(start)},
+                      .attempts = continuation::textbook_attempts + 1,
+                      .tolerance = tolerance,
+                      .rank = std::move(rank),
+                      .tries_flat_start = true};
+  co_return co_await switch_between_solves(coordinator, search);
 }
 
 Task<Verdict> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share, Tolerance tolerance) {

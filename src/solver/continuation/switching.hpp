@@ -26,6 +26,7 @@ struct Search {
   /// For this long, an attempt that has no root starts anew in drawn limit states. Only for a share of 1.
   int drawing_exchanges = 0;
   bool tries_flat_start = false;  ///< The last attempt does, since the base case may itself lie on a lower branch.
+  bool gives_lower_roots = false;
 };
 
 /// Of the X-nodes and the conductor's own buses. It takes in 1 pu.
@@ -33,6 +34,10 @@ std::ranges::minmax_result<double> voltage_range_of(const Position& position);
 
 /// The best root that any attempt finds, not concluded.
 Task<Verdict> switch_between_solves(Coordinator& coordinator, const Search& search);
+
+/// Only the attempts that a central solver would make, the last from flat voltages.
+Task<Verdict> solve_as_central_solver(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance,
+                                      std::function<double(const Verdict&)> rank);
 
 /// One brief attempt from there.
 Task<Verdict> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share, Tolerance tolerance);

@@ -63,6 +63,8 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"CurveStep.corrector", 2 * halves + 2},
       {"CurveStep.tangent", 2 * halves + 2},
       {"PathQuestion.tangent", 2 * halves + 2},
+      {"PathQuestion.rises", 2 * halves + 2},
+      {"NewtonStep.rises", 2 * halves + 2},
       {"PathAnswer.boundary", 2 * halves + 2},
       {"PathAnswer.flows", 2 * halves},
       {"PathAnswer.balanced_flows", 2 * halves},

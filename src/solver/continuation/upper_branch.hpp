@@ -1,0 +1,33 @@
+#pragma once
+
+// The one rule by which a root is accepted: of a base case, a minor island or an outage, in a network of any size.
+//
+// On the upper branch of the curve every voltage rises if all setpoints rise together, and on the lower one some
+// voltage falls. Where no plant holds a voltage the setpoints move nothing, so reactive power is injected instead,
+// which must raise the voltages too.
+
+#include "solver/continuation/continuation.hpp"
+
+namespace tieline::solver {
+
+/// Into an area's live halves, if all its setpoints rose by 1 and its boundary stood still.
+std::vector<double> flows_by_set_points(const Interior& area);
+
+/// Says in `answer` if one of its buses falls then, while its boundary moves by `rises`.
+void test_branch(const Interior& area, std::span<const double> rises, peer::PathAnswer& answer);
+
+/// How far `step` lifts a node that `rises` so far with the setpoints.
+double lift_of(const peer::NewtonStep& step, double rise);
+
+/// The area's buses take that step.
+void lift(Interior& area, const peer::NewtonStep& step);
+
+/// Gives a root its `standing`, and leaves any other verdict as it is. That takes one exchange beyond the budget.
+Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict);
+
+/// A root on the lower branch has a twin on the upper one, across the nose. This starts Newton's method near there, and
+/// then far above, with a budget of its own. If that comes down to the same root there is no nose, and it gives that
+/// root as `twinless`. It gives nothing if it finds neither, or for any other verdict.
+Task<Verdict> upper_twin_of(Coordinator& coordinator, Verdict lower, Tolerance tolerance);
+
+}  // namespace tieline::solver
