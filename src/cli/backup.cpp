@@ -3,12 +3,14 @@
 #include <fmt/format.h>
 
 #include <chrono>
+#include <csignal>
 #include <thread>
 
 #include "cli/client.hpp"
 #include "cli/commands.hpp"
 #include "cli/ownership.hpp"
 #include "node/toml_table.hpp"
+#include "store/whole_copy.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -46,6 +48,15 @@ Response await_health(const std::filesystem::path& file, const node::DataConfig&
   }
 }
 
+/// A draft is as large as the data, and nothing else would ever remove it. A second signal ends the process at once.
+void clean_up_on_signals() {
+  struct sigaction action{};
+  action.sa_handler = [](int) { store::interrupt_copies(); };
+  action.sa_flags = SA_RESTART | SA_RESETHAND;
+  sigaction(SIGINT, &action, nullptr);
+  sigaction(SIGTERM, &action, nullptr);
+}
+
 void back_up(const BackupOptions& options) {
   const node::DataConfig config = node::read_data_config(options.config);
   const Response health = await_health(options.config, config);
@@ -55,6 +66,7 @@ void back_up(const BackupOptions& options) {
                     "sibling. If there is none, pass --allow-behind",
                     health.message()));
   }
+  clean_up_on_signals();
   report(node::back_up(config, options.folder, options.allowed_incomplete), options.folder);
   if (!health.ok()) {
     fmt::print(stderr, "This replica is not serving, so the backup lacks whatever its center has saved without it.\n");
@@ -82,6 +94,7 @@ void add_backup(CLI::App& app) {
       .callback([options] {
         const node::DataConfig config = node::read_data_config(options->config);
         require_owner(std::filesystem::absolute(options->config).parent_path());
+        clean_up_on_signals();
         report(node::restore(config, options->folder), config.data_dir);
       });
 }

@@ -6,6 +6,7 @@
 #include <boost/pending/disjoint_sets.hpp>
 #include <cmath>
 #include <map>
+#include <set>
 #include <stdexcept>
 
 #include "base/check.hpp"
@@ -51,6 +52,27 @@ std::vector<const Branch*> awkward_branches(const Grid& whole) {
   return awkward;
 }
 
+/// The buses on a shortest way between a branch's ends over closed branches, or its ends alone if there is none.
+std::vector<std::size_t> closed_path(const std::vector<std::vector<std::size_t>>& neighbours, const Branch& branch) {
+  const std::size_t from = branch.from;
+  const std::size_t to = branch.to;
+  std::map<std::size_t, std::size_t> parent = {{from, from}};
+  std::vector<std::size_t> order = {from};
+  for (std::size_t next = 0; next < order.size() && !parent.contains(to); ++next) {
+    for (const std::size_t neighbour : neighbours[order[next]]) {
+      if (parent.emplace(neighbour, order[next]).second) {
+        order.push_back(neighbour);
+      }
+    }
+  }
+  parent.emplace(to, from);
+  std::vector<std::size_t> path = {to};
+  while (path.back() != from) {
+    path.push_back(parent.at(path.back()));
+  }
+  return path;
+}
+
 /// Buses that stay together, as the vertices of a graph.
 struct Groups {
   std::vector<idx_t> of_bus;
@@ -63,12 +85,25 @@ Groups group_buses(const Grid& whole, int areas) {
   const std::size_t count = whole.buses.size();
   Sets sets(count);
   std::vector<std::size_t> sizes(count, 1);
+  std::vector<std::vector<std::size_t>> neighbours(count);
+  for (const Branch& branch : whole.branches) {
+    if (branch.circuit.in_service) {
+      neighbours[branch.from].push_back(branch.to);
+      neighbours[branch.to].push_back(branch.from);
+    }
+  }
   for (const Branch* branch : awkward_branches(whole)) {
-    const std::size_t from = sets.find_set(branch->from);
-    const std::size_t to = sets.find_set(branch->to);
-    if (const std::size_t size = sizes[from] + sizes[to]; from != to && size <= count / areas) {
-      sets.link(from, to);
-      sizes[sets.find_set(from)] = size;
+    // An open branch may be closed later, so it stays inside too. But it does not hold its area together.
+    std::set<std::size_t> roots;
+    std::size_t size = 0;
+    for (const std::size_t bus : closed_path(neighbours, *branch)) {
+      size += roots.insert(sets.find_set(bus)).second ? sizes[sets.find_set(bus)] : 0;
+    }
+    if (size <= count / areas) {
+      for (const std::size_t root : roots) {
+        sets.union_set(*roots.begin(), root);
+      }
+      sizes[sets.find_set(*roots.begin())] = size;
     }
   }
   Groups groups;

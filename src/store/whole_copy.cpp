@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <chrono>
 #include <map>
 #include <ranges>
@@ -94,6 +95,14 @@ std::vector<std::string> describe(const Open& open) {
   return found;
 }
 
+std::atomic<bool> interrupted = false;
+
+void require_uninterrupted() {
+  if (interrupted) {
+    throw std::runtime_error("interrupted, so no copy was made");
+  }
+}
+
 class Copy {
  public:
   Copy(const CopyPlan& plan, fs::path to) : plan_(plan), to_(std::move(to)) { create_blob_folders(to_ / "blobs"); }
@@ -135,6 +144,7 @@ class Copy {
     }
     give_up_ = std::max(give_up_.value_or(Clock::now() + plan_.patience), Clock::now() + least_patience);
     for (bool again = true; again && !open.empty();) {
+      require_uninterrupted();
       again = Clock::now() < *give_up_;
       const std::unique_ptr<Database> present = read_rows(plan_.from.data);
       std::erase_if(open, [&](const auto& entry) {
@@ -169,6 +179,7 @@ class Copy {
   }
 
   bool copy_blob(const Digest& digest) {
+    require_uninterrupted();
     const fs::path target = blob_path(to_ / "blobs", digest);
     if (fs::exists(target) || is_left_in_archive(digest)) {
       return true;
@@ -193,6 +204,10 @@ class Copy {
 };
 
 }  // namespace
+
+void interrupt_copies() {
+  interrupted = true;
+}
 
 std::string describe_incomplete(const Copied& copied) {
   constexpr std::size_t most_named = 10;

@@ -43,6 +43,10 @@ struct CopyPlan {
   Duration patience{};
 };
 
+/// Makes this process's copies throw at their next step, so that their drafts are removed. A signal handler may call
+/// it.
+void interrupt_copies();
+
 /// Copies the rows as of one moment into the empty folder `to`, and then the blobs that they name. Syncs nothing.
 Copied copy_rows_and_blobs(const CopyPlan& plan, const std::filesystem::path& to);
 

@@ -3,6 +3,7 @@
 #include <boost/pending/disjoint_sets.hpp>
 #include <random>
 #include <set>
+#include <span>
 
 #include "grid/encoding.hpp"
 #include "grid/fields.hpp"
@@ -134,6 +135,26 @@ TEST(Partition, KeepsAwkwardBranchesInsideAreasOfLikeSize) {
       EXPECT_GT(tie.circuit.x_pu, 0.01) << tie.element;
     }
   }
+}
+
+TEST(Partition, LetsNoOpenCouplerHoldAnAreaTogether) {
+  Grid whole = random_grid(3, 2000);
+  for (Branch& branch : whole.branches) {
+    branch.circuit.in_service = true;
+  }
+  const std::size_t closed = whole.branches.size();
+  for (std::size_t i = 0; i < 10; ++i) {
+    Branch coupler = whole.branches[i * 100];
+    coupler.to = whole.branches[closed - 1 - i * 90].to;
+    coupler.circuit = {.x_pu = 1e-6, .in_service = false};
+    whole.branches.push_back(coupler);
+  }
+  partition(whole, 8);
+  for (const Branch& coupler : std::span(whole.branches).subspan(closed)) {
+    EXPECT_EQ(whole.buses[coupler.from].area, whole.buses[coupler.to].area);
+  }
+  whole.branches.resize(closed);
+  EXPECT_EQ(piece_sizes(whole).size(), 8);
 }
 
 TEST(Partition, TakesIslandsButNotMoreAreasThanBuses) {
