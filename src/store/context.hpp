@@ -27,6 +27,8 @@ struct Context {
   std::function<void(std::string_view what)> count;
   std::function<bool(std::uint32_t sibling)> seems_silent;
   bool healthy = false;
+  /// It was healthy in this process, under an earlier charter, and its disk has lost nothing since.
+  bool carries_on = false;
 };
 
 /// A callback to be called `count` times. After the last, `done` learns whether all were true.

@@ -83,10 +83,14 @@ bool Proof::suffices(const Polled& polled) {
   if (!excuses_) {
     return fails("the other centers cannot say now whether anything was saved that only the absent replicas hold");
   }
+  Indices intact = polled.healthy;
+  if (context_.carries_on) {
+    intact.insert(context_.self.index);
+  }
   const auto covered = [&](const Indices& excused) {
-    return count_outside(polled.replicas, excused) >= majority || count_outside(polled.healthy, excused) > 0;
+    return count_outside(polled.replicas, excused) >= majority || count_outside(intact, excused) > 0;
   };
-  only_unproven_ = polled.healthy.empty() && !covered(unproven_);
+  only_unproven_ = intact.empty() && !covered(unproven_);
   return std::ranges::all_of(*excuses_, covered)
              ? rests_on(Ground::ledger)
              : fails(
@@ -105,19 +109,23 @@ Proof::Holdings Proof::check_holdings() {
   const Witness::Holdings holdings = context_.witness.holdings(checked_slot_);
   has_history_ = has_history_ || !holdings.models.empty() || !holdings.solutions.empty();
   for (const Digest& model : holdings.models) {
-    if (const Record record = catalog_.get(name_of(model)); !record.has_content() && lacks(describe(record))) {
+    if (const Record record = catalog_.get(name_of(model));
+        !record.has_content() && !record.lost() && lacks(describe(record))) {
       return Holdings::lacking;
     }
   }
   for (const Witness::Solution& solution : holdings.solutions) {
+    if (const Record known = catalog_.get(name_of(solution.snapshot));
+        known.lost() && lacks_seal(known, solution.seal)) {
+      continue;
+    }
     Record facts;
     facts.set_name(name_of(solution.snapshot));
     facts.mutable_content()->set_confirmed(solution.submission.bytes());
     facts.set_decided(true);
     facts.set_named_seal(solution.seal.bytes());
     const Record record = catalog_.learn(facts);
-    if (find_attempt(record, record.named_seal()) == nullptr && record.expired() != Record::EVERYTHING &&
-        lacks(describe(record))) {
+    if (lacks_seal(record, solution.seal) && lacks(describe(record))) {
       return Holdings::lacking;
     }
   }
@@ -126,17 +134,26 @@ Proof::Holdings Proof::check_holdings() {
 }
 
 bool Proof::can_spare(const Want& want) {
-  if (ground_ == Ground::all_replicas || ground_ == Ground::operator_override) {
-    return true;
-  }
+  const bool is_final = ground_ == Ground::all_replicas || ground_ == Ground::operator_override;
   // Damage is noted without the records that refer to the blob, and any of them may be confirmed.
   if (want.record.empty()) {
-    return fails("a stored file is damaged here, and no replica that is present holds a copy");
+    return is_final || fails("a stored file is damaged here, and no replica that is present holds a copy");
   }
   // Any other blob belongs to a write that was never confirmed.
   const Record record = catalog_.get(want.record);
   const bool published = !record.named_seal().empty() && find_attempt(record, record.named_seal()) != nullptr;
-  return !((published || record.content().confirmed() == want.digest.bytes()) && lacks(describe(record)));
+  if ((!published && record.content().confirmed() != want.digest.bytes()) ||
+      std::ranges::count(record.lost_blobs(), want.digest.bytes()) > 0) {
+    return true;
+  }
+  if (!is_final) {
+    return !lacks(describe(record));
+  }
+  Record loss;
+  loss.set_name(want.record);
+  loss.add_lost_blobs(want.digest.bytes());
+  catalog_.learn(loss);
+  return true;
 }
 
 void Proof::conclude() {

@@ -13,7 +13,8 @@ namespace tieline::store {
 /// Decides whether the replicas that a start has polled are sure to hold all that the center has confirmed.
 ///
 /// It assumes only that the replicas which have lost their disks, and not caught up, are a minority. So a group has a
-/// member that has forgotten nothing if it is a majority, or if one of it is healthy. docs/storage.md has the argument.
+/// member that has forgotten nothing if it is a majority, or if one of it is healthy, or was so earlier in its process.
+/// docs/storage.md has the argument.
 class Proof {
  public:
   struct Polled {
@@ -33,7 +34,7 @@ class Proof {
   enum class Holdings { held, lacking, more_to_check };
   /// Compares the catalog with the next stretch of the ledger, unless the polls have made that needless.
   [[nodiscard]] Holdings check_holdings();
-  /// Whether it may go on without a blob that none of the polled replicas has.
+  /// Whether it may go on without a blob that none of the polled replicas has. If that is a loss, it is recorded.
   [[nodiscard]] bool can_spare(const Want& want);
   /// For when all else is done.
   void conclude();
@@ -41,6 +42,7 @@ class Proof {
   /// Why the last of the checks above failed.
   [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
   void override_wait() { overridden_ = true; }
+  [[nodiscard]] bool rests_on_override() const { return ground_ == Ground::operator_override; }
 
  private:
   enum class Ground { all_replicas, healthy_majority, ledger, operator_override };

@@ -90,6 +90,12 @@ void merge(Record& record, const Record& facts, std::uint64_t voting_boot) {
     drop_unused_attempts(record);
   }
   record.set_expired(std::max(record.expired(), facts.expired()));
+  record.set_lost(record.lost() || facts.lost());
+  for (const std::string& blob : facts.lost_blobs()) {
+    if (std::ranges::count(record.lost_blobs(), blob) == 0) {
+      record.add_lost_blobs(blob);
+    }
+  }
 }
 
 std::optional<std::string> vote_of(const center::WriteOnce& value, std::uint64_t boot) {
@@ -115,6 +121,10 @@ Reply::Verdict judge(const center::WriteOnce& value, const center::WriteOnce& pr
 const center::StoredAttempt* find_attempt(const Record& record, std::string_view seal) {
   const auto found = std::ranges::find(record.attempts(), seal, &center::StoredAttempt::seal);
   return found == record.attempts().end() ? nullptr : &*found;
+}
+
+bool lacks_seal(const Record& record, const Digest& seal) {
+  return find_attempt(record, seal.bytes()) == nullptr && record.expired() != Record::EVERYTHING;
 }
 
 References references_of(const Record& record) {

@@ -6,6 +6,7 @@
 
 #include "store/catch_up.hpp"
 #include "store/expiry.hpp"
+#include "store/losses.hpp"
 #include "store/majority.hpp"
 #include "store/repair.hpp"
 #include "store/scrub.hpp"
@@ -91,6 +92,17 @@ class ReplicatedVault final : public Vault {
   [[nodiscard]] bool healthy() const override { return context_.healthy; }
   [[nodiscard]] Wait wait() const override { return catch_up_.wait(); }
   void override_wait() override { catch_up_.override_wait(); }
+
+  void hand_over(std::function<void(std::optional<center::LogCursor>)> done) override {
+    center::LogCursor end;
+    end.set_head_boot(catalog_.head().boot());
+    end.set_head_change(catalog_.head().change());
+    rows_.flush([end, intact = context_.healthy || context_.carries_on, done = std::move(done)](bool synced) {
+      done(synced && intact ? std::optional(end) : std::nullopt);
+    });
+  }
+
+  void carry_on_from(const center::LogCursor& end) override { context_.carries_on = !catalog_.went_back_since(end); }
 
   void add_model(Blob model, Done done) override {
     const std::string name = name_of(model.digest);
@@ -196,6 +208,7 @@ class ReplicatedVault final : public Vault {
     excuses_.start();
     repair_.wake();
     sweep_.start();
+    losses_.start(catch_up_.rests_on_override());
     keep_house();
     events_.healthy();
   }
@@ -239,6 +252,7 @@ class ReplicatedVault final : public Vault {
   Expiry expiry_;
   std::deque<Follower> followers_;
   CatchUp catch_up_;
+  Losses losses_{context_, catalog_, followers_};
 };
 
 }  // namespace

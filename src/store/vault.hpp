@@ -99,6 +99,11 @@ class Vault {
   [[nodiscard]] virtual Wait wait() const = 0;
   /// An operator accepts the loss of what only the absent siblings hold. Any majority is then enough for this start.
   virtual void override_wait() = 0;
+  /// For a run that another follows in the same process. Gives the end of its log of changes once that is synced, or
+  /// nothing if it may have forgotten something.
+  virtual void hand_over(std::function<void(std::optional<center::LogCursor>)> done) = 0;
+  /// Before the first task of that next run. If the disk still reaches that end, this replica has forgotten nothing.
+  virtual void carry_on_from(const center::LogCursor& end) = 0;
 
   virtual void add_model(Blob model, Done done) = 0;
   /// Every model that a majority has confirmed, oldest first. Nothing without a majority.

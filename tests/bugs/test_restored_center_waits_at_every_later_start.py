@@ -1,12 +1,11 @@
 """A loss that a start with all replicas has accepted must not hold up later starts."""
 
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 from harness.replica import wait_until
 
 
-@open_bug("restored-center-waits-at-every-later-start")
 def test_two_of_three_serve_after_a_power_cut_long_after_a_restore(program, study, tmp_path):
     with Deployment(program, study, tmp_path).running() as federation:
         first, _, third = center = federation.centers["area-1"]

@@ -93,6 +93,32 @@ TEST_F(Witnessed, AnExcuseLastsUntilItsReplicaHasSyncedWhatItMissed) {
   EXPECT_FALSE(recovers_from_a_power_cut());
 }
 
+TEST_F(Witnessed, AReplicaCarriesOnOnlyIfItsDiskStillEndsWhereItsLastRunDid) {
+  keep_from_replica_2();
+  ASSERT_EQ(center.submit(1, 1, submission_of(1)), Saved::yes);
+  center.machine(1).crash();
+  const auto end = center.await<std::optional<center::LogCursor>>([&](auto done) { center.vault(0).hand_over(done); });
+  const simulation::SimulatedDisk::Image own_disk = center.disk(0).image();
+  center.network.drop_if({});
+  for (const bool went_back : {true, false}) {
+    center.machine(2).restart();
+    center.restart_with(0, went_back ? old_disk : own_disk);
+    center.vault(0).carry_on_from(end.value());
+    EXPECT_EQ(center.world.run_until([&] { return center.healthy(0) && center.healthy(2); }, 1min), !went_back);
+  }
+  EXPECT_EQ(center.submit(2, 1, submission_of(1, 1)), Saved::conflict);
+}
+
+TEST_F(Witnessed, ASolutionThatNoReplicaHasIsNotWaitedForAgain) {
+  center.publish(1);
+  for (const std::uint32_t index : {0, 1, 2}) {
+    center.restart_with(index, {});
+  }
+  ASSERT_TRUE(center.start_all(5s));
+  center.world.run_for(5s);
+  EXPECT_TRUE(recovers_from_a_power_cut());
+}
+
 TEST_F(Witnessed, APublishedSealThatOnlyTheAbsentReplicaHoldsIsWaitedFor) {
   ASSERT_EQ(center.submit(1, 1, submission_of(1)), Saved::yes);
   keep_from_replica_2();

@@ -1,0 +1,67 @@
+#include "store/losses.hpp"
+
+#include <algorithm>
+
+namespace tieline::store {
+namespace {
+
+/// Leaves the protocol thread to other work for most of the time.
+constexpr Duration step_interval = std::chrono::milliseconds(10);
+constexpr Duration wait_interval = std::chrono::milliseconds(100);
+
+}  // namespace
+
+void Losses::start(bool accepted) {
+  if (!context_.witness.enrolled()) {
+    context_.runtime.after(wait_interval, [this, accepted] { start(accepted); });
+    return;
+  }
+  accepted_ = accepted;
+  last_slot_ = context_.witness.position();
+  look_after(0);
+}
+
+std::vector<std::string> Losses::unaccounted(const Witness::Holdings& holdings) const {
+  std::vector<std::string> names;
+  for (const Digest& model : holdings.models) {
+    if (const Record record = catalog_.get(name_of(model)); !record.has_content() && !record.lost()) {
+      names.push_back(record.name());
+    }
+  }
+  for (const Witness::Solution& solution : holdings.solutions) {
+    if (const Record record = catalog_.get(name_of(solution.snapshot));
+        lacks_seal(record, solution.seal) && !record.lost()) {
+      names.push_back(record.name());
+    }
+  }
+  return names;
+}
+
+void Losses::look_after(std::uint64_t slot) {
+  if (slot >= last_slot_) {
+    return;
+  }
+  const Witness::Holdings holdings = context_.witness.holdings(slot);
+  if (!unaccounted(holdings).empty()) {
+    std::ranges::for_each(followers_, &Follower::refresh);
+  }
+  await_polls(holdings);
+}
+
+void Losses::await_polls(const Witness::Holdings& holdings) {
+  const std::vector<std::string> names = unaccounted(holdings);
+  if (!names.empty() && !accepted_ && !std::ranges::all_of(followers_, &Follower::fresh)) {
+    context_.runtime.after(wait_interval, [this, holdings] { await_polls(holdings); });
+    return;
+  }
+  for (const std::string& name : names) {
+    Record loss;
+    loss.set_name(name);
+    loss.set_lost(true);
+    catalog_.learn(loss);
+    context_.count("loss_recorded");
+  }
+  context_.runtime.after(step_interval, [this, slot = holdings.last_slot] { look_after(slot); });
+}
+
+}  // namespace tieline::store
