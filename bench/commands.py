@@ -170,6 +170,7 @@ class Tour:
             return Step(f"GET {target}", lambda turn: self.call("GET", keyed.replace("ID", f"{turn}")))
 
         yield from map(get, ("/", "/v1/openapi.json", "/v1/health", "/v1/status", "/metrics", "/v1/snapshots/ID"))
+        yield get("/v1/charter")
         yield Step("GET /v1/events, the first", lambda _: self.first_event())
         yield get("/v1/solutions/latest")
         for part in ("", "/contingencies", "/area", "/area?lists=violations", "/area?contingency=KEY", "/case"):

@@ -77,6 +77,21 @@ def _read_token(file: Path) -> str:
     return file.read_text()
 
 
+def _http_addresses(folder: Path, settings: list[dict[str, Any]]) -> list[str]:
+    """Where `place` is run, the settings are ahead of the charter. On a replica's machine they fall behind it."""
+    charter = folder / settings[0]["federation"]
+    if (folder / "card.toml").exists() or not charter.exists():
+        return [each["http"] for each in settings]
+    cards = {card["name"]: card for card in tomllib.loads(charter.read_text("utf-8-sig"))["centers"]}
+    by_index = {each["replica"]: each for each in settings}
+    addresses = []
+    for index, address in enumerate(cards.get(settings[0]["center"], {}).get("replicas", [])):
+        host, _, port = address.rpartition(":")
+        is_current = index in by_index and by_index[index].get("address", address) == address
+        addresses.append(by_index[index]["http"] if is_current else f"{host}:{int(port) + 1}")
+    return addresses
+
+
 class Client:
     """One center, through any of its replicas. Use one per thread.
 
@@ -87,7 +102,7 @@ class Client:
     def __init__(
         self, urls: str | Sequence[str], token: str, *, authority: File | None = None, patience_s: float = 30
     ) -> None:
-        """`authority` is the center's `authority.pem`, for HTTPS."""
+        """`authority` is the center's `authority.pem`, for HTTPS. Keep its `retirements.pem` in the same folder."""
         self._replicas = Replicas([urls] if isinstance(urls, str) else urls, token, authority, patience_s)
 
     @classmethod
@@ -99,7 +114,7 @@ class Client:
         settings = [tomllib.loads(file.read_text("utf-8-sig")) for file in sorted(folder.glob("replica-*.toml"))]
         if not settings:
             raise ValueError(f"{folder} is not a center's folder: it has no replica-I.toml")
-        addresses = [each["http"] for each in settings]
+        addresses = _http_addresses(folder, settings)
         urls = [f"{'http' if is_loopback(f'http://{address}') else 'https'}://{address}" for address in addresses]
         token = _read_token(folder / settings[0]["tokens"][role])
         return cls(urls, token, authority=folder / "keys/authority.pem", patience_s=patience_s)

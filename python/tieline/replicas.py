@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import ipaddress
-import ssl
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from os import PathLike
 from typing import Any
 
 import httpx
+
+from tieline.retirements import refusing_retired_keys
 
 TRANSIENT = (503, 507)
 UNAUTHORIZED = 401
@@ -76,7 +77,7 @@ class Replicas:
         # A proxy from the environment would see the token and the model.
         self._http = httpx.Client(
             headers={"Authorization": f"Bearer {token.strip()}"},
-            verify=ssl.create_default_context(cafile=authority),
+            verify=refusing_retired_keys(authority),
             trust_env=False,
         )
 

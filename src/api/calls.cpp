@@ -175,6 +175,15 @@ void Calls::approve(Request& request, const Respond& respond) {
       }));
 }
 
+void Calls::charter(Request& /*request*/, const Respond& respond) {
+  if (!desk_.healthy()) {
+    respond(failure(node::not_caught_up()));
+    return;
+  }
+  JsonWriter json;
+  respond({.start = json.object([&] { json.field("charter", node::charter_text(federation_)); }).take()});
+}
+
 void Calls::retire(Request& request, const Respond& respond) {
   const std::optional<node::Certified> certified = node::identify(federation_, request.body);
   const bool is_own = certified && certified->replica.center == identity_.self.center;

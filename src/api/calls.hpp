@@ -23,6 +23,7 @@ class Calls : public std::enable_shared_from_this<Calls> {
   void register_model(Request& request, const Respond& respond);
   void recover(Request& request, const Respond& respond);
   void approve(Request& request, const Respond& respond);
+  void charter(Request& request, const Respond& respond);
   void retire(Request& request, const Respond& respond);
   void submit(Request& request, const Respond& respond);
   void snapshot(Request& request, const Respond& respond);

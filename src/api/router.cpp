@@ -144,6 +144,7 @@ const std::vector<Route>& routes() {
   static const std::vector<Route> all = {
       {"GET", "/v1/health", std::nullopt, {}, 0, &Calls::health, std::nullopt},
       {"GET", "/v1/status", Role::read, {}, 0, &Calls::status},
+      {"GET", "/v1/charter", Role::read, {}, 0, &Calls::charter},
       {"POST", "/v1/models", Role::admin, {}, most_model_bytes, &Calls::register_model, CallKind::write},
       {"POST", "/v1/approvals", Role::admin, {"dry_run"}, most_charter_bytes, &Calls::approve, CallKind::write},
       {"POST", "/v1/recovery", Role::admin, {"accept_loss"}, 0, &Calls::recover},

@@ -65,13 +65,19 @@ std::optional<node::FederationConfig> federation_of(const fs::path& folder, Cent
   return federation.cards.contains(center) ? std::optional(std::move(federation)) : std::nullopt;
 }
 
-void require_adopted_authority(const fs::path& folder, CenterId center) {
+bool is_authority_adopted(const fs::path& folder, CenterId center) {
   const std::optional<node::FederationConfig> federation = federation_of(folder, center);
   const std::vector<std::string> own = node::certificates_in(read_file(node::authority_file(folder)));
-  if (federation && !own.empty() &&
-      std::ranges::count(node::certificates_in(federation->cards.at(center).authority_pem), own.front()) == 0) {
-    throw InputError(fmt::format("{} does not list this center's newest authority; have the amendment adopted first",
-                                 federation_file_of(folder).string()));
+  return !federation || own.empty() ||
+         std::ranges::count(node::certificates_in(federation->cards.at(center).authority_pem), own.front()) > 0;
+}
+
+void require_adopted_authority(const fs::path& folder, CenterId center) {
+  if (!is_authority_adopted(folder, center)) {
+    throw InputError(
+        fmt::format("{} does not list this center's newest authority; have the amendment adopted first, and run this "
+                    "where a healthy replica answers",
+                    federation_file_of(folder).string()));
   }
 }
 

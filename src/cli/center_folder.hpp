@@ -24,7 +24,9 @@ void publish_card(const std::filesystem::path& folder, const PublicCard& card);
 std::filesystem::path federation_file_of(const std::filesystem::path& folder);
 /// Nothing until the center is a member.
 std::optional<node::FederationConfig> federation_of(const std::filesystem::path& folder, CenterId center);
-/// Throws InputError if the other members would refuse a certificate that the folder's authority signs.
+/// Whether the other members would accept a certificate that the folder's authority signs.
+bool is_authority_adopted(const std::filesystem::path& folder, CenterId center);
+/// Throws InputError if they would not.
 void require_adopted_authority(const std::filesystem::path& folder, CenterId center);
 
 }  // namespace tieline::cli

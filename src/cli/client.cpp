@@ -8,6 +8,9 @@
 #include <vector>
 
 #include "base/check.hpp"
+#include "base/files.hpp"
+#include "node/certificates.hpp"
+#include "node/layout.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -33,6 +36,43 @@ int status_of(CURL* handle) {
   long status = 0;
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
   return static_cast<int>(status);
+}
+
+/// What the operator has retired, and what the replicas on this machine have seen. It may change while a command runs.
+std::string newer_certificates(const std::filesystem::path& keys) {
+  std::string pem = read_file_if_there(node::retirements_file(keys));
+  for (std::uint32_t index = 0; std::filesystem::exists(node::certificate_file(keys, index)); ++index) {
+    pem += read_file_if_there(node::peers_file(keys, index));
+  }
+  return pem;
+}
+
+/// Runs between the handshake and the request, so that a retired key is sent nothing.
+struct Inspection {
+  CURL* handle = nullptr;
+  const Endpoint* endpoint = nullptr;
+  std::string refusal;
+};
+
+int inspect(void* argument, char* /*peer*/, char* /*local*/, int /*peer_port*/, int /*local_port*/) {
+  constexpr std::string_view label = "Cert:";
+  Inspection& inspection = *static_cast<Inspection*>(argument);
+  curl_certinfo* chain = nullptr;
+  curl_easy_getinfo(inspection.handle, CURLINFO_CERTINFO, &chain);
+  // There is none without a handshake: in plain HTTP, or on a connection that has passed before.
+  for (const curl_slist* field = chain->num_of_certs > 0 ? chain->certinfo[0] : nullptr; field != nullptr;
+       field = field->next) {
+    try {
+      if (const std::string_view text = field->data;
+          text.starts_with(label) &&
+          node::is_outdated(text.substr(label.size()), newer_certificates(inspection.endpoint->keys))) {
+        inspection.refusal = "its certificate is retired, since its center has issued a newer one";
+      }
+    } catch (const std::exception& error) {
+      inspection.refusal = error.what();
+    }
+  }
+  return inspection.refusal.empty() ? CURL_PREREQFUNC_OK : CURL_PREREQFUNC_ABORT;
 }
 
 /// Makes the call whose own options are set. Gives the cause if it broke off.
@@ -62,7 +102,17 @@ std::optional<std::string> perform(CURL* handle, const Endpoint& endpoint, std::
     curl_easy_setopt(handle, CURLOPT_CAINFO_BLOB, &authority);
     curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
   }
+  Inspection inspection{.handle = handle, .endpoint = &endpoint};
+  if (!endpoint.keys.empty()) {
+    curl_easy_setopt(handle, CURLOPT_CERTINFO, 1L);
+    curl_easy_setopt(handle, CURLOPT_SSL_SESSIONID_CACHE, 0L);  // Every connection shows its certificate anew.
+    curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, inspect);
+    curl_easy_setopt(handle, CURLOPT_PREREQDATA, &inspection);
+  }
   const CURLcode result = curl_easy_perform(handle);
+  if (!inspection.refusal.empty()) {
+    return fmt::format("{}: {}", endpoint.url, inspection.refusal);
+  }
   if (result == CURLE_OK) {
     return std::nullopt;
   }

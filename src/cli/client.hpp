@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -13,6 +14,8 @@ struct Endpoint {
   std::string url;  ///< Such as http://127.0.0.1:7401.
   std::string token;
   std::string authority_pem;  ///< For HTTPS: the center's own authority. Empty to trust the system's.
+  /// For HTTPS: the folder that says which certificates are retired, if there is one.
+  std::filesystem::path keys;
 };
 
 struct Response {

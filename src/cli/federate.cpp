@@ -7,7 +7,9 @@
 #include "cli/cards.hpp"
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
+#include "cli/present_charter.hpp"
 #include "node/charter.hpp"
+#include "node/layout.hpp"
 #include "node/replace_file.hpp"
 
 namespace tieline::cli {
@@ -86,6 +88,13 @@ void run_federate(const FederateOptions& options) {
   for (const PublicCard& card : cards) {
     next.membership.centers.push_back(card.center);
     next.cards[card.center.id] = card.card;
+  }
+  if (options.amend && options.amend->filename() == node::federation_file("")) {
+    for (const fs::path& center : centers_in(options.amend->parent_path())) {
+      if (update_charter(center)) {
+        break;
+      }
+    }
   }
   const auto present = options.amend ? std::optional(node::read_federation(*options.amend)) : std::nullopt;
   if (present) {

@@ -12,6 +12,7 @@
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
 #include "cli/ownership.hpp"
+#include "cli/present_charter.hpp"
 #include "cli/user_tables.hpp"
 #include "grid/change_table.hpp"
 #include "grid/matpower.hpp"
@@ -82,6 +83,7 @@ void run_init(InitOptions options) {
 
 void run_place(const fs::path& folder, std::uint32_t index, const std::string& address) {
   require_owner(folder);
+  update_charter(folder, index);
   PublicCard card = fresh_card(folder);
   std::vector<node::Address>& replicas = card.card.replicas;
   if (index > replicas.size()) {
@@ -93,6 +95,7 @@ void run_place(const fs::path& folder, std::uint32_t index, const std::string& a
   require_apart(replicas);
   require_adopted_authority(folder, card.center.id);
   node::provision_replica(folder, card.center, index, place, node::federation_file("../.."));
+  node::note_retirement(folder, index);
   fmt::print("Wrote {} and its certificate.\n", node::replica_file(folder, index).string());
   publish_card(folder, card);
 }

@@ -11,8 +11,10 @@
 #include "cli/center_folder.hpp"
 #include "cli/commands.hpp"
 #include "cli/ownership.hpp"
+#include "cli/present_charter.hpp"
 #include "cli/whereabouts.hpp"
 #include "cli/wording.hpp"
+#include "grid/study.hpp"
 #include "node/certificates.hpp"
 #include "node/provision.hpp"
 
@@ -41,6 +43,7 @@ void require_replica(const PublicCard& card, std::uint32_t index) {
 }
 
 void renew_certificates(const fs::path& folder) {
+  update_charter(folder);
   const PublicCard card = own_card(folder);
   require_adopted_authority(folder, card.center.id);
   for (std::uint32_t index = 0; index < card.center.replicas; ++index) {
@@ -52,14 +55,23 @@ void renew_certificates(const fs::path& folder) {
 }
 
 void renew_tokens(const fs::path& folder) {
-  own_card(folder);
+  // A replica reads its certificate when it reads its tokens, so none with an older one has any use for these.
+  for (std::uint32_t index = 0, count = own_card(folder).center.replicas; index < count; ++index) {
+    node::note_retirement(folder, index);
+  }
   node::renew_tokens(folder);
-  fmt::print("Wrote three new tokens in {}.\nA replica reads them when it starts. Restart one at a time.\n",
-             node::keys_folder(folder).string());
+  fmt::print(
+      "Wrote three new tokens in {}. Hand out retirements.pem with them.\n"
+      "A replica reads them when it starts. Restart one at a time.\n",
+      node::keys_folder(folder).string());
 }
 
 void add_authority(const fs::path& folder) {
+  const bool is_present = update_charter(folder);
   PublicCard card = fresh_card(folder);
+  if (!is_present && !is_authority_adopted(folder, card.center.id)) {
+    throw std::runtime_error("no healthy replica answers, to say whether the last new authority has been adopted");
+  }
   const std::optional<node::FederationConfig> federation = federation_of(folder, card.center.id);
   const node::Card& trusted = federation ? federation->cards.at(card.center.id) : card.card;
   card.card.authority_pem = node::add_authority(folder, card.center.id, trusted.authority_pem);
@@ -96,6 +108,7 @@ void run_renew(const KeyOptions& options) {
 
 void run_retire(const fs::path& folder, std::uint32_t index) {
   require_owner(folder);
+  update_charter(folder, index);
   const PublicCard card = own_card(folder);
   require_replica(card, index);
   require_adopted_authority(folder, card.center.id);
@@ -104,6 +117,7 @@ void run_retire(const fs::path& folder, std::uint32_t index) {
     throw InputError("this center has no other replica to tell; use renew, and start the replica with its new key");
   }
   node::renew_certificate(folder, {card.center.id, index}, card.card.replicas[index].host);
+  node::note_retirement(folder, index);
   const std::string certificate = certificate_of(folder, index);
   std::size_t told = 0;
   for (std::uint32_t sibling = 0; sibling < replicas.size(); ++sibling) {
@@ -127,6 +141,7 @@ void run_retire(const fs::path& folder, std::uint32_t index) {
 }
 
 void run_pack(const fs::path& folder, std::uint32_t index, const fs::path& out) {
+  update_charter(folder);
   const PublicCard card = own_card(folder);
   require_replica(card, index);
   if (fs::exists(out) && !fs::is_empty(out)) {
@@ -139,8 +154,11 @@ void run_pack(const fs::path& folder, std::uint32_t index, const fs::path& out) 
     files[secret] = read_private_file(folder / secret);
   }
   std::vector<fs::path> others = {node::authority_file(""), "model.m"};
-  if (fs::exists(folder / "contingencies.csv")) {
-    others.emplace_back("contingencies.csv");
+  if (const std::optional<fs::path> list = grid::outages_file(folder)) {
+    others.push_back(list->filename());
+  }
+  if (fs::exists(node::retirements_file(folder / keys))) {
+    others.push_back(node::retirements_file(keys));
   }
   for (std::uint32_t each = 0; each < card.center.replicas; ++each) {
     others.insert(others.end(), {node::replica_file("", each), node::certificate_file(keys, each)});

@@ -49,12 +49,21 @@ void restart_with_tuned_heap(const std::filesystem::path& config_file, const nod
   replace_this_process(own_command({"node", "--config", config_file}));
 }
 
-/// Runs until a signal, or until the ledger adopts a charter, which it then gives.
-std::optional<node::FederationConfig> serve(node::NodeConfig config) {
+/// What one run in this process begins with.
+struct Run {
+  node::NodeConfig config;
+  std::optional<center::LogCursor> stored_before;  ///< See Vault::hand_over.
+};
+
+/// Runs until a signal, or until the ledger adopts a charter. It then gives the next run.
+std::optional<Run> serve(Run run) {
   // Time for the news, and the answer to the last approval, to go out.
   constexpr auto parting = std::chrono::milliseconds(250);
-  node::require_own_place(config);
-  node::Node node(std::move(config));
+  node::require_own_place(run.config);
+  node::Node node(run.config);
+  if (run.stored_before) {
+    node.replica().vault().carry_on_from(*run.stored_before);
+  }
   const auto desk = node::Desk::create(node.replica());
   boost::asio::signal_set signals(node.runtime().context(), SIGINT, SIGTERM);
   std::optional<node::FederationConfig> next;
@@ -66,10 +75,13 @@ std::optional<node::FederationConfig> serve(node::NodeConfig config) {
     node.runtime().stop();
   });
   const auto succeed = [&] {
-    next = node::take_charter(node);
-    if (next) {
-      signals.cancel();
-    }
+    node.replica().vault().hand_over([&](std::optional<center::LogCursor> stored) {
+      run.stored_before = std::move(stored);
+      next = node::take_charter(node);
+      if (next) {
+        signals.cancel();
+      }
+    });
   };
   node.replica().subscribe({.superseded = [&] { node.runtime().after(parting, succeed); }});
   const auto metrics = [&](bool healthy) {
@@ -99,7 +111,11 @@ std::optional<node::FederationConfig> serve(node::NodeConfig config) {
   if (displaced) {
     throw InputError("another process has started as this replica, and has taken its place in the federation");
   }
-  return next;
+  if (!next) {
+    return std::nullopt;
+  }
+  run.config = node::under_charter(std::move(run.config), std::move(*next));
+  return run;
 }
 
 void run_node(const std::filesystem::path& config_file) {
@@ -109,8 +125,8 @@ void run_node(const std::filesystem::path& config_file) {
   allow_all_descriptors();
   node::schedule_for_messages();
   std::signal(SIGPIPE, SIG_IGN);
-  for (auto charter = serve(std::move(config)); charter;) {
-    charter = serve(node::read_node_config(config_file, std::move(charter)));
+  for (std::optional<Run> run = Run{.config = std::move(config)}; run;) {
+    run = serve(std::move(*run));
   }
   spdlog::info("event=stopping");
 }

@@ -10,6 +10,9 @@
 
 #include "base/check.hpp"
 #include "base/files.hpp"
+#include "cli/cards.hpp"
+#include "cli/present_charter.hpp"
+#include "node/certificates.hpp"
 #include "node/layout.hpp"
 #include "node/toml_table.hpp"
 
@@ -38,21 +41,30 @@ void require_private(const std::string& url) {
 
 std::vector<Endpoint> center_endpoints(const fs::path& center, node::Role role,
                                        std::optional<node::FederationConfig> federation) {
-  std::vector<Endpoint> endpoints;
-  // The folder may hold settings for further replicas, which the federation has yet to approve.
-  for (std::uint32_t index = 0, count = 1; index < count && fs::exists(node::replica_file(center, index)); ++index) {
-    // Not all of the settings: this machine's copy of a sibling's key may be absent, and its certificate out of date.
-    const node::TomlTable settings = node::read_replica_settings(node::replica_file(center, index));
-    if (!federation) {
-      federation = node::read_federation(settings.path("federation"));
-    }
-    const Center& own = node::center_named_in(settings, federation->membership);
-    count = own.replicas;
-    const node::Address http = node::parse_address(settings, "http", settings.text("http"));
-    endpoints.push_back({http.url(), node::read_token(settings, role), federation->cards.at(own.id).authority_pem});
-  }
-  if (endpoints.empty()) {
+  if (!fs::exists(node::replica_file(center, 0))) {
     throw InputError(fmt::format("{} does not exist", node::replica_file(center, 0).string()));
+  }
+  // Not all of the settings: this machine's copy of a sibling's key may be absent, and its certificate out of date.
+  const node::TomlTable first = node::read_replica_settings(node::replica_file(center, 0));
+  if (!federation) {
+    federation = node::read_federation(first.path("federation"));
+  }
+  const node::Card& card = federation->cards.at(node::center_named_in(first, federation->membership).id);
+  const std::string authority =
+      node::later_authorities(card.authority_pem, read_file_if_there(node::authority_file(center)));
+  // Where `place` is run, the settings are ahead of the charter. On a replica's machine they fall behind it.
+  const bool is_operators = fs::exists(card_file(center));
+  std::vector<Endpoint> endpoints;
+  for (std::uint32_t index = 0; index < card.replicas.size(); ++index) {
+    const fs::path file = node::replica_file(center, index);
+    const bool has_settings = fs::exists(file);
+    const node::TomlTable& settings = has_settings && index > 0 ? node::read_replica_settings(file) : first;
+    node::Address http{card.replicas[index].host, static_cast<std::uint16_t>(card.replicas[index].port + 1)};
+    if (has_settings &&
+        (is_operators || !settings.has("address") || settings.text("address") == card.replicas[index].text())) {
+      http = node::parse_address(settings, "http", settings.text("http"));
+    }
+    endpoints.push_back({http.url(), node::read_token(settings, role), authority, node::keys_folder(center)});
   }
   return endpoints;
 }
@@ -77,9 +89,10 @@ std::vector<Endpoint> Whereabouts::by_url() const {
     throw InputError("a URL needs a token, one word: give --token-file FILE, or set TIELINE_TOKEN");
   }
   const std::string authority = authority_file_.empty() ? "" : read_file(authority_file_);
+  const fs::path keys = authority_file_.empty() ? "" : fs::absolute(authority_file_).parent_path();
   std::vector<Endpoint> endpoints;
   for (const absl::string_view url : absl::StrSplit(where_, ',', absl::SkipEmpty())) {
-    endpoints.push_back({std::string(url), token, authority});
+    endpoints.push_back({std::string(url), token, authority, keys});
     require_private(endpoints.back().url);
   }
   return endpoints;
@@ -124,6 +137,11 @@ Contact Whereabouts::contact(node::Role role, Default unnamed) const {
   }
   if (!token_file_.empty() || !authority_file_.empty()) {
     throw InputError("--token-file and --authority go with URLs; a folder holds its own");
+  }
+  for (const fs::path& folder : is_center ? std::vector<fs::path>{where_} : centers_in(where_)) {
+    if (awaits_growth(folder)) {
+      update_charter(folder);
+    }
   }
   return Contact(is_center ? center_endpoints(where_, role) : by_federation(role, unnamed));
 }

@@ -13,7 +13,7 @@
 
 namespace tieline::cli {
 
-/// The replicas whose settings lie in a center's folder, with the token for `role`. Pass the `federation` if it
+/// The replicas that the charter of a center's folder lists, with the token for `role`. Pass the `federation` if it
 /// is at hand: reading it checks every center's certificate.
 std::vector<Endpoint> center_endpoints(const std::filesystem::path& center, node::Role role,
                                        std::optional<node::FederationConfig> federation = std::nullopt);

@@ -98,6 +98,17 @@ class Draft {
   [[nodiscard]] X509* certificate() const { return certificate_.get(); }
   [[nodiscard]] EVP_PKEY* key() const { return key_.get(); }
 
+  /// The replaced one may be from this same second, or from a clock that was ahead. One not yet valid was never used.
+  void follow(std::string_view replaced_pem) const {
+    if (const Certificate replaced = parse_certificate(replaced_pem)) {
+      const ASN1_TIME* before = X509_get0_notBefore(replaced.get());
+      if (ASN1_TIME_compare(before, X509_get0_notBefore(certificate())) >= 0 && X509_cmp_current_time(before) < 0) {
+        const std::time_t later = std::chrono::system_clock::to_time_t(time_of(before).value()) + 1;
+        require(ASN1_TIME_set(X509_getm_notBefore(certificate()), later) != nullptr);
+      }
+    }
+  }
+
   Credential sign(X509* issuer, EVP_PKEY* issuer_key, std::vector<std::pair<int, std::string>> extensions) const {
     require(X509_set_issuer_name(certificate(), X509_get_subject_name(issuer)) == 1);
     X509V3_CTX context{};
@@ -125,16 +136,31 @@ std::string common_name(const X509& certificate) {
   return name.data();
 }
 
+bool is_later(const X509& certificate, const X509& other) {
+  return ASN1_TIME_compare(X509_get0_notBefore(&certificate), X509_get0_notBefore(&other)) > 0;
+}
+
 }  // namespace
 
 std::string certificate_name(ReplicaId replica) {
   return fmt::format("replica-{}.center-{}.tieline", replica.index, raw(replica.center));
 }
 
-Credential make_authority(CenterId center) {
+Credential make_authority(CenterId center, std::string_view replaced_pem) {
   const Draft draft(fmt::format("Tieline authority of center {}", raw(center)), authority_days);
+  draft.follow(replaced_pem);
   return draft.sign(draft.certificate(), draft.key(),
                     {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}});
+}
+
+std::string later_authorities(const std::string& one_pem, const std::string& other_pem) {
+  const std::vector<Certificate> one = parse_certificates(one_pem);
+  const std::vector<Certificate> other = parse_certificates(other_pem);
+  if (one.empty() || other.empty()) {
+    return other.empty() ? one_pem : other_pem;
+  }
+  const bool same_newest = X509_cmp(one.front().get(), other.front().get()) == 0;
+  return (same_newest ? other.size() < one.size() : is_later(*other.front(), *one.front())) ? other_pem : one_pem;
 }
 
 Credential issue_certificate(const Credential& authority, ReplicaId replica, const std::string& host,
@@ -146,14 +172,7 @@ Credential issue_certificate(const Credential& authority, ReplicaId replica, con
   boost::asio::ip::make_address(host, not_numeric);
   const std::string name = certificate_name(replica);
   const Draft draft(name, replica_days);
-  // The replaced one may be from this same second, or from a clock that was ahead. One not yet valid was never used.
-  if (const Certificate replaced = parse_certificate(replaced_pem)) {
-    const ASN1_TIME* before = X509_get0_notBefore(replaced.get());
-    if (ASN1_TIME_compare(before, X509_get0_notBefore(draft.certificate())) >= 0 && X509_cmp_current_time(before) < 0) {
-      const std::time_t later = std::chrono::system_clock::to_time_t(time_of(before).value()) + 1;
-      require(ASN1_TIME_set(X509_getm_notBefore(draft.certificate()), later) != nullptr);
-    }
-  }
+  draft.follow(replaced_pem);
   return draft.sign(issuer.get(), issuer_key.get(),
                     {{NID_basic_constraints, "critical,CA:FALSE"},
                      {NID_key_usage, "critical,digitalSignature"},
@@ -180,6 +199,14 @@ std::optional<Certified> identify(const FederationConfig& federation, std::strin
     --recency.authority;
   }
   return std::nullopt;
+}
+
+bool is_outdated(std::string_view certificate_pem, std::string_view others_pem) {
+  const Certificate certificate = parse_certificate(certificate_pem);
+  return certificate && std::ranges::any_of(parse_certificates(others_pem), [&](const Certificate& other) {
+           return common_name(*other) == common_name(*certificate) && is_later(*other, *certificate) &&
+                  X509_cmp_current_time(X509_get0_notBefore(other.get())) < 0;
+         });
 }
 
 std::string to_pem(const X509& certificate) {

@@ -23,7 +23,10 @@ struct Credential {
 /// The name in a replica's certificate. It is never looked up in DNS.
 std::string certificate_name(ReplicaId replica);
 
-Credential make_authority(CenterId center);
+/// It is more recent than the first certificate of `replaced_pem`.
+Credential make_authority(CenterId center, std::string_view replaced_pem = {});
+/// The more recent of two lists of one center's authorities. A list gains a newer one in front, and loses its oldest.
+std::string later_authorities(const std::string& one_pem, const std::string& other_pem);
 /// Good for both ends of a peer connection, and for HTTPS at `host`. It is more recent than `replaced_pem`.
 Credential issue_certificate(const Credential& authority, ReplicaId replica, const std::string& host,
                              std::string_view replaced_pem = {});
@@ -45,6 +48,9 @@ struct Certified {
 /// The replica that a certificate names, provided that an authority of that replica's own center signed it.
 /// TLS alone accepts the signature of any member's authority.
 std::optional<Certified> identify(const FederationConfig& federation, std::string_view certificate_pem);
+
+/// Whether `others_pem` holds a certificate for the same replica that is valid by now, and was issued later.
+bool is_outdated(std::string_view certificate_pem, std::string_view others_pem);
 
 std::string to_pem(const X509& certificate);
 /// Each certificate of a text that holds several, as `to_pem` writes it.

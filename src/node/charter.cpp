@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 
 #include "base/check.hpp"
 #include "node/certificates.hpp"
@@ -64,8 +65,23 @@ void compare_authorities(const Center& center, const Card& present, const Card& 
     throw InputError(fmt::format(
         "{} must keep its authority until a new one is adopted beside it; see renew --authority", center.name));
   }
+  const bool adds = std::ranges::count(before, after.front()) == 0;
+  const auto kept = std::span(after).subspan(adds ? 1 : 0);
+  // Authorities come in front and go from the end. The order decides whose certificates retire whose.
+  if (kept.size() > before.size() || !std::equal(kept.begin(), kept.end(), before.begin())) {
+    throw InputError(fmt::format("the card of {} is out of date: it {}; ask for its present one", center.name,
+                                 kept.front() == before.front() ? "brings back an authority that was dropped"
+                                                                : "lacks the center's newest authority"));
+  }
+  std::vector<std::string_view> steps;
+  if (adds) {
+    steps.emplace_back("adds a new authority");
+  }
+  if (kept.size() < before.size()) {
+    steps.emplace_back("drops its old authority");
+  }
   changes.push_back(fmt::format("{} {}, and has the fingerprint {}", center.name,
-                                after.front() == before.front() ? "drops its old authority" : "adds a new authority",
+                                steps.empty() ? "keeps its authority" : fmt::to_string(fmt::join(steps, " and ")),
                                 next.fingerprint()));
 }
 

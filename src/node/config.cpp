@@ -29,8 +29,20 @@ std::string read_secret(const TomlTable& table, std::string_view key) {
   return secret;
 }
 
-void check_certificate(const TomlTable& table, const NodeConfig& config) {
-  if (const auto own = identify(config.federation, config.certificate_pem); !own || own->replica != config.self) {
+/// A replica that was down while its center changed its authority has newer keys than its charter knows. It goes by
+/// those until the ledger gives it the amendment. Older ones never stand in: that would bring a dropped authority back.
+bool trust_own_certificate(NodeConfig& config) {
+  if (!identify(config.federation, config.certificate_pem)) {
+    Card& card = config.federation.cards.at(config.self.center);
+    card.chartered_pem = card.authority_pem;
+    card.authority_pem = later_authorities(card.authority_pem, config.authority_pem);
+  }
+  const std::optional<Certified> own = identify(config.federation, config.certificate_pem);
+  return own && own->replica == config.self;
+}
+
+void check_certificate(const TomlTable& table, NodeConfig& config) {
+  if (!trust_own_certificate(config)) {
     table.refuse("certificate",
                  fmt::format("was not issued to replica {} by the authority of {} in {}", config.self.index,
                              config.center().name, table.path("federation").string()));
@@ -144,6 +156,16 @@ std::vector<fs::path> misplaced_keys(const NodeConfig& config) {
   return files;
 }
 
+NodeConfig under_charter(NodeConfig config, FederationConfig charter) {
+  const std::string name = config.federation.name_of(config.self);
+  config.federation = std::move(charter);
+  if (!trust_own_certificate(config)) {
+    throw InputError(fmt::format("revision {} of the federation does not accept the certificate of {}",
+                                 config.federation.membership.revision, name));
+  }
+  return config;
+}
+
 DataConfig read_data_config(const fs::path& file) {
   return data_config(file, read_replica_settings(file), std::nullopt);
 }
@@ -157,8 +179,9 @@ NodeConfig read_node_config(const fs::path& file, std::optional<FederationConfig
   config.http = parse_address(table, "http", table.text("http"));
   config.certificate_pem = read_file(table.path("certificate"));
   config.private_key_pem = read_secret(table, "private_key") + "\n";
-  check_certificate(table, config);
   config.keys_dir = table.path("certificate").parent_path();
+  config.authority_pem = read_file_if_there(config.keys_dir / authority_file("").filename());
+  check_certificate(table, config);
   for (std::uint32_t index = 0; index < config.center().replicas; ++index) {
     config.center_certificates[index] = read_file_if_there(certificate_file(config.keys_dir, index));
   }

@@ -41,6 +41,7 @@ struct NodeConfig : DataConfig {
   std::string private_key_pem;
   std::filesystem::path keys_dir;                            ///< The certificate's folder.
   std::map<std::uint32_t, std::string> center_certificates;  ///< Those that lay in it at the start, by replica.
+  std::string authority_pem;                                 ///< Likewise.
   std::map<Role, std::string> tokens;
   std::chrono::milliseconds grace = std::chrono::seconds(10);
   store::Retention retention;
@@ -48,6 +49,9 @@ struct NodeConfig : DataConfig {
 
 /// `charter`, if given, stands in for the `federation.toml` that the file names.
 NodeConfig read_node_config(const std::filesystem::path& file, std::optional<FederationConfig> charter = {});
+/// For the next run in the same process. Nothing else is read anew: what has changed on the disk waits for a restart,
+/// which the operator gives to one replica at a time.
+NodeConfig under_charter(NodeConfig config, FederationConfig charter);
 /// From the same file. The certificate, its key and the tokens may be out of date or gone, as on an old disk.
 DataConfig read_data_config(const std::filesystem::path& file);
 

@@ -99,7 +99,7 @@ bool Address::is_loopback() const {
 
 std::string Card::fingerprint() const {
   constexpr std::size_t digits = 32;
-  std::string letters = authority_pem;
+  std::string letters = chartered_pem.value_or(authority_pem);
   std::erase_if(letters, [](unsigned char letter) { return std::isspace(letter) != 0; });
   return Digest::of(letters).hex().substr(0, digits);
 }
@@ -142,7 +142,8 @@ std::string member_text(const Center& center, const Card& card) {
     addresses.push_back(in_quotes(address.text()));
   }
   return fmt::format("id = {}\nname = {}\nreplicas = [{}]\nauthority = '''\n{}'''\n", raw(center.id),
-                     in_quotes(center.name), fmt::join(addresses, ", "), card.authority_pem);
+                     in_quotes(center.name), fmt::join(addresses, ", "),
+                     card.chartered_pem.value_or(card.authority_pem));
 }
 
 FederationConfig read_federation(const fs::path& file) {

@@ -37,6 +37,8 @@ bool is_host(const std::string& text);
 struct Card {
   std::string authority_pem;      ///< The center's own authority. While that changes, the new and then the old.
   std::vector<Address> replicas;  ///< Where each replica listens for peers.
+  /// What the charter itself says, where a replica that has missed an amendment trusts later authorities.
+  std::optional<std::string> chartered_pem;
 
   /// Of the authority, and short enough to compare by telephone.
   [[nodiscard]] std::string fingerprint() const;

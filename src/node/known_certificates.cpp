@@ -45,8 +45,8 @@ std::optional<KnownCertificates::Standing> KnownCertificates::note(const std::st
   if (!loading_ && renewed) {
     spdlog::info("event=certificate_retired peer={}", config_.federation.name_of(replica));
   }
-  if (changed_) {
-    changed_(replica);
+  for (const auto& changed : subscribers_) {
+    changed(replica);
   }
   return Standing{replica};
 }
@@ -89,14 +89,14 @@ void KnownCertificates::save() {
   }
 }
 
-std::vector<std::string> KnownCertificates::of_own_center() const {
-  std::vector<std::string> own;
+std::vector<std::string> KnownCertificates::of(const std::function<bool(ReplicaId)>& wanted) const {
+  std::vector<std::string> found;
   for (const auto& [replica, known] : newest_) {
-    if (replica.center == config_.self.center) {
-      own.push_back(known.pem);
+    if (wanted(replica)) {
+      found.push_back(known.pem);
     }
   }
-  return own;
+  return found;
 }
 
 void KnownCertificates::require_valid_under(const FederationConfig& next) const {

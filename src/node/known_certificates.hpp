@@ -27,14 +27,14 @@ class KnownCertificates {
   /// Nothing unless the authority of the named replica's own center signed it, and its time has begun.
   std::optional<Standing> note(const std::string& certificate_pem);
   /// `changed` is told whose certificate is new.
-  void subscribe(std::function<void(ReplicaId)> changed) { changed_ = std::move(changed); }
+  void subscribe(std::function<void(ReplicaId)> changed) { subscribers_.push_back(std::move(changed)); }
   /// Notes the siblings' certificates in the keys folder, for those that are not `connected`, once a majority of the
   /// center has taken up its own. So a renewal also retires the key of a replica that never starts again.
   void retire_absent(const std::function<bool(ReplicaId)>& connected);
   /// A retirement is saved at once. This saves the certificates that were merely seen for the first time.
   void save();
 
-  [[nodiscard]] std::vector<std::string> of_own_center() const;
+  [[nodiscard]] std::vector<std::string> of(const std::function<bool(ReplicaId)>& wanted) const;
   /// Throws InputError if one of this center's replicas that stay would be refused under `next`.
   void require_valid_under(const FederationConfig& next) const;
   [[nodiscard]] std::vector<std::string> warnings() const;
@@ -47,7 +47,7 @@ class KnownCertificates {
 
   const NodeConfig& config_;
   std::map<ReplicaId, Known> newest_;
-  std::function<void(ReplicaId)> changed_;
+  std::vector<std::function<void(ReplicaId)>> subscribers_;
   bool loading_ = true;
   bool unsaved_ = false;
   std::string save_failure_;

@@ -36,6 +36,10 @@ inline std::filesystem::path certificate_file(const std::filesystem::path& keys,
 inline std::filesystem::path private_key_file(const std::filesystem::path& keys, std::uint32_t index) {
   return keys / (replica_name(index) + ".key");
 }
+/// Clients refuse any certificate that is older than its replica's in this file.
+inline std::filesystem::path retirements_file(const std::filesystem::path& keys) {
+  return keys / "retirements.pem";
+}
 /// The most recent certificates that this replica has seen.
 inline std::filesystem::path peers_file(const std::filesystem::path& keys, std::uint32_t index) {
   return keys / (replica_name(index) + ".peers.pem");

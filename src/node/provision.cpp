@@ -180,7 +180,7 @@ void renew_certificate(const fs::path& folder, ReplicaId replica, const std::str
 }
 
 std::string add_authority(const fs::path& folder, CenterId center, const std::string& trusted_pem) {
-  Credential authority = make_authority(center);
+  Credential authority = make_authority(center, read_file_if_there(authority_file(folder)));
   authority.certificate_pem += trusted_pem;
   write_credential(keys_folder(folder) / "authority", authority);
   return authority.certificate_pem;
@@ -193,6 +193,14 @@ std::string drop_old_authorities(const fs::path& folder) {
   }
   replace_file(authority_file(folder), authorities.front());
   return authorities.front();
+}
+
+void note_retirement(const fs::path& folder, std::uint32_t index) {
+  const fs::path keys = keys_folder(folder);
+  const std::string present = read_file(certificate_file(keys, index));
+  std::vector<std::string> noted = certificates_in(read_file_if_there(retirements_file(keys)));
+  std::erase_if(noted, [&](const std::string& pem) { return pem == present || is_outdated(pem, present); });
+  replace_file(retirements_file(keys), fmt::format("{}{}", fmt::join(noted, ""), present));
 }
 
 void renew_tokens(const fs::path& folder) {

@@ -59,6 +59,8 @@ Card provision_center(const std::filesystem::path& folder, const Center& center,
 void provision_replica(const std::filesystem::path& folder, const Center& center, std::uint32_t index,
                        const Place& place, const std::filesystem::path& federation);
 void renew_certificate(const std::filesystem::path& folder, ReplicaId replica, const std::string& host);
+/// Tells the folder's clients to refuse all but this replica's present certificate and later ones.
+void note_retirement(const std::filesystem::path& folder, std::uint32_t index);
 void renew_tokens(const std::filesystem::path& folder);
 /// Makes the authority that signs from now on, and gives the card's text: the new one, and then `trusted_pem`.
 std::string add_authority(const std::filesystem::path& folder, CenterId center, const std::string& trusted_pem);

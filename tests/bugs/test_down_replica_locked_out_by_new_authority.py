@@ -4,10 +4,9 @@ import shutil
 
 from amendments import amend, write_cards
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 
-@open_bug("down-replica-locked-out-by-new-authority")
 def test_a_replica_that_missed_a_change_of_authority_serves_with_its_new_keys(program, study, tmp_path):
     federation = Deployment(program, study, tmp_path)
     federation.move_to_own_folders("area-1")
@@ -33,3 +32,15 @@ def test_a_replica_that_missed_a_change_of_authority_serves_with_its_new_keys(pr
         federation.start([absent])
         within(25, lambda: absent.is_healthy() or "was not issued" in federation.log(absent))
         promised(within(5, absent.is_healthy), federation.log(absent).splitlines()[-1])
+
+
+def test_old_keys_never_bring_back_an_authority_that_the_charter_lacks(program, study, tmp_path):
+    federation = Deployment(program, study, tmp_path)
+    center, old = federation.center_folder("area-1"), federation.pack("area-1", 0, tmp_path / "machine")
+    cards = write_cards(federation)
+    federation.charter.unlink()
+    for options in (["--authority"], [], ["--drop-old-authority"]):
+        program.succeed("renew", center, *options)
+    program.succeed("federate", *cards, "--out", federation.charter)
+    shutil.copy(federation.charter, tmp_path / "machine")
+    assert "was not issued" in program.run("node", "--config", old.settings).stderr

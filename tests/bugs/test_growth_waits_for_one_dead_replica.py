@@ -5,10 +5,9 @@ import shutil
 from amendments import approve, draft_command, write_cards
 from control_room import free_addresses
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 
-@open_bug("growth-waits-for-one-dead-replica")
 def test_a_replica_that_dies_before_the_last_approval_stops_nothing(program, study, tmp_path):
     with Deployment(program, study, tmp_path).running() as federation:
         first, dead, third = federation.centers["area-1"]

@@ -2,10 +2,9 @@
 
 from amendments import amend, write_cards
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 
 
-@open_bug("operators-folder-never-gets-the-charter")
 def test_retire_and_renew_work_once_the_new_authority_is_adopted(program, study, tmp_path):
     federation = Deployment(program, study, tmp_path)
     federation.move_to_own_folders(*federation.centers)

@@ -3,7 +3,7 @@
 import time
 
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 from harness.replica import wait_until
 
@@ -11,7 +11,6 @@ SPREAD_S = 3
 """For a notice to reach every peer."""
 
 
-@open_bug("retired-key-let-in-by-a-returning-replica")
 def test_a_returning_replica_keeps_no_connection_with_a_retired_key(program, study, tmp_path):
     federation = Deployment(program, study, tmp_path)
     federation.move_to_own_folders("area-1")

@@ -56,6 +56,7 @@ def test_every_answer_fits_the_document(program, study, tmp_path):
         islanding = next(outage for outage in outages if outage["islanding"])
         check("get", "/v1/solutions/{id}/area", query=f"contingency={islanding['key']}")
         check("post", "/v1/approvals", body=(tmp_path / "federation.toml").read_bytes())
+        check("get", "/v1/charter")
         check("post", "/v1/certificates", body=(folder / "keys/replica-1.pem").read_bytes())
         check("post", "/v1/models", body=json.dumps({"case": (folder / "model.m").read_text()}).encode())
         check("post", "/v1/recovery", status=409)

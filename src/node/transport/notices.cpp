@@ -11,15 +11,52 @@ using std::chrono::microseconds;
 
 /// Siblings are asked at every tick. The many other replicas take turns.
 constexpr std::uint64_t ticks_per_round = 12;
+constexpr int certificates_per_notice = 16;
 
 }  // namespace
 
-wire::Notice Notices::certificates() const {
+Notices::Notices(ReplicaId self, std::map<ReplicaId, Conduit>& conduits, AgreedClock& clock,
+                 KnownCertificates& certificates, Metrics& metrics)
+    : self_(self), conduits_(conduits), clock_(clock), certificates_(certificates), metrics_(metrics) {
+  certificates_.subscribe([this](ReplicaId certified) { pass_on(certified); });
+}
+
+wire::Notice Notices::own_certificates() const {
   wire::Notice notice;
-  for (std::string& pem : certificates_.of_own_center()) {
+  for (std::string& pem : certificates_.of([this](ReplicaId replica) { return replica.center == self_.center; })) {
     notice.add_certificates(std::move(pem));
   }
   return notice;
+}
+
+bool Notices::concerns(ReplicaId peer, ReplicaId certified) const {
+  return certified.center != self_.center && certified != peer &&
+         (peer.center == self_.center || peer.center == certified.center);
+}
+
+void Notices::pass_on(ReplicaId certified) {
+  const std::string pem = certificates_.of([&](ReplicaId replica) { return replica == certified; }).at(0);
+  for (auto& [peer, untold] : untold_) {
+    if (concerns(peer, certified)) {
+      untold.certificates.push_back(pem);
+      if (!untold.awaits_answer) {
+        tell(peer, {});
+      }
+    }
+  }
+}
+
+void Notices::tell(ReplicaId peer, wire::Notice notice) {
+  Untold& untold = untold_.at(peer);
+  for (; !untold.certificates.empty() && notice.certificates_size() < certificates_per_notice;
+       untold.certificates.pop_back()) {
+    notice.add_certificates(std::move(untold.certificates.back()));
+  }
+  untold.awaits_answer = notice.certificates_size() > 0;
+  if (untold.awaits_answer) {
+    notice.MergeFrom(clock_question());
+    conduits_.at(peer).notify(notice);
+  }
 }
 
 wire::Notice Notices::clock_question() const {
@@ -30,10 +67,10 @@ wire::Notice Notices::clock_question() const {
 
 void Notices::connection_changed(ReplicaId peer, bool connected) {
   if (connected) {
-    wire::Notice first = certificates();
-    first.MergeFrom(clock_question());
-    conduits_.at(peer).notify(first);
+    untold_[peer] = {certificates_.of([&](ReplicaId certified) { return concerns(peer, certified); })};
+    tell(peer, own_certificates());
   } else {
+    untold_.erase(peer);
     clock_.note_disconnected(peer);
   }
 }
@@ -42,6 +79,9 @@ void Notices::receive(ReplicaId from, const wire::Notice& notice) {
   if (notice.clock_answer_us() != 0) {
     clock_.note(from, WallTime(microseconds(notice.unix_us())), began_at_ + microseconds(notice.clock_answer_us()),
                 std::chrono::steady_clock::now());
+    if (untold_.contains(from)) {
+      tell(from, {});
+    }
   }
   if (notice.clock_question_us() != 0) {
     wire::Notice answer;
@@ -55,7 +95,7 @@ void Notices::receive(ReplicaId from, const wire::Notice& notice) {
 }
 
 void Notices::announce_certificates() {
-  const wire::Notice notice = certificates();
+  const wire::Notice notice = own_certificates();
   for (auto& [peer, conduit] : conduits_) {
     conduit.notify(notice);
   }

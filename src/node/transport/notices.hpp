@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <map>
+#include <string>
+#include <vector>
 
 #include "node/agreed_clock.hpp"
 #include "node/known_certificates.hpp"
@@ -10,13 +12,15 @@
 
 namespace tieline::node {
 
-/// Reads the peers' clocks, and tells the peers of this center's most recent certificates.
+/// Reads the peers' clocks, and tells the peers of the most recent certificates.
+///
+/// A peer is told those of this center and of its own, and a sibling is told all. So a replica that has missed a
+/// retirement learns of it without the help of the center that made it.
 class Notices {
  public:
   /// `conduits` are those of the peer service.
   Notices(ReplicaId self, std::map<ReplicaId, Conduit>& conduits, AgreedClock& clock, KnownCertificates& certificates,
-          Metrics& metrics)
-      : self_(self), conduits_(conduits), clock_(clock), certificates_(certificates), metrics_(metrics) {}
+          Metrics& metrics);
 
   void connection_changed(ReplicaId peer, bool connected);
   void receive(ReplicaId from, const wire::Notice& notice);
@@ -24,7 +28,16 @@ class Notices {
   void tick();
 
  private:
-  [[nodiscard]] wire::Notice certificates() const;
+  /// The certificates that wait to be sent to one peer. The next few go when it has answered, so that no frame is long.
+  struct Untold {
+    std::vector<std::string> certificates;
+    bool awaits_answer = false;
+  };
+
+  [[nodiscard]] bool concerns(ReplicaId peer, ReplicaId certified) const;
+  void pass_on(ReplicaId certified);
+  void tell(ReplicaId peer, wire::Notice notice);
+  [[nodiscard]] wire::Notice own_certificates() const;
   [[nodiscard]] wire::Notice clock_question() const;
   void report_clock();
 
@@ -33,6 +46,7 @@ class Notices {
   AgreedClock& clock_;
   KnownCertificates& certificates_;
   Metrics& metrics_;
+  std::map<ReplicaId, Untold> untold_;  ///< Of the peers that are connected.
   Instant began_at_ = std::chrono::steady_clock::now() - std::chrono::microseconds(1);  ///< So no question is 0.
   std::uint64_t ticks_ = 0;
   bool clock_is_wrong_ = false;

@@ -1,0 +1,89 @@
+#include "cli/present_charter.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <future>
+
+#include "cli/center_folder.hpp"
+#include "cli/whereabouts.hpp"
+#include "node/layout.hpp"
+#include "node/replace_file.hpp"
+#include "node/toml_table.hpp"
+
+namespace tieline::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// The folder's charter, and how many replicas it gives the center.
+struct Filed {
+  node::FederationConfig federation;
+  std::uint32_t replicas = 0;
+};
+
+/// Nothing until the center is a member.
+std::optional<Filed> filed_charter(const fs::path& center) {
+  const node::TomlTable settings = node::read_replica_settings(node::replica_file(center, 0));
+  if (!fs::exists(settings.path("federation"))) {
+    return std::nullopt;
+  }
+  const node::FederationConfig federation = node::read_federation(settings.path("federation"));
+  const std::vector<Center>& centers = federation.membership.centers;
+  const auto own = std::ranges::find(centers, settings.text("center"), &Center::name);
+  return own == centers.end() ? std::nullopt : std::optional(Filed{federation, own->replicas});
+}
+
+}  // namespace
+
+bool update_charter(const fs::path& center, std::optional<std::uint32_t> passed_over) {
+  const std::optional<Filed> filed = filed_charter(center);
+  if (!filed) {
+    return false;
+  }
+  const std::vector<Endpoint> replicas = center_endpoints(center, node::Role::read, filed->federation);
+  std::vector<std::future<Response>> calls;
+  for (std::uint32_t index = 0; index < replicas.size(); ++index) {
+    if (index != passed_over) {
+      calls.push_back(std::async(std::launch::async, [&replica = replicas[index]] {
+        return Client(replica).get("/v1/charter", std::chrono::seconds(3));
+      }));
+    }
+  }
+  bool answered = false;
+  std::uint64_t revision = filed->federation.membership.revision;
+  for (std::future<Response>& call : calls) {
+    const Response response = call.get();
+    if (!response.ok()) {
+      continue;
+    }
+    answered = true;
+    const std::string text = expect(response).at("charter");
+    if (const auto theirs = node::parse_federation(text, "a replica's charter").membership.revision;
+        theirs > revision) {
+      revision = theirs;
+      node::replace_file(federation_file_of(center), text);
+      fmt::print(stderr, "Brought {} up to revision {}.\n", federation_file_of(center).string(), revision);
+    }
+  }
+  return answered;
+}
+
+bool awaits_growth(const fs::path& center) {
+  const std::optional<Filed> filed = fs::exists(card_file(center)) ? filed_charter(center) : std::nullopt;
+  return filed && fs::exists(node::replica_file(center, filed->replicas));
+}
+
+std::vector<fs::path> centers_in(const fs::path& federation) {
+  std::vector<fs::path> folders;
+  std::error_code absent;
+  for (const fs::path& folder : fs::directory_iterator(node::center_folder(federation, ""), absent)) {
+    if (fs::exists(node::replica_file(folder, 0), absent)) {
+      folders.push_back(folder);
+    }
+  }
+  std::ranges::sort(folders);
+  return folders;
+}
+
+}  // namespace tieline::cli

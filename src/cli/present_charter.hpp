@@ -1,0 +1,22 @@
+#pragma once
+
+// A replica saves each charter that is adopted. The operator's folder lies on no replica's machine, so it has to ask.
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+namespace tieline::cli {
+
+/// Brings the `federation.toml` of a center's folder up to the revision that its replicas serve under, and says whether
+/// any of them answered. `passed_over` is neither asked nor sent the token.
+bool update_charter(const std::filesystem::path& center, std::optional<std::uint32_t> passed_over = std::nullopt);
+
+/// Whether the folder has the settings of more replicas than its `federation.toml` lists.
+bool awaits_growth(const std::filesystem::path& center);
+
+/// The centers' folders in a federation's folder.
+std::vector<std::filesystem::path> centers_in(const std::filesystem::path& federation);
+
+}  // namespace tieline::cli
