@@ -97,8 +97,8 @@ class ReplicatedVault final : public Vault {
     center::LogCursor end;
     end.set_head_boot(catalog_.head().boot());
     end.set_head_change(catalog_.head().change());
-    rows_.flush([end, intact = context_.healthy || context_.carries_on, done = std::move(done)](bool synced) {
-      done(synced && intact ? std::optional(end) : std::nullopt);
+    rows_.flush([this, end, intact = context_.healthy || context_.carries_on, done = std::move(done)](bool synced) {
+      context_.runtime.after({}, [=] { done(synced && intact ? std::optional(end) : std::nullopt); });
     });
   }
 

@@ -17,8 +17,9 @@ def test_nothing_is_left_beside_the_destination(program, study, tmp_path, interr
     for blob in replica.blobs():  # The backup then waits some seconds for them.
         blob.unlink()
     backups = tmp_path / "backups"
-    with subprocess.Popen([program.path, "backup", "--config", replica.settings, backups / "tonight"]) as backup:
+    command = [program.path, "backup", "--config", replica.settings, backups / "tonight"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as backup:
         wait_until(lambda: list(backups.glob("*/rows.db")), "the copy has begun")
         backup.send_signal(interruption)
-        assert backup.wait(PATIENCE_S) != 0
+        assert "interrupted" in backup.communicate(timeout=PATIENCE_S)[1] and backup.returncode == 1
     assert not list(backups.iterdir())
