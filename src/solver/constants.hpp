@@ -90,6 +90,8 @@ inline constexpr double weak_loss_of_support = 0.75;
 /// A weak case goes on toward this. Rounding may keep it away, so a few passes within the tolerance will do as well.
 inline constexpr double weak_aim_pu = interior_tolerance_pu / 100;
 inline constexpr int most_passes = 5;
+/// In an area with a high impedance, a case goes on until its step is this short.
+inline constexpr float last_step_pu = 1e-5F;
 
 // The exchanges.
 

@@ -68,7 +68,7 @@ Interior::Interior(std::shared_ptr<const Problem> problem, Tangent tangent, std:
       packed_(packed ? std::move(packed) : std::make_shared<const PackedNetwork>(*problem_->layout, *network_)),
       ties_(live_ties(*network_)),
       stiffness_pu_(packed_->largest_admittance_pu),
-      tolerance_pu_(problem_->tolerance_pu + rounding_share * stiffness_pu_),
+      tolerance_pu_(packed_->impedance.narrowed(problem_->tolerance_pu) + rounding_share * stiffness_pu_),
       state_(problem_->start),
       tangent_(std::move(tangent)) {}
 

@@ -23,11 +23,13 @@ Mode opposite_limit(const Plant& plant, Mode limit) {
 
 std::vector<Breach> find_breaches(const PackedNetwork& network, std::span<const Mode> modes, std::span<const double> vm,
                                   std::span<const double> reactive) {
+  // That of a plant that holds its voltage is a power. A base case is ten times as exact as an outage.
+  const double holding_band_pu = network.impedance.narrowed(10 * band_pu) / 10;
   std::vector<Breach> breaches;
   for (const auto& [bus, end_coupling, load, plant] : network.regulators) {
     const Mode mode = modes[bus];
     const Wish wish = wish_of(mode, vm[bus] - plant.set_point, reactive[bus], plant.q_min, plant.q_max);
-    if (wish.size > band_pu && mode != Mode::scheduled) {
+    if (wish.size > (mode == Mode::holding ? holding_band_pu : band_pu) && mode != Mode::scheduled) {
       breaches.push_back({bus, wish.mode, opposite_limit(plant, mode == Mode::holding ? wish.mode : mode), wish.size});
     }
   }

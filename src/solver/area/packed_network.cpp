@@ -52,7 +52,11 @@ void add_buses(const Layout& layout, const Network& network, PackedNetwork& pack
 }  // namespace
 
 PackedNetwork::PackedNetwork(const Layout& layout, const Network& network)
-    : ends(network.lines.size()), y_ft(ends.size()), own(network.node_count()), demand(network.bus_count()) {
+    : ends(network.lines.size()),
+      y_ft(ends.size()),
+      own(network.node_count()),
+      demand(network.bus_count()),
+      impedance(network) {
   add_lines(network, *this);
   couplings.reserve(layout.ends.size());
   std::vector<Complex> y_tf = y_ft;

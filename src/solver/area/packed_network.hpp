@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "solver/area/equations.hpp"
+#include "solver/area/impedance.hpp"
 
 namespace tieline::solver {
 
@@ -51,6 +52,7 @@ struct PackedNetwork {
   /// The lines that turn the voltage by over 45 degrees with no load.
   std::vector<int> shifting_lines;
   double largest_admittance_pu = 1;
+  InteriorImpedance impedance;
 };
 
 /// The rows of dF/d(va, vm), for as long as the arguments last. An area that is the whole island has no X-node to hold

@@ -308,7 +308,7 @@ void describe_state(const Interior& area, Answer& answer) {
   for (const Unit& unit : area.packed().sharing_units) {
     overdrawn_pu += unit.spread * std::abs(area.slack_range().excess(state.slack));
   }
-  answer.set_overdrawn(overdrawn_pu > interior_tolerance_pu / 10);
+  answer.set_overdrawn(overdrawn_pu > area.packed().impedance.narrowed(interior_tolerance_pu / 10));
   *answer.mutable_slack_range() = told_slack_range(network);
 }
 

@@ -225,7 +225,8 @@ bool Correction::solve(Workspace& workspace) {
   workspace.outside.clear();
   workspace.outputs.resize(tables_.lowest.size());
   kernels_for(most_lanes)
-      .superpose(tables_, start_, responses_, weights_, switch_margin_pu, workspace.outputs.data(), workspace.outside);
+      .superpose(tables_, start_, responses_, weights_, tables_.switch_margin_pu, workspace.outputs.data(),
+                 workspace.outside);
   if (++rounds_ == lanes::most_rounds || !switch_modes(workspace)) {
     return true;
   }
@@ -251,7 +252,7 @@ bool Correction::switch_modes(const Workspace& workspace) {
     const auto [voltage, q] = voltage_and_q(change, input, workspace.outputs[change.plant]);
     return wish_of(change, voltage, q);
   };
-  double least = switch_margin_pu;
+  double least = tables_.switch_margin_pu;
   for (std::size_t index = 0; rounds_ > lanes::joint_rounds && index < switches_.size(); ++index) {
     least = std::max(least, wish_at(index).size);
   }

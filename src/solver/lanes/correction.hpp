@@ -40,9 +40,6 @@ class Correction {
     std::vector<int> outside;  ///< The regulators whose outputs pass a bound.
   };
 
-  /// Below the tolerance, so that a mode that is left alone passes the check.
-  static constexpr double switch_margin_pu = interior_tolerance_pu / 2;
-
   Correction(const BaseSolution& base, const LinearModel& model);
 
   /// Takes a line out of the equations at its `near` end.

@@ -108,6 +108,27 @@ class Group {
     });
   }
 
+  /// Behind a high impedance, a residual within the tolerance can stand for a large error, which the steps show. In an
+  /// area with no tie it can also be a lack of power, which no step need show.
+  [[nodiscard]] bool may_be_far_out(int lane, double residual) const {
+    if (!tables_.impedance.is_high() || residual < tables_.impedance.narrowed(interior_tolerance_pu) / 5) {
+      return false;
+    }
+    return area_.live_ties.empty() || !(step_lengths_[lane] < lanes::last_step_pu);
+  }
+
+  void measure_steps() {
+    for (int lane = 0; lane < count(); ++lane) {
+      float& length = step_lengths_[lane] = 0;
+      for (int position = 0; position < tables_.bus_count; ++position) {
+        if (!cases_[lane]->is_dark(position)) {
+          length = std::max(
+              {length, std::abs(linear_.steps(position, 0, lane)), std::abs(linear_.steps(position, 1, lane))});
+        }
+      }
+    }
+  }
+
   /// Behind a series capacitor the limits can allow several states, far apart, and only the curve tells which is the
   /// connected one. A small area can afford to follow it.
   [[nodiscard]] bool may_have_left_curve(int lane) const {
@@ -205,7 +226,8 @@ class Group {
         each.weakness.note_in_this_area();
       }
       const int passes = each.weakness.is_notable() ? lanes::most_passes : each.least_passes;
-      if (residual < interior_tolerance_pu && (residual < lanes::weak_aim_pu || ++passes_[lane] >= passes)) {
+      if (residual < interior_tolerance_pu && !may_be_far_out(lane, residual) &&
+          (residual < lanes::weak_aim_pu || ++passes_[lane] >= passes)) {
         each.residual_pu = residual;
         moving_[lane] = 0;
       }
@@ -227,6 +249,9 @@ class Group {
     const int first_mixed = is_owner() ? 2 : 4;
     if (iteration_ >= first_mixed - 1) {
       accelerate();
+    }
+    if (tables_.impedance.is_high()) {
+      measure_steps();
     }
     if (is_owner()) {
       border_.move(moving_);
@@ -305,7 +330,8 @@ class Group {
   bool is_drafting_;
   std::optional<History> history_;
   std::vector<Excess> found_;
-  PerLane<float> moving_{};  ///< 1 or 0.
+  PerLane<float> moving_{};        ///< 1 or 0.
+  PerLane<float> step_lengths_{};  ///< Measured only in an area with a high impedance.
   PerLane<double> best_{};
   PerLane<int> best_at_{};
   PerLane<int> passes_{};

@@ -93,6 +93,7 @@ Tables::Tables(const Schedule& schedule, const BaseSolution& solution)
       evaluation(schedule.evaluation),
       bus_count(solves.bus_count),
       node_count(solves.node_count),
+      impedance(solution.network),
       voltages(node_count, 1),
       plant_at(node_count, -1) {
   for (Node node = 0; node < node_count; ++node) {

@@ -7,6 +7,7 @@
 
 #include "solver/area/base_solution.hpp"
 #include "solver/area/equations.hpp"
+#include "solver/area/impedance.hpp"
 #include "solver/lanes/schedule.hpp"
 
 namespace tieline::solver {
@@ -112,6 +113,9 @@ struct Tables {
   const EvaluationOrder& evaluation;
   int bus_count = 0;
   int node_count = 0;
+  const InteriorImpedance impedance;
+  /// A plant switches past this. It is below the tolerance, so that a mode that is left alone passes the check.
+  const double switch_margin_pu = impedance.narrowed(interior_tolerance_pu) / 2;
 
   std::vector<Complex> voltages;  ///< By position, as are the next three.
   std::vector<int> plant_at;      ///< Its regulator, or -1.

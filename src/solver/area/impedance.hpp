@@ -1,0 +1,24 @@
+#pragma once
+
+// The tolerances are powers. Behind a high impedance, as on a low-voltage feeder, such a power moves a voltage far.
+
+#include "solver/area/network.hpp"
+
+namespace tieline::solver {
+
+class InteriorImpedance {
+ public:
+  /// That of the furthest bus, by its best path to an X-node, or else to the first running unit. Other paths only lower
+  /// it.
+  explicit InteriorImpedance(const Network& network);
+
+  /// At most `tolerance_pu`, and so little power that it moves no bus by half the tolerance of a voltage.
+  [[nodiscard]] double narrowed(double tolerance_pu) const;
+  /// The interior's usual tolerance is too wide.
+  [[nodiscard]] bool is_high() const { return narrowed(interior_tolerance_pu) < interior_tolerance_pu; }
+
+ private:
+  double largest_pu_ = 0;
+};
+
+}  // namespace tieline::solver

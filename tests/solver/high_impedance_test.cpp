@@ -1,0 +1,83 @@
+// Networks of kilowatts beside one of megawatts, whose base they share.
+
+#include "solver/small_grids.hpp"
+
+namespace tieline::solver::testing {
+namespace {
+
+/// Each runs with outages on the fast path and on the general one.
+class HighImpedance : public ::testing::TestWithParam<bool> {
+ protected:
+  /// Buses from 3 on are in area 2, and not yet connected.
+  static SmallGrid beside_a_main_grid(int bus_count) {
+    SmallGrid grid = one_line(100, bus_count);
+    grid.line(1, 2);
+    for (int number = 3; number <= bus_count; ++number) {
+      grid.bus(number).area = 2;
+    }
+    return grid;
+  }
+
+  /// Three loads of `size_mw`, and two units at the far end. Its voltages hardly depend on that size.
+  static SmallGrid feeder(double size_mw) {
+    SmallGrid grid = beside_a_main_grid(5);
+    const double r_pu = 3 / size_mw;
+    grid.line(2, 3, r_pu / 3).r_pu = r_pu / 10;
+    for (const int from : {3, 3, 4, 4}) {
+      grid.line(from, from + 1, r_pu / 2).r_pu = r_pu;
+    }
+    for (const int number : {3, 4, 5}) {
+      grid.load(number, size_mw, size_mw / 3);
+    }
+    for (int count = 0; count < 2; ++count) {
+      grid::Generator& unit = grid.unit(5, size_mw, size_mw);
+      unit.pmin_mw = size_mw;
+      unit.qmin_mvar = unit.qmax_mvar = 0;
+    }
+    return grid;
+  }
+
+  [[nodiscard]] double far_vm_pu(const SmallGrid& grid, const grid::Outage& outage) const {
+    return bus_of(Federation(grid, {&outage, 1}, conditions).solve()->report(outage.id), 5).vm_pu;
+  }
+
+  Conditions conditions{.lanes = GetParam()};
+};
+
+TEST_P(HighImpedance, AFeederOfKilowattsIsAsExactAsALargerOne) {
+  // A unit and a cable of the feeder, and a tie, which is the other area's outage.
+  for (const grid::Outage& outage : {unit_outage(3), branch_outage(4), branch_outage(1)}) {
+    for (const double size_mw : {0.01, 0.002}) {
+      EXPECT_NEAR(far_vm_pu(feeder(size_mw), outage), far_vm_pu(feeder(0.05), outage), 1e-4) << outage.id;
+    }
+  }
+}
+
+TEST_P(HighImpedance, AnIslandOfKilowattsCanRunShort) {
+  constexpr double load_mw = 0.005;
+  // Over a resistance, V (1 - V) = P R.
+  const double need_mw = 2 * load_mw / (1 + std::sqrt(1 - 4 * 0.06));
+  for (const auto& [share, verdict] : {std::pair(0.99, peer::REASON_SHORTFALL), {1.01, peer::REASON_NONE}}) {
+    SmallGrid grid = beside_a_main_grid(4);
+    grid.unit(3, load_mw, share * need_mw);
+    grid.load(4, load_mw, 0);
+    grid.line(3, 4, 0.06 / load_mw).r_pu = 6 / load_mw;
+    grid.line(3, 4, 0.06 / load_mw).r_pu = 6 / load_mw;
+    const auto run = Federation(grid, std::vector{branch_outage(3)}, conditions).solve();
+    EXPECT_EQ(run->outage("branch-3").no_solution(), verdict);
+  }
+}
+
+TEST_P(HighImpedance, APlantStopsAtItsLimitThoughItIsOnlyVarsPastIt) {
+  SmallGrid grid = beside_a_main_grid(3);
+  grid.line(2, 3, 1000);
+  grid.unit(3, 0, 0).qmax_mvar = 1;
+  const auto base_of = [&] { return Federation(grid, {}, conditions).solve()->report(); };
+  grid.generators.back().qmax_mvar = output_of(base_of(), 2).imag() - 30e-6;
+  EXPECT_NEAR(bus_of(base_of(), 3).vm_pu, 1 - 3e-4, 1e-5);
+}
+
+INSTANTIATE_TEST_SUITE_P(Paths, HighImpedance, ::testing::Bool());
+
+}  // namespace
+}  // namespace tieline::solver::testing
