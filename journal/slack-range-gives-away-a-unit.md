@@ -20,8 +20,8 @@ end all units move on regardless, and a solution is a `shortfall`.
 | **A coarse bound inside, and a new start near it** | Every verdict comes from a solve whose equations were the true ones wherever it asked |
 
 **Fix.** An area tells the power of two inside each end. A solve that is about to ask at over three quarters of the
-widest one stops and begins again. It first asks for that end alone, as a multiple of 2^-27, from just the areas that
-told this power. That step leaves under 1e-6 pu of the headroom of a unit of 10 GW, so an outage that needs all of the
+widest one stops and begins again. It first asks for that end alone, to 28 bits, from just the areas that
+told this power. That leaves under 1e-6 pu of the headroom of a unit of 10 GW, so an outage that needs all of the
 headroom is still solved. An island within one area uses its exact range, since nothing crosses.
 
 The first version kept the range from one start of a base case to the next, and four tests lost their upper roots: the

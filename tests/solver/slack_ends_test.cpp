@@ -63,5 +63,17 @@ TEST_F(SlackBounds, LeaveABaseCaseAllOfTheHeadroomAndNoMore) {
   EXPECT_THAT(asked_closely, ElementsAre(1));
 }
 
+TEST_F(SlackBounds, LeaveAUnitWithAHugePmaxItsRoomToGoDown) {
+  for (const double pmax_mw : {1e9, 1e20}) {
+    SmallGrid grid = one_line();
+    grid.generators[0].pg_mw = 21;
+    grid.generators[0].pmax_mw = pmax_mw;
+    grid.unit(2, 99.5, 100).pmin_mw = 99.5;
+    const auto run = Federation(grid, {}).solve();
+    ASSERT_EQ(run->base().refusal(), peer::REASON_NONE) << pmax_mw;
+    EXPECT_NEAR(output_of(run->report(), 1).real(), 0.5, 1e-3);
+  }
+}
+
 }  // namespace
 }  // namespace tieline::solver::testing

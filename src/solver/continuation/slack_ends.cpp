@@ -5,26 +5,23 @@
 namespace tieline::solver {
 namespace {
 
-/// A close end is a multiple of this. What that leaves of the headroom of a unit of 10 GW is too little to count as
-/// overdrawn.
-constexpr double close_step = 0x1p-27;
+/// What these leave of a headroom of 10 GW is too little to count as overdrawn. They count from the end's own size,
+/// which a PMAX that stands for no limit makes tiny.
+constexpr int close_bits = 28;
 /// The equations bend at an end, which could pass for a nose from a state just short of it.
 constexpr double trusted_share = 0.75;
 
-double close_end(double end) {
-  return std::trunc(end / close_step) * close_step;
-}
-
-double coarse_end(double end) {
-  const double close = close_end(end);
-  return std::isnormal(close) ? std::copysign(std::ldexp(1, std::ilogb(close)), close) : close;
+/// Rounded toward zero.
+double first_bits(double end, int bits) {
+  int exponent = 0;
+  const double fraction = std::frexp(end, &exponent);
+  return std::ldexp(std::trunc(std::ldexp(fraction, bits)), exponent - bits);
 }
 
 }  // namespace
 
 peer::SlackRange told_slack_range(const Network& network, std::optional<double> asked_end) {
-  // Adding zero drops the sign of a zero, which would tell a little headroom from none.
-  const auto told = [&](double end) { return (coarse_end(end) == asked_end ? close_end(end) : coarse_end(end)) + 0.0; };
+  const auto told = [&](double end) { return first_bits(end, first_bits(end, 1) == asked_end ? close_bits : 1); };
   const SlackRange exact = slack_range_of(network);
   peer::SlackRange range;
   range.set_least(told(exact.least));

@@ -27,7 +27,8 @@ constexpr std::string_view too_exact = "more bits than the solver needs";
 
 /// For an end of the slack's range.
 bool is_close(double end) {
-  const double steps = std::ldexp(end, 27);
+  int exponent = 0;
+  const double steps = std::ldexp(std::frexp(end, &exponent), 28);
   return steps == std::trunc(steps);
 }
 
