@@ -109,6 +109,10 @@ Bus read_bus(Row row) {
   }
   // Exports give dead buses 0 pu, from which no iteration can start.
   bus.vm_pu = bus.vm_pu == 0 ? 1 : bus.vm_pu;
+  // As the reference, a huge angle would round away the differences that are added to it.
+  if (constexpr double largest_deg = 1e6; std::abs(bus.va_deg) > largest_deg) {
+    bus.va_deg = std::remainder(bus.va_deg, 360);
+  }
   return bus;
 }
 
