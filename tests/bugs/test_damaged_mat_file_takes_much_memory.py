@@ -1,0 +1,35 @@
+"""A damaged file is refused by name, at no more cost than a sound one."""
+
+import struct
+import subprocess
+import sys
+
+import numpy as np
+import scipy.io
+from open_bugs import open_bug, promised
+
+TABLES = {
+    "bus": [[1, 3, 0, 0, 0, 0, 1, 1, 0, 400, 1, 1.1, 0.9], [2, 1, 100, 0, 0, 0, 2, 1, 0, 400, 1, 1.1, 0.9]],
+    "gen": [[1, 100, 0, 99, -99, 1, 100, 1, 200, 0]],
+    "branch": [[1, 2, 0, 0.1, 0, 0, 0, 0, 0, 0, 1]],
+}
+PEAK_KB = """import resource, subprocess, sys
+print(subprocess.run(sys.argv[1:], capture_output=True).returncode, resource.getrusage(resource.RUSAGE_CHILDREN)[2])"""
+
+
+def check(program, file):
+    """Its exit code and peak memory. A small parent starts it, since a child's peak begins as its parent's."""
+    words = sys.executable, "-c", PEAK_KB, program.path, "check", file
+    return map(int, subprocess.check_output(words).split())
+
+
+@open_bug("damaged-mat-file-takes-much-memory")
+def test_a_flipped_bit_in_a_tables_size_costs_nothing(program, tmp_path):
+    file, tables = tmp_path / "case.mat", {name: np.array(rows, float) for name, rows in TABLES.items()}
+    scipy.io.savemat(file, {"mpc": {"version": "2", "baseMVA": 100.0, **tables}})
+    sound_code, sound_kb = check(program, file)
+    sound_size, damaged_size = (struct.pack("<2I", rows, 13) for rows in (2, 2 + 2**20))
+    file.write_bytes(file.read_bytes().replace(sound_size, damaged_size))
+    code, peak_kb = check(program, file)
+    assert (sound_code, code) == (0, 2)
+    promised(peak_kb < 2 * sound_kb, f"{peak_kb} kB against {sound_kb}")

@@ -1,0 +1,24 @@
+"""`replay` solves the model that was loaded last."""
+
+from open_bugs import open_bug, promised
+from tiny import Line, Network
+
+from harness.federation import split
+
+
+@open_bug("replay-passes-over-a-reloaded-model")
+def test_a_model_that_up_replaced_can_be_loaded_again(program, tmp_path):
+    study = Network(lines=[Line()] * 2, outages=["branch-1"]).write(tmp_path / "study")
+    with split(program, study, tmp_path / "federation", "--replicas", 1).running() as federation:
+        center, longer = federation.folder / "centers/area-1", tmp_path / "longer.csv"
+        in_folder = center / "contingencies.csv"
+        shorter = in_folder.read_text()
+        longer.write_text("id,kind,element\nbranch-1,branch,1\nbranch-2,branch,2\n")
+        for outages in (longer.read_text(), shorter):
+            in_folder.write_text(f"{outages}end,,\n")
+            federation.up()
+
+        program.succeed("submit", center, "--model", center / "model.m", "--contingencies", longer)
+        program.succeed("replay", federation.folder, "--period", 0)
+        counts = federation.replicas[0].get("/v1/solutions/latest")["solution"]["contingencies"]
+        promised(counts["total"] == 2, counts)
