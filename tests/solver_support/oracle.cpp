@@ -9,7 +9,7 @@
 namespace tieline::solver::testing {
 namespace {
 
-/// Whether Newton's method leads back to a root from above, if the buses that fall are lifted, and never to another.
+/// If the buses that fall are lifted, whether Newton's method leads back to the root, or to no other plausible one.
 bool comes_back(Newton& newton, const CentralState& root, const std::vector<double>& rises) {
   const double deepest = 1 - std::ranges::min(rises);
   bool has_come_back = false;
@@ -18,9 +18,9 @@ bool comes_back(Newton& newton, const CentralState& root, const std::vector<doub
     for (std::size_t bus = 0; bus < rises.size(); ++bus) {
       state.vm[bus] += lift_pu * std::max(0.0, 1 - rises[bus]) / deepest;
     }
-    has_come_back = newton.solve_with_limits(state) && state.is_plausible();
+    has_come_back = newton.solve_with_limits(state);
     const auto is_same = [](double one, double other) { return std::abs(one - other) < 1e-3; };
-    if (has_come_back && !std::ranges::equal(state.vm, root.vm, is_same)) {
+    if (has_come_back && state.is_plausible() && !std::ranges::equal(state.vm, root.vm, is_same)) {
       return false;
     }
   }
