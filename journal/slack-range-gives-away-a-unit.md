@@ -36,7 +36,7 @@ from under 200 exchanges to 281.
 
 **Tests.** `SlackBounds.*` show that only powers of two cross with ample headroom, and that a base case and an outage
 get all of the headroom and no more. The audit now marks each unit's headroom and its quotient by PMAX, and takes no end
-but a power of two unless it was asked for. The planted bug `exact-slack-range` puts the old field back, and both audits
-catch it.
+but a power of two unless it was asked for. The planted bug `exact-slack-range` puts the old field back, and the audit
+catches it.
 
 `HardOutages.StayInTheirBudgetOfExchanges` now leaves out the exchanges of an abandoned start. Its limits are as they were.
