@@ -55,8 +55,9 @@ void renew_certificates(const fs::path& folder) {
 }
 
 void renew_tokens(const fs::path& folder) {
+  own_card(folder);
   // A replica reads its certificate when it reads its tokens, so none with an older one has any use for these.
-  for (std::uint32_t index = 0, count = own_card(folder).center.replicas; index < count; ++index) {
+  for (std::uint32_t index = 0; fs::exists(node::certificate_file(node::keys_folder(folder), index)); ++index) {
     node::note_retirement(folder, index);
   }
   node::renew_tokens(folder);

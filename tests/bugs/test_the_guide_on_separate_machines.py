@@ -2,11 +2,13 @@
 
 import json
 import shutil
+import subprocess
 
 import pytest
 from amendments import approve, await_adoption, draft_command, write_cards
 from control_room import free_addresses
 from deployment import Deployment
+from namespaces import in_namespaces
 
 import tieline
 
@@ -81,6 +83,35 @@ def test_a_center_changes_its_authority_twice_and_shuts_out_a_machine(program, g
     in_force = guide.own[0].get("/v1/charter")["charter"]
     assert "revision = 4" in in_force and not any(authority in in_force for authority in dropped)
     assert guide.federation.charter.read_text() == in_force
+
+
+@in_namespaces
+def test_over_https_a_machine_that_was_off_for_the_whole_change_returns(program, study, tmp_path):
+    host = "10.9.0.1"
+    subprocess.run(["ip", "address", "add", host, "dev", "lo"], check=True)
+    (tmp_path / "hosts").write_text(host)
+    federation = Deployment(program, study, tmp_path, "--hosts", tmp_path / "hosts")
+    federation.move_to_own_folders(*federation.centers)
+    with federation.running():
+        guide = Guide(federation)
+        *present, absent = guide.own
+        federation.kill(absent)
+        federation.replicas.remove(absent)
+        program.succeed("renew", guide.center, "--authority")
+        guide.amend()
+        program.succeed("renew", guide.center)
+        guide.install_keys_in_turn(present)
+        program.succeed("renew", guide.center, "--drop-old-authority")
+        guide.amend()
+
+        federation.replicas.append(absent)
+        guide.install_keys_in_turn([absent])
+        guide.publish(through=2)
+        program.succeed("retire", guide.center, 0)
+        for folder in (guide.center, absent.folder):
+            assert "certificate is retired" in program.run("status", folder).stdout
+            with tieline.Client.from_folder(folder) as client:
+                assert client.status()["healthy"]
 
 
 def test_every_folder_finds_the_replicas_after_a_move_and_a_growth(program, guide):
