@@ -42,9 +42,11 @@ def _snapshot_text(readings: pd.DataFrame, complete: bool) -> bytes:
     others = [column for column in named if column not in SNAPSHOT_COLUMNS and not _says_nothing(column, named)]
     words = named[SNAPSHOT_COLUMNS].astype("string").fillna("").apply(lambda column: column.str.strip().str.lower())
     is_end = (words == ["end", "", "", ""]).all(axis="columns")
-    if not (complete or is_end.any()):
+    # Sorting keeps each row's number in the file as its label.
+    in_order = is_end.sort_index() if is_end.index.is_unique else is_end
+    if not (complete or is_end.iloc[-1:].any() or in_order.iloc[-1:].any()):
         raise ValueError(
-            "the DataFrame lacks the row 'end,,,', so the file that it was read from may be cut off; "
+            "the DataFrame's last row is not 'end,,,', so the file that it was read from may be cut off; "
             "if your program built it, or has checked it, pass complete=True"
         )
     rows = named.loc[~is_end, SNAPSHOT_COLUMNS + others]

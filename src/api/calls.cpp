@@ -106,7 +106,7 @@ void Calls::in_turn(node::Wanted wanted, node::Answered<Text> done, std::functio
 void Calls::health(Request& /*request*/, const Respond& respond) {
   desk_.check_health([self = shared_from_this(), respond](const std::optional<node::Hindrance>& hindrance) {
     Response response = hindrance ? failure(node::not_caught_up()) : Response();
-    response.start = render_health(hindrance, self->identity_.membership);
+    response.start = render_health(hindrance, self->desk_.position(), self->identity_.membership);
     respond(std::move(response));
   });
 }

@@ -111,10 +111,11 @@ std::string render_approval(std::uint64_t revision, const std::vector<std::strin
   return json.take();
 }
 
-std::string render_health(const std::optional<node::Hindrance>& hindrance, const Membership& membership) {
+std::string render_health(const std::optional<node::Hindrance>& hindrance, ledger::Slot position,
+                          const Membership& membership) {
   JsonWriter json;
   json.object([&] {
-    json.field("healthy", !hindrance);
+    json.field("healthy", !hindrance).field("position", position);
     if (hindrance) {
       json.field("error", "unavailable").field("message", hindrance->message);
       write_replicas(json, "awaiting", hindrance->awaited, membership);

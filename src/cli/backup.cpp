@@ -8,12 +8,15 @@
 
 #include "cli/client.hpp"
 #include "cli/commands.hpp"
+#include "cli/contact.hpp"
 #include "cli/ownership.hpp"
 #include "node/toml_table.hpp"
 #include "store/whole_copy.hpp"
 
 namespace tieline::cli {
 namespace {
+
+using namespace std::chrono_literals;
 
 constexpr int unavailable = 503;
 
@@ -34,7 +37,6 @@ void report(const store::Copied& copied, const std::filesystem::path& to) {
 /// A disk cannot tell what it has missed, but a replica that is healthy has just heard from a majority of its center.
 /// Gives the last answer, which has the status 0 if the replica does not run.
 Response await_health(const std::filesystem::path& file, const node::DataConfig& config) {
-  using namespace std::chrono_literals;
   const node::TomlTable settings = node::read_replica_settings(file);
   Client client({.url = node::parse_address(settings, "http", settings.text("http")).url(),
                  .authority_pem = config.card().authority_pem});
@@ -45,6 +47,21 @@ Response await_health(const std::filesystem::path& file, const node::DataConfig&
       return health;
     }
     std::this_thread::sleep_for(100ms);
+  }
+}
+
+/// Health speaks of a replica's memory. One whose disk takes no writes serves on from there.
+void await_sync(const node::DataConfig& config, const Response& health) {
+  const auto known = expect(health).value("position", std::uint64_t{0});
+  for (const auto patient = for_seconds(10); node::stored_position(config) < known;
+       std::this_thread::sleep_for(100ms)) {
+    if (!patient()) {
+      throw std::runtime_error(
+          fmt::format("no backup was made, since this replica's disk has only {} of the {} ledger records that it "
+                      "knows: the disk may "
+                      "be full, read-only or hung. Back up a sibling. If there is none, pass --allow-behind",
+                      node::stored_position(config), known));
+    }
   }
 }
 
@@ -65,6 +82,9 @@ void back_up(const BackupOptions& options) {
         fmt::format("no backup was made, since this replica may lack what its center has saved: {}. Back up a healthy "
                     "sibling. If there is none, pass --allow-behind",
                     health.message()));
+  }
+  if (health.ok() && !options.allow_behind) {
+    await_sync(config, health);
   }
   clean_up_on_signals();
   report(node::back_up(config, options.folder, options.allowed_incomplete), options.folder);

@@ -55,8 +55,8 @@ std::optional<double> DecimalReader::read(std::string_view cell, std::string_vie
   const auto value = comma ? parse_number(std::string(cell).replace(place, 1, ".")) : parse_number(cell);
   if (value && place < cell.size()) {
     note_mark(cell, place, line);
-  } else if (value && separator_ == ',' && !first_split_ && !remark.empty() &&
-             std::ranges::all_of(remark, absl::ascii_isdigit)) {
+  } else if (value && separator_ == ',' && !first_split_ && !remark.empty() && absl::ascii_isdigit(remark.front()) &&
+             remark.find('.') == std::string_view::npos && parse_number(remark)) {
     first_split_ = {line, fmt::format("{},{}", cell, remark)};
   }
   return value;

@@ -57,22 +57,24 @@ void SplitNumbers::take_row(std::span<const std::string_view> cells, std::size_t
       refuse(suspect());
     }
     if (could_group_thousands(cells[place], cells[place + 1]) && parse_number(cells[remark])) {
-      first_suspect_ = first_suspect_ ? first_suspect_ : suspect();
+      std::optional<Suspect>& first = like(cells[remark]).first_suspect;
+      first = first ? first : suspect();
       return;
     }
   }
   for (const std::size_t remark : remark_places_) {
-    if (remark < std::min(cells.size(), width_)) {
-      has_empty_remarks_ = has_empty_remarks_ || cells[remark].empty();
-      has_numbers_as_remarks_ = has_numbers_as_remarks_ || parse_number(cells[remark]);
+    if (remark < std::min(cells.size(), width_) && parse_number(cells[remark])) {
+      like(cells[remark]).has_sure_ones = true;
     }
   }
 }
 
 void SplitNumbers::require_certain() const {
   // A program that writes every cell, empty ones too, gives a row with a split number one cell more than the header.
-  if (first_suspect_ && (has_short_rows_ || !(has_empty_remarks_ || has_numbers_as_remarks_))) {
-    refuse(*first_suspect_);
+  for (const auto& [first_suspect, has_sure_ones] : remarks_) {
+    if (first_suspect && (has_short_rows_ || !has_sure_ones)) {
+      refuse(*first_suspect);
+    }
   }
 }
 

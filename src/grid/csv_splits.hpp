@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <optional>
 #include <span>
@@ -28,15 +29,19 @@ class SplitNumbers {
     std::string number;
   };
 
+  struct Remarks {
+    std::optional<Suspect> first_suspect;
+    bool has_sure_ones = false;  ///< Which no comma can have split off.
+  };
+
+  Remarks& like(std::string_view remark) { return remarks_.at(remark.find('.') == std::string_view::npos ? 0 : 1); }
   [[noreturn]] void refuse(const Suspect& suspect) const;
 
   std::string_view file_name_;
   std::vector<std::size_t> read_places_;
   std::vector<std::size_t> remark_places_;  ///< For each of those, the first one after it that is not read.
   std::size_t width_;
-  std::optional<Suspect> first_suspect_;
-  bool has_numbers_as_remarks_ = false;
-  bool has_empty_remarks_ = false;
+  std::array<Remarks, 2> remarks_;  ///< Whole numbers, then those with a decimal point.
   bool has_short_rows_ = false;
 };
 

@@ -9,6 +9,7 @@
 #include "node/folder_owner.hpp"
 #include "node/stored_ledger.hpp"
 #include "proto/ledger_rows.pb.h"
+#include "store/data_folder.hpp"
 
 namespace tieline::node {
 namespace {
@@ -66,6 +67,10 @@ void require_same_ledger(store::Database& archived, store::Database& present) {
 store::PublishedPart part_of(const peer::Published& published, const peer::SealedArea& area) {
   return {SnapshotId{published.snapshot()}, store::to_digest(area.model()), store::to_digest(area.submission()),
           store::to_digest(area.seal())};
+}
+
+std::uint64_t stored_position(const DataConfig& config) {
+  return head_in(*store::read_rows(config.data_dir)).position();
 }
 
 store::Copied check_backup(const DataConfig& config, const std::filesystem::path& backup) {

@@ -21,4 +21,7 @@ store::Copied restore(const DataConfig& config, const std::filesystem::path& bac
 /// As store::move_to_archive.
 store::Archived move_to_archive(const DataConfig& config, const std::filesystem::path& archive, std::uint64_t keep);
 
+/// How many records of the ledger the data folder has. A running replica may know of more.
+std::uint64_t stored_position(const DataConfig& config);
+
 }  // namespace tieline::node

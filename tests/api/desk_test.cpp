@@ -376,6 +376,21 @@ TEST_F(DeskTest, AFullDiskLeavesASubmissionInDoubtAndSaysSo) {
   EXPECT_EQ(value(submit(first, sent)), versions[first.center]);
 }
 
+TEST_F(DeskTest, AReplicaThatStartedWithoutTheOtherCentersServesByIdOnceItIsAlone) {
+  publish(1);
+  world.run_for(1s);
+  for (const ReplicaId id : membership.replicas()) {
+    if (id.center != third.center) {
+      world.machine(id).crash();
+    }
+  }
+  world.machine(third).restart();
+  world.run_for(30s);
+  world.machine(first).crash();
+  world.machine(second).crash();
+  EXPECT_FALSE(value(solution(third, 1)).possibly_stale);
+}
+
 TEST_F(DeskTest, AReadWaitsForSiblingsThatAreBeingDialledAgain) {
   for (const std::uint64_t id : {1, 2}) {
     publish_without_third(id);

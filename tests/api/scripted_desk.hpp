@@ -11,7 +11,6 @@ class ScriptedDesk : public node::Desk {
   template <typename Value>
   using Answered = node::Answered<Value>;
 
-  MOCK_METHOD(void, caught_up, (), (override));
   MOCK_METHOD(void, decided, (const ledger::Entry&), (override));
   MOCK_METHOD(void, refused, (SnapshotId), (override));
   MOCK_METHOD(void, finished, (const round::Timeline&), (override));

@@ -108,6 +108,10 @@ def test_a_dataframe_from_a_file_that_was_cut_off_is_refused(clients):
     cut = pd.read_csv(io.StringIO(text[: text.rindex("\nend") - 1]))
     with pytest.raises(ValueError, match="may be cut off"):
         client.submit(snapshot, cut, measured_at=datetime.now(UTC))
+    whole = pd.read_csv(io.StringIO(text))
+    for joined in (pd.concat([whole, cut]), pd.concat([whole, cut], ignore_index=True)):
+        with pytest.raises(ValueError, match="may be cut off"):
+            client.submit(snapshot, joined, measured_at=datetime.now(UTC))
     measured_at = publish(clients, snapshot)
     built = pd.read_csv(io.StringIO(text), float_precision="round_trip").dropna()
     client.submit(snapshot, built, measured_at=measured_at, complete=True)

@@ -1,9 +1,11 @@
 """A restored replica has forgotten what it confirmed since its backup, and nothing may rest on its word."""
 
+import re
 import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from steps import publish, told
@@ -111,6 +113,20 @@ def test_a_replica_that_cannot_know_what_it_has_missed_is_not_backed_up(program,
     assert (refused.returncode, "may lack what its center has saved" in refused.stderr) == (1, True), refused
     assert not (tmp_path / "behind").exists()
     program.succeed(*backup, tmp_path / "behind", "--allow-behind")
+
+
+def test_a_disk_that_lacks_what_its_replica_knows_is_not_backed_up(program, federation, tmp_path):
+    """A copy from before a solution stands in for a disk that has taken no write since."""
+    replica = federation.replicas[0]
+    publish(federation, 1)
+    program.succeed("backup", "--config", replica.command[-1], tmp_path / "earlier")
+    settings = Path(replica.command[-1])
+    stuck = settings.with_name("stuck.toml")
+    stuck.write_text(re.sub(r"(?m)^data_dir = .*", f'data_dir = "{tmp_path / "data"}"', settings.read_text()))
+    program.succeed("restore", "--config", stuck, tmp_path / "earlier")
+    publish(federation, 2, through=federation.one_per_center(0))
+    refused = program.run("backup", "--config", stuck, tmp_path / "behind")
+    assert (refused.returncode, "read-only" in refused.stderr, (tmp_path / "behind").exists()) == (1, True, False)
 
 
 def test_a_whole_federation_comes_back_from_backups(federation):

@@ -38,7 +38,9 @@ std::vector<Id> ids_in(const google::protobuf::RepeatedField<std::uint32_t>& num
 class ReplicaDesk final : public Desk {
  public:
   explicit ReplicaDesk(Context context)
-      : context_(std::move(context)), intake_(context_), archive_(context_), diagnoses_(context_), horizon_(context_) {}
+      : context_(std::move(context)), intake_(context_), archive_(context_), diagnoses_(context_), horizon_(context_) {
+    horizon_.keep_up();
+  }
 
   void decided(const ledger::Entry& entry) override {
     horizon_.wake();
@@ -48,8 +50,6 @@ class ReplicaDesk final : public Desk {
       archive_.solution(entry, [](const auto& /*loaded*/) {});
     }
   }
-
-  void caught_up() override { horizon_.keep_up(); }
 
   void refused(SnapshotId /*snapshot*/) override { horizon_.wake(); }
 
@@ -455,8 +455,7 @@ std::unique_ptr<Desk> Desk::create(Replica& replica) {
   auto desk = create({setup.self, setup.membership, setup.center_key, setup.settings.physics, replica.runtime(),
                       replica.ledger(), replica.vault(), replica.library(), replica.rounds(),
                       std::bind_front(&Replica::connected, &replica), std::bind_front(&Replica::stopped, &replica)});
-  replica.subscribe({.ready = std::bind_front(&Desk::caught_up, desk.get()),
-                     .decided = std::bind_front(&Desk::decided, desk.get()),
+  replica.subscribe({.decided = std::bind_front(&Desk::decided, desk.get()),
                      .refused = std::bind_front(&Desk::refused, desk.get()),
                      .finished = std::bind_front(&Desk::finished, desk.get())});
   return desk;

@@ -202,7 +202,6 @@ class Desk {
 
   virtual ~Desk() = default;
 
-  virtual void caught_up() = 0;
   /// From Ledger::Events::decided, after Rounds has heard it.
   virtual void decided(const ledger::Entry& entry) = 0;
   /// From Rounds::Events.

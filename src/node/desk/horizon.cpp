@@ -14,6 +14,9 @@ namespace {
 constexpr Duration majority_limit = std::chrono::seconds(2);
 constexpr Duration catch_up_limit = std::chrono::seconds(2);
 
+/// Reads begin as soon as the store has caught up, which may be long before the ledger has.
+constexpr Duration start_poll = std::chrono::milliseconds(50);
+
 /// Time enough for a redial to show that a sibling which has just hung up has stopped.
 constexpr Duration redial_limit = std::chrono::milliseconds(500);
 
@@ -103,15 +106,22 @@ void Horizon::before_showing(ledger::Slot slot, const Answered<ledger::Slot>& do
 
 void Horizon::keep_up() {
   const ledger::Slot newest = newest_solution();
-  if (keeping_up_ || newest <= confirmed_ || !context_.vault.healthy() || context_.ledger.forked()) {
+  if (keeping_up_ || newest <= confirmed_ || context_.ledger.forked()) {
     return;
   }
   keeping_up_ = true;
-  offer(newest, [this](const Answer<ledger::Slot>& answer) {
-    context_.runtime.after(std::holds_alternative<Refusal>(answer) ? majority_limit : Duration::zero(), [this] {
+  const auto again = [this](Duration pause) {
+    context_.runtime.after(pause, [this] {
       keeping_up_ = false;
       keep_up();
     });
+  };
+  if (!context_.vault.healthy()) {
+    again(start_poll);
+    return;
+  }
+  offer(newest, [again](const Answer<ledger::Slot>& answer) {
+    again(std::holds_alternative<Refusal>(answer) ? majority_limit : Duration::zero());
   });
 }
 
