@@ -1,36 +1,14 @@
 """After `retire` and `renew --tokens`, a machine that has the retired key must be told no token."""
 
 import shutil
-import ssl
-import threading
-from contextlib import contextmanager
-from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import urlsplit
 
 import pytest
 from deployment import Deployment
 from open_bugs import promised
+from stolen_machine import serving_with
 
 import tieline
-
-
-@contextmanager
-def serving_with(keys, port):
-    """Gives the list of the Authorization headers that it is sent."""
-    heard = []
-
-    class Handler(BaseHTTPRequestHandler):
-        def do_GET(self):
-            heard.append(self.headers.get("Authorization", ""))
-            self.send_error(403)
-
-    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    tls.load_cert_chain(keys / "replica-1.pem", keys / "replica-1.key")
-    with HTTPServer(("127.0.0.1", port), Handler) as server:
-        server.socket = tls.wrap_socket(server.socket, server_side=True)
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        yield heard
-        server.shutdown()
 
 
 def test_a_command_refuses_a_retired_certificate(program, study, tmp_path):
