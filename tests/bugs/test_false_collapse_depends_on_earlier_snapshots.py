@@ -3,7 +3,6 @@
 from dataclasses import replace
 
 import numpy as np
-from open_bugs import open_bug
 from verdicts import OUTAGE, check_repeatedly, claims_nothing, is_solved_at, public_case, scaled
 
 SPAN_PU = (0.905, 1.094)
@@ -19,6 +18,5 @@ def is_right(assessment):
     return claims_nothing(assessment, OUTAGE) or is_solved_at(assessment, OUTAGE, SPAN_PU)
 
 
-@open_bug("false-collapse-depends-on-earlier-snapshots")
 def test_the_loss_of_a_line_is_no_collapse_from_the_first_snapshot_on(program, tmp_path):
     check_repeatedly(program, with_little_reactive_reserve(), [("branch", 54)], tmp_path, is_right)

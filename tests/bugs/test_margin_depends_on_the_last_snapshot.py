@@ -1,7 +1,6 @@
 """The same readings give the same margin, whichever snapshots came before."""
 
 import numpy as np
-from open_bugs import open_bug
 from verdicts import OUTAGE, check_repeatedly, claims_nothing, collapses_at, public_case, scaled
 
 STATION_BUS = 428
@@ -13,7 +12,6 @@ def is_right(assessment):
     return claims_nothing(assessment, OUTAGE) or collapses_at(assessment, OUTAGE, MARGIN)
 
 
-@open_bug("margin-depends-on-the-last-snapshot")
 def test_the_loss_of_a_busbar_has_its_margin_from_the_first_snapshot_on(program, tmp_path):
     case = scaled(public_case("case_ACTIVSg500", "ACTIVSg500"), "bus", pd=1.17, qd=1.17)
     case = scaled(case, "gen", pg=1.168, pmax=2)

@@ -242,6 +242,42 @@ TEST(HardOutages, OfAModestNetworkPassASwitchbackInLockstep) {
   expect_solved(71'001'156, "busbar-109", 0);
 }
 
+// Behind a series capacitor, each curve turns back at a limit and goes on from another limit state.
+TEST(HardOutages, AreNoCollapseAtANoseWithAStateJustBeyondIt) {
+  expect_solved(84'000'462, "branch-326", 0);
+  expect_solved(84'000'830, "generator-124", 0);
+  const RandomStudy study = one_outage_of(84'000'273, "busbar-163", 0);
+  EXPECT_NEAR(Federation(study.grid, study.outages, study.conditions).solve()->outage("busbar-163").margin(), 0.729,
+              0.05);
+}
+
+TEST(HardOutages, InLongStepsAreNoCollapseAtTheWholeOutage) {
+  const RandomStudy study = one_outage_of(84'000'457, "branch-269", 0);
+  const auto run = Federation(study.grid, study.outages, study.conditions).solve();
+  EXPECT_NE(run->outage("branch-269").no_solution(), peer::REASON_COLLAPSE);
+}
+
+TEST(HardOutages, NameTheBusesThatGiveWayThoughALimitEndsAFlatCurve) {
+  SmallGrid grid = one_line(100);
+  grid.bus(2).qd_mvar = 20;
+  grid.generators[0].qmax_mvar = 23;
+  grid.branches[0].circuit.x_pu = 0.04;
+  grid.line(1, 2, 0.04);
+  for_every_cut(grid, [](const SmallGrid& cut) {
+    const auto run = solve(cut, {branch_outage(1)});
+    ASSERT_EQ(run->outage("branch-1").no_solution(), peer::REASON_COLLAPSE);
+    std::size_t named = 0;
+    for (const auto& [id, center] : run->centers()) {
+      const OutageKey key = run->key("branch-1");
+      named += report_outage(*center.solver, center.snapshot, center.record.results, run->outage("branch-1"),
+                             center.states_after(key))
+                   .gave_way[key]
+                   .size();
+    }
+    EXPECT_GT(named, 0);
+  });
+}
+
 TEST(HardOutages, StayInTheirBudgetOfExchanges) {
   const auto most_exchanges = [](const RandomStudy& study) {
     int most = 0;
@@ -265,7 +301,8 @@ TEST(HardOutages, StayInTheirBudgetOfExchanges) {
   enlarge(modest.grid, 0, continuation::small_area_buses);
   EXPECT_THAT(most_exchanges(modest), ::testing::AllOf(::testing::Gt(40), ::testing::Le(200 + search)));
   enlarge(study.grid, 0);
-  EXPECT_THAT(most_exchanges(study), ::testing::AllOf(::testing::Gt(20), ::testing::Le(40 + search)));
+  // No probe of a nose begins after 100. The probe, two curves from there and a relaxation may take 40 each.
+  EXPECT_THAT(most_exchanges(study), ::testing::AllOf(::testing::Gt(20), ::testing::Le(100 + 4 * 40 + search)));
 }
 
 TEST(Paths, AQuestionCarriesOneMoveUnlessTheReplicaLacksThePath) {

@@ -163,7 +163,9 @@ Return shock_and_return(grid::Grid grid, int seed) {
   const auto solve = [&](const grid::Snapshot& snapshot, const std::string& label) {
     std::unique_ptr<Solve> run = federation.solve(snapshot);
     const grid::Grid whole = grid::with_snapshot(grid, snapshot);
-    Audit found = survey(*run, grid::with_snapshot(models, snapshot), {}, conditions, &whole);
+    // A part that splits off has a reference bus of its own, at the angle that its model gives.
+    const bool is_split = base_islands(whole).count() > 1;
+    Audit found = survey(*run, grid::with_snapshot(models, snapshot), {}, conditions, is_split ? nullptr : &whole);
     found.label(label);
     result.audit += found;
     return run;

@@ -362,8 +362,10 @@ std::vector<Node> buses_giving_way(const Interior& area, const peer::PathQuestio
   check(tangent.size() == area.boundary().size(), "a tangent covers the area's live halves");
   const State& now = area.state();
   const State& start = area.problem().start;
-  // Before the most severe collapses, no bus has had room to move.
-  const double least_move = area.ramp() < continuation::margin_resolution ? 0 : continuation::giving_way_distance;
+  // Before the most severe collapses, no bus has had room to move. Nor has one where a limit ends a flat curve.
+  const double reach = continuation::giving_way_share * question.fastest() * area.ramp() / 2;
+  const double least_move =
+      area.ramp() < continuation::margin_resolution ? 0 : std::min(continuation::giving_way_distance, reach);
   if (area.distance_from(start) < least_move) {
     return {};
   }

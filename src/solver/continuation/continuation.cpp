@@ -59,6 +59,7 @@ class Continuation {
     verdict.furthest = held_;
     verdict.latest = here_;
     verdict.has_strayed = has_strayed_;
+    verdict.exchanges = coordinator_->exchanges() - first_exchange_;
     verdict.folded = std::move(folded_);
     co_return verdict;
   }

@@ -28,6 +28,7 @@ struct Verdict {
   std::vector<CenterId> folded;  ///< The other areas that met a nose of their own on the way.
   std::vector<CenterId> suspects;
   bool has_strayed = false;  ///< Some point on the way lay past a fold, or behind the start.
+  int exchanges = 0;         ///< That the curve has taken.
   Standing standing = Standing::untested;
   /// On the lower branch, if a voltage is held: the step that lifts the buses that fall to near their upper roots.
   std::optional<peer::NewtonStep> lift;

@@ -10,6 +10,11 @@ namespace {
 
 using Answer = peer::PathAnswer;
 
+/// Most noses are bracketed in one to four exchanges. One that took more than this is probed.
+constexpr int clean_nose_exchanges = 8;
+/// An outage that still meets noses after this many is given up.
+constexpr int probing_exchanges = 100;
+
 bool is_flat_nose(const Verdict& verdict, double steep_tangent) {
   return verdict.reason == peer::REASON_COLLAPSE && verdict.furthest->top_speed() < steep_tangent;
 }
@@ -36,12 +41,8 @@ class OutageInLongSteps {
     }
     verdict = co_await keep_to_curve(std::move(verdict), start_);
     verdict = co_await pass_switchbacks(std::move(verdict));
-    coordinator_.set_budget(budget_);
-    if (verdict.reason == peer::REASON_COLLAPSE) {
-      const CheckedPoint last = co_await last_state_that_holds(coordinator_, start_, verdict);
-      verdict.set_last_state(last);
-    }
     if (verdict.reason == peer::REASON_UNDETERMINED) {
+      coordinator_.set_budget(coordinator_.exchanges() + continuation::brief_search_exchanges);
       verdict = co_await fall_back(coordinator_);
     }
     co_return verdict;
@@ -64,10 +65,13 @@ class OutageInLongSteps {
   }
 
   /// Past a fold the root may be the lower one, unless its voltages are much as they were.
+  [[nodiscard]] bool is_on_same_side(const Verdict& found) const {
+    return found.point && (found.point->sign == start_->sign || !found.point.any(&Answer::has_jumped));
+  }
+
   Task<Verdict> fall_back(Coordinator& coordinator) const {
     const Verdict found = co_await relax(coordinator, start_, outage_tolerance);
-    co_return found.point && (found.point->sign == start_->sign || !found.point.any(&Answer::has_jumped)) ? found
-                                                                                                          : Verdict{};
+    co_return is_on_same_side(found) ? found : Verdict{};
   }
 
   [[nodiscard]] bool is_in_doubt(const Verdict& verdict) const {
@@ -79,24 +83,84 @@ class OutageInLongSteps {
             distance_between(start_->at, verdict.furthest->at) < continuation::nose_width);
   }
 
-  /// Where the voltages hardly move, a solution may lie just beyond the bracket of a nose.
+  /// An area's own fold, or a search that has stumbled, can show a nose that the island's curve does not have.
+  [[nodiscard]] static bool is_contested(const Verdict& verdict) {
+    return verdict.reason == peer::REASON_COLLAPSE &&
+           (!verdict.folded.empty() || verdict.exchanges > clean_nose_exchanges);
+  }
+
+  /// Where the voltages hardly move, a nose may be a switchback. A modest network can afford to probe every one.
+  [[nodiscard]] bool may_be_passed(const Verdict& verdict) const {
+    return is_contested(verdict) || is_flat_nose(verdict, continuation::steep_tangent) ||
+           (verdict.reason == peer::REASON_COLLAPSE && problem_.is_modest);
+  }
+
+  /// All areas step together to a share just past the margin, so that no border plays a part.
+  Task<Verdict> probe_beyond(Verdict nose, double share) {
+    const Tolerance tolerance = share == 1 ? outage_tolerance : rough_tolerance;
+    coordinator_.set_budget(coordinator_.exchanges() + continuation::brief_search_exchanges);
+    const CheckedPoint from = nose.furthest->at.parameter > 0 ? nose.furthest : start_;
+    if (!is_contested(nose) && !(problem_.is_modest && problem_.has_series_capacitor)) {
+      co_return co_await relax_nearby(coordinator_, from, share, tolerance);
+    }
+    Verdict found = co_await relax_to_any_root(coordinator_, from, share, tolerance);
+    if (found.standing == Standing::lower_branch) {
+      const Verdict twin = co_await upper_twin_of(coordinator_, found, tolerance);
+      co_return twin.is_sound() ? twin : found;
+    }
+    co_return is_on_same_side(found) ? found : Verdict{};
+  }
+
+  /// A nose counts only if a whole search has found no state just beyond it.
   Task<Verdict> pass_switchbacks(Verdict verdict) {
-    for (double share = 0; is_flat_nose(verdict, continuation::steep_tangent);) {
-      if (verdict.furthest->at.parameter < share - continuation::margin_resolution / 4) {
-        break;  // The last jump has led back to where it began.
+    bool has_jumped = false;
+    for (double share = 0; may_be_passed(verdict);) {
+      if (share > 0 && verdict.furthest->at.parameter < share - continuation::margin_resolution / 4) {
+        co_return Verdict{};  // The curve has led back from a state that the last probe found.
       }
-      share = std::min(1.0, verdict.furthest->nearest_parameter() + 2 * continuation::margin_accuracy);
-      const Verdict past =
-          co_await relax_nearby(coordinator_, verdict.furthest, share, share == 1 ? outage_tolerance : rough_tolerance);
+      if (coordinator_.exchanges() > probing_exchanges) {
+        co_return Verdict{};
+      }
+      const bool is_flat = is_flat_nose(verdict, continuation::steep_tangent);
+      share = std::min(
+          1.0, is_flat ? std::max(verdict.furthest->nearest_parameter(), 0.0) + 2 * continuation::margin_accuracy
+                       : verdict.margin + continuation::margin_accuracy);
+      // The areas may drop the factors of a path that waits, and the last state should not depend on that.
+      const Verdict held = co_await with_last_state(verdict);
+      const Verdict past = co_await probe_beyond(verdict, share);
+      if (past.standing == Standing::lower_branch) {
+        co_return Verdict{};  // It has a twin, so the nose is not the last.
+      }
       if (past.reason != peer::REASON_NONE) {
-        break;
+        const bool lacks_bytes = !coordinator_.has_budget() && coordinator_.exchanges() < coordinator_.budget();
+        co_return lacks_bytes || shows_nothing(verdict, has_jumped) ? Verdict{} : held;
       }
+      has_jumped = has_jumped || past.point.any(&Answer::has_jumped);
+      coordinator_.set_budget(coordinator_.exchanges() + continuation::outage_exchanges);
       verdict = co_await follow_from(past.point);
       verdict = co_await keep_to_curve(std::move(verdict), past.point);
     }
-    // If no voltage moves at all, it is more likely a switchback that was missed.
-    co_return is_flat_nose(verdict, continuation::least_believed_tangent) && verdict.folded.empty() ? Verdict{}
-                                                                                                    : verdict;
+    if (shows_nothing(verdict, has_jumped)) {
+      co_return Verdict{};
+    }
+    co_return co_await with_last_state(std::move(verdict));
+  }
+
+  /// If no voltage moves at all, a nose is more likely a switchback that was missed. One beyond a jump may be another
+  /// curve's, and one at the whole outage may as well lie just past it.
+  [[nodiscard]] static bool shows_nothing(const Verdict& verdict, bool has_jumped) {
+    return verdict.reason == peer::REASON_COLLAPSE &&
+           ((is_flat_nose(verdict, continuation::least_believed_tangent) && verdict.folded.empty()) || has_jumped ||
+            verdict.margin > 1 - continuation::doubtful_share);
+  }
+
+  Task<Verdict> with_last_state(Verdict verdict) {
+    if (verdict.reason == peer::REASON_COLLAPSE) {
+      coordinator_.set_budget(std::max(budget_, coordinator_.exchanges() + continuation::last_state_exchanges));
+      const CheckedPoint last = co_await last_state_that_holds(coordinator_, start_, verdict);
+      verdict.set_last_state(last);
+    }
+    co_return verdict;
   }
 
   Coordinator& coordinator_;

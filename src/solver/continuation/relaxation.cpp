@@ -19,14 +19,18 @@ Task<CheckedPoint> step_from(Coordinator& coordinator, const CheckedPoint& from,
   return coordinator.step_in_lockstep(from.point, share, std::move(step), may_jump);
 }
 
-Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, double share, Tolerance tolerance, bool stays_near) {
+enum class Goal : std::uint8_t { upper_root, any_root, nearby_root };
+
+Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, double share, Tolerance tolerance, Goal goal) {
+  const bool stays_near = goal == Goal::nearby_root;
   CheckedPoint here = co_await step_from(coordinator, start, share, 0);
   double allowed = 1;
   for (int long_steps = 0;
        here && std::isfinite(here->distance) && long_steps < relaxation::most_long_steps && coordinator.has_budget();) {
     const double corrector = here->length_of(0);
     if (here.all(&Answer::is_near) && corrector < continuation::same_place && !here.any(&Answer::wants_switching)) {
-      co_return co_await solve_briefly(coordinator, std::move(here), share, tolerance);
+      const bool gives_lower_roots = goal == Goal::any_root;
+      co_return co_await solve_briefly(coordinator, std::move(here), share, tolerance, gives_lower_roots);
     }
     CheckedPoint next = co_await step_from(coordinator, here, share,
                                            allowed * std::min(1.0, relaxation::longest_step / corrector), !stays_near);
@@ -47,11 +51,15 @@ Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, double share, 
 }  // namespace
 
 Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
-  return relax(coordinator, std::move(start), 1, tolerance, false);
+  return relax(coordinator, std::move(start), 1, tolerance, Goal::upper_root);
+}
+
+Task<Verdict> relax_to_any_root(Coordinator& coordinator, CheckedPoint start, double share, Tolerance tolerance) {
+  return relax(coordinator, std::move(start), share, tolerance, Goal::any_root);
 }
 
 Task<Verdict> relax_nearby(Coordinator& coordinator, CheckedPoint start, double share, Tolerance tolerance) {
-  return relax(coordinator, std::move(start), share, tolerance, true);
+  return relax(coordinator, std::move(start), share, tolerance, Goal::nearby_root);
 }
 
 }  // namespace tieline::solver

@@ -11,6 +11,9 @@ namespace tieline::solver {
 /// From the voltages of `start` to a root at a share of 1, which is not concluded.
 Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance);
 
+/// To a root at `share`, which may lie on the lower branch.
+Task<Verdict> relax_to_any_root(Coordinator& coordinator, CheckedPoint start, double share, Tolerance tolerance);
+
 /// To a root at `share` with much the same voltages. It gives up as soon as any moves further.
 Task<Verdict> relax_nearby(Coordinator& coordinator, CheckedPoint start, double share, Tolerance tolerance);
 

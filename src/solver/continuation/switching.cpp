@@ -176,8 +176,10 @@ Task<Verdict> solve_as_central_solver(Coordinator& coordinator, CheckedPoint sta
   co_return co_await switch_between_solves(coordinator, search);
 }
 
-Task<Verdict> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share, Tolerance tolerance) {
-  const Search search{{std::move(from)}, share, 1, tolerance, [](const Verdict&) { return 1.0; }, Search::brief};
+Task<Verdict> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share, Tolerance tolerance,
+                            bool gives_lower_roots) {
+  Search search{{std::move(from)}, share, 1, tolerance, [](const Verdict&) { return 1.0; }, Search::brief};
+  search.gives_lower_roots = gives_lower_roots;
   co_return co_await switch_between_solves(coordinator, search);
 }
 

@@ -40,6 +40,7 @@ Task<Verdict> solve_as_central_solver(Coordinator& coordinator, CheckedPoint sta
                                       std::function<double(const Verdict&)> rank);
 
 /// One brief attempt from there.
-Task<Verdict> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share, Tolerance tolerance);
+Task<Verdict> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share, Tolerance tolerance,
+                            bool gives_lower_roots = false);
 
 }  // namespace tieline::solver
