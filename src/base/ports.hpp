@@ -56,6 +56,8 @@ class Link {
   [[nodiscard]] virtual bool connected(ReplicaId replica) const = 0;
   /// A hint: a sibling's machine says that it does not run. One that is merely not connected may answer at any moment.
   [[nodiscard]] virtual bool stopped(ReplicaId sibling) const { return !connected(sibling); }
+  /// A hint: long messages for it have yet to leave, so a repeat would only queue behind them.
+  [[nodiscard]] virtual bool still_sending(ReplicaId /*replica*/) const { return false; }
   /// A hint: some replica is so far away that one hop less is worth many messages more.
   [[nodiscard]] virtual bool reaches_far() const = 0;
 

@@ -32,6 +32,7 @@ class HistoryCheck final : public Link<center::VaultMessage> {
   void send(std::span<const ReplicaId> to, center::VaultMessage message) override;
   [[nodiscard]] bool connected(ReplicaId replica) const override { return link_.connected(replica); }
   [[nodiscard]] bool stopped(ReplicaId sibling) const override { return link_.stopped(sibling); }
+  [[nodiscard]] bool still_sending(ReplicaId replica) const override { return link_.still_sending(replica); }
   [[nodiscard]] bool reaches_far() const override { return link_.reaches_far(); }
 
   void receive(ReplicaId from, center::VaultMessage message);

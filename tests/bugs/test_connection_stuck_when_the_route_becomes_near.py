@@ -7,7 +7,7 @@ import time
 from delay import Delay
 from deployment import synth
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from wide_area import WideArea, limit_rate
 
 from harness.federation import now
@@ -37,7 +37,6 @@ def try_snapshot(federation, snapshot):
     at_once(federation.one_per_center(), submit_and_wait)
 
 
-@open_bug("connection-stuck-when-the-route-becomes-near", is_race=True)
 @in_namespaces
 def test_links_fall_quiet_after_the_short_route_has_returned_in_mid_solve(program, tmp_path):
     study = synth(program, tmp_path, "--areas 3 --buses 1500 --ties 120 --contingencies 900")

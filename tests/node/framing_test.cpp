@@ -34,6 +34,20 @@ TEST(Framing, ShortEnvelopesShareAFrameAndPassLongOnes) {
   EXPECT_THAT(drain(outbox), ElementsAre("first", "second", long_text('a'), long_text('b')));
 }
 
+TEST(Framing, ShortEnvelopesThatSmallFramesBeganAreFinishedByLargeOnes) {
+  Outbox outbox;
+  Inbox inbox;
+  push(outbox, std::string(5000, 't'));
+  EXPECT_TRUE(inbox.take(outbox.next_frame(3000))->empty());
+  outbox.push(std::make_shared<const std::string>(5000, 'h'), {}, Haste::hasty);
+  EXPECT_TRUE(inbox.take(outbox.next_frame(3000))->empty());
+  push(outbox, "next");
+  EXPECT_THAT(*inbox.take(outbox.next_frame()), ElementsAre(std::string(5000, 'h')));
+  EXPECT_THAT(*inbox.take(outbox.next_frame()), ElementsAre(std::string(5000, 't')));
+  EXPECT_THAT(*inbox.take(outbox.next_frame()), ElementsAre("next"));
+  EXPECT_TRUE(outbox.empty());
+}
+
 TEST(Framing, SmallFramesTakeHastyEnvelopesFirstAndPatientOnesLast) {
   Outbox outbox;
   outbox.push(std::make_shared<const std::string>(5000, 'p'), {}, Haste::patient);

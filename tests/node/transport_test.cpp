@@ -111,6 +111,24 @@ class TransportTest : public testing::Test {
   std::map<ReplicaId, Station> stations;
 };
 
+TEST_F(TransportTest, APeerThatStallsWithAFullWindowLosesNothing) {
+  constexpr int letters = 40;
+  const auto heard = mail[b1].slot();
+  const Station receiver(scratch.config(b1), [&](ReplicaId from, bool from_sibling, const std::string& payload) {
+    if (payload == "stall") {
+      std::this_thread::sleep_for(std::chrono::seconds(8));
+    }
+    heard(from, from_sibling, payload.substr(0, 5));
+  });
+  const Station& sender = start(a0);
+  ASSERT_TRUE(sender.reaches(b1));
+  sender.send(b1, "stall");
+  for (int number = 0; number < letters; ++number) {
+    sender.send(b1, std::to_string(number) + std::string(1 << 20, ' '));
+  }
+  EXPECT_EQ(mail[b1].await(letters + 1).size(), letters + 1);
+}
+
 TEST_F(TransportTest, AMulticastReachesLowerAndHigherReplicasAndTheSender) {
   const std::vector<ReplicaId> all = {a0, a1, b0, b1};
   for (const ReplicaId replica : all) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <memory>
@@ -35,6 +36,8 @@ class Network {
   void drop_if(Filter filter) { filter_ = std::move(filter); }
   /// Has the links to and from `replica` look closed, as after a long cut. They still carry what is not dropped.
   void hang_up(ReplicaId replica) { hung_up_ = replica; }
+  /// From now on the long messages of `sender` leave one after the other at this rate. Short ones pass them.
+  void throttle(ReplicaId sender, std::int64_t bytes_per_s) { endpoint(sender).bytes_per_s = bytes_per_s; }
   /// Hands over a message now, whatever the conditions: one that a tap recorded earlier, say.
   void inject(ReplicaId from, ReplicaId to, Message message) {
     deliver(from, to, std::make_shared<const Message>(std::move(message)));
@@ -54,6 +57,9 @@ class Network {
       return !stopped(replica) && (replica == self || (network.hung_up_ != replica && network.hung_up_ != self));
     }
     [[nodiscard]] bool stopped(ReplicaId sibling) const override { return !network.world_.machine(sibling).up(); }
+    [[nodiscard]] bool still_sending(ReplicaId replica) const override {
+      return busy_until.contains(replica) && busy_until.at(replica) > network.world_.elapsed();
+    }
     [[nodiscard]] bool reaches_far() const override {
       return network.world_.conditions().between_centers.most >= std::chrono::milliseconds(10);
     }
@@ -62,9 +68,23 @@ class Network {
     ReplicaId self;
     Receiver receiver;
     std::uint64_t life = 0;
+    std::int64_t bytes_per_s = 0;
+    Duration free_at{};
+    std::map<ReplicaId, Duration> busy_until;
   };
 
   Endpoint& endpoint(ReplicaId self) { return endpoints_.try_emplace(self, *this, self).first->second; }
+
+  Duration time_to_leave(Endpoint& sender, ReplicaId to, const Message& message) {
+    constexpr std::int64_t short_bytes = 8 << 10;
+    const auto bytes = sender.bytes_per_s > 0 ? static_cast<std::int64_t>(message.ByteSizeLong()) : 0;
+    if (bytes <= short_bytes) {
+      return {};
+    }
+    const Duration crossing = std::chrono::microseconds(1'000'000 * bytes / sender.bytes_per_s);
+    sender.busy_until[to] = sender.free_at = std::max(sender.free_at, world_.elapsed()) + crossing;
+    return sender.free_at - world_.elapsed();
+  }
 
   void carry(ReplicaId from, ReplicaId to, const std::shared_ptr<const Message>& message) {
     if (tap_) {
@@ -73,8 +93,9 @@ class Network {
     if (filter_ && filter_(from, to, *message)) {
       return;
     }
+    const Duration queued = time_to_leave(endpoint(from), to, *message);
     for (const Duration delay : world_.route(from, to)) {
-      world_.after(delay, [this, from, to, message] { deliver(from, to, message); });
+      world_.after(queued + delay, [this, from, to, message] { deliver(from, to, message); });
     }
   }
 

@@ -122,6 +122,12 @@ void Conduit::take_echo(Duration echo) {
   }
 }
 
+void Conduit::spare_stalled_peer() {
+  if (session_) {
+    session_->connection->spare_stalled_peer();
+  }
+}
+
 void Conduit::tick() {
   if (!session_) {
     return;

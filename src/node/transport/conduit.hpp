@@ -66,6 +66,7 @@ class Conduit {
   /// A paused or vanished peer's socket stays open. Empty frames show a peer that this end lives, and their absence
   /// ends the connection.
   void tick();
+  void spare_stalled_peer();
 
  private:
   struct Session {

@@ -8,6 +8,7 @@
 #include <boost/endian/buffers.hpp>
 #include <cstring>
 #include <string_view>
+#include <utility>
 
 #include "node/certificates.hpp"
 #include "node/handshake_log.hpp"
@@ -77,6 +78,14 @@ void Connection::set_tcp_option(int option, int value) {
 void Connection::set_pace(double bytes_per_s) {
   const auto rate = static_cast<std::uint64_t>(bytes_per_s);
   setsockopt(socket().native_handle(), SOL_SOCKET, SO_MAX_PACING_RATE, &rate, sizeof rate);
+}
+
+// Linux applies the limit to a closed window too, although that is acknowledged. The ticks bound such a wait.
+void Connection::spare_stalled_peer() {
+  const bool stalled = tcp_state().receiver_full;
+  if (std::exchange(peer_stalled_, stalled) != stalled) {
+    set_tcp_option(TCP_USER_TIMEOUT, stalled ? 0 : unacknowledged_limit_ms);
+  }
 }
 
 void Connection::handshake(asio::ssl::stream_base::handshake_type side, Done done) {

@@ -63,6 +63,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void set_pace(double bytes_per_s);
   void lift_pace() { set_pace(1e15); }
 
+  /// Keeps the connection to a peer that is there but does not read. To be called about every second.
+  void spare_stalled_peer();
   /// Counts a tick of its owner's clock, and gives the number since anything last arrived.
   int tick() { return ++quiet_ticks_; }
 
@@ -78,6 +80,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::string peer_address_;
   std::optional<std::string> failure_;
   int quiet_ticks_ = 0;
+  bool peer_stalled_ = false;
 };
 
 /// Keeps a socket from a program that this process starts or becomes.

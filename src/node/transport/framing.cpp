@@ -111,6 +111,13 @@ wire::Frame Outbox::next_frame() {
   wire::Frame frame;
   take_whole(hasty_lane, piece_bytes, frame);
   take_whole(short_lane, piece_bytes, frame);
+  // While the peer was far, a frame may have ended in the middle of a short envelope.
+  for (const Lane lane : {hasty_lane, short_lane}) {
+    if (queues_.at(lane).sent_of_first > 0) {
+      take_piece(lane, piece_bytes, frame);
+      return frame;
+    }
+  }
   if (const auto lane = first_long_lane()) {
     take_piece(*lane, piece_bytes, frame);
   }

@@ -48,10 +48,11 @@ class Outbox {
 
   [[nodiscard]] bool empty() const { return !first_lane(); }
   [[nodiscard]] bool has_hasty() const { return first_lane() == hasty_lane; }
+  [[nodiscard]] bool has_long() const { return first_long_lane().has_value(); }
   /// Of several peers that wait for one link, the one with the earliest turn goes first. Not for an empty outbox.
   [[nodiscard]] Instant turn() const { return queues_.at(*first_lane()).entries.front().turn; }
 
-  /// With short envelopes, and a piece of a long one.
+  /// With short envelopes, and the rest of one that was begun or else a piece of a long one.
   wire::Frame next_frame();
   /// With about `bytes` of the lane whose turn it is. Not for an empty outbox.
   wire::Frame next_frame(std::size_t bytes);

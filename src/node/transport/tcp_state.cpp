@@ -24,7 +24,8 @@ TcpState TcpState::of(int socket) {
           .flying_bytes = std::max<std::int64_t>(0, outstanding - segment * (info.tcpi_sacked + info.tcpi_lost + 1)),
           .lost_bytes = segment * info.tcpi_lost,
           .delivered_bytes = acknowledged + segment * info.tcpi_sacked,
-          .resent_bytes = resent};
+          .resent_bytes = resent,
+          .receiver_full = info.tcpi_notsent_bytes > 0 && info.tcpi_snd_wnd < segment};
 }
 
 }  // namespace tieline::node

@@ -16,6 +16,7 @@ struct TcpState {
   std::int64_t lost_bytes = 0;       ///< Not yet delivered, and taken for lost.
   std::int64_t delivered_bytes = 0;  ///< Since the connection began, like the next.
   std::int64_t resent_bytes = 0;
+  bool receiver_full = false;  ///< The peer's machine has said that its program does not read.
 
   static TcpState of(int socket);
 };

@@ -79,6 +79,11 @@ class ServiceLink final : public Link<Envelope> {
     return !connected(sibling) && conduits_.at(sibling).refused();
   }
 
+  [[nodiscard]] bool still_sending(ReplicaId replica) const override {
+    const auto found = conduits_.find(replica);
+    return found != conduits_.end() && found->second.connected() && found->second.outbox().has_long();
+  }
+
   [[nodiscard]] bool reaches_far() const override { return any_far_; }
 
   [[nodiscard]] std::map<ReplicaId, Conduit>& conduits() { return conduits_; }
@@ -194,7 +199,8 @@ class TlsTransport final : public Transport {
                   [this](ReplicaId peer, wire::Service service, std::shared_ptr<Connection> connection) {
                     conduits(service).at(peer).open(std::move(connection), [] {});
                   }),
-        ticker_(delivery.loop) {
+        ticker_(delivery.loop),
+        stall_watch_(delivery.loop) {
     delivery.clock.set_center(config.center());
     notices_.emplace(config.self, peers_.conduits(), delivery.clock, certificates_, metrics);
     certificates_.subscribe([this, &loop = delivery.loop, own = config.self.center](ReplicaId renewed) {
@@ -220,6 +226,7 @@ class TlsTransport final : public Transport {
       pinger_.emplace(delivery.loop, std::move(all));
     }
     tick();
+    watch_for_stalls();
   }
 
   Link<wire::PeerEnvelope>& peers() override { return peers_; }
@@ -257,6 +264,16 @@ class TlsTransport final : public Transport {
     ticker_.async_wait([this](boost::system::error_code) { tick(); });
   }
 
+  void watch_for_stalls() {
+    for (const wire::Service service : services) {
+      for (auto& [peer, conduit] : conduits(service)) {
+        conduit.spare_stalled_peer();
+      }
+    }
+    stall_watch_.expires_after(std::chrono::seconds(1));
+    stall_watch_.async_wait([this](boost::system::error_code) { watch_for_stalls(); });
+  }
+
   KnownCertificates& certificates_;
   Authentication authentication_;
   std::optional<Notices> notices_;
@@ -267,6 +284,7 @@ class TlsTransport final : public Transport {
   std::list<Dialer> dialers_;
   std::optional<Pinger> pinger_;
   boost::asio::steady_timer ticker_;
+  boost::asio::steady_timer stall_watch_;
 };
 
 }  // namespace
