@@ -8,40 +8,59 @@ namespace {
 /// Three weeks of refusals at one snapshot every 30 s.
 constexpr std::size_t max_records = 65'536;
 
-std::string identity(const peer::Record& record) {
-  return subject_key(record).value() + static_cast<char>(record.kind_case());
+std::string identity(const peer::Record& record, peer::Record::KindCase kind) {
+  return subject_key(record).value() + static_cast<char>(kind);
 }
 
 }  // namespace
 
+// Only a combiner's refusal has the areas. If it waited, the deadline's would take its place and hide the reason.
+bool can_wait(const peer::Record& record) {
+  return record.has_model_registered() || (record.has_incomplete() && record.incomplete().areas().empty());
+}
+
 void Backlog::add(peer::Record record, Instant until) {
-  if (!context_.log.admits(record) || !identities_.insert(identity(record)).second) {
+  if (!context_.log.admits(record)) {
+    return;
+  }
+  std::string key = identity(record, record.kind_case());
+  if (const auto waiting = wishes_.find(key); waiting != wishes_.end()) {
+    if (record.has_published()) {
+      waiting->second = {std::move(record), until};
+    }
     return;
   }
   if (wishes_.size() == max_records) {
     context_.count("ledger_backlog_overflowed");
-    drop_oldest();
+    drop_oldest(patient_.empty() ? urgent_ : patient_);
   }
-  wishes_.push_back({std::move(record), until});
+  (can_wait(record) || is_refused_here(record) ? patient_ : urgent_).push_back(key);
+  wishes_.emplace(std::move(key), Wish{std::move(record), until});
+}
+
+// One snapshot's records keep their order.
+bool Backlog::is_refused_here(const peer::Record& record) const {
+  return wishes_.contains(identity(record, peer::Record::kIncomplete));
 }
 
 const peer::Record* Backlog::next() {
-  while (!wishes_.empty()) {
-    if (context_.runtime.now() >= wishes_.front().until) {
-      context_.count("ledger_proposal_expired");
-    } else if (oldest_admitted_in_ == context_.log.open_slot() || context_.log.admits(wishes_.front().record)) {
-      oldest_admitted_in_ = context_.log.open_slot();
-      return &wishes_.front().record;
+  for (Identities* queue : {&urgent_, &patient_}) {
+    for (; !queue->empty(); drop_oldest(*queue)) {
+      Wish& wish = wishes_.at(queue->front());
+      if (context_.runtime.now() >= wish.until) {
+        context_.count("ledger_proposal_expired");
+      } else if (wish.admitted_in == context_.log.open_slot() || context_.log.admits(wish.record)) {
+        wish.admitted_in = context_.log.open_slot();
+        return &wish.record;
+      }
     }
-    drop_oldest();
   }
   return nullptr;
 }
 
-void Backlog::drop_oldest() {
-  identities_.erase(identity(wishes_.front().record));
-  wishes_.pop_front();
-  oldest_admitted_in_ = 0;
+void Backlog::drop_oldest(Identities& queue) {
+  wishes_.erase(queue.front());
+  queue.pop_front();
 }
 
 }  // namespace tieline::ledger

@@ -2,20 +2,24 @@
 
 #include <deque>
 #include <string>
-#include <unordered_set>
+#include <unordered_map>
 
 #include "ledger/context.hpp"
 
 namespace tieline::ledger {
 
-/// The records that this replica wants decided, oldest first.
+/// Nothing is lost if it is decided later: a model, or the refusal of a snapshot that is overdue or superseded.
+bool can_wait(const peer::Record& record);
+
+/// The records that this replica wants decided: the urgent ones, then those that can wait, each oldest first.
 class Backlog {
  public:
   explicit Backlog(const Context& context) : context_(context) {}
 
-  /// Ignores a record that the rules exclude, or one of the same kind and subject as a waiting one.
+  /// Ignores a record that the rules exclude, or one of the same kind and subject as a waiting one. But a solution
+  /// takes the place of the waiting one, whose seals may have been voided.
   void add(peer::Record record, Instant until);
-  /// The oldest record that the rules admit in the open slot, or null. It drops those that they exclude, and those
+  /// The first record that the rules admit in the open slot, or null. It drops those that they exclude, and those
   /// whose time is up.
   const peer::Record* next();
 
@@ -23,14 +27,17 @@ class Backlog {
   struct Wish {
     peer::Record record;
     Instant until;
+    Slot admitted_in = 0;
   };
+  using Identities = std::deque<std::string>;
 
-  void drop_oldest();
+  [[nodiscard]] bool is_refused_here(const peer::Record& record) const;
+  void drop_oldest(Identities& queue);
 
   const Context& context_;
-  std::deque<Wish> wishes_;
-  std::unordered_set<std::string> identities_;
-  Slot oldest_admitted_in_ = 0;
+  std::unordered_map<std::string, Wish> wishes_;  ///< By identity.
+  Identities urgent_;
+  Identities patient_;
 };
 
 }  // namespace tieline::ledger

@@ -28,6 +28,11 @@ inline peer::Boot encode_boot(ReplicaId replica, BootId id) {
   return boot;
 }
 
+/// Even rounds are for urgent records, so the first ballot for one outranks the first for a record that can wait.
+inline bool is_urgent(const peer::Ballot& ballot) {
+  return ballot.round() % 2 == 0;
+}
+
 /// Ballots compare by their ranks. An unset ballot ranks below all others.
 inline auto rank(const peer::Ballot& ballot) {
   return std::tuple(ballot.cold(), ballot.round(), replica_of(ballot.proposer()), ballot.proposer().id());

@@ -11,6 +11,12 @@ using namespace std::chrono_literals;
 /// About 0.5 MB of published records at 14 centers.
 constexpr std::size_t batch_entries = 256;
 constexpr std::size_t asked_at_random = 3;
+/// One center's part of an entry, on a link of 1.6 Mbit/s.
+constexpr Duration usual_area = 750us;
+/// The entry of a hundred centers, on a link of 3 Mbit/s.
+constexpr Duration slowest_entry = 50ms;
+/// Up to this many entries cross any link in a moment, so it does no harm to get them twice.
+constexpr Slot few_entries = 8;
 
 }  // namespace
 
@@ -35,9 +41,10 @@ void Follower::pursue() {
       std::ranges::find(ahead_, context_.self.center, [](const auto& known) { return known.first.center; });
   const ReplicaId source =
       (sibling != ahead_.end() ? sibling : std::next(ahead_.begin(), context_.runtime.random() % ahead_.size()))->first;
+  plan_fetch(ahead_.at(source) - position);
   fetching_after_ = position;
   fetch_from(std::span(&source, 1));
-  context_.runtime.after(50ms + 4 * context_.round_trip, [this, source, fetch = ++fetches_] {
+  context_.runtime.after(last_fetch_.patience, [this, source, fetch = ++fetches_] {
     if (fetch == fetches_ && std::exchange(fetching_after_, std::nullopt) == context_.log.position()) {
       context_.count("ledger_fetch_timed_out");
       ahead_.erase(source);
@@ -46,13 +53,39 @@ void Follower::pursue() {
   });
 }
 
+// A copy that is asked for too soon delays all that follows it. So the wait allows for the bytes, grows fourfold with
+// each repeat, and in a run of batches is twice the time that the last one took.
+void Follower::plan_fetch(Slot lacking) {
+  const Instant now = context_.runtime.now();
+  const bool repeats = last_fetch_.after == context_.log.position();
+  const Duration since_last = last_fetch_.lacking > batch_entries ? now - last_fetch_.first_asked_at : Duration();
+  const int further = static_cast<int>(std::min<Slot>(lacking, batch_entries)) - 1;
+  const Duration one_entry = 50ms + 4 * context_.round_trip;
+  const Duration least = one_entry + further * std::ssize(context_.membership.centers) * usual_area;
+  const Duration most = std::max(least, one_entry + further * slowest_entry);
+  last_fetch_ = {.after = context_.log.position(),
+                 .lacking = lacking,
+                 .first_asked_at = repeats ? last_fetch_.first_asked_at : now,
+                 .patience = std::clamp(repeats ? 4 * last_fetch_.patience : 2 * since_last, least, most)};
+}
+
+bool Follower::awaits_batch() const {
+  return fetching_after_ == context_.log.position() && last_fetch_.lacking > few_entries;
+}
+
 void Follower::gossip() {
+  if (awaits_batch()) {
+    return;
+  }
   siblings_turn_ = !siblings_turn_;
   const auto sibling = pick(context_.membership.replicas_of(context_.self.center), siblings_turn_ ? 1 : 0);
   fetch_from(sibling.empty() ? pick(context_.everyone, 1) : sibling);
 }
 
 void Follower::ask_around() {
+  if (awaits_batch()) {
+    return;
+  }
   if (std::exchange(asked_around_, true)) {
     ask_around_again_ = true;
     return;

@@ -24,6 +24,16 @@ class Follower {
   void serve(ReplicaId to, Slot after) const;
 
  private:
+  struct Fetch {
+    std::optional<Slot> after;
+    Slot lacking = 0;
+    Instant first_asked_at;
+    Duration patience{};
+  };
+
+  void plan_fetch(Slot lacking);
+  /// Whoever else was asked now would send the same long batch.
+  [[nodiscard]] bool awaits_batch() const;
   void fetch_from(std::span<const ReplicaId> sources) const;
   /// Up to `count` other replicas that seem to be up, at random.
   [[nodiscard]] std::vector<ReplicaId> pick(std::vector<ReplicaId> candidates, std::size_t count) const;
@@ -31,6 +41,7 @@ class Follower {
   Context& context_;
   std::map<ReplicaId, Slot> ahead_;
   std::optional<Slot> fetching_after_;
+  Fetch last_fetch_;
   std::uint64_t fetches_ = 0;
   bool siblings_turn_ = false;
   bool asked_around_ = false;

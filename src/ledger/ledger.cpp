@@ -100,6 +100,7 @@ class Replica final : public Ledger {
   }
 
   [[nodiscard]] bool enrolled() const override { return enrolled_ && context_.in_force(); }
+  [[nodiscard]] bool has_room() const override { return context_.log.has_room(); }
   [[nodiscard]] std::vector<ReplicaId> absent() const override { return survey_.absent(); }
   [[nodiscard]] std::vector<ReplicaId> other_histories() const override { return forks_.differing(); }
   [[nodiscard]] bool forked() const override { return context_.forked; }
@@ -171,6 +172,7 @@ class Replica final : public Ledger {
   }
 
   void answer_request(ReplicaId from, const peer::LedgerMessage& message) {
+    proposer_.give_way(message.has_prepare() ? message.prepare() : message.accept().ballot(), message.position() + 1);
     if (message.position() < position()) {
       context_.send(from, {});
     } else if (message.position() > position()) {
@@ -236,7 +238,7 @@ class Replica final : public Ledger {
 
   void report(const Entry& entry) {
     watch_seat();
-    proposer_.slot_filled();
+    proposer_.slot_filled(entry);
     events_.decided(entry);
   }
 

@@ -83,6 +83,8 @@ class Ledger {
   virtual void follow(ReplicaId replica, Slot position) = 0;
 
   [[nodiscard]] virtual bool enrolled() const = 0;
+  /// False once its disk has taken no entry for so long that it learns no more, and so can have nothing decided.
+  [[nodiscard]] virtual bool has_room() const = 0;
   /// Until it is enrolled: the replicas that do not answer.
   [[nodiscard]] virtual std::vector<ReplicaId> absent() const = 0;
   /// The replicas whose history contradicts this one's.

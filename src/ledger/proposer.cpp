@@ -15,6 +15,8 @@ constexpr Duration gathering = 20ms;
 constexpr Duration crowded_turns = 500ms;
 constexpr int max_backoff_doublings = 10;
 constexpr Duration max_backoff = 2s;
+/// Enough for both phases of the farthest proposer. One that cannot succeed gets at most half of the time.
+constexpr Duration right_of_way = 1s;
 
 }  // namespace
 
@@ -84,7 +86,20 @@ void Proposer::notice(const peer::Ballot& ballot) {
   wake();
 }
 
-void Proposer::slot_filled() {
+// A proposer that is far from the quorum is always too late for a slot that a near one wants, so this outlasts the
+// slot.
+void Proposer::give_way(const peer::Ballot& ballot, Slot slot) {
+  const Instant now = context_.runtime.now();
+  if (is_urgent(ballot) && !ballot.cold() && slot > last_urgent_slot_ && now - right_of_way >= giving_way_until_) {
+    giving_way_until_ = now + right_of_way;
+  }
+}
+
+void Proposer::slot_filled(const Entry& entry) {
+  if (!can_wait(entry.record)) {
+    last_urgent_slot_ = entry.slot;
+    giving_way_until_ = Instant::min();
+  }
   const bool won = slot_.attempt && slot_.attempt->phase() == Attempt::Phase::chosen;
   const bool contested = slot_.ordinary.rivals > 1 || slot_.outranked;
   slot_ = {};
@@ -115,6 +130,24 @@ void Proposer::wake_at(Instant when) {
 
 bool Proposer::has_wish() {
   return !context_.seated() || slot_.finishing || declarations_.own() != nullptr || backlog_.next() != nullptr;
+}
+
+bool Proposer::has_urgent_wish() {
+  const peer::Record* next = backlog_.next();
+  return !context_.seated() || declarations_.own() != nullptr || (next != nullptr && !can_wait(*next));
+}
+
+Instant Proposer::next_turn(Kind kind) {
+  const Contest& current = contest(kind);
+  if (kind == Kind::cold) {
+    return current.not_before;
+  }
+  if (!has_urgent_wish()) {
+    return std::max(current.not_before, giving_way_until_);
+  }
+  // Only once in a slot, or a proposer that reaches no quorum would keep all others from theirs.
+  const bool passes = current.rivals > 0 && !is_urgent(current.highest) && !slot_.hurried;
+  return passes ? Instant::min() : current.not_before;
 }
 
 std::optional<peer::Record> Proposer::wish() {
@@ -179,8 +212,8 @@ void Proposer::step() {
     hold_back(Kind::ordinary, gathering + turn);
     hold_back(Kind::cold, gathering + turn);
   }
-  if (context_.runtime.now() < contest(*kind).not_before) {
-    wake_at(contest(*kind).not_before);
+  if (const Instant turn = next_turn(*kind); context_.runtime.now() < turn) {
+    wake_at(turn);
   } else {
     begin(*kind);
   }
@@ -195,6 +228,11 @@ void Proposer::begin(Kind kind) {
   peer::Ballot& ballot = contest(kind).highest;
   ballot.set_cold(kind == Kind::cold);
   ballot.set_round(ballot.round() + 1);
+  if (kind == Kind::ordinary) {
+    const bool urgent = has_urgent_wish();
+    ballot.set_round(ballot.round() + (is_urgent(ballot) == urgent ? 0 : 1));
+    slot_.hurried = slot_.hurried || urgent;
+  }
   *ballot.mutable_proposer() = encode_boot(context_.self, context_.boot);
   context_.count(kind == Kind::cold ? "ledger_cold_ballot" : "ledger_ballot");
   slot_.attempt = std::make_unique<Attempt>(context_, survey_, ballot);

@@ -28,7 +28,9 @@ class Proposer {
   void receive_vote(ReplicaId from, const peer::LedgerMessage& message);
   /// A ballot is under way in the open slot.
   void notice(const peer::Ballot& ballot);
-  void slot_filled();
+  /// A ballot has come for this slot, which may have passed. If it is urgent, records that can wait do so.
+  void give_way(const peer::Ballot& ballot, Slot slot);
+  void slot_filled(const Entry& entry);
   /// Looks again, soon, at what to do.
   void wake() { wake_at(context_.runtime.now()); }
 
@@ -49,6 +51,7 @@ class Proposer {
     Contest ordinary;
     Contest cold;
     bool gathered = false;
+    bool hurried = false;  ///< This replica has begun an urgent ballot.
     bool finishing = false;
     bool preparing_ahead = false;
   };
@@ -58,6 +61,8 @@ class Proposer {
   void wake_at(Instant when);
   void step();
   [[nodiscard]] bool has_wish();
+  [[nodiscard]] bool has_urgent_wish();
+  [[nodiscard]] Instant next_turn(Kind kind);
   [[nodiscard]] std::optional<peer::Record> wish();
   [[nodiscard]] std::optional<Kind> possible_kind() const;
   void begin(Kind kind);
@@ -74,6 +79,8 @@ class Proposer {
   Backlog backlog_;
   OpenSlot slot_;
   Instant expecting_until_;
+  Instant giving_way_until_ = Instant::min();
+  Slot last_urgent_slot_ = 0;
   std::optional<Instant> alarm_;
 };
 

@@ -5,13 +5,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 from deployment import synth
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from wide_area import WideArea
 
 DEADLINE_S, BACKLOG = 15, 600
 
 
-@open_bug("refusals-starve-new-snapshots", is_race=True)
 @in_namespaces
 def test_new_snapshots_publish_once_a_center_is_back_from_a_long_absence(program, tmp_path):
     study = synth(program, tmp_path, "--areas 2 --buses 300 --ties 12 --contingencies 30")

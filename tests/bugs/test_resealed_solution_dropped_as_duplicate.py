@@ -4,7 +4,7 @@ import time
 
 from deployment import with_rows
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from wide_area import WideArea
 
 from harness.federation import now
@@ -22,7 +22,6 @@ def with_shunt(model, shunt_mw):
     return with_rows(model, "bus", edit)
 
 
-@open_bug("resealed-solution-dropped-as-duplicate", is_race=True)
 @in_namespaces
 def test_the_ledger_does_not_stand_idle_after_a_center_has_sealed_again(program, study, tmp_path):
     federation = WideArea(program, study, tmp_path, "--deadline", DEADLINE_S)

@@ -1,0 +1,24 @@
+# Fetches of the ledger flooded a slow link
+
+Bug `ledger-fetches-flood-a-slow-link`, found by a model tester of the core's protocols.
+
+**How it showed.** An empty disk behind 1,300 entries on 3.3 Mbit/s needed 3 MB, had received 41 MB after 100 s, and was
+not healthy.
+
+**Cause.** A batch of 256 entries had 50 ms and four round trips, and was then asked of the next peer with no backoff.
+Gossip and `ask_around` fetched the same batch too.
+
+**Fix.** The first wait allows for the bytes at 1.6 Mbit/s. It grows fourfold with each repeat, and in a run of batches
+each gets twice the time that the last one took. It is at most 50 ms more for each further entry that is lacking, so one
+lost entry is fetched again as soon as before. Nobody else is asked while a long batch is awaited.
+
+The first version began with the old wait and doubled it. The replica became healthy, but after 76 s and 13 MB, and most
+of that time came after the ledger was whole. The store had the same mistake: a page of its log was sent again for each
+repeat of the poll, four times a second. Now no reply over 8 kB is repeated while it may be on its way, and a long
+request waits for its own bytes.
+
+**Cost.** After several fetches in a row have been lost, a replica that is far behind waits up to 13 s for the next.
+
+**Tests.** `Backlogged.AnEmptyDiskOnASlowLinkGetsMostEntriesOnlyOnce`, in which 1,500 entries came as 82,432 before, and
+the test in `tests/bugs`.
+`SlowLink.AnEmptyDiskGetsEachPageOfTheLogOnce` is for the pages.
