@@ -11,9 +11,11 @@ using namespace std::chrono_literals;
 constexpr Duration first_retry = 50ms;
 constexpr Duration longest_retry = 250ms;
 constexpr Duration longest_retry_for_a_blob = 1s;
-/// A longer reply is not repeated while it may still be on its way.
-constexpr std::int64_t long_reply_bytes = 64 << 10;
+/// A longer message, such as a blob, a page of the log or a survey, is not repeated while it may still be on its way.
+constexpr std::int64_t long_message_bytes = 8 << 10;
 constexpr Duration slow_byte = 5us;
+/// For what has left the link's queue, and waits in the kernel's.
+constexpr Duration last_stretch = 3s;
 
 /// Whether a reply promises what the replier's next start may undo: that something is on its disk, or past its limits.
 bool is_acknowledged(const Request& request) {
@@ -28,16 +30,21 @@ std::int64_t blob_bytes(const Calls::Call& call) {
   return bytes;
 }
 
+Duration time_on_the_link(const google::protobuf::MessageLite& message) {
+  const auto bytes = static_cast<std::int64_t>(message.ByteSizeLong());
+  return bytes > long_message_bytes ? slow_byte * bytes : Duration();
+}
+
 /// Blobs take their time, and a retry that overtook them would have them sent twice.
 Duration first_retry_of(const Calls::Call& call) {
   constexpr auto time_per_byte = 50ns;
   return (call.request.has_get() ? longest_retry : first_retry) + time_per_byte * blob_bytes(call);
 }
 
-/// A seal is large, and giving up on one that is still crossing a slow link would only have it sent again.
+/// Giving up on blobs that are still crossing a slow link would only have them sent again.
 Duration time_to_cross(const Calls::Call& call) {
   constexpr auto slowest_byte = 30us;
-  return call.request.write().has_mark() ? slowest_byte * blob_bytes(call) : Duration();
+  return slowest_byte * blob_bytes(call);
 }
 
 }  // namespace
@@ -58,8 +65,11 @@ void Calls::start(Call call) {
   const std::uint64_t id = ++last_id_;
   const std::vector<std::uint32_t> targets = call.targets;
   const Duration delay = targets.empty() ? Duration() : first_retry_of(call);
-  const Instant deadline = context_.runtime.now() + context_.patience + time_to_cross(call);
-  open_.emplace(id, Open{.call = std::move(call), .deadline = deadline});
+  const Instant usual = context_.runtime.now() + context_.patience;
+  const Instant latest = usual + time_to_cross(call);
+  // A client waits for a submission or a model, so those get more time only while their bytes are leaving.
+  const Instant deadline = call.request.write().has_mark() ? latest : usual;
+  open_.emplace(id, Open{.call = std::move(call), .deadline = deadline, .latest_deadline = latest});
   transmit(id, targets, !open_.at(id).call.blobs_only_if_asked);
   retry_after(id, delay);
 }
@@ -75,6 +85,28 @@ void Calls::receive(std::uint32_t from, const center::VaultMessage& message) {
     serve(from, message);
   } else if (message.has_reply()) {
     take_reply(from, message);
+  } else {
+    await_long_reply(message.call());
+  }
+}
+
+bool Calls::still_sending(std::uint32_t sibling) const {
+  return link_.still_sending({context_.self.center, sibling});
+}
+
+/// A message without a body says that the call's reply is on its way, and passes it.
+void Calls::announce_long_reply(std::uint32_t to, std::uint64_t id) {
+  link_.send(ReplicaId{context_.self.center, to}, envelope(id, 0));
+}
+
+void Calls::await_long_reply(std::uint64_t id) {
+  const auto found = open_.find(id);
+  if (found == open_.end() || !found->second.call.request.has_get()) {
+    return;
+  }
+  found->second.deadline = context_.runtime.now() + context_.patience;
+  if (found->second.call.coming) {
+    found->second.call.coming();
   }
 }
 
@@ -91,8 +123,14 @@ void Calls::serve(std::uint32_t from, const center::VaultMessage& message) {
     starts_seen_.insert(message.boot());
     fence(from);
   }
-  std::erase_if(crossing_, [this](const auto& entry) { return entry.second <= context_.runtime.now(); });
-  if (crossing_.contains({from, message.call()})) {
+  std::erase_if(crossing_, [this](const auto& entry) {
+    return entry.second <= context_.runtime.now() && !still_sending(entry.first.first);
+  });
+  if (const auto crossing = crossing_.find({from, message.call()}); crossing != crossing_.end()) {
+    if (still_sending(from)) {
+      crossing->second = std::max(crossing->second, context_.runtime.now() + last_stretch);
+      announce_long_reply(from, message.call());
+    }
     return;
   }
   std::vector<Blob> blobs;
@@ -101,8 +139,9 @@ void Calls::serve(std::uint32_t from, const center::VaultMessage& message) {
   }
   serve_(from, message.request(), blobs,
          [this, from, id = message.call(), transmission = message.transmission()](Reply reply) {
-           if (const auto bytes = std::ssize(reply.content()); bytes > long_reply_bytes) {
-             crossing_[{from, id}] = context_.runtime.now() + slow_byte * bytes;
+           if (const Duration time = time_on_the_link(reply); time > Duration::zero()) {
+             crossing_[{from, id}] = context_.runtime.now() + time;
+             announce_long_reply(from, id);
            }
            auto answer = envelope(id, transmission);
            *answer.mutable_reply() = std::move(reply);
@@ -230,13 +269,19 @@ void Calls::transmit(std::uint64_t id, const std::vector<std::uint32_t>& to, boo
 }
 
 void Calls::retry_after(std::uint64_t id, Duration delay) {
-  context_.runtime.after(delay, [this, id, delay] {
+  const auto open = open_.find(id);
+  const Duration crossing = open == open_.end() ? Duration() : time_on_the_link(open->second.call.request);
+  context_.runtime.after(delay + crossing, [this, id, delay] {
     const auto found = open_.find(id);
     if (found == open_.end()) {
       return;
     }
     std::vector<std::uint32_t> silent = found->second.call.targets;
     std::erase_if(silent, [&](std::uint32_t target) { return found->second.replies.contains(target); });
+    if (Open& writing = found->second; std::ranges::any_of(silent, std::bind_front(&Calls::still_sending, this))) {
+      writing.deadline =
+          std::max(writing.deadline, std::min(context_.runtime.now() + last_stretch, writing.latest_deadline));
+    }
     const bool held_open = found->second.call.done && found->second.call.goes_on;
     if ((silent.empty() && !held_open) || context_.runtime.now() >= found->second.deadline) {
       finish(id, true);

@@ -31,6 +31,8 @@ class Calls {
     /// Asked once there are enough replies, or all, and again after each reply and `review`. While it says so, the call
     /// stays open, so that the start of a sibling can still void that sibling's reply.
     std::function<bool(const Replies&)> goes_on;
+    /// Optional, for a `get`: a long reply is on its way. The patience begins anew for as long as its sender says so.
+    Task coming;
     /// Called once: when there are enough replies, or all, or the patience has run out.
     std::function<void(Replies)> done;
   };
@@ -65,11 +67,15 @@ class Calls {
     Call call;
     Replies replies;
     Instant deadline;
+    Instant latest_deadline;                            ///< However slowly its blobs leave.
     std::map<std::uint32_t, std::uint64_t> blobs_sent;  ///< By replica: the last transmission that answered its asking.
   };
 
   void serve(std::uint32_t from, const center::VaultMessage& message);
   void take_reply(std::uint32_t from, const center::VaultMessage& message);
+  [[nodiscard]] bool still_sending(std::uint32_t sibling) const;
+  void announce_long_reply(std::uint32_t to, std::uint64_t id);
+  void await_long_reply(std::uint64_t id);
   void hear(std::uint32_t from, const center::VaultMessage& message);
   void fence(std::uint32_t sibling);
   void conclude(std::uint64_t id);

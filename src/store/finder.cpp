@@ -17,6 +17,8 @@ struct Finder::Search {
   Found found;
   std::vector<std::uint32_t> unasked;
   std::set<std::uint32_t> awaited;
+  bool is_coming = false;  ///< From the last sibling that was asked.
+  bool can_wait = false;
   bool own_disk_awaited = true;
   bool overdue = false;         ///< The siblings were asked before this disk had answered.
   bool marked_expired = false;  ///< By a sibling.
@@ -64,6 +66,7 @@ void Finder::pass_own_disk(const std::shared_ptr<Search>& search) {
 }
 
 void Finder::ask_siblings(const std::shared_ptr<Search>& search, Purpose purpose) {
+  search->can_wait = purpose == Purpose::upkeep;
   review_expiry(*search);
   std::ranges::copy_if(order_, std::back_inserter(search->unasked), [&](std::uint32_t sibling) {
     return purpose == Purpose::read ? !calls_.stopped(sibling) : calls_.connected(sibling);
@@ -100,6 +103,8 @@ void Finder::ask_next(const std::shared_ptr<Search>& search) {
   search->awaited.insert(sibling);
   Calls::Call call{.targets = {sibling}};
   call.request.set_get(search->digest.bytes());
+  search->is_coming = false;
+  call.coming = [search] { search->is_coming = true; };
   call.done = [this, search, sibling](Replies replies) {
     search->awaited.erase(sibling);
     if (!replies.empty()) {
@@ -108,7 +113,12 @@ void Finder::ask_next(const std::shared_ptr<Search>& search) {
     ask_next(search);
   };
   calls_.start(std::move(call));
-  unless_finished(search, hedge_delay, [this](const auto& slow) { ask_next(slow); });
+  unless_finished(search, hedge_delay, [this](const auto& slow) {
+    // A second copy would halve a slow link, which only a reader's haste is worth.
+    if (!slow->is_coming || !slow->can_wait) {
+      ask_next(slow);
+    }
+  });
 }
 
 /// A large blob may take long to cross, but the reply to an empty survey passes it.

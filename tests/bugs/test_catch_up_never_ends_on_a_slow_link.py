@@ -2,13 +2,12 @@
 
 from deployment import synth
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from wide_area import WideArea
 
 CATCH_UP_S = 90
 
 
-@open_bug("catch-up-never-ends-on-a-slow-link")
 @in_namespaces
 def test_two_replicas_catch_up_from_a_sibling_on_a_slow_link(program, tmp_path):
     study = synth(program, tmp_path, "--areas 2 --buses 3000 --ties 120 --contingencies 3000")
