@@ -5,24 +5,27 @@
 #include <latch>
 #include <memory>
 
+#include "base/abandonment.hpp"
+
 namespace tieline {
 namespace {
 
 thread_local SpareThreads* spare_threads = nullptr;
 
-/// A helper that comes late finds no index left, and so never touches `work`.
+/// A helper that comes late finds no index left, and so never touches `work` or `wanted`.
 struct Loop {
   Loop(int count, const std::function<void(int)>& work) : count(count), work(&work), unfinished(count) {}
 
   void help() {
     for (int index = next++; index < count; index = next++) {
-      (*work)(index);
+      run_while_wanted(wanted, [&] { (*work)(index); });
       unfinished.count_down();
     }
   }
 
   int count;
   const std::function<void(int)>* work;
+  const std::atomic<bool>* wanted = wanted_here();
   std::atomic<int> next = 0;
   std::latch unfinished;
 };
@@ -36,6 +39,7 @@ void SpareThreads::serve_this_thread() {
 void for_each_index(int count, const std::function<void(int)>& work, bool worth_sharing) {
   if (!worth_sharing || spare_threads == nullptr || count < 2) {
     for (int index = 0; index < count; ++index) {
+      stop_if_abandoned();
       work(index);
     }
     return;
@@ -44,6 +48,7 @@ void for_each_index(int count, const std::function<void(int)>& work, bool worth_
   spare_threads->lend(count - 1, [loop] { loop->help(); });
   loop->help();
   loop->unfinished.wait();
+  stop_if_abandoned();  // Indices may have been left out.
 }
 
 void for_each_block(int count, int size, const std::function<void(int first, int size)>& work) {

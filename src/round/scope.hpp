@@ -8,12 +8,13 @@
 #include <utility>
 #include <vector>
 
+#include "base/abandonment.hpp"
 #include "base/ports.hpp"
 
 namespace tieline::round {
 
-/// Ties timers, computations and callbacks to the life of their owner. Once the scope is gone, queued work is skipped
-/// and no callback runs.
+/// Ties timers, computations and callbacks to the life of their owner. Once the scope is gone, queued work is skipped,
+/// running work ends at its next long loop, and no callback runs.
 class Scope {
  public:
   using Alive = std::shared_ptr<const std::atomic<bool>>;
@@ -40,8 +41,12 @@ class Scope {
   template <typename Work, typename Done>
   void compute(Urgency urgency, Work work, Done done) const {
     auto result = std::make_shared<std::optional<std::invoke_result_t<Work>>>();
-    runtime_.compute(urgency, guard([result, work = std::move(work)]() mutable { result->emplace(work()); }),
-                     guard([result, done = std::move(done)]() mutable { done(std::move(**result)); }));
+    runtime_.compute(
+        urgency,
+        [alive = alive(), result, work = std::move(work)]() mutable {
+          run_while_wanted(alive.get(), [&] { result->emplace(work()); });
+        },
+        guard([result, done = std::move(done)]() mutable { done(std::move(**result)); }));
   }
 
  private:

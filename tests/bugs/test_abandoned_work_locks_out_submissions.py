@@ -3,7 +3,7 @@
 import random
 
 from deployment import Deployment, synth, with_rows
-from open_bugs import open_bug, promised
+from open_bugs import promised
 
 from harness.federation import now
 
@@ -20,7 +20,6 @@ def shuffle_ends(branches):
             row[T_BUS] = end
 
 
-@open_bug("abandoned-work-locks-out-submissions")
 def test_submissions_are_answered_after_snapshots_that_were_too_much_work(program, tmp_path):
     study = synth(program, tmp_path, "--areas 3 --buses 18000 --ties 60 --contingencies 30")
     federation = Deployment(program, study, tmp_path, "--replicas", 1, "--deadline", DEADLINE_S)

@@ -8,6 +8,7 @@
 #include <ranges>
 #include <tuple>
 
+#include "base/abandonment.hpp"
 #include "base/check.hpp"
 #include "base/spare_threads.hpp"
 #include "solver/sort_unique.hpp"
@@ -273,6 +274,7 @@ int Pattern::slot(Node row, Node column) const {
 BorderedLu::BorderedLu(std::shared_ptr<const Pattern> pattern, const RowFiller& fill) : pattern_(std::move(pattern)) {
   allocate();
   for (const Pattern::Run& run : pattern_->runs()) {
+    stop_if_abandoned();
     for (const auto& [first, end] : run.slots) {
       std::fill(blocks_.get() + first, blocks_.get() + end, Block{});
     }
@@ -308,6 +310,7 @@ void BorderedLu::factor_again(std::span<const Node> changed, const RowFiller& fi
     fill(row, blocks);
   };
   for (const Pattern::Run& run : pattern.runs()) {
+    stop_if_abandoned();
     for (const auto& [first, end] : std::span(run.slots).first(earlier != nullptr ? 2 : 0)) {
       std::copy(earlier + first, earlier + end, blocks_.get() + first);
     }

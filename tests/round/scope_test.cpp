@@ -1,0 +1,46 @@
+#include "round/scope.hpp"
+
+#include <gtest/gtest.h>
+
+#include <latch>
+
+#include "base/spare_threads.hpp"
+#include "node/threaded_runtime.hpp"
+
+namespace tieline::round {
+namespace {
+
+TEST(Scope, ItsEndStopsAComputationThatHasBegunAndFreesTheThread) {
+  constexpr int rounds = 1000;
+  for (const bool shared : {false, true}) {
+    node::ThreadedRuntime runtime(3, [] { return node::CoreUse{.cores = 8}; });
+    auto scope = std::make_unique<Scope>(runtime);
+    std::atomic<int> finished = 0;
+    // It is freed when the computation ends, in whichever way.
+    std::shared_ptr<void> end(nullptr, [&](void*) { runtime.stop(); });
+    std::latch queued(1);
+    scope->compute(
+        Urgency::critical,
+        [&, end = std::move(end)] {
+          queued.wait();
+          for (; finished < rounds; ++finished) {
+            for_each_index(
+                8,
+                [&](int index) {
+                  if (finished == 3 && index == 4) {
+                    scope.reset();
+                  }
+                },
+                shared);
+          }
+          return 0;
+        },
+        [](int) { ADD_FAILURE() << "it has no result"; });
+    queued.count_down();
+    runtime.run();
+    EXPECT_EQ(finished, 3);
+  }
+}
+
+}  // namespace
+}  // namespace tieline::round
