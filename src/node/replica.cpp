@@ -113,7 +113,12 @@ store::Vault::Events Replica::vault_events() {
       .model = [this](const Digest& model) { rounds_->model(model); },
       .counted = [this](std::string_view what) { tell(&Observer::counted, what); },
       .rebuild = [this](SnapshotId snapshot, store::Rebuilt done) { rounds_->rebuild(snapshot, std::move(done)); },
-      .seems_silent = [this](std::uint32_t sibling) { return rounds_->seems_silent({setup_.self.center, sibling}); }};
+      .seems_silent = [this](std::uint32_t sibling) { return rounds_->seems_silent({setup_.self.center, sibling}); },
+      .overdue =
+          [this](SnapshotId snapshot) {
+            const auto pending = rounds_->pending(snapshot);
+            return pending ? pending->overdue : vault_->age_of(snapshot) >= setup_.settings.deadline;
+          }};
 }
 
 round::Rounds::Events Replica::round_events() {

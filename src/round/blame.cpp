@@ -30,6 +30,24 @@ bool most_accuse(const Testimonies& testimonies, const Membership& membership, C
   return margin > 0;
 }
 
+/// Where all have started since, none bears witness. Then a center is away if it does not testify, and most others
+/// cannot reach it now.
+bool is_away_unwitnessed(const Testimonies& testimonies, const Membership& membership, const Center& accused) {
+  int margin = 0;
+  for (const Center& center : membership.centers) {
+    const auto given = given_by(testimonies, center);
+    if (center.id == accused.id || given.empty()) {
+      continue;
+    }
+    if (std::ranges::any_of(given, &peer::Testimony::witness)) {
+      return false;
+    }
+    const auto misses = [&](const peer::Testimony& each) { return lists(each.unreachable(), accused.id); };
+    margin += std::ranges::any_of(given, misses) ? 1 : -1;
+  }
+  return margin > 0 && std::ranges::distance(given_by(testimonies, accused)) < accused.majority();
+}
+
 /// A replica that is cut off from its siblings has no submission and can store no seal, whatever its center has.
 bool admits(const Testimonies& testimonies, const Center& center) {
   const auto own = given_by(testimonies, center);
@@ -49,10 +67,12 @@ peer::Incomplete blame(const Testimonies& testimonies, const Membership& members
     const auto absent = [&](const peer::Testimony& each) {
       return unreachable(each) || lists(each.unannounced(), center.id);
     };
-    if (most_accuse(testimonies, membership, center.id, absent) || admits(testimonies, center)) {
+    const bool away = most_accuse(testimonies, membership, center.id, unreachable) ||
+                      is_away_unwitnessed(testimonies, membership, center);
+    if (away || most_accuse(testimonies, membership, center.id, absent) || admits(testimonies, center)) {
       incomplete.add_missing_centers(raw(center.id));
     }
-    if (most_accuse(testimonies, membership, center.id, unreachable)) {
+    if (away) {
       incomplete.set_reason(peer::REASON_UNREACHABLE);
     }
   }

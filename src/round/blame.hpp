@@ -13,7 +13,7 @@ using Testimonies = std::map<ReplicaId, peer::Testimony>;
 ///
 /// A center is missing if most of the other centers that bear witness say so, or if a majority of its own replicas
 /// testify and admit to having no submission or no working storage. So the view of one center that was cut off or
-/// paused blames nobody.
+/// paused blames nobody. With no witness at all, it is missing if it is out of reach now.
 peer::Incomplete blame(const Testimonies& testimonies, const Membership& membership);
 
 /// Adds to a `late` refusal the first stage that was unfinished, and whose: the centers that had not submitted, had not

@@ -13,8 +13,11 @@ using namespace std::chrono_literals;
 constexpr Duration survey_span = 2s;
 constexpr Duration survey_period = 700ms;
 constexpr Duration turn_length = 400ms;
+constexpr Duration shared_turns = 3 * turn_length;
 constexpr Duration inquiry_span = 1s;
 constexpr Duration alone_after = 1s;
+/// Replicas hear of a snapshot at slightly different times.
+constexpr Duration as_good_as_due = 500ms;
 
 }  // namespace
 
@@ -91,9 +94,18 @@ void Deadline::end() {
   }
 }
 
+void Deadline::answer_inquiry(ReplicaId inquirer) {
+  inquiry_heard_at_ = site_.runtime.now();
+  testify_to(inquirer);
+}
+
 void Deadline::testify_to(ReplicaId inquirer) {
   peer::RoundMessage message = about(snapshot_);
   peer::Testimony& testimony = *message.mutable_testimony() = final_view_ ? *final_view_ : view();
+  if (!testimony.witness()) {  // Its view may be from the moment of its start, when it knew nothing of the others.
+    *testimony.mutable_unreachable() = view().unreachable();
+  }
+  testimony.set_in_time(site_.runtime.now() + as_good_as_due < at_);
   testimony.set_submitted(submitted_);
   testimony.set_sealed(seal_ == store::Saved::yes);
   testimony.set_seal_failed(seal_ && seal_ != store::Saved::yes);
@@ -105,12 +117,20 @@ void Deadline::receive(ReplicaId from, const peer::Testimony& testimony) {
   if (inquired_at_) {
     testimonies_[from] = testimony;
   }
+  if (!testimony.in_time()) {
+    overdue_replicas_.insert(from);
+  }
 }
 
 bool Deadline::my_turn() const {
   const auto ahead = std::count_if(order_.begin(), std::ranges::find(order_, site_.self),
                                    [this](ReplicaId replica) { return site_.liveness.trusted(replica); });
-  return site_.runtime.now() - queued_at_ >= ahead * turn_length;
+  const Instant now = site_.runtime.now();
+  // Those ahead may never have heard of the snapshot. So once nobody has inquired for two turns, all others share a
+  // few.
+  const Duration quiet = now - std::max(queued_at_, inquiry_heard_at_);
+  return now - queued_at_ >= ahead * turn_length ||
+         quiet >= 2 * turn_length + ahead * shared_turns / std::ssize(order_);
 }
 
 void Deadline::tick(Outlook outlook) {
@@ -150,6 +170,13 @@ void Deadline::inquire() {
   site_.post.send(order_, std::move(message));
 }
 
+// A minority may have counted by a wrong clock. A center whose majority is overdue can no longer seal.
+bool Deadline::is_overdue_somewhere() const {
+  return std::ranges::any_of(site_.membership.centers, [this](const Center& center) {
+    return std::ranges::count(overdue_replicas_, center.id, &ReplicaId::center) >= center.majority();
+  });
+}
+
 // Testimonies add up over inquiries, so a lossy link needs only a few.
 void Deadline::conclude() {
   const bool complete = std::ranges::all_of(
@@ -161,6 +188,12 @@ void Deadline::conclude() {
   }
   inquired_at_.reset();
   if (!enough) {
+    return;
+  }
+  if (!superseded_ && !is_overdue_somewhere()) {
+    site_.post.count("deadline_not_shared");
+    testimonies_.clear();
+    queued_at_ = site_.runtime.now() + inquiry_span;
     return;
   }
   peer::Record record;

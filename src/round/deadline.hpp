@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -26,12 +27,15 @@ class Deadline {
   /// This replica has stopped working on the snapshot.
   [[nodiscard]] bool over() const { return final_view_.has_value(); }
   [[nodiscard]] Pending pending() const;
+  /// That replica has said that its own deadline has come.
+  [[nodiscard]] bool is_overdue_at(ReplicaId replica) const { return overdue_replicas_.contains(replica); }
 
   void submitted() { submitted_ = true; }
   /// This center's work has come to that stage, or has gone back to it.
   void entered(peer::Stage stage) { stage_ = stage; }
   void stored(store::Saved saved);
   void supersede();
+  void answer_inquiry(ReplicaId inquirer);
   void testify_to(ReplicaId inquirer);
   void receive(ReplicaId from, const peer::Testimony& testimony);
   void tick(Outlook outlook);
@@ -40,6 +44,7 @@ class Deadline {
   [[nodiscard]] peer::Testimony view() const;
   [[nodiscard]] std::vector<CenterId> missing() const;
   [[nodiscard]] bool my_turn() const;
+  [[nodiscard]] bool is_overdue_somewhere() const;
   void end();
   void inquire();
   void conclude();
@@ -59,8 +64,10 @@ class Deadline {
   std::optional<peer::Testimony> final_view_;
   Instant queued_at_;  ///< Turns count from here.
   Instant quorum_seen_at_;
+  Instant inquiry_heard_at_ = Instant::min();
   std::optional<Instant> inquired_at_;
   Testimonies testimonies_;
+  std::set<ReplicaId> overdue_replicas_;
   bool proposed_ = false;
   bool refusing_ = false;
   std::optional<std::vector<CenterId>> refused_for_;

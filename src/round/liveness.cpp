@@ -112,9 +112,13 @@ bool Liveness::reachable(const Center& center) const {
   return answering >= center.majority();
 }
 
+// One that is parted from its siblings answers probes, and has neither their submission nor their answers. A majority
+// always counts, or centers could keep each other stranded after the cut has healed.
 bool Liveness::lost(const Center& center) const {
-  return std::ranges::none_of(std::views::iota(0U, center.replicas),
-                              [&](std::uint32_t index) { return trusted({center.id, index}); });
+  return center.id != context_.self.center && !reachable(center) &&
+         std::ranges::none_of(std::views::iota(0U, center.replicas), [&](std::uint32_t index) {
+           return trusted({center.id, index}) && !peers_.at({center.id, index}).stranded;
+         });
 }
 
 bool Liveness::quorum_reachable() const {
@@ -250,12 +254,13 @@ bool Liveness::vouch_for(const Center& center) {
     heard = heard || (trusted(replica) && heard_at(replica) > context_.runtime.now() - patience(center.id) / 2);
     watch(replica, {});
   }
-  return heard;
+  return heard && !lost(center);
 }
 
 // A replica that hears too few of its siblings is more likely the one at fault, and keeps its view to itself.
 void Liveness::take_stock() {
-  stranded_ = !reachable(context_.membership.at(context_.self.center)) || !quorum_reachable();
+  stranded_ =
+      !reachable(context_.membership.at(context_.self.center)) || !quorum_reachable() || !context_.ledger.has_room();
   for (const Center& center : context_.membership.centers) {
     if (lost(center)) {
       stranded_ |= lost_.try_emplace(center.id, context_.runtime.now()).first->second.vouched;

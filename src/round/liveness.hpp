@@ -40,7 +40,7 @@ class Liveness {
   /// Trusted, and has not said that it is stranded. One that is stranded itself can do no better, and ignores that.
   [[nodiscard]] bool fit(ReplicaId replica) const;
   /// This replica reaches no majority of its own center or of the centers, or none of a center that a sibling reaches.
-  /// It answers probes, but cannot finish work.
+  /// Or its ledger has stopped for want of a disk. It answers probes, but cannot finish work.
   [[nodiscard]] bool stranded() const { return stranded_; }
   /// What it tells others: it is stranded, or it is held up so often that its siblings do its work sooner.
   [[nodiscard]] bool steps_aside() const { return stranded_ || sluggish_; }
@@ -100,7 +100,7 @@ class Liveness {
     bool stranded = false;
   };
 
-  /// A center with no trusted replica.
+  /// Another center, with no trusted replica but a stranded minority.
   struct Loss {
     Instant since;
     bool vouched = false;  ///< A sibling still hears it.

@@ -71,7 +71,9 @@ void SnapshotRound::serve(const Asked& asked) {
 
 void SnapshotRound::receive(ReplicaId from, peer::RoundMessage message) {
   if (message.has_inquiry()) {
-    deadline_.testify_to(from);
+    deadline_.answer_inquiry(from);
+  } else if (message.has_combine() && site_.runtime.now() >= deadline_.at()) {
+    deadline_.testify_to(from);  // Or the sender would wait for this replica to combine.
   } else if (message.has_testimony()) {
     deadline_.receive(from, message.testimony());
   } else if (over()) {

@@ -31,12 +31,16 @@ Work::Work(Context context)
       newcomer_(site_.runtime.now() - site_.started_at < newcomer_for),
       scope_(site_.runtime) {}
 
+bool Work::can_combine(ReplicaId replica) const {
+  return site_.liveness.fit(replica) && (replica == site_.self || !context_.deadline.is_overdue_at(replica));
+}
+
 ReplicaId Work::first_fit() const {
-  return *std::ranges::find_if(context_.order, [this](ReplicaId replica) { return site_.liveness.fit(replica); });
+  return *std::ranges::find_if(context_.order, [this](ReplicaId replica) { return can_combine(replica); });
 }
 
 std::optional<ReplicaId> Work::standby() const {
-  auto fit = context_.order | std::views::filter([this](ReplicaId replica) { return site_.liveness.fit(replica); }) |
+  auto fit = context_.order | std::views::filter([this](ReplicaId replica) { return can_combine(replica); }) |
              std::views::drop(1);
   return site_.liveness.siblings_far() && !fit.empty() ? std::optional(fit.front()) : std::nullopt;
 }
@@ -359,7 +363,7 @@ void Work::watch_combiner() {
   const Instant now = site_.runtime.now();
   const Duration age = now - *begun_at_;
   const auto ahead = std::count_if(context_.order.begin(), std::ranges::find(context_.order, site_.self),
-                                   [this](ReplicaId replica) { return site_.liveness.fit(replica); });
+                                   [this](ReplicaId replica) { return can_combine(replica); });
   // Those ahead may answer probes and still get nowhere, as when they cannot reach some center that we can.
   if (site_.post.stalled_since(*begun_at_) >= ahead * Duration(site_.settings.deadline) / 4) {
     combine();

@@ -53,6 +53,7 @@ class Work {
     Instant since;
   };
 
+  [[nodiscard]] bool can_combine(ReplicaId replica) const;
   [[nodiscard]] ReplicaId first_fit() const;
   /// The second that is fit, where it has a machine of its own and so takes no cores from the first.
   [[nodiscard]] std::optional<ReplicaId> standby() const;

@@ -45,6 +45,9 @@ Record Catalog::learn(const Record& facts) {
   }
   if (is_undecided(after) && !before.has_content()) {
     after.set_submitted_at_ms(wall_clock_ms() + facts.submitted_at_ms());
+    submitted_at_[after.name()] = context_.runtime.now() + milliseconds(facts.submitted_at_ms());
+  } else if (after.decided()) {
+    submitted_at_.erase(after.name());
   }
   log(after);
   index(before, after);
@@ -148,6 +151,9 @@ std::int64_t Catalog::wall_clock_ms() const {
 }
 
 Duration Catalog::age_of(const Record& record) const {
+  if (const auto found = submitted_at_.find(record.name()); found != submitted_at_.end()) {
+    return context_.runtime.now() - found->second;
+  }
   const bool known = is_undecided(record) && record.submitted_at_ms() != 0;
   return milliseconds(known ? std::max<std::int64_t>(wall_clock_ms() - record.submitted_at_ms(), 0) : 0);
 }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -36,7 +37,8 @@ class Catalog {
   /// The next records of the log. If this disk has gone back since `cursor` was given, they are its first.
   [[nodiscard]] Reply page_after(const center::LogCursor& cursor) const;
 
-  /// How long an undecided snapshot has had a submission, downtime included. It rests on the wall clock.
+  /// How long an undecided snapshot has had a submission, downtime included. Across a restart it rests on the wall
+  /// clock.
   [[nodiscard]] Duration age_of(const Record& record) const;
 
   /// Runs only while the replica does, so no wall clock can make it expire anything early.
@@ -56,6 +58,8 @@ class Catalog {
   center::VaultHead head_;
   Instant service_began_;
   std::uint64_t position_;
+  /// Of the undecided records that this run has learnt. Its wall clock may have been wrong then.
+  std::map<std::string, Instant> submitted_at_;
 };
 
 }  // namespace tieline::store

@@ -189,6 +189,12 @@ class ReplicatedVault final : public Vault {
       respond(expiry_.past_limits());
       return;
     }
+    // The sealer may have heard of the submission late. But each majority has a replica that knows when it came.
+    const bool asks_for_a_seal = !request.write().attempts().empty() && !request.write().mark().seen().empty();
+    if (asks_for_a_seal && events_.overdue && events_.overdue(*snapshot_of(request.write()))) {
+      context_.count("seal_past_the_deadline");
+      return;
+    }
     if (request.write().attempts().empty() || !blobs.empty() || !events_.rebuild) {
       server_.serve(request, blobs, respond);
       return;

@@ -78,6 +78,8 @@ class Vault {
     std::function<void(SnapshotId, Rebuilt)> rebuild;
     /// A hint that a write should not wait for this sibling, but have it excused. May be left empty.
     std::function<bool(std::uint32_t sibling)> seems_silent;
+    /// Whether an undecided snapshot's deadline has passed here, so that no seal gets this vote. May be left empty.
+    std::function<bool(SnapshotId)> overdue;
   };
 
   struct Fetched {

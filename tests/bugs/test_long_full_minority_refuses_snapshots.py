@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from deployment import Deployment, synth
 from namespaces import in_namespaces, mount_disk
-from open_bugs import open_bug, promised
+from open_bugs import promised
 
 from harness.replica import at_once
 
@@ -17,7 +17,6 @@ RECORDS = 2200
 """More than the ledger keeps in memory while it cannot write."""
 
 
-@open_bug("long-full-minority-refuses-snapshots")
 @in_namespaces
 def test_a_snapshot_whose_first_combiner_has_a_full_disk_is_published_at_once(program, tmp_path):
     study = synth(program, tmp_path, "--areas 2 --buses 60 --ties 4 --contingencies 2")

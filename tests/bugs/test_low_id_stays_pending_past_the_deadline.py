@@ -1,12 +1,11 @@
 """With every center there, no outcome comes over 4 s after the deadline."""
 
 from deployment import Deployment, synth
-from open_bugs import open_bug, promised
+from open_bugs import promised
 
 DEADLINE_S, LATEST = 3, 20_000
 
 
-@open_bug("low-id-stays-pending-past-the-deadline")
 def test_an_id_below_the_latest_that_one_center_submits_is_superseded_in_time(program, tmp_path):
     study = synth(program, tmp_path, "--areas 12 --buses 360 --ties 36 --contingencies 12")
     with Deployment(program, study, tmp_path, "--deadline", DEADLINE_S).running() as federation:

@@ -4,14 +4,13 @@ import time
 
 from deployment import synth
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from wide_area import WideArea
 
 NOTICE_S = 10
 """For every replica to know of the cut."""
 
 
-@open_bug("one-cut-link-stalls-every-exchange", is_race=True)
 @in_namespaces
 def test_snapshots_take_their_usual_time_when_a_common_second_site_loses_one_center(program, tmp_path):
     sizes = "--areas 8 --buses 800 --ties 48 --contingencies 400 --collapse-share 0.02 --multi-element-share 0.2"

@@ -3,13 +3,12 @@
 import time
 
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 
 from harness.clocks import wrong_clock
 from harness.federation import now
 
 
-@open_bug("one-slow-clock-refuses-a-snapshot", is_race=True)
 def test_a_replica_that_starts_two_minutes_behind_shortens_no_deadline(program, study, tmp_path):
     with Deployment(program, study, tmp_path, "--deadline", 100).running() as federation:
         slow, sibling, _ = federation.centers["area-3"]

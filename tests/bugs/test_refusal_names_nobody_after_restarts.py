@@ -3,12 +3,11 @@
 import time
 
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 
 DEADLINE_S = 12
 
 
-@open_bug("refusal-names-nobody-after-restarts")
 def test_an_absent_center_is_named_after_a_power_cut_across_the_deadline(program, study, tmp_path):
     with Deployment(program, study, tmp_path, "--deadline", DEADLINE_S).running() as federation:
         federation.kill(*federation.centers["area-3"])

@@ -1,6 +1,7 @@
 // A minority of every center loses some of its links, and still answers probes on the others.
 
 #include "round/phases.hpp"
+#include "round/pin.hpp"
 
 namespace tieline::round::testing {
 namespace {
@@ -68,6 +69,48 @@ INSTANTIATE_TEST_SUITE_P(Round, PartialCut,
                          ::testing::Combine(::testing::Values(From::siblings, From::other_centers, From::one_center),
                                             ::testing::Values(Lost::both_ways, Lost::sent, Lost::received),
                                             ::testing::Values(3U, 5U)));
+
+double time_ms(Federation& federation, int snapshot) {
+  Duration began{};
+  federation.on_first(base_solved.match(),
+                      [&](ReplicaId, ReplicaId, const auto&) { began = federation.world().elapsed(); });
+  federation.submit_everywhere(snapshot);
+  EXPECT_TRUE(federation.outcome(snapshot).has_published());
+  return ms(federation.world().elapsed() - began);
+}
+
+// Those replicas still reach one of that center, which stands with them and is parted from its siblings.
+TEST(CommonSecondSite, CostsLittleWhenItLosesOneCentersMainSite) {
+  Federation federation(1, {.centers = 6, .buses = 360, .outages = 200, .deadline = 30s});
+  spread_out(federation);
+  const double usual_ms = time_ms(federation, 1);
+  std::vector<ReplicaId> second_site;
+  for (const Center& center : federation.membership().centers) {
+    second_site.push_back({center.id, 0});
+  }
+  federation.world().partition(second_site, std::array{ReplicaId{CenterId{1}, 1}, ReplicaId{CenterId{1}, 2}});
+  time_ms(federation, 2);
+  for (int snapshot = 3; snapshot < 9; ++snapshot) {
+    EXPECT_LT(time_ms(federation, snapshot), usual_ms + 500) << snapshot;
+  }
+}
+
+TEST(LongFullDisk, HoldsUpNoSnapshotThatItWouldCombine) {
+  constexpr int records = 2100;
+  Federation federation(1, {.deadline = 30s});
+  int snapshot = 2 * records;
+  const ReplicaId full = rendezvous_order(SnapshotId(snapshot), federation.membership()).front();
+  const ReplicaId sound{full.center, (full.index + 1) % 3};
+  federation.machine(full).disk().set_full(true);
+  for (int refused = 1; refused <= records; ++refused) {
+    peer::Record record;
+    record.mutable_incomplete()->set_snapshot(refused);
+    federation.replica(sound)->ledger().propose(record);
+  }
+  ASSERT_TRUE(federation.outcome(records).has_incomplete());
+  federation.submit_everywhere(snapshot);
+  EXPECT_TRUE(federation.outcome(snapshot, 3s).has_published());
+}
 
 }  // namespace
 }  // namespace tieline::round::testing

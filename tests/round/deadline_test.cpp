@@ -1,0 +1,112 @@
+// The deadline is neither extended nor cut short by a minority, and a refusal comes in time with the right names.
+
+#include <gmock/gmock.h>
+
+#include "round/phases.hpp"
+#include "round/pin.hpp"
+
+namespace tieline::round::testing {
+namespace {
+
+using simulation::Machine;
+using ::testing::ElementsAre;
+
+constexpr CenterId first{1};
+constexpr CenterId second{2};
+constexpr CenterId third{3};
+
+TEST(Deadline, IsNotExtendedByAReplicaThatSleptThroughTheSubmission) {
+  for (int snapshot = 2; snapshot < 8; ++snapshot) {
+    Federation federation(snapshot, {});
+    federation.publish(1);
+    const ReplicaId sleeper{first, 2};
+    std::vector<ReplicaId> others = federation.membership().replicas();
+    std::erase(others, sleeper);
+    federation.machine(sleeper).pause();
+    federation.submit(snapshot, first);
+    federation.world().run_for(3s);
+    std::ranges::for_each(others, [&](ReplicaId id) { federation.machine(id).crash(); });
+    federation.world().run_for(12s);
+    std::ranges::for_each(others, [&](ReplicaId id) { federation.machine(id).start(); });
+    federation.machine(sleeper).resume();
+    ASSERT_TRUE(federation.await_ready(5s));
+    federation.submit(snapshot, second);
+    federation.submit(snapshot, third);
+    EXPECT_TRUE(federation.outcome(snapshot, 4s).has_incomplete()) << snapshot;
+  }
+}
+
+TEST(Deadline, IsNotCutShortByReplicasThatStartWithAFastClock) {
+  Federation federation(1, {.centers = 5});
+  federation.publish(1);
+  // The first four to combine it are of different centers, and none is of the last.
+  int snapshot = 1;
+  std::vector<ReplicaId> wrong;
+  for (std::set<CenterId> centers; centers.size() < 4 || centers.contains(CenterId{5});) {
+    wrong = rendezvous_order(SnapshotId(++snapshot), federation.membership());
+    wrong.resize(4);
+    centers.clear();
+    std::ranges::transform(wrong, std::inserter(centers, centers.end()), &ReplicaId::center);
+  }
+  for (const ReplicaId id : wrong) {
+    federation.submit(snapshot, id.center);
+  }
+  federation.world().run_for(500ms);
+  for (const ReplicaId id : wrong) {
+    federation.machine(id).jump_wall_clock(2min);
+    federation.machine(id).restart();
+  }
+  federation.world().run_for(6s);
+  federation.submit(snapshot, CenterId{5});
+  EXPECT_TRUE(federation.outcome(snapshot).has_published());
+}
+
+TEST(Deadline, IsNotCutShortAtAReplicaWhoseSlowClockIsCorrected) {
+  Federation federation(1, {});
+  const ReplicaId slow{first, 2};
+  federation.machine(slow).crash();
+  federation.submit(1, first);
+  federation.world().run_for(1s);
+  federation.machine(slow).jump_wall_clock(-2min);
+  federation.machine(slow).start();
+  ASSERT_TRUE(federation.await_ready(1s));
+  federation.machine(slow).jump_wall_clock(2min);
+  EXPECT_LT(federation.replica(slow)->vault().age_of(SnapshotId{1}), 3s);
+}
+
+TEST(Deadline, NamesAnAbsentCenterThoughAllOthersHaveStartedSince) {
+  for (const auto& [dark_from, dark_for] : {std::pair(1s, 12s), std::pair(8s, 0s)}) {
+    Federation federation(1, {});
+    federation.each_replica_of(third, &Machine::crash);
+    federation.submit(1, first);
+    federation.submit(1, second);
+    federation.world().run_for(dark_from);
+    for (std::uint32_t index = 0; index < 3; ++index) {
+      for (const CenterId center : {first, second}) {
+        federation.machine({center, index}).crash();
+        federation.world().after(dark_for,
+                                 [&federation, center, index] { federation.machine({center, index}).start(); });
+        federation.world().run_for(200ms);
+      }
+    }
+    const peer::Incomplete refusal = federation.outcome(1, 120s).incomplete();
+    EXPECT_EQ(refusal.reason(), peer::REASON_UNREACHABLE);
+    EXPECT_THAT(refusal.missing_centers(), ElementsAre(raw(third)));
+  }
+}
+
+TEST(Deadline, AnIdBelowTheLatestThatOneCenterSubmitsIsSupersededInTime) {
+  Federation federation(1, {.centers = 8, .buses = 240});
+  federation.publish(1000);
+  int snapshot = 1;
+  while (std::ranges::count(
+             std::span<const ReplicaId>(rendezvous_order(SnapshotId(snapshot), federation.membership())).first(14),
+             first, &ReplicaId::center) > 0) {
+    ++snapshot;
+  }
+  federation.submit(snapshot, first);
+  EXPECT_EQ(federation.outcome(snapshot, 3s).incomplete().reason(), peer::REASON_SUPERSEDED);
+}
+
+}  // namespace
+}  // namespace tieline::round::testing
