@@ -14,7 +14,7 @@ constexpr Duration longest_retry_for_a_blob = 1s;
 /// A longer message, such as a blob, a page of the log or a survey, is not repeated while it may still be on its way.
 constexpr std::int64_t long_message_bytes = 8 << 10;
 constexpr Duration slow_byte = 5us;
-/// For what has left the link's queue, and waits in the kernel's.
+/// From when the link last had something to send, until a reply to that is overdue.
 constexpr Duration last_stretch = 3s;
 
 /// Whether a reply promises what the replier's next start may undo: that something is on its disk, or past its limits.

@@ -81,7 +81,12 @@ class ServiceLink final : public Link<Envelope> {
 
   [[nodiscard]] bool still_sending(ReplicaId replica) const override {
     const auto found = conduits_.find(replica);
-    return found != conduits_.end() && found->second.connected() && found->second.outbox().has_long();
+    if (found == conduits_.end() || !found->second.connected()) {
+      return false;
+    }
+    // On a very slow link, what the kernel has taken is worth seconds.
+    const TcpState kernels = found->second.tcp_state();
+    return found->second.outbox().has_long() || kernels.unsent_bytes + kernels.flying_bytes + kernels.lost_bytes > 0;
   }
 
   [[nodiscard]] bool reaches_far() const override { return any_far_; }
