@@ -119,3 +119,129 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Data of a released version](data-of-a-released-version.md) | What shows that old solutions still read the same? |
 | [Checking and copying stored data](checking-and-copying-stored-data.md) | What can `verify` catch, and is a live backup safe? |
 | [Files that people have](files-that-people-have.md) | What do real exports contain, and how does a cut file show? |
+
+## Bugs
+
+One file for each: who found it, how it showed, its cause, the fix and its test.
+
+| Bug | In short |
+|---|---|
+| [abandoned-work-locks-out-submissions](abandoned-work-locks-out-submissions.md) | Work for refused snapshots locked out submissions |
+| [amendment-stops-a-center-with-one-dead-replica](amendment-stops-a-center-with-one-dead-replica.md) | An amendment stopped a center whose dead replica had excused a sibling |
+| [amendment-switches-all-tokens-at-once](amendment-switches-all-tokens-at-once.md) | An amendment switched all of a center's tokens at once |
+| [approval-says-drop-while-it-adds](approval-says-drop-while-it-adds.md) | An approval said "drops" for an amendment that brought an authority back |
+| [archive-ledger-goes-back](archive-ledger-goes-back.md) | `archive` replaced its ledger with a shorter one |
+| [archive-under-an-old-replica](archive-under-an-old-replica.md) | archive took solutions away from a replica that still ran 0.3.0 |
+| [backup-of-a-parted-replica-is-called-whole](backup-of-a-parted-replica-is-called-whole.md) | A backup of a parted replica was called whole |
+| [backup-of-a-replica-that-cannot-write](backup-of-a-replica-that-cannot-write.md) | A backup of a read-only disk was called whole |
+| [branch-into-itself-corrupts-the-heap](branch-into-itself-corrupts-the-heap.md) | A branch into itself wrote past a heap block |
+| [branch-into-itself-kills-a-center](branch-into-itself-kills-a-center.md) | A branch into itself killed every replica of a center |
+| [catch-up-never-ends-on-a-slow-link](catch-up-never-ends-on-a-slow-link.md) | Catching up never ended on a slow link |
+| [collapse-that-no-center-names](collapse-that-no-center-names.md) | A collapse that no center names |
+| [comma-still-splits-a-number](comma-still-splits-a-number.md) | A comma still split a number |
+| [confirmed-submission-refused-after-amendment](confirmed-submission-refused-after-amendment.md) | An amendment made a confirmed submission invalid |
+| [connection-stuck-when-the-route-becomes-near](connection-stuck-when-the-route-becomes-near.md) | A connection stuck when its route became near |
+| [console-no-banner-for-dark-island](console-no-banner-for-dark-island.md) | The console had no banner for a dark island |
+| [converter-starts-to-hold-voltage](converter-starts-to-hold-voltage.md) | Outages ignored a DC setpoint that only the snapshot gave |
+| [damaged-blob-header-takes-two-gigabytes](damaged-blob-header-takes-two-gigabytes.md) | A damaged header took two gigabytes |
+| [damaged-center-key-goes-unnoticed](damaged-center-key-goes-unnoticed.md) | A replica with a damaged center key was healthy |
+| [dataframe-rows-after-end](dataframe-rows-after-end.md) | A DataFrame with rows after its end was taken |
+| [dataframe-skips-file-rules](dataframe-skips-file-rules.md) | A DataFrame's text was not judged as a file's |
+| [down-replica-locked-out-by-new-authority](down-replica-locked-out-by-new-authority.md) | A replica that missed a change of authority could never return |
+| [emptied-replica-copies-a-strays-ledger](emptied-replica-copies-a-strays-ledger.md) | An emptied replica copied the ledger of a stray |
+| [event-stream-opens-without-an-id](event-stream-opens-without-an-id.md) | A stream that broke before its first event lost outcomes |
+| [events-stall-at-parted-replica](events-stall-at-parted-replica.md) | The event stream went silent at a parted replica |
+| [export-exit-codes](export-exit-codes.md) | export gave the wrong exit codes |
+| [export-with-zero-impedance-unsolvable](export-with-zero-impedance-unsolvable.md) | An export with a zero impedance could not be solved |
+| [false-collapse-depends-on-earlier-snapshots](false-collapse-depends-on-earlier-snapshots.md) | A nose is probed before it counts |
+| [flipped-log-bit-after-a-checkpoint-gives-404](flipped-log-bit-after-a-checkpoint-gives-404.md) | A flipped bit in the log left a mixture of pages |
+| [full-disks-take-latest-away](full-disks-take-latest-away.md) | Full disks took `latest` away |
+| [growth-waits-for-one-dead-replica](growth-waits-for-one-dead-replica.md) | A growth waited for one dead replica |
+| [huge-angle-makes-outages-unreadable](huge-angle-makes-outages-unreadable.md) | A huge reference angle made outages unreadable |
+| [huge-pmax-loses-its-room-down](huge-pmax-loses-its-room-down.md) | A unit with a huge PMAX lost its room to go down |
+| [hung-disk-stays-healthy-and-never-answers](hung-disk-stays-healthy-and-never-answers.md) | A replica whose disk hung never answered a read |
+| [inodes-run-out-unseen](inodes-run-out-unseen.md) | The disk ran out of inodes unseen |
+| [large-database-votes-unchecked](large-database-votes-unchecked.md) | A large database voted before it was checked |
+| [large-outages-exhaust-memory](large-outages-exhaust-memory.md) | Outages of many rows exhausted a replica's memory |
+| [largest-number-as-pmax](largest-number-as-pmax.md) | A huge PMAX got the snapshot refused |
+| [largest-number-as-reactive-limit](largest-number-as-reactive-limit.md) | A huge reactive limit gave a unit 0 MVAr |
+| [last-regulating-unit-lost-in-large-areas](last-regulating-unit-lost-in-large-areas.md) | The loss of the last regulating unit, in long steps |
+| [last-regulating-unit-lost](last-regulating-unit-lost.md) | The loss of the last unit that holds a voltage |
+| [last-state-404-in-another-island](last-state-404-in-another-island.md) | A collapse's last state was 404 in another island |
+| [last-state-misreports-reactive-output](last-state-misreports-reactive-output.md) | A last state showed reserve that a plant lacked |
+| [last-state-share-null-at-a-dark-owner](last-state-share-null-at-a-dark-owner.md) | A last state had no share at its dark owner |
+| [leaver-goes-on-serving](leaver-goes-on-serving.md) | A center that had left went on serving |
+| [ledger-fetches-flood-a-slow-link](ledger-fetches-flood-a-slow-link.md) | Fetches of the ledger flooded a slow link |
+| [long-full-minority-refuses-snapshots](long-full-minority-refuses-snapshots.md) | Disks that stayed full got snapshots refused |
+| [losses-listed-under-a-collapse](losses-listed-under-a-collapse.md) | A collapse listed part of its dark load |
+| [lost-archive-still-counted-as-held](lost-archive-still-counted-as-held.md) | A lost archive still counted as held |
+| [lost-load-cancelled-by-embedded-generation](lost-load-cancelled-by-embedded-generation.md) | Embedded generation cancels lost load |
+| [low-id-stays-pending-past-the-deadline](low-id-stays-pending-past-the-deadline.md) | A low ID stayed pending past its deadline |
+| [low-root-published-and-kept](low-root-published-and-kept.md) | One rule for accepting a root |
+| [low-root-with-every-plant-at-qmax](low-root-with-every-plant-at-qmax.md) | A low root with every plant at QMAX |
+| [machines-never-learn-of-a-moved-replica](machines-never-learn-of-a-moved-replica.md) | Commands on a replica's machine went to old addresses |
+| [margin-depends-on-the-last-snapshot](margin-depends-on-the-last-snapshot.md) | A margin of 0 for 0.41 |
+| [metrics-scrape-crashes-replica](metrics-scrape-crashes-replica.md) | A scrape of /metrics crashed the replica |
+| [metrics-scrape-gives-torn-solution](metrics-scrape-gives-torn-solution.md) | A scrape of /metrics tore a solution |
+| [minor-island-published-on-the-lower-branch](minor-island-published-on-the-lower-branch.md) | A minor island on the lower branch |
+| [model-in-force-only-in-the-archive](model-in-force-only-in-the-archive.md) | The model in force lived only in the archive |
+| [neighbours-disk-is-taken-for-own](neighbours-disk-is-taken-for-own.md) | A replica ran on another center's data folder |
+| [new-federation-adopts-a-leftover-disk](new-federation-adopts-a-leftover-disk.md) | A new federation adopted the history of one leftover disk |
+| [no-warning-of-a-filling-disk](no-warning-of-a-filling-disk.md) | No warning of a filling disk |
+| [not-saved-submission-is-published](not-saved-submission-is-published.md) | A submission that was told "not saved" was published |
+| [octave-blocks-misread](octave-blocks-misread.md) | Octave's blocks were misread |
+| [old-charter-file-makes-latest-go-back](old-charter-file-makes-latest-go-back.md) | A folder from before a center grew made `latest` go back |
+| [old-solution-changes-when-a-center-joins](old-solution-changes-when-a-center-joins.md) | A solution read differently once a center joined |
+| [one-cut-link-stalls-every-exchange](one-cut-link-stalls-every-exchange.md) | One cut link stalled every exchange |
+| [one-read-exhausts-memory](one-read-exhausts-memory.md) | One read exhausted the memory |
+| [one-slow-clock-refuses-a-snapshot](one-slow-clock-refuses-a-snapshot.md) | One slow clock refused a snapshot |
+| [operators-folder-never-gets-the-charter](operators-folder-never-gets-the-charter.md) | The operator's folder never learned an adopted charter |
+| [outage-angles-out-by-four-tolerances](outage-angles-out-by-four-tolerances.md) | Solved outages were four tolerances out at the far end of a long area |
+| [outage-inexact-on-low-voltage-feeders](outage-inexact-on-low-voltage-feeders.md) | Outages on a low-voltage feeder were 17 tolerances out |
+| [outage-inexact-with-little-headroom](outage-inexact-with-little-headroom.md) | A solved outage was inexact where one unit had all the headroom |
+| [outage-view-loses-gave-way](outage-view-loses-gave-way.md) | An outage's view lost the buses that gave way |
+| [pack-split-and-backup-leads](pack-split-and-backup-leads.md) | Three small faults of pack, split and backup |
+| [parted-replica-refuses-old-solutions](parted-replica-refuses-old-solutions.md) | A parted replica refused its old solutions |
+| [passed-over-disk-wedges-and-aborts-siblings](passed-over-disk-wedges-and-aborts-siblings.md) | A passed-over disk wedged its siblings, and made them abort |
+| [paused-replica-extends-the-deadline](paused-replica-extends-the-deadline.md) | A paused replica gave a snapshot a new deadline |
+| [python-mat-drops-fields](python-mat-drops-fields.md) | The Python client dropped a MAT file's fields |
+| [read-error-at-a-start-erases-the-store](read-error-at-a-start-erases-the-store.md) | One failed read at a start erased the store |
+| [read-error-sets-every-blob-aside](read-error-sets-every-blob-aside.md) | A second of read errors set every blob aside |
+| [refusal-names-nobody-after-restarts](refusal-names-nobody-after-restarts.md) | A refusal named nobody after restarts |
+| [refusals-starve-new-snapshots](refusals-starve-new-snapshots.md) | Old refusals starved new snapshots |
+| [replaced-machine-returns](replaced-machine-returns.md) | A replaced machine came back, and voted beside its replacement |
+| [replay-keeps-the-old-model](replay-keeps-the-old-model.md) | A running replay kept a replaced model |
+| [replay-loses-its-model-at-a-parted-replica](replay-loses-its-model-at-a-parted-replica.md) | replay lost its model at a parted replica |
+| [resealed-solution-dropped-as-duplicate](resealed-solution-dropped-as-duplicate.md) | A solution that was sealed again was dropped as a duplicate |
+| [restore-marks-missing-blobs-as-held](restore-marks-missing-blobs-as-held.md) | `restore` left missing blobs marked as held |
+| [restored-center-confirms-other-readings](restored-center-confirms-other-readings.md) | A restored center confirmed other readings for a published ID |
+| [restored-center-waits-at-every-later-start](restored-center-waits-at-every-later-start.md) | After a restore, every start without a sibling waited |
+| [retention-cannot-free-a-full-disk](retention-cannot-free-a-full-disk.md) | Retention could not free a full disk |
+| [retired-key-gets-the-new-token](retired-key-gets-the-new-token.md) | The commands sent the new token to a retired key |
+| [retired-key-let-in-by-a-returning-replica](retired-key-let-in-by-a-returning-replica.md) | A replica that had missed a retirement let the old key in |
+| [reused-roster-gives-false-410](reused-roster-gives-false-410.md) | A reused roster gave a false 410 |
+| [rows-above-the-header-dropped](rows-above-the-header-dropped.md) | Rows above the header were dropped |
+| [short-lines-and-no-constant-power-load](short-lines-and-no-constant-power-load.md) | Short lines were wrong where all load is shunts |
+| [shortfall-solved-in-a-small-island](shortfall-solved-in-a-small-island.md) | A small island that lacked power was solved |
+| [shown-solution-denied-by-healthy-siblings](shown-solution-denied-by-healthy-siblings.md) | A solution was shown, and healthy siblings denied it |
+| [six-console-tabs-freeze](six-console-tabs-freeze.md) | Six tabs of the console froze |
+| [slack-range-gives-away-a-unit](slack-range-gives-away-a-unit.md) | The slack's range gave away a unit |
+| [solutions-lost-digits](solutions-lost-digits.md) | Solutions were not in full precision |
+| [solvable-outage-undetermined-by-the-cut](solvable-outage-undetermined-by-the-cut.md) | A solvable outage left undetermined by the cut |
+| [sound-snapshots-refused-for-ever](sound-snapshots-refused-for-ever.md) | Sound snapshots refused for ever |
+| [stale-opinion-erases-solutions](stale-opinion-erases-solutions.md) | Two wrong limits that never met erased a solution |
+| [stalled-peer-is-dropped](stalled-peer-is-dropped.md) | A live peer that stalled for 5 s was dropped |
+| [status-hides-misplaced-keys](status-hides-misplaced-keys.md) | status hid a sibling's warnings |
+| [steering-fields-cross-in-every-snapshot](steering-fields-cross-in-every-snapshot.md) | Some fields that only steer a solve still cross |
+| [stray-disk-overwrites-the-charter](stray-disk-overwrites-the-charter.md) | A stray disk wrote a foreign charter over federation.toml |
+| [stray-disk-poisons-its-siblings](stray-disk-poisons-its-siblings.md) | A stray disk erased its siblings' solutions |
+| [tests-side-by-side](tests-side-by-side.md) | Running the Python tests side by side, and keeping open bugs in them |
+| [thousands-separator-read-as-comment](thousands-separator-read-as-comment.md) | 1,104.00 MW was read as 1 MW |
+| [unsaved-charter-is-never-retried](unsaved-charter-is-never-retried.md) | A charter that met a full disk was never saved again |
+| [upgrade-reads-an-old-outage-on-a-twin-root](upgrade-reads-an-old-outage-on-a-twin-root.md) | After an upgrade, an outage read back on a twin root |
+| [verify-passes-a-lost-blob](verify-passes-a-lost-blob.md) | `verify` passed a lost blob |
+| [wait-stays-pending-at-parted-replica](wait-stays-pending-at-parted-replica.md) | A parted replica called a published snapshot pending |
+| [what-is-lost-at-units](what-is-lost-at-units.md) | Losses left out what is lost at units |
+| [whole-backup-does-not-restore](whole-backup-does-not-restore.md) | A whole backup did not restore |
+| [wrong-outage-after-a-kill-among-unlike-processors](wrong-outage-after-a-kill-among-unlike-processors.md) | An answer was rebuilt from the wrong predecessor |
+| [wrong-verdicts-on-random-networks](wrong-verdicts-on-random-networks.md) | Wrong verdicts on random networks |
