@@ -17,6 +17,9 @@ of that time came after the ledger was whole. The store had the same mistake: a 
 repeat of the poll, four times a second. Now no reply over 8 kB is repeated while it may be on its way, and a long
 request waits for its own bytes.
 
+On 0.3 Mbit/s that was not enough. What the kernel holds now counts as being sent, a long request is not repeated behind
+itself, and the repeats of a long reply thin out.
+
 **Cost.** After several fetches in a row have been lost, a replica that is far behind waits up to 13 s for the next.
 
 **Tests.** `Backlogged.AnEmptyDiskOnASlowLinkGetsMostEntriesOnlyOnce`, in which 1,500 entries came as 82,432 before, and

@@ -123,14 +123,7 @@ void Calls::serve(std::uint32_t from, const center::VaultMessage& message) {
     starts_seen_.insert(message.boot());
     fence(from);
   }
-  std::erase_if(crossing_, [this](const auto& entry) {
-    return entry.second <= context_.runtime.now() && !still_sending(entry.first.first);
-  });
-  if (const auto crossing = crossing_.find({from, message.call()}); crossing != crossing_.end()) {
-    if (still_sending(from)) {
-      crossing->second = std::max(crossing->second, context_.runtime.now() + last_stretch);
-      announce_long_reply(from, message.call());
-    }
+  if (is_crossing(from, message.call())) {
     return;
   }
   std::vector<Blob> blobs;
@@ -140,13 +133,30 @@ void Calls::serve(std::uint32_t from, const center::VaultMessage& message) {
   serve_(from, message.request(), blobs,
          [this, from, id = message.call(), transmission = message.transmission()](Reply reply) {
            if (const Duration time = time_on_the_link(reply); time > Duration::zero()) {
-             crossing_[{from, id}] = context_.runtime.now() + time;
+             // Its caller may be holding the last copy back, so repeats thin out.
+             const Instant now = context_.runtime.now();
+             Crossing& crossing = crossing_.try_emplace({from, id}, Crossing{.first_sent_at = now}).first->second;
+             crossing.until = now + time + 3 * (now - crossing.first_sent_at);
              announce_long_reply(from, id);
            }
            auto answer = envelope(id, transmission);
            *answer.mutable_reply() = std::move(reply);
            link_.send(ReplicaId{context_.self.center, from}, std::move(answer));
          });
+}
+
+bool Calls::is_crossing(std::uint32_t to, std::uint64_t id) {
+  const Instant now = context_.runtime.now();
+  std::erase_if(crossing_, [&](const auto& entry) { return entry.second.until + context_.patience <= now; });
+  const auto found = crossing_.find({to, id});
+  if (found == crossing_.end()) {
+    return false;
+  }
+  if (still_sending(to)) {
+    found->second.until = std::max(found->second.until, now + last_stretch);
+    announce_long_reply(to, id);
+  }
+  return now < found->second.until;
 }
 
 void Calls::take_reply(std::uint32_t from, const center::VaultMessage& message) {
@@ -286,6 +296,9 @@ void Calls::retry_after(std::uint64_t id, Duration delay) {
     if ((silent.empty() && !held_open) || context_.runtime.now() >= found->second.deadline) {
       finish(id, true);
       return;
+    }
+    if (time_on_the_link(found->second.call.request) > Duration::zero()) {
+      std::erase_if(silent, std::bind_front(&Calls::still_sending, this));
     }
     transmit(id, silent, false);
     retry_after(id,

@@ -71,9 +71,15 @@ class Calls {
     std::map<std::uint32_t, std::uint64_t> blobs_sent;  ///< By replica: the last transmission that answered its asking.
   };
 
+  struct Crossing {
+    Instant first_sent_at;
+    Instant until;
+  };
+
   void serve(std::uint32_t from, const center::VaultMessage& message);
   void take_reply(std::uint32_t from, const center::VaultMessage& message);
   [[nodiscard]] bool still_sending(std::uint32_t sibling) const;
+  [[nodiscard]] bool is_crossing(std::uint32_t to, std::uint64_t id);
   void announce_long_reply(std::uint32_t to, std::uint64_t id);
   void await_long_reply(std::uint64_t id);
   void hear(std::uint32_t from, const center::VaultMessage& message);
@@ -90,7 +96,7 @@ class Calls {
   std::map<std::uint64_t, Open> open_;
   std::uint64_t last_id_;
   std::uint64_t transmissions_ = 0;
-  std::map<std::pair<std::uint32_t, std::uint64_t>, Instant> crossing_;  ///< Long replies, by sibling and call.
+  std::map<std::pair<std::uint32_t, std::uint64_t>, Crossing> crossing_;  ///< Long replies, by sibling and call.
   std::vector<Contact> contacts_;
   std::set<std::uint64_t> starts_seen_;  ///< Boots.
   std::vector<std::uint64_t> fences_;    ///< The last transmission whose acknowledgement is void, by replica.
