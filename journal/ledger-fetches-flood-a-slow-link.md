@@ -18,7 +18,8 @@ repeat of the poll, four times a second. Now no reply over 8 kB is repeated whil
 request waits for its own bytes.
 
 On 0.3 Mbit/s that was not enough. What the kernel holds now counts as being sent, a long request is not repeated behind
-itself, and the repeats of a long reply thin out.
+itself, and the repeats of a long reply thin out. One batch still took over 10 s there, and came three times. So batches
+now begin with 16 entries and grow fourfold only while the asker is soon back, at a cost of two round trips.
 
 **Cost.** After several fetches in a row have been lost, a replica that is far behind waits up to 13 s for the next.
 

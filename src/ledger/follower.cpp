@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 
 /// About 0.5 MB of published records at 14 centers.
 constexpr std::size_t batch_entries = 256;
+constexpr std::size_t first_batch_entries = 16;
 constexpr std::size_t asked_at_random = 3;
 /// One center's part of an entry, on a link of 1.6 Mbit/s.
 constexpr Duration usual_area = 750us;
@@ -58,7 +59,7 @@ void Follower::pursue() {
 void Follower::plan_fetch(Slot lacking) {
   const Instant now = context_.runtime.now();
   const bool repeats = last_fetch_.after == context_.log.position();
-  const Duration since_last = last_fetch_.lacking > batch_entries ? now - last_fetch_.first_asked_at : Duration();
+  const Duration since_last = last_fetch_.lacking > first_batch_entries ? now - last_fetch_.first_asked_at : Duration();
   const int further = static_cast<int>(std::min<Slot>(lacking, batch_entries)) - 1;
   const Duration one_entry = 50ms + 4 * context_.round_trip;
   const Duration least = one_entry + further * std::ssize(context_.membership.centers) * usual_area;
@@ -102,8 +103,19 @@ void Follower::ask_around() {
   });
 }
 
-void Follower::serve(ReplicaId to, Slot after) const {
-  std::vector<Entry> entries = context_.log.entries(after, batch_entries);
+// A batch that takes seconds would be asked of others meanwhile. So batches grow only while the asker is soon back.
+std::size_t Follower::batch_size(ReplicaId to, Slot after) {
+  Served& last = served_[to];
+  const Duration took = context_.runtime.now() - last.at;
+  const bool goes_on = last.entries > 0 && after >= last.after + last.entries && took < 2s;
+  const std::size_t entries =
+      goes_on ? std::min((took < 500ms ? 4 : 1) * last.entries, batch_entries) : first_batch_entries;
+  last = {.after = after, .entries = entries, .at = context_.runtime.now()};
+  return entries;
+}
+
+void Follower::serve(ReplicaId to, Slot after) {
+  std::vector<Entry> entries = context_.log.entries(after, batch_size(to, after));
   if (entries.empty()) {
     return;
   }

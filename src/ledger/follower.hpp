@@ -21,7 +21,7 @@ class Follower {
   void gossip();
   /// Compares positions with all siblings and a few others.
   void ask_around();
-  void serve(ReplicaId to, Slot after) const;
+  void serve(ReplicaId to, Slot after);
 
  private:
   struct Fetch {
@@ -31,6 +31,13 @@ class Follower {
     Duration patience{};
   };
 
+  struct Served {
+    Slot after = 0;
+    std::size_t entries = 0;
+    Instant at;
+  };
+
+  [[nodiscard]] std::size_t batch_size(ReplicaId to, Slot after);
   void plan_fetch(Slot lacking);
   /// Whoever else was asked now would send the same long batch.
   [[nodiscard]] bool awaits_batch() const;
@@ -42,6 +49,7 @@ class Follower {
   std::map<ReplicaId, Slot> ahead_;
   std::optional<Slot> fetching_after_;
   Fetch last_fetch_;
+  std::map<ReplicaId, Served> served_;
   std::uint64_t fetches_ = 0;
   bool siblings_turn_ = false;
   bool asked_around_ = false;
