@@ -30,7 +30,7 @@ constexpr std::size_t blob_threads = 8;
 
 class FileDisk final : public Disk {
  public:
-  FileDisk(const fs::path& folder, std::function<void(Task)> post, ArchiveReader* archive)
+  FileDisk(const fs::path& folder, std::function<void(Task)> post, ArchiveReader* archive, Duration patrol_interval)
       : folder_(folder),
         post_(std::move(post)),
         archive_(archive),
@@ -39,7 +39,7 @@ class FileDisk final : public Disk {
         reader_(folder / "rows.db", Database::Access::read),
         files_(folder / "blobs", folder / "damaged"),
         reserve_(folder / "reserve"),
-        patrol_(folder / "rows.db", stop) {
+        patrol_(folder / "rows.db", stop, patrol_interval) {
     require(sync_path(folder), folder);
     for (int first_byte = 0; first_byte < 256; ++first_byte) {
       strands_.emplace_back(blob_pool_.get_executor());
@@ -221,9 +221,10 @@ bool may_pass(const std::runtime_error& error) {
 
 }  // namespace
 
-std::unique_ptr<Disk> open_disk(const fs::path& folder, std::function<void(Task)> post, ArchiveReader* archive) {
+std::unique_ptr<Disk> open_disk(const fs::path& folder, std::function<void(Task)> post, ArchiveReader* archive,
+                                Duration patrol_interval) {
   try {
-    return std::make_unique<FileDisk>(folder, std::move(post), archive);
+    return std::make_unique<FileDisk>(folder, std::move(post), archive, patrol_interval);
   } catch (const std::runtime_error& error) {
     const std::string message = fmt::format("cannot use the data folder {}: {}", folder.string(), error.what());
     if (may_pass(error)) {

@@ -18,6 +18,6 @@ namespace tieline::store {
 /// The disk has threads of its own. They call `post` to run each `done` on the protocol thread, until the disk's
 /// destructor, which finishes the writes in hand, has returned.
 std::unique_ptr<Disk> open_disk(const std::filesystem::path& folder, std::function<void(Task)> post,
-                                ArchiveReader* archive = nullptr);
+                                ArchiveReader* archive = nullptr, Duration patrol_interval = std::chrono::hours(24));
 
 }  // namespace tieline::store

@@ -9,13 +9,13 @@
 
 namespace tieline::store {
 
-/// Checks a whole database every day, on a thread of its own, beside the connections that use it.
+/// Checks a whole database after each `interval`, on a thread of its own, beside the connections that use it.
 class Patrol {
  public:
   /// Is called on the patrol's thread.
   using Alarm = std::function<void(const Damaged&)>;
 
-  Patrol(std::filesystem::path file, Alarm alarm, Duration interval = std::chrono::hours(24));
+  Patrol(std::filesystem::path file, Alarm alarm, Duration interval);
 
  private:
   std::jthread thread_;

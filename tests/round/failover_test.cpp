@@ -196,11 +196,16 @@ TEST(Round, DetailsThatWereNotSharedAreFetchedFromTheirAuthor) {
   EXPECT_EQ(federation.counted("fresh_attempt"), 0);
 }
 
-void publish_with_lost_details(Federation& federation) {
+/// Nobody can put again the questions of a batch that the victim solved itself.
+enum class Victim : std::uint8_t { only_answered, solved_a_batch };
+
+/// False if the sealer had no such sibling, and so nobody was struck.
+bool publish_with_lost_details(Federation& federation, Victim victim) {
   spread_out(federation);
   federation.siblings().drop_if(
       [](ReplicaId, ReplicaId, const auto& envelope) { return envelope.crew().has_detail(); });
   std::set<ReplicaId> askers;
+  bool has_struck = false;
   federation.on_first(
       [&](ReplicaId from, ReplicaId, const peer::RoundMessage& sent) {
         if (sent.request().question().has_batch()) {
@@ -208,21 +213,41 @@ void publish_with_lost_details(Federation& federation) {
         }
         return manifests.begins(sent);
       },
-      // By now the victim has given final answers, and no center has sealed. It has solved no batch itself, since
-      // nobody could put its own questions again.
+      // By now the victim has given final answers, and no center has sealed.
       [&](ReplicaId lead, ReplicaId, const auto&) {
-        const ReplicaId next{lead.center, (lead.index + 1) % busy.replicas};
-        federation.machine(askers.contains(next) ? ReplicaId{lead.center, (lead.index + 2) % busy.replicas} : next)
-            .crash();
+        for (std::uint32_t step = 1; step < busy.replicas && !has_struck; ++step) {
+          const ReplicaId sibling{lead.center, (lead.index + step) % busy.replicas};
+          if (askers.contains(sibling) == (victim == Victim::solved_a_batch)) {
+            federation.machine(sibling).crash();
+            has_struck = true;
+          }
+        }
       });
   federation.publish(1);
+  return has_struck;
 }
 
+constexpr std::uint64_t lost_detail_seeds = 20;
+
 TEST(Round, LostDetailIsRestoredByASiblingThatFindsTheSameAnswer) {
-  Federation federation(1, busy);
-  publish_with_lost_details(federation);
-  EXPECT_GT(federation.counted("detail_restored"), 0);
-  EXPECT_EQ(federation.counted("fresh_attempt"), 0);
+  for (std::uint64_t seed = 1; seed <= lost_detail_seeds; ++seed) {
+    SCOPED_TRACE(seed);
+    Federation federation(seed, busy);
+    ASSERT_TRUE(publish_with_lost_details(federation, Victim::only_answered));
+    EXPECT_GT(federation.counted("detail_restored"), 0);
+    EXPECT_EQ(federation.counted("fresh_attempt"), 0);
+  }
+}
+
+TEST(Round, LostDetailOfTheVictimsOwnBatchCostsOneFreshAttempt) {
+  int struck = 0;
+  for (std::uint64_t seed = 1; seed <= lost_detail_seeds; ++seed) {
+    Federation federation(seed, busy);
+    const int victims = publish_with_lost_details(federation, Victim::solved_a_batch) ? 1 : 0;
+    EXPECT_EQ(federation.counted("fresh_attempt"), victims) << "seed " << seed;
+    struck += victims;
+  }
+  EXPECT_GT(struck, 0);
 }
 
 TEST(Round, LostDetailIsSolvedAgainAndNeverReplaced) {
@@ -238,7 +263,7 @@ TEST(Round, LostDetailIsSolvedAgainAndNeverReplaced) {
     federation.world().after(20ms, [=, &federation] { federation.peers().inject(from, to, envelope); });
     return true;
   });
-  publish_with_lost_details(federation);
+  ASSERT_TRUE(publish_with_lost_details(federation, Victim::only_answered));
   EXPECT_GT(federation.counted("detail_not_restored"), 0);
   EXPECT_GT(federation.counted("fresh_attempt"), 0);
 }

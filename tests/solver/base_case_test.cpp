@@ -19,7 +19,9 @@ TEST_P(TangledPlants, AreRelaxedToALegalState) {
   const Audit found = survey(*run, grid, {}, conditions);
   EXPECT_THAT(found.faults, ::testing::IsEmpty());
   EXPECT_EQ(found.both_solved + found.only_federation_solved, 1);
-  EXPECT_LT(run->base_case.exchanges, 80 + 2 * 28 + 1) << "two curves may take 56 each, and one tests the branch";
+  // Only these two need the whole length of their curves. One exchange tests the branch.
+  const bool has_long_curves = GetParam() == 71'000'093 || GetParam() == 71'000'333;
+  EXPECT_LT(run->base_case.exchanges, 80 + (has_long_curves ? 2 * 28 : 0) + 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TangledPlants,

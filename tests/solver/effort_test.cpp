@@ -27,8 +27,8 @@ TEST(Effort, OrdinarySnapshotsTakeAFewExchangesAndStayInTheLanes) {
   for (int number = 1; number <= 4; ++number) {
     const auto run = federation.solve(synth::make_snapshot(study, options, number));
     ASSERT_EQ(run->base().refusal(), peer::REASON_NONE);
-    // These switch breakers, so a root beside the last solution may be sought from the model again. Each is tested.
-    EXPECT_LE(run->base_case.exchanges, 2 * (6 + 1));
+    // The second moves a voltage so far that its root is sought from the model again.
+    EXPECT_LE(run->base_case.exchanges, number == 2 ? 2 * 6 : 6);
     EXPECT_LE(run->hard_outages.size(), study.outages.size() / 10);
   }
   const grid::Snapshot last = synth::make_snapshot(study, options, 4);
@@ -135,7 +135,7 @@ TEST(Effort, AHopelessBaseCaseIsRefusedSoon) {
   }
   const auto run = Federation(study.grid, study.outages).solve();
   EXPECT_NE(run->base().refusal(), peer::REASON_NONE);
-  EXPECT_LE(run->base_case.exchanges, 2 * 120) << "each curve may take 56, and two more starts are tried";
+  EXPECT_LE(run->base_case.exchanges, 120 + 28) << "a curve may take 56";
 }
 
 }  // namespace

@@ -100,7 +100,8 @@ TEST(PathCode, AnExchangeTakesHalfTheBytesOfItsVoltagesAndFlowsAsDoubles) {
   }
   // Three of the four areas are asked. Each row has a voltage, a flow, a balanced flow and a slope.
   const int asked_rows = 3 * options.ties;
-  EXPECT_LT(sum.bytes - branch_test_bytes, sum.exchanges * asked_rows * 4 * sizeof(double) / 2);
+  const std::size_t rounded_exchanges = sum.exchanges - run->hard_outages.size();
+  EXPECT_LT(sum.bytes - branch_test_bytes, rounded_exchanges * asked_rows * 4 * sizeof(double) / 2);
 }
 
 /// Of two areas that are stiff sources at every X-node, to a conductor that would go on asking.

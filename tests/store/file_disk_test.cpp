@@ -5,13 +5,10 @@
 
 #include <csignal>
 #include <fstream>
-#include <future>
-#include <mutex>
 #include <thread>
 #include <tuple>
 
 #include "base/check.hpp"
-#include "store/patrol.hpp"
 #include "store/real_disk.hpp"
 
 namespace tieline::store {
@@ -171,28 +168,28 @@ class RealLargeDisk : public RealDisk {
     ASSERT_TRUE(commit({{"key", "a promise"}, {"other", "row"}}));
     disk.reset();
   }
+  void reopen_under_constant_patrol() {
+    disk.reset();
+    disk = open_disk(folder, [](const Task& task) { task(); }, nullptr, Duration::zero());
+  }
   void damage() const { flip_bit(folder / "rows.db", content_of(folder / "rows.db").find("a promise")); }
 };
 
 TEST_F(RealLargeDisk, ACheckThatIsCutShortFindsNoDamage) {
   for (int milliseconds = 0; milliseconds < 40; milliseconds += 2) {
-    const Patrol patrol(folder / "rows.db", [](const Damaged& damage) { ADD_FAILURE() << damage.what(); }, {});
+    reopen_under_constant_patrol();
     std::this_thread::sleep_for(std::chrono::milliseconds(milliseconds));
   }
-  reopen();
   EXPECT_EQ(disk->get("key"), "a promise");
 }
 
-TEST_F(RealLargeDisk, DamageThatNobodyReadsIsFoundByThePatrol) {
+TEST_F(RealLargeDisk, DamageThatNobodyReadsStopsTheProcessAndTheNextStartSetsItAside) {
+  GTEST_FLAG_SET(death_test_style, "fast");  // The dying process must use this folder, and no thread runs yet.
+  EXPECT_DEATH((reopen_under_constant_patrol(), damage(), std::this_thread::sleep_for(std::chrono::minutes(1))),
+               "does not match its checksum");
   reopen();
-  damage();
-  std::promise<std::string> found;
-  std::once_flag once;
-  const auto alarm = [&](const Damaged& damage) { std::call_once(once, [&] { found.set_value(damage.what()); }); };
-  const Patrol patrol(folder / "rows.db", alarm, {});
-  auto finding = found.get_future();
-  ASSERT_EQ(finding.wait_for(std::chrono::minutes(1)), std::future_status::ready);
-  EXPECT_THAT(finding.get(), HasSubstr("does not match its checksum"));
+  EXPECT_EQ(disk->get("other"), std::nullopt);
+  EXPECT_TRUE(fs::exists(folder / "damaged" / "rows.db"));
 }
 
 TEST_F(RealLargeDisk, IsCheckedBeforeItOpens) {

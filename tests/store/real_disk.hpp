@@ -28,9 +28,11 @@ inline std::string content_of(const fs::path& file) {
 }
 
 inline void flip_bit(const fs::path& file, std::size_t place) {
-  std::string bytes = content_of(file);
-  bytes.at(place) ^= 1;
-  std::ofstream(file, std::ios::binary) << bytes;
+  const char flipped = static_cast<char>(content_of(file).at(place) ^ 1);
+  // In place, since a patrol may be reading the file.
+  std::fstream(file, std::ios::binary | std::ios::in | std::ios::out)
+      .seekp(static_cast<std::streamoff>(place))
+      .put(flipped);
 }
 
 class RealDisk : public testing::Test {
