@@ -3,10 +3,13 @@
 networks/random.tar.xz has what `solve_study --random SEED 1 --write` gives, from 84000000 on with `--more-buses 250`.
 """
 
+import shutil
 import tarfile
+from pathlib import Path
 
 from deployment import Deployment
 from open_bugs import open_bug, promised
+from steps import publish
 from verdicts import NETWORKS, claims_nothing, collapses_at, is_solved_at, spans
 
 from harness.checker import Assessment
@@ -42,3 +45,14 @@ def test_no_verdict_is_wrong(program, tmp_path):
     seeds = BASE_SPANS_PU | OUTAGE_SPANS_PU | MARGINS
     found = [(seed, fault) for seed in seeds for fault in faults(program, seed, tmp_path / str(seed))]
     promised(not found, found)
+
+
+@open_bug("wrong-verdicts-on-random-networks")
+def test_no_outage_is_solved_on_the_lower_branch(program, tmp_path):
+    """A bus at 0.598 pu falls by 1.9 times a rise of the setpoints. Its twin on the upper branch is at 1.83 pu."""
+    case = Path(__file__).parents[1] / "solver/cases/shortfall-only-at-another-root/311718.m"
+    shutil.copy(case, tmp_path / "case.m")
+    (tmp_path / "contingencies.csv").write_text("id,kind,element\nbranch-19,branch,19\n")
+    with Deployment(program, tmp_path, tmp_path, "--replicas", 1, "--no-q-limits").running() as federation:
+        assessment = publish(federation, 1)
+        promised(not is_solved_at(assessment, "branch-19", (0.598, 1.039)), assessment.outages["branch-19"])

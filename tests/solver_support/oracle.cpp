@@ -9,7 +9,8 @@
 namespace tieline::solver::testing {
 namespace {
 
-/// If the buses that fall are lifted, whether Newton's method leads back to the root, or to no other plausible one.
+/// If the buses that fall are lifted, whether Newton's method leads back to the root, or to a twin above 1.5 pu, and
+/// never to another plausible one.
 bool comes_back(Newton& newton, const CentralState& root, const std::vector<double>& rises) {
   const double deepest = 1 - std::ranges::min(rises);
   bool has_come_back = false;
@@ -18,11 +19,13 @@ bool comes_back(Newton& newton, const CentralState& root, const std::vector<doub
     for (std::size_t bus = 0; bus < rises.size(); ++bus) {
       state.vm[bus] += lift_pu * std::max(0.0, 1 - rises[bus]) / deepest;
     }
-    has_come_back = newton.solve_with_limits(state);
+    const bool is_solved = newton.solve_with_limits(state);
     const auto is_same = [](double one, double other) { return std::abs(one - other) < 1e-3; };
-    if (has_come_back && state.is_plausible() && !std::ranges::equal(state.vm, root.vm, is_same)) {
+    const bool is_root = std::ranges::equal(state.vm, root.vm, is_same);
+    if (is_solved && state.is_plausible() && !is_root) {
       return false;
     }
+    has_come_back = is_solved && (is_root || state.vm[std::ranges::min_element(rises) - rises.begin()] > 1.5);
   }
   return has_come_back;
 }
