@@ -39,4 +39,4 @@ get all of the headroom and no more. The audit now marks each unit's headroom an
 but a power of two unless it was asked for. The planted bug `exact-slack-range` puts the old field back, and the audit
 catches it.
 
-`HardOutages.StayInTheirBudgetOfExchanges` now leaves out the exchanges of an abandoned start. Its limits are as they were.
+`HardOutages.StayInTheirBudgetOfExchanges` holds only the last start to 200; see [tests that were changed](tests-that-were-changed.md#from-3433e12-to-version-050).

@@ -464,3 +464,37 @@ seeds of faults. Those four were judged from the code alone.
 
 The race failed on `strained-62k` with "only the peer solves", for a branch in an island of eight buses that has no solution. The peer has only the main island, and
 so returned its base case. Such outages are now left out, by the rule that the oracle's comparison uses. A second reader agreed: no outage of a solved island is spared.
+
+## From 3433e12 to version 0.5.0
+
+A second reader, a model that wrote none of these changes, read them and measured what the raised limits bound.
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| `LostDetailIsRestoredByASibling...` spares a sibling that solved a batch itself | Yes. Only questions that others put can be put again, and it passed by its seed. | **No.** The old victim was no longer tried. Now both kinds are, on 20 seeds: one never costs a fresh attempt, and the other exactly one. |
+| `RealLargeDisk.*` drove the patrol directly | Yes, in that a start must check before it opens. | **No.** Nothing showed that a disk has a patrol, or that its alarm stops the process. Both old tests are back, with a disk whose patrol does not rest. |
+| `HardOutages.StayInTheirBudgetOfExchanges` left out abandoned starts, and went from 200, 200 and 40 to 324, 324 and 384 | **No.** The fixes cost exchanges, and the product's budgets were raised. | **No.** Abandoned starts had no bound at all. Whole outages take up to 279, 109 and 101, and are now held to 324, 200 and 164, and a last start to 200. The old 40 is not met: 8 of the large network's 20 outages exceed it. |
+| `TangledPlants`, from 80 to 137 | No, likewise | **No.** Two of the 13 need it. The others have 80 again, and one for the test of the branch. |
+| `Effort.OrdinarySnapshots...`, from 6 to 14 | No, likewise | **No.** They take 5, 10, 4 and 4. Only the second has more than 6 now. |
+| `Effort.AHopelessBaseCase...`, from 120 to 240 | No, likewise | **No.** It takes 129, and now has 148. |
+| `Effort.OrdinaryOutages...`, from 3 to 4 each | No, likewise | Yes. One of each tests the branch. |
+| `PathCode.AnExchangeTakesHalf...` leaves out the bytes of the branch's test | No. That exchange is not rounded, and sends 355 of the 768 kB. | **No.** It still got the allowance for those exchanges, which is now taken out too. |
+| The audit demands no root on the lower branch, and tests every state for it | Yes. No such root may be published. | Stricter on what is published. Looser on refusals: a root that falls by 0.07 to 0.11, or is twinless, is allowed and not demanded. The rule is the product's own, on the oracle's Jacobian, so it cannot show that the rule is wrong. |
+| Four kept cases must now be refused | Yes. On 3433e12, each has buses that fall when every load draws less reactive power. In 9010687 they are at 0.99 and 1.02 pu. | Yes for the base case. Their outages, about 150, are no longer tried. |
+| `RareCurves`: 1.077 pu in place of 12.114 | Yes. An ordinary state comes first. | Yes |
+| 58b927f: a falling root passes if its twin is implausible | **No.** See below. | **No.** Any implausible root would do, a lower one too. Now the bus that falls must end above 1.5 pu. |
+| `shock_and_return` does not compare a split network with the whole case | Yes. A part that splits off has its own reference. | Looser for those snapshots, whose own equations are still audited |
+| The audit of lost load and generation | Yes. It left out the units. | Stricter |
+| `Forecast.ABurstWarnsOnlyOnceItHasLasted` is replaced | Yes. It demanded the silence that was the bug. | Yes |
+| The tests of rounded series and `round_base` are gone | Their code is gone. | Yes. The reader of the stored form has a test, and `PackedResults.*` have more digits. |
+| Released data: an outage's view is compared with the base view's `no_solution` | Yes. It demanded empty lists. | Yes. The values are still the release's own. |
+| `RemarksMayBeNumbers...` lost the file with `1,104` beside an empty remark | Yes. It cannot be told from a thousands separator. | Yes. Such files are among those that must be refused. |
+| The privacy audit takes 28 leading bits for a close end, and not multiples of 2^-27 | It follows the product. | **Looser** for ends under 1, which may tell more digits. They cross only when asked for. |
+| `AFolderInUseIsRefused` | Yes. A held lock is no bad input. | Yes |
+| Forgeries in a pool; moved fixtures and helpers; two planted bugs' patterns; new storms, twists and bounds | | The same, or only added to |
+
+**58b927f hides a fault.** The audit had faulted two kept cases, and was then changed. In 311718, `branch-19` is published as solved with
+a bus at 0.598 pu, which falls by 1.9 times a rise of the setpoints. Newton's method from 0.9 pu higher finds its upper twin, at 1.83 pu. So that is a
+root on the lower branch, and should be `undetermined`. The product takes it for twinless, since it seeks a twin only to about 1.5 pu. An oracle that demanded a return
+from 1.5 pu was tried: it still faulted that outage, and also one of 9915666 where Newton's method merely failed. The fault stays open under
+`wrong-verdicts-on-random-networks`, and `test_no_outage_is_solved_on_the_lower_branch` shows it on real processes.

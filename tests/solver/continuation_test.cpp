@@ -285,11 +285,13 @@ TEST(HardOutages, StayInTheirBudgetOfExchanges) {
       AbandonedExchanges abandoned;
       const Tap tap = std::ref(abandoned);
       const auto run = Federation(study.grid, {&outage, 1}, {.physics = study.conditions.physics, .tap = &tap}).solve();
-      most = std::max(most, run->batches.exchanges + run->hard_outages[outage.id].exchanges - abandoned.count());
+      const int exchanges = run->batches.exchanges + run->hard_outages[outage.id].exchanges;
+      EXPECT_LE(exchanges - abandoned.count(), 200) << "in the last start of " << outage.id;
+      most = std::max(most, exchanges);
     }
     return most;
   };
-  // Where the curve leaves the upper branch, a sound root is sought beyond the curve's budget. Four may be tested.
+  // The budgets allow more for probes, searches and new starts than any of these needs: that of one search covers all.
   constexpr int search = 3 * 40 + 4;
   // Some of these networks' outages use every method to its end.
   RandomStudy study = random_study(2966);
@@ -299,10 +301,9 @@ TEST(HardOutages, StayInTheirBudgetOfExchanges) {
               ::testing::AllOf(::testing::Gt(150), ::testing::Le(200 + search)));
   RandomStudy modest = study;
   enlarge(modest.grid, 0, continuation::small_area_buses);
-  EXPECT_THAT(most_exchanges(modest), ::testing::AllOf(::testing::Gt(40), ::testing::Le(200 + search)));
+  EXPECT_THAT(most_exchanges(modest), ::testing::AllOf(::testing::Gt(40), ::testing::Le(200)));
   enlarge(study.grid, 0);
-  // No probe of a nose begins after 100. The probe, two curves from there and a relaxation may take 40 each.
-  EXPECT_THAT(most_exchanges(study), ::testing::AllOf(::testing::Gt(20), ::testing::Le(100 + 4 * 40 + search)));
+  EXPECT_THAT(most_exchanges(study), ::testing::AllOf(::testing::Gt(20), ::testing::Le(40 + search)));
 }
 
 TEST(Paths, AQuestionCarriesOneMoveUnlessTheReplicaLacksThePath) {
