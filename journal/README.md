@@ -180,6 +180,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [low-root-published-and-kept](low-root-published-and-kept.md) | One rule for accepting a root |
 | [low-root-with-every-plant-at-qmax](low-root-with-every-plant-at-qmax.md) | A low root with every plant at QMAX |
 | [machines-never-learn-of-a-moved-replica](machines-never-learn-of-a-moved-replica.md) | Commands on a replica's machine went to old addresses |
+| [many-violations-hide-the-whole-area](many-violations-hide-the-whole-area.md) | Too many violations hid the whole area |
 | [margin-depends-on-the-last-snapshot](margin-depends-on-the-last-snapshot.md) | A margin of 0 for 0.41 |
 | [metrics-scrape-crashes-replica](metrics-scrape-crashes-replica.md) | A scrape of /metrics crashed the replica |
 | [metrics-scrape-gives-torn-solution](metrics-scrape-gives-torn-solution.md) | A scrape of /metrics tore a solution |

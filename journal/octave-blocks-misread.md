@@ -10,3 +10,6 @@
 `parfor`, is refused.
 
 **Test.** `Matpower.RefusesCodeAndWhatIsNotModelled` and the test of spellings above it.
+
+A model tester of this fix then showed four more ways to hide code or a table: a block comment that is never closed, an `end`
+on the line of a statement, two `.'` transposes, and Octave's `\"`. Each is now refused, and is in the same test.

@@ -10,7 +10,6 @@
 expanded, so the other lists and each outage's view still work. Streaming would have needed no limit, but a client can
 do little with 2 GB of JSON.
 
-**Cost.** A solution past the limit used to be readable on a large machine. The console and `show` give the refusal for
-it.
+**Cost.** A solution past the limit used to be readable on a large machine.
 
 **Test.** `tests/bugs/test_one_read_exhausts_memory.py`.

@@ -35,8 +35,8 @@ Text share(std::string text) {
 node::Refusal too_many_violations(std::size_t count) {
   return {node::Obstacle::too_large,
           fmt::format("this solution has {} violations here after outages, and one answer lists at most {}; check the "
-                      "units of the ratings and voltage limits. Each outage's view lists its own, and lists= without "
-                      "violations gives the rest",
+                      "units of the ratings and voltage limits. Each outage's view lists its own, and the list "
+                      "base_violations those of the base case",
                       count, node::most_listed_violations)};
 }
 

@@ -18,9 +18,9 @@
 namespace tieline::api {
 namespace {
 
-constexpr std::array<std::string_view, 10> list_names = {"buses",         "generators",    "branches",    "ties",
-                                                         "contingencies", "violations",    "no_solution", "losses",
-                                                         "dc_terminals",  "unsolved_buses"};
+constexpr std::array<std::string_view, 11> list_names = {"buses",         "generators",     "branches",       "ties",
+                                                         "contingencies", "violations",     "no_solution",    "losses",
+                                                         "dc_terminals",  "unsolved_buses", "base_violations"};
 
 class AreaWriter {
  public:
@@ -99,7 +99,7 @@ class AreaWriter {
 
   void write_findings() {
     find_owners();
-    list("violations", report_.violations, [&](const solver::ViolationReport& violation) {
+    const auto write_violation = [&](const solver::ViolationReport& violation) {
       write_outage(violation.outage);
       json_.field("kind", violation.kind == center::VIOLATION_KIND_FLOW ? "flow" : "voltage")
           .field("element", violation.element)
@@ -107,7 +107,12 @@ class AreaWriter {
           .field("base_value", violation.base_value)
           .field("limit", violation.limit)
           .field("standing", violation.standing);
-    });
+    };
+    list("violations", report_.violations, write_violation);
+    if (choice_.lists) {  // It repeats a part of the other, so it must be asked for.
+      const auto is_base = [](const solver::ViolationReport& violation) { return !violation.outage; };
+      list("base_violations", report_.violations | std::views::filter(is_base), write_violation);
+    }
     // The parts of an outage are concluded one by one, and a dark one may be before another is found to collapse.
     const auto is_solved = [&](const solver::LossReport& loss) { return !unsolved_.contains(loss.outage); };
     list("losses", report_.losses | std::views::filter(is_solved), [&](const solver::LossReport& loss) {

@@ -107,6 +107,21 @@ Json read_solution(Contact& contact, std::uint64_t snapshot, const std::string& 
   return expect(response);
 }
 
+Json read_area(Contact& contact, const std::string& path, std::string_view lists) {
+  constexpr int too_large = 413;
+  const auto get = [&](std::string_view violations) {
+    return contact.get(fmt::format("{}&lists={},{}", path, lists, violations), Client::usual_timeout);
+  };
+  const Response whole = get("violations");
+  if (whole.status != too_large) {
+    return expect(whole);
+  }
+  Json area = expect(get("base_violations"));
+  area["violations"] = std::move(area.at("base_violations"));
+  area["unlisted"] = whole.message();
+  return area;
+}
+
 std::function<bool()> for_seconds(double seconds) {
   return [seconds, start = std::chrono::steady_clock::now()] {
     return std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count() < seconds;

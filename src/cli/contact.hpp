@@ -46,6 +46,10 @@ Json expect(const Response& response);
 /// The solution, or the part that `more` adds to its path. If the snapshot has none, it says why and throws Exit.
 Json read_solution(Contact& contact, std::uint64_t snapshot, const std::string& more, Client::Timeout timeout);
 
+/// The center's area, by a path that has a query. If it has too many violations to list, it gives the rest, with the
+/// base case's alone as `violations`, and the replica's words as `unlisted`.
+Json read_area(Contact& contact, const std::string& path, std::string_view lists);
+
 /// Holds until `seconds` from now.
 std::function<bool()> for_seconds(double seconds);
 

@@ -106,14 +106,19 @@ void export_solution(const ExportOptions& options) {
   const Json outline = read_solution(contact, options.snapshot, "/area?lists=contingencies", Client::usual_timeout);
   const std::string id = text_of(outline.at("snapshot"));
   const std::string query =
-      options.contingency.empty() ? "" : "?contingency=" + key_of(options.contingency, names_in(outline));
-  const auto get = [&](std::string_view part) {
-    return expect(contact.get(fmt::format("/v1/solutions/{}/{}{}", id, part, query), Client::usual_timeout));
-  };
+      options.contingency.empty() ? "?" : "?contingency=" + key_of(options.contingency, names_in(outline));
+  const auto path_of = [&](std::string_view part) { return fmt::format("/v1/solutions/{}/{}{}", id, part, query); };
   if (options.case_file.empty()) {
-    write_tables(get("area"), options.csv_folder);
+    const Json area =
+        read_area(contact, path_of("area"), "contingencies,buses,generators,branches,ties,losses,no_solution");
+    write_tables(area, options.csv_folder);
+    if (area.contains("unlisted")) {
+      throw std::runtime_error("the tables are written, but violations.csv has the base case's alone: " +
+                               text_of(area.at("unlisted")));
+    }
   } else {
-    write_file(options.case_file, get("case").at("case").get<std::string>(), FileMode::owner_only);
+    const Json answer = expect(contact.get(path_of("case"), Client::usual_timeout));
+    write_file(options.case_file, answer.at("case").get<std::string>(), FileMode::owner_only);
   }
   fmt::print("Wrote {}'s part of solution {} to {}{}\n", text_of(outline.at("center")), id, options.csv_folder,
              options.case_file);

@@ -290,8 +290,14 @@ void show(const ShowOptions& options) {
   } else if (options.contingencies) {
     print_outages(get("contingencies?order=margin").at("contingencies"), own_names(), options.rows);
   } else {
-    const Json state =
-        get(options.area ? area : area + "&lists=contingencies,violations,losses,no_solution,unsolved_buses");
+    const Json state = read_area(contact,
+                                 fmt::format("{}/{}&allow_stale={}", solution_path(read.at("solution").at("snapshot")),
+                                             area, options.allow_stale),
+                                 fmt::format("contingencies,losses,no_solution,unsolved_buses{}",
+                                             options.area ? ",buses,generators,branches,ties,dc_terminals" : ""));
+    if (state.contains("unlisted")) {
+      fmt::print("\nONLY THE BASE CASE'S VIOLATIONS ARE LISTED: {}\n", text_of(state.at("unlisted")));
+    }
     (options.last_state ? print_last_state : print_findings)(state, options.rows);
     if (options.area) {
       print_state(state, options.rows);

@@ -63,6 +63,9 @@ class StatementReader {
         depth -= piece == "]" || piece == "}" || piece == ")" ? 1 : 0;
       }
     }
+    if (comment_depth_ > 0) {
+      reject(file_name_, line_, "a block comment is never closed; the file may be cut off");
+    }
     if (depth != 0) {
       reject(file_name_, statement.line, "a bracket of this statement is never closed; the file may be cut off");
     }
@@ -107,12 +110,16 @@ class StatementReader {
       rest_ = {};
       return first == '.' ? "\r" : "\n";
     }
-    const bool transposes = is_name_letter(previous) || previous == ']' || previous == ')' || previous == '}';
+    const bool transposes =
+        is_name_letter(previous) || previous == ']' || previous == ')' || previous == '}' || previous == '.';
     std::size_t length = std::max<std::size_t>(leading_name(rest_).size(), 1);
     if (first == '"' || (first == '\'' && !transposes)) {
       length = rest_.find(first, 1) + 1;
       if (length == 0) {
         reject(file_name_, line_, "a quoted text is not closed");
+      }
+      if (first == '"' && rest_[length - 2] == '\\') {
+        reject(file_name_, line_, "MATLAB and Octave differ on where this quoted text ends; use single quotes");
       }
     }
     const std::string_view piece = rest_.substr(0, length);
@@ -227,10 +234,11 @@ class ScriptReader {
         "if",   "else", "elseif",         "for",      "parfor",      "while", "switch", "try",
         "spmd", "do",   "unwind_protect", "function", "endfunction", "end",   "endif"};
     while (const auto statement = statements_.next()) {
-      if (const std::string_view code = trimmed(statement->code); code == "end" || code == "endif") {
+      const std::string_view code = trimmed(statement->code);
+      if (code == "end" || code == "endif") {
         return;
       }
-      if (other_flow.contains(leading_name(statement->code))) {
+      if (other_flow.contains(leading_name(code)) || code.ends_with(" end") || code.ends_with(" endif")) {
         break;
       }
     }

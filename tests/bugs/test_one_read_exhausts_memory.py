@@ -6,6 +6,9 @@ from contextlib import closing
 from deployment import Deployment, synth, with_rows
 from open_bugs import promised
 
+from harness.browser import chromium
+from harness.replica import wait_until
+
 MOST_BYTES = 2**29
 """A quarter of the machine that the docs ask for. The replica is killed when it has grown by so much."""
 RATINGS = slice(5, 8)
@@ -45,3 +48,14 @@ def test_a_solution_with_millions_of_violations_is_read_in_bounded_memory(progra
         key = largest.get("/v1/solutions/1/contingencies?status=solved&limit=1")["contingencies"][0]["key"]
         assert largest.get(f"/v1/solutions/1/area?contingency={key}&lists=violations")["violations"]
         assert largest.get("/v1/solutions/1/area?lists=buses")["buses"]
+
+        base = largest.get("/v1/solutions/1/area?lists=base_violations")["base_violations"]
+        assert {each["contingency"] for each in base} == {None}
+        assert "ONLY THE BASE CASE'S" in program.succeed("show", largest.folder)
+        exported = program.run("export", largest.folder, "--csv", tmp_path / "tables")
+        assert (exported.returncode, "the base case's alone" in exported.stderr) == (1, True)
+        assert len((tmp_path / "tables/violations.csv").read_text().splitlines()) == 1 + len(base)
+        with chromium() as browser:
+            browser.get(f"{largest.url}/#token={largest.token}")
+            wait_until(lambda: "ARE NOT LISTED" in browser.find_element("id", "alarms").text, "the console says so")
+            assert "Solution 1," in browser.find_element("id", "solution").text

@@ -50,6 +50,9 @@ function* alarms({ status, latest, problem }, ageS) {
   if (latest) {
     yield* islandAlarms(latest);
   }
+  if (latest?.area.unlisted) {
+    yield ["alarm", `VIOLATIONS AFTER OUTAGES ARE NOT LISTED: ${latest.area.unlisted}.`];
+  }
   const partial = latest?.solution.areas.filter((area) => area.partial).map((area) => area.center) ?? [];
   if (partial.length) {
     yield ["caution", `Partial snapshot from ${partial.join(", ")}: some values are the model's, not measured.`];

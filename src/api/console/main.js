@@ -9,7 +9,7 @@ import { showSnapshots } from "./snapshots.js";
 
 // Outcomes arrive as events. Polling is for who is in reach, and for a stream that has silently died.
 const pollMs = 3000;
-const areaLists = "ties,contingencies,violations,no_solution,losses,unsolved_buses";
+const areaLists = "ties,contingencies,no_solution,losses,unsolved_buses";
 
 /** `latest` is the answer for the latest solution, with this center's `area` and the time `readAt`. */
 const view = { status: null, latest: null, problem: null };
@@ -32,22 +32,36 @@ function tick() {
   document.title = `${alarmed ? "⚠ " : ""}Tieline ${status?.center ?? ""}`;
 }
 
-/** Gives null where there is no such thing, or no longer. */
+/** Gives null where there is no such thing, or no longer, or it is too large. */
 async function getIfAny(path) {
   try {
     return await get(path);
   } catch (error) {
-    if (error.status === 404 || error.status === 410) {
+    if ([404, 410, 413].includes(error.status)) {
       return null;
     }
     throw error;
   }
 }
 
+/** If there are too many violations to list, it has the base case's alone, and the replica's words as `unlisted`. */
+async function readArea(snapshot) {
+  const path = `/v1/solutions/${snapshot}/area?allow_stale=true&lists=${areaLists}`;
+  try {
+    return await get(`${path},violations`);
+  } catch (error) {
+    if (error.status !== 413) {
+      throw error;
+    }
+    const area = await get(`${path},base_violations`);
+    return { ...area, violations: area.base_violations, unlisted: error.message };
+  }
+}
+
 async function previousArea(snapshot) {
   const before = view.status.recent.find((state) => state.state === "published" && state.snapshot < snapshot);
   if (!before || before.snapshot === view.latest?.area.snapshot) {
-    return view.latest?.area ?? null;
+    return view.latest?.area.unlisted ? null : view.latest?.area ?? null;
   }
   return getIfAny(`/v1/solutions/${before.snapshot}/area?lists=violations&allow_stale=true`);
 }
@@ -62,8 +76,7 @@ async function readLatest() {
   if (snapshot === view.latest?.solution.snapshot) {
     latest.area = view.latest.area;
   } else {
-    const [area, previous] =
-      await Promise.all([get(`/v1/solutions/${snapshot}/area?lists=${areaLists}&allow_stale=true`), previousArea(snapshot)]);
+    const [area, previous] = await Promise.all([readArea(snapshot), previousArea(snapshot)]);
     latest.area = area;
     showFindings(latest, previous);
   }
