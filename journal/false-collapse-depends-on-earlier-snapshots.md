@@ -40,7 +40,7 @@ where the 37 collapses of `strained-62k` now take 57 in all.
 | `europe-13k` | 1.6 to 3.1 | 2.8 to 5.3 |
 | case1951rte in 6 areas at 1.12 times its load | About 20 | 30 |
 
-These are single runs of `solve_study` on a busy machine. In 48 random networks of about 300 buses, 10 of 178 collapses became `undetermined`.
+These are single runs of `solve_study` on a busy machine. In 48 random networks of about 300 buses, all 178 collapses stand as before.
 
 ## Tests
 

@@ -119,6 +119,14 @@ TEST_P(NetworkOfAnySize, KeepsAFallingRootThatHasNoPlausibleTwin) {
 INSTANTIATE_TEST_SUITE_P(SmallModestAndLarge, NetworkOfAnySize,
                          ::testing::Values(0, continuation::small_area_buses, continuation::modest_area_buses));
 
+// Newton's method comes back to this root from above, but a bus falls by 4.5, as only near a nose.
+TEST(ALowerRoot, IsNotPublishedThoughLimitsLeaveItNoTwin) {
+  RandomStudy study = random_study(92'000'056, 250);
+  std::erase_if(study.outages, [](const grid::Outage& outage) { return outage.id != "busbar-443"; });
+  const auto run = Federation(study.grid, study.outages, study.conditions).solve();
+  EXPECT_THAT(survey(*run, study.grid, study.outages, study.conditions).faults, ::testing::IsEmpty());
+}
+
 struct Shocks {
   std::string name;
   std::vector<int> seeds;

@@ -13,6 +13,10 @@ namespace {
 
 using Answer = peer::PathAnswer;
 
+/// A smaller lift stands for a fall of over three times the setpoints' rise. A nose is near then, even if limits
+/// leave no legal state across it.
+constexpr float least_twinless_lift = 0.2F;
+
 /// The area's equations, with a share that raises every setpoint or, if it `injects`, feeds every bus reactive power.
 ReducedArea with_support(const Interior& area, bool injects) {
   const Network& network = area.network();
@@ -156,7 +160,8 @@ Task<Verdict> upper_twin_of(Coordinator& coordinator, Verdict lower, Tolerance t
       co_return found;
     }
   }
-  if (!found.is_root() || distance_between(found.point->at, lower.point->at) > continuation::same_place) {
+  if (!found.is_root() || lower.lift->lift() < least_twinless_lift ||
+      distance_between(found.point->at, lower.point->at) > continuation::same_place) {
     co_return Verdict{};
   }
   found.standing = Standing::twinless;
