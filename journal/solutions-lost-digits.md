@@ -11,3 +11,5 @@ precision.
 rounded form stays for stored data.
 
 **Test.** `PackedResults.*`, whose numbers now have all their digits.
+
+**Cost.** The 42 replicas of `stitched-62k` keep 4.9 MB of a snapshot for good, where they kept 3.3 (`bench.kept`).
