@@ -73,7 +73,7 @@ class FileDisk final : public Disk {
   void put_blob(Blob blob, Synced done) override {
     const auto& strand = strand_of(blob.digest);
     asio::post(strand, [this, blob = std::move(blob), done = std::move(done)]() mutable {
-      post_([done = std::move(done), synced = may_store(blob) && files_.put(blob)] { done(synced); });
+      post_([done = std::move(done), synced = store(blob)] { done(synced); });
     });
   }
 
@@ -158,9 +158,10 @@ class FileDisk final : public Disk {
   const Strand& strand_of(const Digest& digest) const { return strands_[digest.value.front()]; }
 
   /// One that has a file already takes no more room.
-  bool may_store(const Blob& blob) {
+  bool store(const Blob& blob) {
+    const auto held = reserve_.hold();
     std::error_code ignored;
-    return reserve_.keep() || fs::exists(blob_path(folder_ / "blobs", blob.digest), ignored);
+    return (reserve_.keep() || fs::exists(blob_path(folder_ / "blobs", blob.digest), ignored)) && files_.put(blob);
   }
 
   bool commit_rows(std::span<const Write> writes) {

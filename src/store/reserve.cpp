@@ -48,6 +48,7 @@ bool Reserve::keep() {
 }
 
 bool Reserve::give_up() {
+  const std::lock_guard alone(holders_);
   const std::lock_guard guard(mutex_);
   std::error_code failure;
   if (!kept_.exchange(false) || !fs::remove(file_, failure)) {

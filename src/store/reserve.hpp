@@ -3,6 +3,7 @@
 #include <atomic>
 #include <filesystem>
 #include <mutex>
+#include <shared_mutex>
 
 namespace tieline::store {
 
@@ -14,12 +15,15 @@ class Reserve {
 
   /// Takes the room again if it has been given up. False while there is too little, which must then go to no blob.
   bool keep();
-  /// False if it has been given up already.
+  /// It is not given up while the result lives, so that a blob which is being written cannot take its room.
+  [[nodiscard]] std::shared_lock<std::shared_mutex> hold() { return std::shared_lock(holders_); }
+  /// Waits for those who hold it. False if it has been given up already.
   bool give_up();
   [[nodiscard]] bool given_up() const { return !kept_; }
 
  private:
   std::filesystem::path file_;
+  std::shared_mutex holders_;
   std::mutex mutex_;
   std::atomic<bool> kept_ = false;
 };

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -79,7 +80,8 @@ def test_a_backup_taken_at_any_moment_restores_whole(program, study, tmp_path):
             turn += 1
             if turn % 3 == 0:
                 federation.kill(replica)
-                shutil.rmtree(replica.data_dir)
+                with suppress(FileNotFoundError):  # Its last start may not have come so far.
+                    shutil.rmtree(replica.data_dir)
                 federation.start([replica])
                 time.sleep(turn % 5 / 10)
             backup = tmp_path / f"backup-{turn}"

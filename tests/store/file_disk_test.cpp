@@ -5,11 +5,13 @@
 
 #include <csignal>
 #include <fstream>
+#include <future>
 #include <thread>
 #include <tuple>
 
 #include "base/check.hpp"
 #include "store/real_disk.hpp"
+#include "store/reserve.hpp"
 
 namespace tieline::store {
 namespace {
@@ -212,6 +214,16 @@ TEST_F(RealDisk, AFullDiskRefusesWholeWritesUntilThereIsRoom) {
   EXPECT_TRUE(put(blob));
   EXPECT_TRUE(commit(writes));
   EXPECT_EQ(disk->get("large"), *blob.content);
+}
+
+TEST_F(RealDisk, TheReserveIsNotGivenUpWhileABlobIsBeingWritten) {
+  Reserve reserve(root / "reserve");
+  auto held = reserve.hold();
+  auto given_up = std::async(std::launch::async, [&] { return reserve.give_up(); });
+  EXPECT_EQ(given_up.wait_for(std::chrono::milliseconds(100)), std::future_status::timeout);
+  EXPECT_TRUE(fs::exists(root / "reserve"));
+  held.unlock();
+  EXPECT_TRUE(given_up.get());
 }
 
 TEST_F(RealDisk, AFolderInUseIsRefused) {
