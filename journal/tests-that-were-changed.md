@@ -498,3 +498,6 @@ a bus at 0.598 pu, which falls by 1.9 times a rise of the setpoints. Newton's me
 root on the lower branch, and should be `undetermined`. The product takes it for twinless, since it seeks a twin only to about 1.5 pu. An oracle that demanded a return
 from 1.5 pu was tried: it still faulted that outage, and also one of 9915666 where Newton's method merely failed. The fault stays open under
 `wrong-verdicts-on-random-networks`, and `test_no_outage_is_solved_on_the_lower_branch` shows it on real processes.
+
+The reader changed one test itself. `test_a_backup_taken_at_any_moment_restores_whole` erased a data folder that a replica, killed as it started,
+had not yet made. It now allows for that, and asserts what it did.

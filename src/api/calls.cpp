@@ -70,7 +70,11 @@ node::ModelFiles read_model_files(const std::string& body) {
 
 }  // namespace
 
-Calls::Calls(const Server::Context& context)
+Calls::Queues::Queues(const Server::Context& context)
+    : reader_tasks(std::make_shared<ReadQueue>(context.runtime, 1)),
+      computed_reads(std::make_shared<ReadQueue>(context.runtime, context.config.threads + spare_reads)) {}
+
+Calls::Calls(const Server::Context& context, const Queues& queues)
     : desk_(context.desk),
       runtime_(context.runtime),
       post_(context.post),
@@ -80,22 +84,28 @@ Calls::Calls(const Server::Context& context)
       disk_(context.disk),
       identity_(identity_of(context.config)),
       federation_(context.config.federation),
-      reader_tasks_(std::make_shared<ReadQueue>(runtime_, 1)),
-      computed_reads_(std::make_shared<ReadQueue>(runtime_, context.config.threads + spare_reads)),
+      reader_tasks_(queues.reader_tasks),
+      computed_reads_(queues.computed_reads),
       solutions_(runtime_, 3),
       areas_(runtime_, 1) {}
 
 void Calls::post_read(node::Wanted wanted, Task task) {
-  post_([queue = reader_tasks_, wanted = std::move(wanted), task = std::move(task)] {
-    queue->add(wanted, [task](const Task& finished) {
-      task();
-      finished();
-    });
+  post_([tasks = reader_tasks_, wanted = std::move(wanted), task = std::move(task)] {
+    if (const auto queue = tasks.lock()) {
+      queue->add(wanted, [task](const Task& finished) {
+        task();
+        finished();
+      });
+    }
   });
 }
 
 void Calls::in_turn(node::Wanted wanted, node::Answered<Text> done, std::function<void(node::Answered<Text>)> compute) {
-  computed_reads_->add(std::move(wanted), [done = std::move(done), compute = std::move(compute)](const Task& finished) {
+  const auto queue = computed_reads_.lock();
+  if (!queue) {
+    return;
+  }
+  queue->add(std::move(wanted), [done = std::move(done), compute = std::move(compute)](const Task& finished) {
     compute([done, finished](node::Answer<Text> answer) {
       done(std::move(answer));
       finished();

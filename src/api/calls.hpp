@@ -16,7 +16,15 @@ namespace tieline::api {
 /// parameter, before it has done anything.
 class Calls : public std::enable_shared_from_this<Calls> {
  public:
-  explicit Calls(const Server::Context& context);
+  /// A read that waits keeps the calls alive, so they do not own the queues. Reads are dropped once those are gone.
+  struct Queues {
+    explicit Queues(const Server::Context& context);
+
+    std::shared_ptr<ReadQueue> reader_tasks;
+    std::shared_ptr<ReadQueue> computed_reads;
+  };
+
+  Calls(const Server::Context& context, const Queues& queues);
 
   void health(Request& request, const Respond& respond);
   void status(Request& request, const Respond& respond);
@@ -55,8 +63,8 @@ class Calls : public std::enable_shared_from_this<Calls> {
   std::function<std::optional<node::DiskOutlook>()> disk_;
   Identity identity_;
   node::FederationConfig federation_;
-  std::shared_ptr<ReadQueue> reader_tasks_;
-  std::shared_ptr<ReadQueue> computed_reads_;
+  std::weak_ptr<ReadQueue> reader_tasks_;
+  std::weak_ptr<ReadQueue> computed_reads_;
   node::AnswerCache<Digest, std::string> solutions_;
   node::AnswerCache<Digest, std::string> areas_;
 };

@@ -40,7 +40,8 @@ Response with_header(Response response, std::string_view name, std::string value
 
 class Router final : public Service {
  public:
-  explicit Router(const Server::Context& context) : post_(context.post), calls_(std::make_shared<Calls>(context)) {
+  explicit Router(const Server::Context& context)
+      : post_(context.post), queues_(context), calls_(std::make_shared<Calls>(context, queues_)) {
     for (const auto& [role, token] : context.config.tokens) {
       if (!token.empty()) {
         tokens_.emplace(role, Digest::of(token));
@@ -134,6 +135,7 @@ class Router final : public Service {
   }
 
   std::function<void(Task)> post_;
+  Calls::Queues queues_;
   std::shared_ptr<Calls> calls_;
   std::map<Role, Digest> tokens_;
 };
