@@ -1,0 +1,59 @@
+"""If the only unit that holds a voltage trips, and another can hold it in an ordinary state, that is the answer."""
+
+import pytest
+from open_bugs import open_bug, promised
+from small_networks import deploy
+from steps import publish
+from verdicts import is_solved_at
+
+THREE_BUSES = (
+    [(3, 0, 0, 0, 1), (2, 37.9, 14.91, 12.43, 1), (2, 0, 0, 0, 2)],
+    [(1, 10.2, 30.59, -13.19, 1.0121), (3, 12.02, 9.61, -4.94, 1.0194), (2, 15.15, 2.27, -0.88, 1.0293)],
+    [
+        (1, 2, 0.0196, 0.1581, 0.0063),
+        (3, 2, 0.0432, 0.1482, 0.018),
+        (3, 1, 0.0576, 0.1953, 0.0213),
+        (3, 1, 0.0321, 0.188, 0.0268),
+    ],
+)
+SEVEN_BUSES = (
+    [
+        (3, 0, 0, 0, 1),
+        (1, 43.42, 15.02, 0, 1),
+        (1, 47.96, 14.42, 26.1, 1),
+        (1, 34.77, 8.11, 0, 1),
+        (2, 32.57, 3.44, 9.23, 2),
+        (2, 0, 0, 0, 2),
+        (1, 46.32, 1.21, 5.19, 2),
+    ],
+    [(1, 91.78, 73.42, -19.87, 1.0286), (6, 58.85, 29.43, -7.81, 0.9943), (5, 72.95, 10.94, -9.7, 1.0445)],
+    [
+        (1, 2, 0.0082, 0.0554, 0),
+        (1, 3, 0.0128, 0.1577, 0),
+        (4, 2, 0.0213, 0.0931, 0),
+        (2, 5, 0.0018, 0.0337, 0),
+        (5, 6, 0.0333, 0.1748, 0),
+        (7, 6, 0.0173, 0.1217, 0),
+        (5, 7, 0.037, 0.1987, 0),
+        (6, 7, 0.0337, 0.1293, 0),
+        (7, 3, 0.0423, 0.1782, 0),
+        (2, 5, 0.0316, 0.1133, 0),
+        (4, 2, 0.0159, 0.0811, 0),
+        (5, 1, 0.0144, 0.145, 0),
+        (7, 1, 0.0286, 0.1139, 0),
+    ],
+)
+UNIT = "generator-1"
+
+
+@open_bug("last-regulating-unit-lost-still-unsolved", is_race=True)
+@pytest.mark.parametrize(
+    ("network", "stubs", "span_pu"),
+    [(THREE_BUSES, 130, (1.029, 1.033)), (SEVEN_BUSES, 520, (0.971, 0.994))],
+    ids=["left undetermined", "called a collapse"],
+)
+def test_idle_buses_do_not_keep_another_unit_from_taking_over(program, tmp_path, network, stubs, span_pu):
+    """Not strict, since the processor's rounding may decide where the search ends."""
+    with deploy(program, tmp_path, *network, outage=UNIT, stubs=stubs).running() as federation:
+        assessment = publish(federation, 1)
+        promised(is_solved_at(assessment, UNIT, span_pu), assessment.outages[UNIT])
