@@ -84,7 +84,7 @@ class Federation:
         replica.hang_up()
         if replica.is_running():
             os.kill(replica.pid, signal.SIGKILL)
-            wait_until(lambda: not replica.is_running(), f"process {replica.pid} is gone")
+            wait_until(replica.has_ended, f"process {replica.pid} is gone")
 
     def start(self, replicas: Sequence[Replica], environment: Mapping[str, str] | None = None) -> None:
         """Starts killed replicas with their own commands."""

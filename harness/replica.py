@@ -125,6 +125,14 @@ class Replica:
         except OSError:
             return False
 
+    def has_ended(self) -> bool:
+        """A process loses its command line well before its last thread has let go of its lock and its ports."""
+        try:
+            status = Path(f"/proc/{self.pid}/status").read_text()
+        except OSError:
+            return True
+        return "\nState:\tZ" in status and "\nThreads:\t1\n" in status
+
     def cpu_s(self) -> float:
         after_name = Path(f"/proc/{self.pid}/stat").read_text().rsplit(")", 1)[1].split()
         return sum(map(int, after_name[11:13])) / os.sysconf("SC_CLK_TCK")

@@ -147,6 +147,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [damaged-center-key-goes-unnoticed](damaged-center-key-goes-unnoticed.md) | A replica with a damaged center key was healthy |
 | [dataframe-rows-after-end](dataframe-rows-after-end.md) | A DataFrame with rows after its end was taken |
 | [dataframe-skips-file-rules](dataframe-skips-file-rules.md) | A DataFrame's text was not judged as a file's |
+| [debug-switch-turns-the-tolerances-off](debug-switch-turns-the-tolerances-off.md) | A stray switch turned the narrow tolerances off |
 | [down-replica-locked-out-by-new-authority](down-replica-locked-out-by-new-authority.md) | A replica that missed a change of authority could never return |
 | [emptied-replica-copies-a-strays-ledger](emptied-replica-copies-a-strays-ledger.md) | An emptied replica copied the ledger of a stray |
 | [event-stream-opens-without-an-id](event-stream-opens-without-an-id.md) | A stream that broke before its first event lost outcomes |

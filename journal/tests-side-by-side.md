@@ -46,3 +46,7 @@ Each was seen to fail at its own assertion. Twenty-two were also seen to pass wi
   one large blob, which alone takes longer than a call may.
 - Rounding decides `margin-depends-on-the-last-snapshot` and `solvable-outage-undetermined-by-the-cut`. With the loads
   changed by a few parts in ten million, the first showed in 9 starts of 10, and the second in 7 of 9. Both try ten starts.
+
+Side by side, four tests of the archive failed in one run, with a restarted replica that never became healthy. It had exited,
+since its folder was locked: the harness took a killed process for gone once its command line was empty, while a thread
+still held the lock. That showed twice in some 200 restarts on a busy machine. It now waits for the last thread, and 464 restarts passed.

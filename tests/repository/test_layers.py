@@ -34,5 +34,7 @@ def test_folders_include_only_what_their_row_allows():
 
 
 def test_protocol_and_solver_code_has_no_io_clock_or_thread():
-    world = re.compile(r"#include <(fstream|filesystem|thread|unistd\.h|sys/|boost/asio|openssl/ssl)|_clock::now\(")
+    world = re.compile(
+        r"#include <(fstream|filesystem|thread|unistd\.h|sys/|boost/asio|openssl/ssl)|_clock::now\(|getenv"
+    )
     assert [str(path) for folder in WITHOUT_IO for path in sources(folder) if world.search(path.read_text())] == []

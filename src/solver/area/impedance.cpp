@@ -52,8 +52,7 @@ InteriorImpedance::InteriorImpedance(const Network& network) {
 }
 
 double InteriorImpedance::narrowed(double tolerance_pu) const {
-  return getenv("OLD") ? tolerance_pu
-                       : std::min(tolerance_pu, std::max(allowed_move_pu / largest_pu_, least_tolerance_pu));
+  return std::min(tolerance_pu, std::max(allowed_move_pu / largest_pu_, least_tolerance_pu));
 }
 
 }  // namespace tieline::solver
