@@ -11,6 +11,7 @@
 #include "cli/contact.hpp"
 #include "cli/ownership.hpp"
 #include "node/toml_table.hpp"
+#include "store/data_folder.hpp"
 #include "store/whole_copy.hpp"
 
 namespace tieline::cli {
@@ -34,16 +35,30 @@ void report(const store::Copied& copied, const std::filesystem::path& to) {
   fmt::print("Copied the records of {} solutions and {} blobs to {}\n", copied.solutions, copied.blobs, to.string());
 }
 
-/// A disk cannot tell what it has missed, but a replica that is healthy has just heard from a majority of its center.
-/// Gives the last answer, which has the status 0 if the replica does not run.
-Response await_health(const std::filesystem::path& file, const node::DataConfig& config) {
+/// One that listens at all addresses has a certificate only for its host in the charter.
+std::string url_of(const std::filesystem::path& file, const node::DataConfig& config) {
   const node::TomlTable settings = node::read_replica_settings(file);
-  Client client({.url = node::parse_address(settings, "http", settings.text("http")).url(),
-                 .authority_pem = config.card().authority_pem});
+  node::Address address = node::parse_address(settings, "http", settings.text("http"));
+  if (address.host != "0.0.0.0" && address.host != "::") {
+    return address.url();
+  }
+  address.host = config.card().replicas.at(config.self.index).host;
+  return "https://" + address.text();
+}
+
+/// Silence does not show that a replica has stopped: it may be starting, paused or out of reach.
+bool runs_unhealthy(const Response& health, const node::DataConfig& config) {
+  return health.status == unavailable || (!health.ok() && store::is_in_use(config.data_dir));
+}
+
+/// A disk cannot tell what it has missed, but a replica that is healthy has just heard from a majority of its center.
+/// Gives the last answer, which has the status 0 if the replica gave none.
+Response await_health(const std::filesystem::path& file, const node::DataConfig& config) {
+  Client client({.url = url_of(file, config), .authority_pem = config.card().authority_pem});
   const auto give_up = std::chrono::steady_clock::now() + 10s;
   while (true) {
     Response health = client.get("/v1/health", 10s);
-    if (health.status != unavailable || std::chrono::steady_clock::now() > give_up) {
+    if (!runs_unhealthy(health, config) || std::chrono::steady_clock::now() > give_up) {
       return health;
     }
     std::this_thread::sleep_for(100ms);
@@ -77,7 +92,7 @@ void clean_up_on_signals() {
 void back_up(const BackupOptions& options) {
   const node::DataConfig config = node::read_data_config(options.config);
   const Response health = await_health(options.config, config);
-  if (health.status == unavailable && !options.allow_behind) {
+  if (runs_unhealthy(health, config) && !options.allow_behind) {
     throw std::runtime_error(
         fmt::format("no backup was made, since this replica may lack what its center has saved: {}. Back up a healthy "
                     "sibling. If there is none, pass --allow-behind",

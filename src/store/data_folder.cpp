@@ -117,6 +117,11 @@ std::unique_ptr<File> lock_folder(const fs::path& folder) {
   return lock;
 }
 
+bool is_in_use(const fs::path& folder) {
+  const File lock(folder / "lock", O_RDONLY);
+  return lock.is_open() && !lock.share_lock();
+}
+
 std::unique_ptr<File> claim_folder(const fs::path& folder) {
   create_synced_folders(folder);
   auto lock = lock_folder(folder);

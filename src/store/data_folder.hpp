@@ -10,6 +10,8 @@ namespace tieline::store {
 
 /// Keeps other processes out while the result lives. Throws if the folder is in use or cannot be written.
 std::unique_ptr<File> lock_folder(const std::filesystem::path& folder);
+/// Whether a process, even a paused one, has locked the folder.
+bool is_in_use(const std::filesystem::path& folder);
 /// Locks the folder for a replica, and creates it if need be. Also throws if it has an unknown format.
 std::unique_ptr<File> claim_folder(const std::filesystem::path& folder);
 

@@ -76,6 +76,10 @@ bool File::lock() const {
   return ::flock(descriptor_, LOCK_EX | LOCK_NB) == 0;
 }
 
+bool File::share_lock() const {
+  return ::flock(descriptor_, LOCK_SH | LOCK_NB) == 0;
+}
+
 FileRead read_whole(const std::filesystem::path& path) {
   const File file(path, O_RDONLY);
   std::optional<std::string> bytes = file.read();

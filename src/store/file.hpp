@@ -31,6 +31,8 @@ class File {
   void fill_cache() const;
   /// Fails if another open file has the lock.
   [[nodiscard]] bool lock() const;
+  /// Fails if another open file has the lock, but not if that merely shares it.
+  [[nodiscard]] bool share_lock() const;
 
  private:
   int descriptor_;
