@@ -16,6 +16,18 @@ bool is_undecided(const Record& record) {
   return record.has_content() && !record.decided();
 }
 
+/// A disk that an operator's override passed over may have confirmed another submission than the one published since.
+bool is_overruled(const Record& record, const Record& facts, const Witness& witness) {
+  const std::string& own = record.content().confirmed();
+  const std::string& other = facts.content().confirmed();
+  if (own.empty() || other.empty() || own == other) {
+    return false;
+  }
+  const std::optional<SnapshotId> snapshot = snapshot_of(record);
+  return snapshot && witness.published_without(*snapshot, to_digest(own)) &&
+         !witness.published_without(*snapshot, to_digest(other));
+}
+
 }  // namespace
 
 Catalog::Catalog(const Context& context, Rows& rows, Shelf& shelf, Changed changed)
@@ -36,6 +48,10 @@ Record Catalog::get(const std::string& name) const {
 Record Catalog::learn(const Record& facts) {
   const Record before = get(facts.name());
   Record after = before;
+  if (is_overruled(before, facts, context_.witness)) {
+    context_.count("submission_overruled");
+    after.clear_content();
+  }
   merge(after, facts, context_.healthy ? context_.boot : 0);
   if (after.SerializeAsString() == before.SerializeAsString()) {
     return after;

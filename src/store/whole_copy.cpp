@@ -59,6 +59,10 @@ std::set<Digest> required_by(Record record) {
 bool is_whole(Database& rows, const Record& facts, const std::function<bool(const Digest&)>& has) {
   Record record = read_record(rows, facts.name());
   const std::set<Digest> named = references_of(record).live;
+  // The submission that the ledger names counts, whichever this disk took for confirmed.
+  if (!facts.content().confirmed().empty()) {
+    record.clear_content();
+  }
   merge(record, facts, 0);
   std::set<Digest> found = references_of(record).live;
   std::erase_if(found, std::not_fn(has));

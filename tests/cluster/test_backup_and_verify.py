@@ -180,7 +180,16 @@ def miss_the_solution(folder, first):
         database.execute("DELETE FROM rows WHERE key >= ? AND key < ?", (b"vault/r/s", b"vault/r/t"))
 
 
-@pytest.mark.parametrize("harm", [lose_all_blobs, damage_one_blob, miss_the_solution])
+def confirm_another_submission(folder, first):
+    """As a disk has that an override passed over. A record names its submission before its other blobs."""
+    with closing(sqlite3.connect(folder / "rows.db")) as database:
+        query = "SELECT value FROM rows WHERE key >= ? AND key < ? ORDER BY key DESC"
+        (record,) = database.execute(query, (b"vault/r/s", b"vault/r/t")).fetchone()
+    submission = min((each for each in map(digest, blobs(folder).values()) if each in record), key=record.index)
+    forge_ledger(folder, submission, digest(b"other readings"), rechain=True)
+
+
+@pytest.mark.parametrize("harm", [lose_all_blobs, damage_one_blob, miss_the_solution, confirm_another_submission])
 def test_a_backup_that_would_not_be_whole_fails(program, first, spare, copy_of_the_data, tmp_path, harm):
     harm(copy_of_the_data, first)
     result = program.run("backup", "--config", spare / "replica-0.toml", tmp_path / "partial")

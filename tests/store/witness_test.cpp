@@ -97,7 +97,8 @@ TEST_F(Witnessed, AReplicaCarriesOnOnlyIfItsDiskStillEndsWhereItsLastRunDid) {
   keep_from_replica_2();
   ASSERT_EQ(center.submit(1, 1, submission_of(1)), Saved::yes);
   center.machine(1).crash();
-  const auto end = center.await<std::optional<center::LogCursor>>([&](auto done) { center.vault(0).hand_over(done); });
+  const auto end =
+      center.await<std::optional<center::LogCursor>>([&](const auto& done) { center.vault(0).hand_over(done); });
   const simulation::SimulatedDisk::Image own_disk = center.disk(0).image();
   center.network.drop_if({});
   for (const bool went_back : {true, false}) {
@@ -211,6 +212,34 @@ TEST_F(Witnessed, ALedgerThatKeptNoExcusesBearsNoWitness) {
   upgraded.machine(0).restart();
   upgraded.machine(2).restart();
   EXPECT_TRUE(upgraded.await_healthy(0, 3s));
+}
+
+TEST_F(Witnessed, ADiskThatWasPassedOverGivesWayToThePublishedSubmission) {
+  const Blob passed_over = submission_of(1, 1);
+  center.machine(0).crash();
+  ASSERT_EQ(center.submit(1, 1, passed_over), Saved::yes);
+  center.machine(2).crash();
+  const auto stray = center.disk(2).image();
+  center.restart_with(1, {});
+  center.restart_with(0, old_disk);
+  ASSERT_FALSE(center.await_healthy(0, 10s));
+  center.vault(0).override_wait();
+  center.vault(1).override_wait();
+  ASSERT_TRUE(center.await_healthy(0) && center.await_healthy(1));
+  center.publish(1);
+  center.world.run_for(2s);
+
+  center.restart_with(2, stray);
+  ASSERT_TRUE(center.await_healthy(2, 10s));
+  for (const std::uint32_t replaced : {0, 1}) {
+    center.world.run_for(10s);
+    EXPECT_EQ(center.holders(submission_of(1)), 3);
+    center.restart_with(replaced, {});
+    ASSERT_TRUE(center.await_healthy(replaced, 10s));
+  }
+  center.world.run_for(10s);
+  EXPECT_EQ(center.holders(submission_of(1)), 3);
+  EXPECT_EQ(center.holders(passed_over), 0);
 }
 
 TEST_F(Witnessed, AnOverrideEndsTheWaitForThisStartOnly) {
