@@ -16,6 +16,12 @@ constexpr Duration retry_interval = std::chrono::milliseconds(500);
 constexpr std::size_t wants_per_survey = 512;
 constexpr std::size_t copies_at_once = 8;
 
+/// Its snapshot was refused with no submission confirmed. Disks that fill one after another leave such blobs on a
+/// minority, and a start that waited for room for them would never get as far as erasing anything.
+bool is_left_over(const Record& record) {
+  return record.decided() && record.named_seal().empty() && record.content().confirmed().empty();
+}
+
 }  // namespace
 
 CatchUp::CatchUp(const Context& context, Parts parts, Task done)
@@ -192,6 +198,9 @@ void CatchUp::copy(Wants wants, const std::string& survey_after) {
 
 // A copy that cannot be read now may yet be the last, so it is waited for. If a majority have one, none rests on this.
 bool CatchUp::can_go_without(const Want& want, const Finder::Found& found) {
+  if (found.refused) {
+    return is_left_over(parts_.catalog.get(want.record));
+  }
   if (found.out_of_reach.size() >= context_.center.majority()) {
     return true;
   }

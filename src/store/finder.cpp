@@ -84,7 +84,11 @@ void Finder::copy(const Want& want, std::function<void(bool, const Found&)> done
   }
   find(want.digest, Purpose::upkeep, [this, want, done = std::move(done)](const Found& found) {
     if (found.blob && !shelf_.close(want)) {
-      shelf_.store(*found.blob, [this, want, done](bool) { done(shelf_.close(want), {}); });
+      shelf_.store(*found.blob, [this, want, done](bool synced) {
+        Found outcome;
+        outcome.refused = !synced;
+        done(shelf_.close(want), outcome);
+      });
     } else {
       done(shelf_.close(want), found);
     }
