@@ -134,6 +134,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [archive-under-an-old-replica](archive-under-an-old-replica.md) | archive took solutions away from a replica that still ran 0.3.0 |
 | [backup-of-a-parted-replica-is-called-whole](backup-of-a-parted-replica-is-called-whole.md) | A backup of a parted replica was called whole |
 | [backup-of-a-replica-that-cannot-write](backup-of-a-replica-that-cannot-write.md) | A backup of a read-only disk was called whole |
+| [backup-takes-a-running-replica-for-stopped](backup-takes-a-running-replica-for-stopped.md) | `backup` took a replica that gave no answer for a stopped one |
 | [branch-into-itself-corrupts-the-heap](branch-into-itself-corrupts-the-heap.md) | A branch into itself wrote past a heap block |
 | [branch-into-itself-kills-a-center](branch-into-itself-kills-a-center.md) | A branch into itself killed every replica of a center |
 | [catch-up-never-ends-on-a-slow-link](catch-up-never-ends-on-a-slow-link.md) | Catching up never ended on a slow link |
@@ -157,6 +158,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [false-collapse-depends-on-earlier-snapshots](false-collapse-depends-on-earlier-snapshots.md) | A nose is probed before it counts |
 | [flipped-log-bit-after-a-checkpoint-gives-404](flipped-log-bit-after-a-checkpoint-gives-404.md) | A flipped bit in the log left a mixture of pages |
 | [full-disks-take-latest-away](full-disks-take-latest-away.md) | Full disks took `latest` away |
+| [full-disks-that-differ-never-restart](full-disks-that-differ-never-restart.md) | Disks that filled a snapshot apart never became healthy again |
 | [growth-waits-for-one-dead-replica](growth-waits-for-one-dead-replica.md) | A growth waited for one dead replica |
 | [huge-angle-makes-outages-unreadable](huge-angle-makes-outages-unreadable.md) | A huge reference angle made outages unreadable |
 | [huge-pmax-loses-its-room-down](huge-pmax-loses-its-room-down.md) | A unit with a huge PMAX lost its room to go down |
@@ -205,6 +207,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [pack-split-and-backup-leads](pack-split-and-backup-leads.md) | Three small faults of pack, split and backup |
 | [parted-replica-refuses-old-solutions](parted-replica-refuses-old-solutions.md) | A parted replica refused its old solutions |
 | [passed-over-disk-wedges-and-aborts-siblings](passed-over-disk-wedges-and-aborts-siblings.md) | A passed-over disk wedged its siblings, and made them abort |
+| [passed-over-disk-with-the-same-ledger](passed-over-disk-with-the-same-ledger.md) | A passed-over disk displaced a submission that was published later |
 | [paused-replica-extends-the-deadline](paused-replica-extends-the-deadline.md) | A paused replica gave a snapshot a new deadline |
 | [python-mat-drops-fields](python-mat-drops-fields.md) | The Python client dropped a MAT file's fields |
 | [read-error-at-a-start-erases-the-store](read-error-at-a-start-erases-the-store.md) | One failed read at a start erased the store |
@@ -212,6 +215,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [refusal-names-nobody-after-restarts](refusal-names-nobody-after-restarts.md) | A refusal named nobody after restarts |
 | [refusals-starve-new-snapshots](refusals-starve-new-snapshots.md) | Old refusals starved new snapshots |
 | [replaced-machine-returns](replaced-machine-returns.md) | A replaced machine came back, and voted beside its replacement |
+| [replaced-machine-serves-an-old-latest](replaced-machine-serves-an-old-latest.md) | A machine that was replaced while cut off gives an old `latest` |
 | [replay-keeps-the-old-model](replay-keeps-the-old-model.md) | A running replay kept a replaced model |
 | [replay-loses-its-model-at-a-parted-replica](replay-loses-its-model-at-a-parted-replica.md) | replay lost its model at a parted replica |
 | [resealed-solution-dropped-as-duplicate](resealed-solution-dropped-as-duplicate.md) | A solution that was sealed again was dropped as a duplicate |

@@ -1,0 +1,56 @@
+"""A machine that was replaced while it was only cut off still makes a majority with the sibling at its site."""
+
+import subprocess
+
+from deployment import synth
+from namespaces import in_namespaces
+from open_bugs import open_bug, promised
+from wide_area import WideArea
+
+from harness.replica import wait_until
+from history.machines import SUBNET, address
+
+
+def configure(lines, machine=None):
+    on_machine = ["nsenter", f"--net=/run/netns/{machine}"] if machine else []
+    subprocess.run([*on_machine, "ip", "-batch", "-"], input="\n".join(lines), text=True, check=True)
+
+
+def give_address_to_a_spare(old, neighbour):
+    """To all but its neighbour, which keeps a link of its own to the old machine."""
+    device, router = f"m{old.index}", f"{SUBNET}.{old.index}.1"
+    configure([f"link add site netns {device} type veth peer site netns m{neighbour.index}"])
+    for one, other in (old, neighbour), (neighbour, old):
+        own = f"addr add {address(one.index)}/32 dev site"
+        configure(["link set site up", own, f"route add {address(other.index)} dev site"], f"m{one.index}")
+    uplink = f"link add {device} up type veth peer eth0 netns spare"
+    configure([f"link del {device}", "netns add spare", uplink, f"addr add {router}/24 dev {device}"])
+    own = f"addr add {address(old.index)}/24 dev eth0"
+    configure(["link set lo up", "link set eth0 up", own, f"route add default via {router}"], "spare")
+
+
+@open_bug("replaced-machine-serves-an-old-latest")
+@in_namespaces
+def test_latest_does_not_go_back_beside_a_replaced_machine(program, tmp_path):
+    study = synth(program, tmp_path, "--areas 3 --buses 90 --ties 6 --contingencies 3")
+    with WideArea(program, study, tmp_path, "--deadline", 100).running() as federation:
+        old, neighbour, far = center = federation.centers["area-1"]
+        new = federation.pack("area-1", 0, tmp_path / "spare")
+        new.command = ["nsenter", "--net=/run/netns/spare", *new.command]
+        federation.must_publish(1)
+        for replica in center:
+            replica.get("/v1/solutions/latest")
+        wait_until(lambda: not any(each.get("/v1/status")["excused"] for each in center), "all are in step")
+
+        federation.part([old, neighbour], federation.others(old, neighbour))
+        give_address_to_a_spare(old, neighbour)
+        federation.part([neighbour], federation.others(neighbour))
+        federation.restart([new])
+        federation.must_publish(2, [far, *federation.one_per_center()[1:]])
+        assert far.get("/v1/solutions/latest")["solution"]["snapshot"] == 2
+
+        def shows_an_old_one():
+            answer = neighbour.call("GET", "/v1/solutions/latest")
+            return answer.status == 200 and answer.json()["solution"]["snapshot"] < 2
+
+        promised(not any(shows_an_old_one() for _ in range(10)), "`latest` went back from 2 to 1")
