@@ -501,3 +501,4 @@ from 1.5 pu was tried: it still faulted that outage, and also one of 9915666 whe
 
 The reader changed one test itself. `test_a_backup_taken_at_any_moment_restores_whole` erased a data folder that a replica, killed as it started,
 had not yet made. It now allows for that, and asserts what it did.
+`Federation.kill` now waits until the process has ended, and not only until its command line is gone. That is no looser: a test that restarts a replica had raced with its lock.
