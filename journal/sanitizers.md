@@ -12,7 +12,7 @@ killed, stopped and started. The long form has 16 threads and 58 snapshots, with
 | Thread | Its long form, before and after the fixes | No report |
 | Thread | 116 cluster tests: restore, archive, stray disks, joining, amendments under load, the charter's file, monitoring, HTTP, retired keys, a crowded server, full disks, registration | No report. Two failed: [a blob took the reserve](a-blob-takes-the-reserve.md), and a test erased a folder that was not there yet. |
 | Address, undefined | The long form, and 72 cluster tests: released data, restore, archive, stray disks, joining, reports | [A leak at a stop](waiting-reads-leak-at-a-stop.md), and nothing else. Three failed: two because the program was linked again under them, and one was newer than the build. |
-| Address, undefined | 38 snapshots of the long form, after the fixes | No report. The leak had shown twice in each of two runs before. |
+| Address, undefined | 38 snapshots of the long form, after the fixes | No report. The leak had shown at four stops before. |
 
 Of those three, the archive's test passed afterwards under the sanitizer, and the newer one on a plain build. `test_the_history_checker_passes_through_every_change` was not run
 again, so it has passed only under the thread sanitizer.
