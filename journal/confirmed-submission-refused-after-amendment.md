@@ -9,7 +9,7 @@
 
 **Fix.** A center refuses to approve settings that its newest model cannot meet, in a dry run too.
 
-**Left.** A repeat still gets 400 if the senseless value is in an older model, or in that snapshot itself.
-That is the open bug `repeat-refused-under-new-settings`.
+**Left.** A repeat still got 400 if the senseless value was in an older model, or in that snapshot itself.
+That has [its own fix](repeat-refused-under-new-settings.md).
 
 **Test.** `tests/bugs/test_confirmed_submission_refused_after_amendment.py`.

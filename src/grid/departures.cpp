@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <limits>
 #include <numbers>
 #include <queue>
@@ -90,14 +91,25 @@ class Comparison {
     for (const Generator& unit : grid_.generators) {
       const auto before = units.find(unit.element);
       compare(unit, before ? usual_.generators[*before] : Generator());
+      if (before && unit.in_service) {
+        compare_place(unit.bus, usual_.generators[*before].bus, Table::gen, unit.element, "bus");
+      }
     }
     Numbering branches(usual_, Table::branch);
     const auto compare_circuits = [&](BusIndex bus, std::int32_t element, const Circuit& circuit) {
       const auto before = branches.find(element);
       compare(bus, element, circuit, before ? circuit_at(usual_, *before) : Circuit());
+      if (before && circuit.in_service) {
+        compare_impedances(bus, element, circuit, circuit_at(usual_, *before));
+      }
     };
     for (const Branch& branch : grid_.branches) {
       compare_circuits(branch.from, branch.element, branch.circuit);
+      const auto before = branches.find(branch.element);
+      if (before && *before < std::ssize(usual_.branches) && branch.circuit.in_service) {
+        compare_place(branch.from, usual_.branches[*before].from, Table::branch, branch.element, "fbus");
+        compare_place(branch.to, usual_.branches[*before].to, Table::branch, branch.element, "tbus");
+      }
     }
     for (const HalfTie& tie : grid_.ties) {
       compare_circuits(tie.bus, tie.element, tie.circuit);
@@ -108,15 +120,56 @@ class Comparison {
       });
       compare(terminal, before != usual_.dc_terminals.end() ? *before : DcTerminal());
     }
+    find_removed(usual_.generators, Table::gen, &Generator::bus, &Generator::in_service);
+    find_removed(usual_.branches, Table::branch, &Branch::from,
+                 [](const Branch& row) { return row.circuit.in_service; });
     return std::move(found_);
   }
 
  private:
   void add(BusIndex bus, Field field, std::int64_t element, double value, double usual, double effect_pu) {
-    if (value != usual && effect_pu > 0) {
-      found_.push_back(
-          {grid_.buses[bus].number, name(info(field).table), element, info(field).name, value, usual, effect_pu});
+    add({grid_.buses[bus].number, name(info(field).table), element, info(field).name, value, usual, effect_pu});
+  }
+
+  void add(const Departure& departure) {
+    if (departure.value != departure.usual && departure.effect_pu > 0) {
+      found_.push_back(departure);
     }
+  }
+
+  /// A row that the model has lost counts as switched off.
+  template <typename Row, typename InService>
+  void find_removed(const std::vector<Row>& rows, Table table, BusIndex Row::* bus, InService in_service) {
+    Numbering present(grid_, table);
+    for (const Row& row : rows) {
+      if (std::invoke(in_service, row) && !present.find(row.element)) {
+        add({usual_.buses[row.*bus].number, name(table), row.element, "status", 0, 1, switching_effect_pu});
+      }
+    }
+  }
+
+  void compare_place(BusIndex bus, BusIndex before, Table table, std::int32_t element, std::string_view field) {
+    const std::int64_t number = grid_.buses[bus].number;
+    add({number, name(table), element, field, static_cast<double>(number),
+         static_cast<double>(usual_.buses[before].number), switching_effect_pu});
+  }
+
+  /// On today's base. A wholly different impedance does about what switching the branch does.
+  void compare_impedances(BusIndex bus, std::int32_t element, const Circuit& circuit, const Circuit& before) {
+    const double rebased = grid_.base_mva / usual_.base_mva;
+    const auto change = [&](std::string_view field, double value, double usual, double effect_per_pu) {
+      constexpr double rounding = 1e-6;
+      if (const double moved = std::abs(value - usual); moved > rounding * std::abs(usual)) {
+        add({grid_.buses[bus].number, name(Table::branch), element, field, value, usual, moved * effect_per_pu});
+      }
+    };
+    const double larger_pu =
+        std::max(std::hypot(circuit.r_pu, circuit.x_pu), rebased * std::hypot(before.r_pu, before.x_pu));
+    if (larger_pu > 0) {
+      change("r", circuit.r_pu, before.r_pu * rebased, switching_effect_pu / larger_pu);
+      change("x", circuit.x_pu, before.x_pu * rebased, switching_effect_pu / larger_pu);
+    }
+    change("b", circuit.b_pu, before.b_pu / rebased, grid_.base_mva * sensitivities_[bus]);
   }
 
   void compare(BusIndex index, const Bus& bus, const Bus& before) {
@@ -128,6 +181,8 @@ class Comparison {
     power(Field::bus_qd, &Bus::qd_mvar);
     power(Field::bus_gs, &Bus::gs_mw);
     power(Field::bus_bs, &Bus::bs_mvar);
+    add({bus.number, name(Table::bus), bus.number, "type", static_cast<double>(bus.type),
+         static_cast<double>(before.type), switching_effect_pu});
   }
 
   void compare(const Generator& unit, const Generator& before) {

@@ -12,7 +12,7 @@ namespace tieline::grid {
 
 struct Departure {
   std::int64_t bus = 0;    ///< The number of the element's bus; for a branch, of its from end.
-  std::string_view table;  ///< As in a snapshot file, like the next two.
+  std::string_view table;  ///< As in a snapshot file, like the next two, unless only a model has the field.
   std::int64_t element = 0;
   std::string_view field;
   double value = 0;

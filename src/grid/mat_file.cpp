@@ -36,6 +36,80 @@ bool is_cut_off(std::string_view bytes) {
   return offset != bytes.size();
 }
 
+/// The elements that follow each other in a file of version 5, or in one of its arrays.
+class Elements {
+ public:
+  Elements(std::string_view bytes, std::string_view file) : rest_(bytes), file_(file) {}
+
+  /// Whether one is longer than the file, or is an uncompressed array with more cells than bytes. matio would make room
+  /// for all of it.
+  bool overstate_a_size() {
+    while (!rest_.empty()) {
+      if (!next_is_short() && word(rest_, 1) > file_.size()) {
+        return true;
+      }
+      const auto [type, content] = next();
+      if (type == MAT_T_MATRIX && Elements(content, file_).is_overstated_array()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+ private:
+  static constexpr std::size_t word_bytes = 4;
+
+  bool is_overstated_array() {
+    const auto stored_bytes = static_cast<double>(rest_.size());
+    const std::uint32_t array_class = word(next().second, 0) & 0xff;
+    const std::string_view lengths = next().second;
+    double cells = lengths.empty() ? 0 : 1;
+    for (std::size_t index = 0; index < lengths.size() / word_bytes; ++index) {
+      cells *= word(lengths, index);
+    }
+    const bool stores_every_cell = array_class != MAT_C_SPARSE && array_class <= MAT_C_UINT64;
+    return (stores_every_cell && cells > stored_bytes) || overstate_a_size();
+  }
+
+  /// One of up to four bytes may have its type and length in one word.
+  [[nodiscard]] bool next_is_short() const { return word(rest_, 0) >> 16 != 0; }
+
+  /// Its type and content.
+  std::pair<std::uint32_t, std::string_view> next() {
+    const std::uint32_t tag = word(rest_, 0);
+    const bool is_short = next_is_short();
+    const std::uint32_t type = tag & 0xffff;
+    const std::size_t length = is_short ? std::min<std::size_t>(tag >> 16, word_bytes) : word(rest_, 1);
+    take(is_short ? word_bytes : 2 * word_bytes);
+    const std::string_view content = take(length);
+    const std::size_t alignment = is_short ? word_bytes : 2 * word_bytes;
+    take(type == MAT_T_COMPRESSED ? 0 : (alignment - length % alignment) % alignment);
+    return {type, content};
+  }
+
+  std::string_view take(std::size_t length) {
+    const std::string_view taken = rest_.substr(0, length);
+    rest_.remove_prefix(taken.size());
+    return taken;
+  }
+
+  /// 0 past the end.
+  [[nodiscard]] std::uint32_t word(std::string_view bytes, std::size_t index) const {
+    if (bytes.size() < (index + 1) * word_bytes) {
+      return 0;
+    }
+    const auto* const data = reinterpret_cast<const unsigned char*>(bytes.data()) + index * word_bytes;
+    return file_[header_bytes - 1] == 'M' ? boost::endian::load_little_u32(data) : boost::endian::load_big_u32(data);
+  }
+
+  std::string_view rest_;
+  std::string_view file_;
+};
+
+bool has_false_sizes(std::string_view bytes) {
+  return is_cut_off(bytes) || Elements(bytes.substr(header_bytes), bytes).overstate_a_size();
+}
+
 /// matio trusts the sizes in a file, so a damaged one can crash it or keep it busy. A child process tries first.
 bool is_survived(const std::function<void()>& read) {
   std::signal(SIGCHLD, SIG_DFL);  // If whoever started this program ignores it, the child's status is thrown away.
@@ -86,7 +160,7 @@ class MatReader {
       complained = complained || level <= (MATIO_LOG_LEVEL_CRITICAL);
     });
     const std::unique_ptr<mat_t, decltype(&Mat_Close)> file(Mat_Open(file_name_.c_str(), MAT_ACC_RDONLY), Mat_Close);
-    if (!file || (Mat_GetVersion(file.get()) == MAT_FT_MAT5 && is_cut_off(bytes))) {
+    if (!file || (Mat_GetVersion(file.get()) == MAT_FT_MAT5 && has_false_sizes(bytes))) {
       fail(damaged);
     }
     while (Variable variable{Mat_VarReadNext(file.get()), Mat_VarFree}) {

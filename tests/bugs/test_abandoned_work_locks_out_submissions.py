@@ -1,29 +1,18 @@
 """Work on a refused snapshot must not keep a center from taking the next."""
 
-import random
-
 from deployment import Deployment, synth, with_rows
 from open_bugs import promised
+from too_much_work import SIZES, largest_first, shuffle_ends
 
 from harness.federation import now
 
 DEADLINE_S, ANSWER_S = 5, 15
-F_BUS, T_BUS = 0, 1
-
-
-def shuffle_ends(branches):
-    """As sorting one column of a spreadsheet does. The factors then fill in, and one step takes minutes."""
-    ends = [row[T_BUS] for row in branches]
-    random.Random(1).shuffle(ends)
-    for row, end in zip(branches, ends, strict=True):
-        if end != row[F_BUS]:
-            row[T_BUS] = end
 
 
 def test_submissions_are_answered_after_snapshots_that_were_too_much_work(program, tmp_path):
-    study = synth(program, tmp_path, "--areas 3 --buses 18000 --ties 60 --contingencies 30")
+    study = synth(program, tmp_path, SIZES)
     federation = Deployment(program, study, tmp_path, "--replicas", 1, "--deadline", DEADLINE_S)
-    largest, *others = sorted(federation.replicas, key=lambda replica: len(replica.model()), reverse=True)
+    largest, *others = largest_first(federation)
     largest.set("threads", 1)
     with federation.running():
         federation.publish_first()

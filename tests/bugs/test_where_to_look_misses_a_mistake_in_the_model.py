@@ -1,5 +1,6 @@
 """A suspect's own answer says where to look."""
 
+import pytest
 from deployment import Deployment, with_rows
 from open_bugs import open_bug, promised
 from tiny import Bus, Line, Network
@@ -14,11 +15,14 @@ def mistype_a_reactance(branches):
     branches[0][BR_X] = "10"
 
 
-@open_bug("where-to-look-misses-a-mistake-in-the-model")
-def test_a_refusal_points_at_a_mistyped_reactance(program, tmp_path):
+@pytest.mark.parametrize(
+    "has_published", [True, pytest.param(False, marks=open_bug("where-to-look-misses-a-mistake-in-the-model"))]
+)
+def test_a_refusal_points_at_a_mistyped_reactance(program, tmp_path, has_published):
     network = Network([Bus(1, REFERENCE), Bus(2), Bus(2, pd=100)], lines=[Line(), Line(2, 3)])
     with Deployment(program, network.write(tmp_path / "study"), tmp_path, "--replicas", 1).running() as federation:
-        federation.must_publish(1)
+        if has_published:
+            federation.must_publish(1)
         neighbour, culprit = federation.replicas
         version = culprit.load_model(with_rows(culprit.model(), "branch", mistype_a_reactance))
         neighbour.submit(2, now(), federation.readings("area-1"))

@@ -70,9 +70,33 @@ TEST_F(Departures, ASmallLoadOnAWeakFeederOutranksALargeOneAtAPowerStation) {
   EXPECT_THAT(largest_departures(mistyped, usual), ::testing::ElementsAre(::testing::Field(&Departure::bus, 99'999)));
 }
 
+TEST_F(Departures, AMistakeInANewModelIsFound) {
+  const auto expect_found = [&](std::string_view field, const auto& mistake) {
+    Grid mistaken = usual;
+    mistake(mistaken);
+    EXPECT_THAT(largest_departures(mistaken, usual), ::testing::Contains(::testing::Field(&Departure::field, field)));
+  };
+  const auto line = std::ranges::find(usual.branches, true, [](const Branch& row) { return row.circuit.in_service; }) -
+                    usual.branches.begin();
+  const auto unit = std::ranges::find(usual.generators, true, &Generator::in_service) - usual.generators.begin();
+  expect_found("r", [&](Grid& grid) { grid.branches[line].circuit.r_pu = 10; });
+  expect_found("x", [&](Grid& grid) { grid.branches[line].circuit.x_pu = 10; });
+  expect_found("b", [&](Grid& grid) { grid.branches[line].circuit.b_pu = 100; });
+  expect_found("x", [&](Grid& grid) { grid.base_mva /= 10; });
+  expect_found("tbus", [&](Grid& grid) { grid.branches[line].to = grid.branches[line].to == 0 ? 1 : 0; });
+  expect_found("bus", [&](Grid& grid) { grid.generators[unit].bus = grid.generators[unit].bus == 0 ? 1 : 0; });
+  expect_found("type", [&](Grid& grid) { grid.buses[0].type = BusType::isolated; });
+  expect_found("status", [&](Grid& grid) { grid.branches.erase(grid.branches.begin() + line); });
+  expect_found("status", [&](Grid& grid) { grid.generators.erase(grid.generators.begin() + unit); });
+}
+
 TEST_F(Departures, ElementsAreMatchedByNumberAcrossModels) {
   Grid reordered = usual;
   std::ranges::reverse(reordered.buses);
+  const auto follow = [&](BusIndex& bus) { bus = static_cast<BusIndex>(usual.buses.size()) - 1 - bus; };
+  std::ranges::for_each(reordered.generators, follow, &Generator::bus);
+  std::ranges::for_each(reordered.branches, follow, &Branch::from);
+  std::ranges::for_each(reordered.branches, follow, &Branch::to);
   EXPECT_THAT(largest_departures(usual, reordered), ::testing::IsEmpty());
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "grid/unit_limits.hpp"
 #include "node/desk/answers.hpp"
 
 namespace tieline::node {
@@ -11,6 +12,11 @@ namespace {
 
 /// Synchronised clocks still differ a little, and a measurement stamped just now must not fail for that.
 constexpr Duration clock_tolerance = std::chrono::seconds(1);
+
+struct Encoded {
+  Blob submission;
+  std::optional<Refusal> contradiction;  ///< Among the limits that today's settings read.
+};
 
 std::string versions_of(const std::vector<Digest>& models) {
   std::vector<std::string> versions;
@@ -123,9 +129,16 @@ void Intake::store_snapshot(std::shared_ptr<const SnapshotFile> file, const Dige
     const std::string name = fmt::format("snapshot {}", raw(file->snapshot));
     auto encode = [file, model, format, name, solver = std::move(solver), key = context_.center_key] {
       const auto coverage = file->partial ? grid::Coverage::partial : grid::Coverage::whole;
-      return round::submission_blob(
-          key, file->snapshot, model, file->measured_at, file->partial,
-          grid::read_snapshot(file->text, name, solver->model().grid, coverage, solver->physics()), format);
+      const auto under = [&](Physics physics) {
+        return round::submission_blob(key, file->snapshot, model, file->measured_at, file->partial,
+                                      grid::read_snapshot(file->text, name, solver->model().grid, coverage, physics),
+                                      format);
+      };
+      try {
+        return Encoded{under(solver->physics()), std::nullopt};
+      } catch (const InputError& error) {
+        return Encoded{under(grid::physics_without_limits), Refusal{Obstacle::bad_input, error.what()}};
+      }
     };
     auto save = [this, file, model, format, name, done](Blob submission) {
       context_.vault.submit(file->snapshot, std::move(submission), [=, this](store::Saved saved) {
@@ -137,7 +150,33 @@ void Intake::store_snapshot(std::shared_ptr<const SnapshotFile> file, const Dige
         }
       });
     };
-    compute_answer(context_.runtime, Urgency::critical, std::move(encode), then<Blob>(done, std::move(save)));
+    auto admit = [this, file, save = std::move(save), done](Encoded encoded) {
+      if (encoded.contradiction) {
+        admit_repeat(file->snapshot, encoded.submission, *encoded.contradiction, then<Blob>(done, save));
+      } else {
+        save(std::move(encoded.submission));
+      }
+    };
+    compute_answer(context_.runtime, Urgency::critical, std::move(encode), then<Encoded>(done, std::move(admit)));
+  });
+}
+
+void Intake::admit_repeat(SnapshotId snapshot, const Blob& submission, Refusal refusal, Answered<Blob> done) {
+  // No power flow reads the limits of a decided snapshot, and its first submission's blob may have expired.
+  if (context_.ledger.outcome(snapshot)) {
+    done(submission);
+    return;
+  }
+  context_.vault.fetch(submission.digest, [this, refusal = std::move(refusal),
+                                           done = std::move(done)](const store::Vault::Fetched& fetched) {
+    if (fetched.blob) {
+      done(*fetched.blob);
+      return;
+    }
+    // Only a majority can say that it was never confirmed.
+    context_.vault.list_models([refusal, done](const std::optional<std::vector<Digest>>& answered) {
+      done(answered ? refusal : no_majority());
+    });
   });
 }
 

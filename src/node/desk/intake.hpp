@@ -22,6 +22,8 @@ class Intake {
   void choose_model(const std::optional<std::string>& version, Answered<Digest> done);
   void store_snapshot(std::shared_ptr<const SnapshotFile> file, const Digest& model, grid::SnapshotFormat format,
                       Answered<std::string> done);
+  /// Gives `refusal`, unless `submission` may have been taken under earlier settings, which read other limits.
+  void admit_repeat(SnapshotId snapshot, const Blob& submission, Refusal refusal, Answered<Blob> done);
 
   const Desk::Context& context_;
   std::vector<Digest> confirmed_models_;
