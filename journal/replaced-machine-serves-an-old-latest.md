@@ -28,7 +28,7 @@ because they need the ledger's word to go on without a sibling. Reads are meant 
 - **An empty disk waits for every sibling.** A machine that is cloned or restored from a backup is not empty, and a
   disk cannot show that it is old. So every start without a sibling would have to wait, after any power cut.
 
-The lease is the one to try if that price is accepted. Until then the guarantees assume one running process for each
-replica, and the guide says to make sure that the old machine is off. That is an assumption, and no fix.
+The lease is the one to try if that price is accepted. Until then the guide says to make sure that the old machine is
+off, which is no fix.
 
 Test, expected to fail: `tests/bugs/test_replaced_machine_serves_an_old_latest.py`.
