@@ -126,6 +126,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 
 | Bug | In short |
 |---|---|
+| [a-blob-takes-the-reserve](a-blob-takes-the-reserve.md) | A blob took the rows' reserve |
 | [abandoned-work-locks-out-submissions](abandoned-work-locks-out-submissions.md) | Work for refused snapshots locked out submissions |
 | [amendment-stops-a-center-with-one-dead-replica](amendment-stops-a-center-with-one-dead-replica.md) | An amendment stopped a center whose dead replica had excused a sibling |
 | [amendment-switches-all-tokens-at-once](amendment-switches-all-tokens-at-once.md) | An amendment switched all of a center's tokens at once |
@@ -229,6 +230,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [retired-key-let-in-by-a-returning-replica](retired-key-let-in-by-a-returning-replica.md) | A replica that had missed a retirement let the old key in |
 | [reused-roster-gives-false-410](reused-roster-gives-false-410.md) | A reused roster gave a false 410 |
 | [rows-above-the-header-dropped](rows-above-the-header-dropped.md) | Rows above the header were dropped |
+| [sanitizers](sanitizers.md) | Runs under the sanitizers |
 | [short-lines-and-no-constant-power-load](short-lines-and-no-constant-power-load.md) | Short lines were wrong where all load is shunts |
 | [shortfall-solved-in-a-small-island](shortfall-solved-in-a-small-island.md) | A small island that lacked power was solved |
 | [shown-solution-denied-by-healthy-siblings](shown-solution-denied-by-healthy-siblings.md) | A solution was shown, and healthy siblings denied it |
@@ -249,6 +251,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [upgrade-reads-an-old-outage-on-a-twin-root](upgrade-reads-an-old-outage-on-a-twin-root.md) | After an upgrade, an outage read back on a twin root |
 | [verify-passes-a-lost-blob](verify-passes-a-lost-blob.md) | `verify` passed a lost blob |
 | [wait-stays-pending-at-parted-replica](wait-stays-pending-at-parted-replica.md) | A parted replica called a published snapshot pending |
+| [waiting-reads-leak-at-a-stop](waiting-reads-leak-at-a-stop.md) | Waiting reads leaked at a stop |
 | [what-is-lost-at-units](what-is-lost-at-units.md) | Losses left out what is lost at units |
 | [where-to-look-misses-a-mistake-in-the-model](where-to-look-misses-a-mistake-in-the-model.md) | Where to look missed a mistake in a model |
 | [whole-backup-does-not-restore](whole-backup-does-not-restore.md) | A whole backup did not restore |

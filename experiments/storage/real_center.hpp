@@ -62,6 +62,9 @@ class RealCenter {
     [[nodiscard]] Declaration declared(std::uint32_t /*replica*/) const override { return {}; }
     [[nodiscard]] bool caught_up_once(std::uint32_t /*replica*/) const override { return false; }
     [[nodiscard]] std::optional<Declaration> declaring() const override { return std::nullopt; }
+    [[nodiscard]] bool published_without(SnapshotId /*snapshot*/, const Digest& /*submission*/) const override {
+      return false;
+    }
     [[nodiscard]] Holdings holdings(std::uint64_t /*after*/) const override { return {}; }
     void declare(const Declaration& /*declaration*/) override {}
   };
