@@ -128,6 +128,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 |---|---|
 | [a-blob-takes-the-reserve](a-blob-takes-the-reserve.md) | A blob took the rows' reserve |
 | [abandoned-work-locks-out-submissions](abandoned-work-locks-out-submissions.md) | Work for refused snapshots locked out submissions |
+| [amendment-stops-a-center-whose-survivors-were-both-excused](amendment-stops-a-center-whose-survivors-were-both-excused.md) | An amendment stopped a center whose dead replica had excused both siblings |
 | [amendment-stops-a-center-with-one-dead-replica](amendment-stops-a-center-with-one-dead-replica.md) | An amendment stopped a center whose dead replica had excused a sibling |
 | [amendment-switches-all-tokens-at-once](amendment-switches-all-tokens-at-once.md) | An amendment switched all of a center's tokens at once |
 | [approval-says-drop-while-it-adds](approval-says-drop-while-it-adds.md) | An approval said "drops" for an amendment that brought an authority back |
@@ -151,6 +152,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [dataframe-rows-after-end](dataframe-rows-after-end.md) | A DataFrame with rows after its end was taken |
 | [dataframe-skips-file-rules](dataframe-skips-file-rules.md) | A DataFrame's text was not judged as a file's |
 | [debug-switch-turns-the-tolerances-off](debug-switch-turns-the-tolerances-off.md) | A stray switch turned the narrow tolerances off |
+| [down-center-locked-out-by-new-authorities](down-center-locked-out-by-new-authorities.md) | A center that missed the new authorities of all others cannot rejoin by itself |
 | [down-replica-locked-out-by-new-authority](down-replica-locked-out-by-new-authority.md) | A replica that missed a change of authority could never return |
 | [emptied-replica-copies-a-strays-ledger](emptied-replica-copies-a-strays-ledger.md) | An emptied replica copied the ledger of a stray |
 | [event-stream-opens-without-an-id](event-stream-opens-without-an-id.md) | A stream that broke before its first event lost outcomes |
@@ -210,6 +212,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [parted-replica-refuses-old-solutions](parted-replica-refuses-old-solutions.md) | A parted replica refused its old solutions |
 | [passed-over-disk-wedges-and-aborts-siblings](passed-over-disk-wedges-and-aborts-siblings.md) | A passed-over disk wedged its siblings, and made them abort |
 | [passed-over-disk-with-the-same-ledger](passed-over-disk-with-the-same-ledger.md) | A passed-over disk displaced a submission that was published later |
+| [paused-replica-and-a-new-disk-extend-the-deadline](paused-replica-and-a-new-disk-extend-the-deadline.md) | A new disk took a paused replica's late deadline |
 | [paused-replica-extends-the-deadline](paused-replica-extends-the-deadline.md) | A paused replica gave a snapshot a new deadline |
 | [python-mat-drops-fields](python-mat-drops-fields.md) | The Python client dropped a MAT file's fields |
 | [read-error-at-a-start-erases-the-store](read-error-at-a-start-erases-the-store.md) | One failed read at a start erased the store |

@@ -11,6 +11,8 @@ using std::chrono::milliseconds;
 /// Bounds how long one step holds the protocol thread.
 constexpr std::size_t page_records = 128;
 constexpr std::size_t most_undecided = 10'000;
+/// Ages that differ by less are not worth a write.
+constexpr milliseconds same_age{100};
 
 bool is_undecided(const Record& record) {
   return record.has_content() && !record.decided();
@@ -53,15 +55,20 @@ Record Catalog::learn(const Record& facts) {
     after.clear_content();
   }
   merge(after, facts, context_.healthy ? context_.boot : 0);
-  if (after.SerializeAsString() == before.SerializeAsString()) {
+  // The sibling that a starting replica asked first may itself have heard of the submission late. An age that was on
+  // this disk at the start is kept, or one wrong clock could shorten the deadline at the whole center.
+  const Instant submitted_at = context_.runtime.now() + milliseconds(facts.submitted_at_ms());
+  const auto learnt = submitted_at_.find(facts.name());
+  const bool is_older = !context_.healthy && learnt != submitted_at_.end() && submitted_at + same_age < learnt->second;
+  if (!is_older && after.SerializeAsString() == before.SerializeAsString()) {
     return after;
   }
   if (after.decided() && !before.decided()) {
     after.set_decided_at_ms(service_clock_ms());
   }
-  if (is_undecided(after) && !before.has_content()) {
+  if (is_undecided(after) && (!before.has_content() || is_older)) {
     after.set_submitted_at_ms(wall_clock_ms() + facts.submitted_at_ms());
-    submitted_at_[after.name()] = context_.runtime.now() + milliseconds(facts.submitted_at_ms());
+    submitted_at_[after.name()] = submitted_at;
   } else if (after.decided()) {
     submitted_at_.erase(after.name());
   }

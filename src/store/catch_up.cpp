@@ -123,6 +123,9 @@ Proof::Polled CatchUp::polled() const {
       if (follower.healthy()) {
         polled.healthy.insert(follower.sibling());
       }
+      if (follower.carries_on()) {
+        polled.carrying_on.insert(follower.sibling());
+      }
     }
   }
   return polled;

@@ -65,6 +65,7 @@ void Follower::take(const Reply& page) {
   }
   finished_ = sent_;
   healthy_ = page.healthy();
+  carries_on_ = page.carries_on();
   excused_ = page.excused();
   if (excused_) {
     rows_.flush([](bool) {});

@@ -21,6 +21,8 @@ class Follower {
   [[nodiscard]] std::uint32_t sibling() const { return sibling_; }
   /// The sibling had caught up when its log was last read to the end.
   [[nodiscard]] bool healthy() const { return healthy_; }
+  /// It was healthy up to an amendment, and has lost nothing since.
+  [[nodiscard]] bool carries_on() const { return carries_on_; }
 
  private:
   void pull();
@@ -40,6 +42,7 @@ class Follower {
   std::uint64_t finished_ = 0;
   std::uint64_t required_ = 0;
   bool healthy_ = false;
+  bool carries_on_ = false;
   bool excused_ = false;
 };
 

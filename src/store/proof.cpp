@@ -70,7 +70,13 @@ bool Proof::suffices(const Polled& polled) {
   if (overridden_) {
     return rests_on(Ground::operator_override);
   }
-  if (polled.healthy.size() >= majority) {
+  Indices intact = polled.healthy;
+  intact.insert(polled.carrying_on.begin(), polled.carrying_on.end());
+  if (context_.carries_on) {
+    intact.insert(context_.self.index);
+  }
+  // If the center has grown, a majority of the new size that carries on leaves no majority of the old.
+  if (intact.size() >= majority) {
     return rests_on(Ground::healthy_majority);
   }
   if (polled.healthy.empty() && !has_outgrown_smaller_sizes(polled.replicas, context_.center.replicas)) {
@@ -82,10 +88,6 @@ bool Proof::suffices(const Polled& polled) {
   }
   if (!excuses_) {
     return fails("the other centers cannot say now whether anything was saved that only the absent replicas hold");
-  }
-  Indices intact = polled.healthy;
-  if (context_.carries_on) {
-    intact.insert(context_.self.index);
   }
   const auto covered = [&](const Indices& excused) {
     return count_outside(polled.replicas, excused) >= majority || count_outside(intact, excused) > 0;

@@ -20,6 +20,7 @@ class Proof {
   struct Polled {
     Indices replicas;  ///< This one too.
     Indices healthy;
+    Indices carrying_on;  ///< The siblings that were healthy up to an amendment.
   };
 
   Proof(const Context& context, Catalog& catalog) : context_(context), catalog_(catalog) {}

@@ -121,6 +121,7 @@ void Server::pull(const Request::Pull& pull, const Respond& respond) {
     context_.count("log_went_back");
   }
   Reply page = catalog_.page_after(pull.cursor());
+  page.set_carries_on(context_.carries_on);
   if (page.records().empty() && !went_back) {
     respond(std::move(page));
     return;

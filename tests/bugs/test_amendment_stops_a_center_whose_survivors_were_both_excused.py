@@ -2,12 +2,11 @@
 
 from amendments import approve, await_adoption, draft_command, write_cards
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 from harness.replica import wait_until
 
 
-@open_bug("amendment-stops-a-center-whose-survivors-were-both-excused", is_race=True)
 def test_two_healthy_replicas_go_on_though_the_dead_one_had_excused_both(program, study, tmp_path):
     with Deployment(program, study, tmp_path).running() as federation:
         *survivors, dead = federation.centers["area-1"]

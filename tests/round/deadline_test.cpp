@@ -36,6 +36,36 @@ TEST(Deadline, IsNotExtendedByAReplicaThatSleptThroughTheSubmission) {
   }
 }
 
+TEST(Deadline, IsNotExtendedByAnEmptyDiskThatFirstAsksTheReplicaThatSlept) {
+  for (int snapshot = 2; snapshot < 5; ++snapshot) {
+    Federation federation(snapshot, {});
+    federation.publish(1);
+    const ReplicaId emptied{first, 0};
+    const ReplicaId witness{first, 1};
+    const ReplicaId sleeper{first, 2};
+    federation.machine(sleeper).pause();
+    federation.submit(snapshot, first);
+    federation.world().run_for(3s);
+    federation.machine(emptied).crash();
+    federation.machine(witness).crash();
+    federation.each_replica_of(second, &Machine::crash);
+    federation.each_replica_of(third, &Machine::crash);
+    federation.world().run_for(12s);
+    federation.machine(sleeper).resume();
+    federation.world().run_for(100ms);
+    federation.lose_disk(emptied);
+    federation.machine(emptied).start();
+    federation.each_replica_of(second, &Machine::start);
+    federation.each_replica_of(third, &Machine::start);
+    federation.world().run_for(1s);
+    federation.machine(witness).start();
+    ASSERT_TRUE(federation.await_ready(5s));
+    federation.submit(snapshot, second);
+    federation.submit(snapshot, third);
+    EXPECT_TRUE(federation.outcome(snapshot, 4s).has_incomplete()) << snapshot;
+  }
+}
+
 TEST(Deadline, IsNotCutShortByReplicasThatStartWithAFastClock) {
   Federation federation(1, {.centers = 5});
   federation.publish(1);
