@@ -110,6 +110,33 @@ TEST_F(Witnessed, AReplicaCarriesOnOnlyIfItsDiskStillEndsWhereItsLastRunDid) {
   EXPECT_EQ(center.submit(2, 1, submission_of(1, 1)), Saved::conflict);
 }
 
+TEST_F(Witnessed, TwoThatWereBothExcusedGoOnOnlyIfBothCarryOn) {
+  for (const std::uint32_t away : {0, 2}) {
+    center.network.drop_if(
+        [away](ReplicaId from, ReplicaId to, const Message&) { return from.index == away || to.index == away; });
+    ASSERT_EQ(center.submit(1, 1 + away, submission_of(1 + away)), Saved::yes);
+  }
+  center.machine(1).crash();
+  center.network.drop_if({});
+  center.world.run_for(5s);
+  std::map<std::uint32_t, std::optional<center::LogCursor>> ends;
+  for (const std::uint32_t index : {0, 2}) {
+    ends[index] =
+        center.await<std::optional<center::LogCursor>>([&](const auto& done) { center.vault(index).hand_over(done); });
+  }
+  for (const Indices& carrying_on : {Indices{0}, Indices{0, 2}}) {
+    center.machine(0).restart();
+    center.machine(2).restart();
+    for (const std::uint32_t index : carrying_on) {
+      center.vault(index).carry_on_from(ends[index].value());
+    }
+    EXPECT_EQ(center.world.run_until([&] { return center.healthy(0) && center.healthy(2); }, 1min),
+              carrying_on.size() == 2);
+  }
+  EXPECT_EQ(center.submit(2, 1, submission_of(1, 1)), Saved::conflict);
+  EXPECT_EQ(center.submit(0, 3, submission_of(3, 1)), Saved::conflict);
+}
+
 TEST_F(Witnessed, ASolutionThatNoReplicaHasIsNotWaitedForAgain) {
   center.publish(1);
   for (const std::uint32_t index : {0, 1, 2}) {
