@@ -131,6 +131,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [amendment-stops-a-center-whose-survivors-were-both-excused](amendment-stops-a-center-whose-survivors-were-both-excused.md) | An amendment stopped a center whose dead replica had excused both siblings |
 | [amendment-stops-a-center-with-one-dead-replica](amendment-stops-a-center-with-one-dead-replica.md) | An amendment stopped a center whose dead replica had excused a sibling |
 | [amendment-switches-all-tokens-at-once](amendment-switches-all-tokens-at-once.md) | An amendment switched all of a center's tokens at once |
+| [amendment-with-a-dead-replica-in-most-centers](amendment-with-a-dead-replica-in-most-centers.md) | An amendment stops a federation in which most centers lack a replica |
 | [approval-says-drop-while-it-adds](approval-says-drop-while-it-adds.md) | An approval said "drops" for an amendment that brought an authority back |
 | [archive-ledger-goes-back](archive-ledger-goes-back.md) | `archive` replaced its ledger with a shorter one |
 | [archive-under-an-old-replica](archive-under-an-old-replica.md) | archive took solutions away from a replica that still ran 0.3.0 |
