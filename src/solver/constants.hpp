@@ -213,6 +213,8 @@ inline constexpr double least_circulating_pu = 5;
 inline constexpr double slight_fall = 0.1;
 inline constexpr double countermove = 0.3;
 inline constexpr double low_vm_pu = 0.7;
+/// Midway between two plants that are a right angle apart, the voltage is 0.71 of theirs.
+inline constexpr double sagging_passive_vm_pu = 0.8;
 /// The upper twin of a lower root is sought from this part of the lift, and then from the whole. That is so many times
 /// the estimated gap, or reaches the highest plausible voltage. Newton's method comes down from anywhere above the
 /// nose.

@@ -116,6 +116,27 @@ TEST_P(NetworkOfAnySize, KeepsAFallingRootThatHasNoPlausibleTwin) {
   });
 }
 
+// Higher setpoints lessen the current, and with it the voltage between the capacitor and its line. The load's rises.
+TEST_P(NetworkOfAnySize, TakesNoSeriesCompensatedLineForTheLowerBranch) {
+  SmallGrid grid(4);
+  grid.set_areas({1, 1, 2, 2});
+  grid.unit(1, 335).vg_pu = 1.03;
+  grid.unit(4, 1).qmax_mvar = 82;
+  grid.load(3, 335, 46.9);
+  grid.bus(3).bs_mvar = 73.7;
+  grid.line(1, 2, -0.28);
+  grid.line(2, 3) = {.r_pu = 0.02, .x_pu = 0.4, .b_pu = 0.1};
+  grid.line(1, 3) = {.r_pu = 0.02, .x_pu = 0.12, .b_pu = 0.05};
+  grid.line(3, 4, 0.05);
+  const Federation federation(enlarged(grid, 2), std::vector{branch_outage(3)});
+  const auto intact = federation.solve();
+  ASSERT_EQ(intact->outage("branch-3").no_solution(), peer::REASON_NONE);
+  EXPECT_NEAR(bus_of(intact->report("branch-3"), 3).vm_pu, 0.97, 0.01);
+  const auto opened = federation.solve({{{Field::branch_status, 2, 0}}});
+  ASSERT_EQ(opened->base().refusal(), peer::REASON_NONE);
+  EXPECT_NEAR(bus_of(opened->report(), 3).vm_pu, bus_of(intact->report("branch-3"), 3).vm_pu, 1e-4);
+}
+
 INSTANTIATE_TEST_SUITE_P(SmallModestAndLarge, NetworkOfAnySize,
                          ::testing::Values(0, continuation::small_area_buses, continuation::modest_area_buses));
 

@@ -16,6 +16,7 @@ using Answer = peer::PathAnswer;
 /// A smaller lift stands for a fall of over three times the setpoints' rise. A nose is near then, even if limits
 /// leave no legal state across it.
 constexpr float least_twinless_lift = 0.2F;
+constexpr double steep_fall = 3;
 
 /// The area's equations, with a share that raises every setpoint or, if it `injects`, feeds every bus reactive power.
 ReducedArea with_support(const Interior& area, bool injects) {
@@ -32,6 +33,15 @@ std::vector<Pair> node_rises(const Interior& area, std::span<const double> bound
   return with_support(area, false).expand(boundary_rises, false);
 }
 
+/// A bus with no load and no output has no nose of its own, and follows from the others. Beside a series capacitor it
+/// falls with the current on the upper branch too. Only a deep sag, as between plants that are too far apart in angle,
+/// makes it a witness.
+bool shows_branch(const Interior& area, Node node) {
+  const Bus& bus = area.network().buses[node];
+  return bus.load != Complex() || bus.plant.scheduled != Complex() || bus.plant.regulates ||
+         !(area.state().vm[node] >= continuation::sagging_passive_vm_pu);
+}
+
 /// Nothing if no bus falls. The X-nodes do not count, since they are wherever the borders run.
 ///
 /// A load at V on its lower branch falls by about V over the gap to its upper root, which gives the lift. It is
@@ -43,7 +53,8 @@ std::optional<float> lift_for(const Interior& area, std::span<const Pair> rises)
     const double share =
         area.state().vm[bus] < continuation::low_vm_pu ? continuation::slight_fall : continuation::countermove;
     // A rise that is no number counts as a fall.
-    if (!(rises[bus].q > -share * std::max(1.0, most - 1)) && (!worst || rises[bus].q < rises[*worst].q)) {
+    const bool falls = !(rises[bus].q > -share * std::max(1.0, most - 1));
+    if (falls && shows_branch(area, bus) && (!worst || rises[bus].q < rises[*worst].q)) {
       worst = bus;
     }
   }
@@ -53,7 +64,12 @@ std::optional<float> lift_for(const Interior& area, std::span<const Pair> rises)
   const double fall = -rises[*worst].q;
   const double vm = area.state().vm[*worst];
   const double lift_pu = std::min(continuation::lifted_gaps * vm / fall, continuation::highest_plausible_vm_pu - vm);
-  return static_cast<float>(std::exp2(std::ceil(2 * std::log2(lift_pu / (1 + fall))) / 2));
+  double lift = lift_pu / (1 + fall);
+  // A bus that stands high has little room for a lift, which must not be taken for a steep fall.
+  if (lift > 0 && fall < steep_fall) {
+    lift = std::max<double>(lift, least_twinless_lift);
+  }
+  return static_cast<float>(std::exp2(std::ceil(2 * std::log2(lift)) / 2));
 }
 
 struct Response {
