@@ -16,7 +16,7 @@ constexpr double least_tolerance_pu = 1e-9;
 
 }  // namespace
 
-InteriorImpedance::InteriorImpedance(const Network& network) {
+InteriorImpedance::InteriorImpedance(const Network& network) : by_node_pu_(network.node_count()) {
   using Reach = std::pair<double, Node>;
   std::vector<std::pair<int, Reach>> ends;
   std::priority_queue<Reach, std::vector<Reach>, std::greater<>> queue;
@@ -42,7 +42,7 @@ InteriorImpedance::InteriorImpedance(const Network& network) {
     if (std::exchange(is_reached[node], 1) != 0) {
       continue;
     }
-    largest_pu_ = impedance_pu;
+    largest_pu_ = by_node_pu_[node] = impedance_pu;
     for (const auto& [further_pu, far] : by_node[node]) {
       if (is_reached[far] == 0) {
         queue.emplace(impedance_pu + further_pu, far);
@@ -53,6 +53,10 @@ InteriorImpedance::InteriorImpedance(const Network& network) {
 
 double InteriorImpedance::narrowed(double tolerance_pu) const {
   return std::min(tolerance_pu, std::max(allowed_move_pu / largest_pu_, least_tolerance_pu));
+}
+
+double InteriorImpedance::tolerated_share(Node bus) const {
+  return allowed_move_pu / std::max(allowed_move_pu, interior_tolerance_pu * by_node_pu_[bus]);
 }
 
 }  // namespace tieline::solver

@@ -16,8 +16,11 @@ class InteriorImpedance {
   [[nodiscard]] double narrowed(double tolerance_pu) const;
   /// The interior's usual tolerance is too wide.
   [[nodiscard]] bool is_high() const { return narrowed(interior_tolerance_pu) < interior_tolerance_pu; }
+  /// The part of the interior's tolerance, at most all, that moves this bus no further than that.
+  [[nodiscard]] double tolerated_share(Node bus) const;
 
  private:
+  std::vector<double> by_node_pu_;
   double largest_pu_ = 0;
 };
 
