@@ -137,6 +137,52 @@ TEST_P(NetworkOfAnySize, TakesNoSeriesCompensatedLineForTheLowerBranch) {
   EXPECT_NEAR(bus_of(opened->report(), 3).vm_pu, bus_of(intact->report("branch-3"), 3).vm_pu, 1e-4);
 }
 
+// There are two sound roots, with different plants at their limits. With less reactive load only the higher is left.
+TEST_P(NetworkOfAnySize, ForgetsASoundRootThatOneSnapshotLedTo) {
+  SmallGrid grid(8);
+  grid.set_areas({1, 1, 1, 1, 2, 2, 2, 2});
+  grid.bus(1).type = grid::BusType::pq;
+  grid.bus(3).type = grid::BusType::reference;
+  grid::Snapshot lighter;
+  using Load = std::tuple<int, double, double, double>;
+  for (const auto& [bus, pd_mw, qd_mvar, bs_mvar] : {Load{1, 21.94, 7.17, 13.11},
+                                                     {3, 15.7, 3.88, 0},
+                                                     {4, 21.71, 6.98, 5.23},
+                                                     {5, 11.93, 0.73, 8.17},
+                                                     {6, 14.49, 0.11, 0},
+                                                     {7, 21.07, 1.95, -6.17},
+                                                     {8, 29.69, 11.48, 19.96}}) {
+    grid.load(bus, pd_mw, qd_mvar);
+    grid.bus(bus).bs_mvar = bs_mvar;
+    lighter.readings.push_back({Field::bus_qd, bus - 1, 0.9 * qd_mvar});
+  }
+  for (const auto& [bus, pg_mw, qmax_mvar, qmin_mvar, vg_pu] : {std::tuple(3, 24.51, 7.35, -3.79, 1.0455),
+                                                                {8, 34.51, 5.18, -3.46, 1.0066},
+                                                                {5, 41.72, 12.51, -12.15, 1.0013}}) {
+    grid::Generator& unit = grid.unit(bus, pg_mw, 900);
+    unit.qmax_mvar = qmax_mvar;
+    unit.qmin_mvar = qmin_mvar;
+    unit.vg_pu = vg_pu;
+  }
+  for (const auto& [from, to, r_pu, x_pu] : {std::tuple(2, 1, 0.003, 0.0854),
+                                             {1, 3, 0.0055, 0.0373},
+                                             {4, 1, 0.0041, 0.0589},
+                                             {5, 3, 0.045, 0.1674},
+                                             {6, 5, 0.0189, 0.0664},
+                                             {7, 4, 0.0081, 0.067},
+                                             {8, 6, 0.0111, 0.1636},
+                                             {5, 1, 0.048, 0.1677},
+                                             {3, 7, 0.0043, 0.0449},
+                                             {4, 6, 0.0086, 0.1171},
+                                             {5, 8, 0.0327, 0.1838}}) {
+    grid.line(from, to, x_pu).r_pu = r_pu;
+  }
+  const Federation federation(enlarged(grid, 1), {});
+  const double first_pu = bus_of(federation.solve()->report(), 3).vm_pu;
+  EXPECT_GT(bus_of(federation.solve(lighter)->report(), 3).vm_pu, first_pu + 0.02);
+  EXPECT_NEAR(bus_of(federation.solve()->report(), 3).vm_pu, first_pu, 1e-6);
+}
+
 INSTANTIATE_TEST_SUITE_P(SmallModestAndLarge, NetworkOfAnySize,
                          ::testing::Values(0, continuation::small_area_buses, continuation::modest_area_buses));
 

@@ -56,25 +56,12 @@ class BaseCase {
   BaseCase(Channel& channel, const IslandProblem& problem)
       : problem_(problem), coordinator_(channel, problem.parties, {}) {}
 
-  /// Earlier snapshots must not choose among the roots. So the last solution decides only if a sound root lies beside
-  /// it, as in most snapshots, or if no start that is always the same leads to one.
+  /// Earlier snapshots must not choose among the roots, of which several may be sound. So the last solution has a say
+  /// only if no start that is always the same leads to one.
   Task<Verdict> solve() {
-    Verdict warm;
-    if (problem_.has_last_solution) {
-      warm = co_await solve_directly(Start::LAST_SOLUTION);
-    }
-    const bool is_near = warm.is_root() && !warm.point.any(&Answer::has_shifted);
-    if (is_near && warm.lift) {
-      warm = co_await upper_twin_of(coordinator_, std::move(warm), base_tolerance);
-    }
-    if (is_near && warm.reason == peer::REASON_NONE && (warm.is_sound() || warm.standing == Standing::twinless)) {
-      best_ = std::move(warm);
-    } else {
-      co_await search_afresh();
-      if (problem_.has_last_solution && !is_answer(best_)) {
-        consider(std::move(warm));
-        co_await search_from(Start::LAST_SOLUTION);
-      }
+    co_await search_afresh();
+    if (problem_.has_last_solution && !is_answer(best_)) {
+      co_await search_from_last_solution();
     }
     if (best_.reason == peer::REASON_SHORTFALL && !origin_) {
       origin_ = co_await begin(problem_.start(Start::MODEL));  // It tells whose ties the snapshot moves.
@@ -114,6 +101,16 @@ class BaseCase {
     } else if (!is_settled()) {
       co_await solve_as_textbook();
     }
+    co_return true;
+  }
+
+  Task<bool> search_from_last_solution() {
+    const Verdict warm = co_await solve_directly(Start::LAST_SOLUTION);
+    consider(warm);
+    if (warm.lift && !warm.point.any(&Answer::has_shifted)) {
+      consider(co_await upper_twin_of(coordinator_, warm, base_tolerance));
+    }
+    co_await search_from(Start::LAST_SOLUTION);
     co_return true;
   }
 
