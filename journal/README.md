@@ -155,6 +155,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [debug-switch-turns-the-tolerances-off](debug-switch-turns-the-tolerances-off.md) | A stray switch turned the narrow tolerances off |
 | [down-center-locked-out-by-new-authorities](down-center-locked-out-by-new-authorities.md) | A center that missed the new authorities of all others cannot rejoin by itself |
 | [down-replica-locked-out-by-new-authority](down-replica-locked-out-by-new-authority.md) | A replica that missed a change of authority could never return |
+| [earlier-snapshot-still-chooses-the-root](earlier-snapshot-still-chooses-the-root.md) | One snapshot still chose between two sound roots |
 | [emptied-replica-copies-a-strays-ledger](emptied-replica-copies-a-strays-ledger.md) | An emptied replica copied the ledger of a stray |
 | [event-stream-opens-without-an-id](event-stream-opens-without-an-id.md) | A stream that broke before its first event lost outcomes |
 | [events-stall-at-parted-replica](events-stall-at-parted-replica.md) | The event stream went silent at a parted replica |
@@ -208,6 +209,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [outage-angles-out-by-four-tolerances](outage-angles-out-by-four-tolerances.md) | Solved outages were four tolerances out at the far end of a long area |
 | [outage-inexact-on-low-voltage-feeders](outage-inexact-on-low-voltage-feeders.md) | Outages on a low-voltage feeder were 17 tolerances out |
 | [outage-inexact-with-little-headroom](outage-inexact-with-little-headroom.md) | A solved outage was inexact where one unit had all the headroom |
+| [outage-unreadable-beside-a-dummy-branch](outage-unreadable-beside-a-dummy-branch.md) | Outages could not be read beside a dummy branch |
 | [outage-view-loses-gave-way](outage-view-loses-gave-way.md) | An outage's view lost the buses that gave way |
 | [pack-split-and-backup-leads](pack-split-and-backup-leads.md) | Three small faults of pack, split and backup |
 | [parted-replica-refuses-old-solutions](parted-replica-refuses-old-solutions.md) | A parted replica refused its old solutions |
@@ -235,6 +237,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [reused-roster-gives-false-410](reused-roster-gives-false-410.md) | A reused roster gave a false 410 |
 | [rows-above-the-header-dropped](rows-above-the-header-dropped.md) | Rows above the header were dropped |
 | [sanitizers](sanitizers.md) | Runs under the sanitizers |
+| [series-compensated-line-taken-for-the-lower-branch](series-compensated-line-taken-for-the-lower-branch.md) | A series-compensated line was taken for the lower branch |
 | [short-lines-and-no-constant-power-load](short-lines-and-no-constant-power-load.md) | Short lines were wrong where all load is shunts |
 | [shortfall-solved-in-a-small-island](shortfall-solved-in-a-small-island.md) | A small island that lacked power was solved |
 | [shown-solution-denied-by-healthy-siblings](shown-solution-denied-by-healthy-siblings.md) | A solution was shown, and healthy siblings denied it |

@@ -39,7 +39,7 @@ and from no load, as in a first snapshot, and comes back to the last solution on
 | Testing the X-nodes too | The middle of a tie whose ends are in opposition is at 0.1 pu and falls (7820560). It is no bus |
 | Refusing every root at which a bus falls | Three outages of `strained-62k` and one of `europe-13k` became `undetermined`. Each leaves loads with large capacitors behind a weak line, at 0.67 to 0.76 pu, and they fall by 1.4 to 2.1. Every central solver gives that state. Newton's method comes back to it from 2 pu, and for two of them from 6 pu; the only other root seen was at 2.76 pu. So a root that falls is now first lifted toward its upper twin, and counts as a last resort if it comes back from far above |
 | Taking any root that comes back for one with no twin | In seed 92000056 a bus falls by 4.5, and limits leave no legal state across its nose. So steep a fall now rules that out |
-| Always starting from the model | Not built. It makes history irrelevant, but a flat model would cost dozens of exchanges in every snapshot |
+| Always starting from the model | Built [later](earlier-snapshot-still-chooses-the-root.md). It makes history irrelevant, but a flat model would cost dozens of exchanges in every snapshot |
 
 ## Cost
 
