@@ -175,6 +175,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [largest-number-as-pmax](largest-number-as-pmax.md) | A huge PMAX got the snapshot refused |
 | [largest-number-as-reactive-limit](largest-number-as-reactive-limit.md) | A huge reactive limit gave a unit 0 MVAr |
 | [last-regulating-unit-lost-in-large-areas](last-regulating-unit-lost-in-large-areas.md) | The loss of the last regulating unit, in long steps |
+| [last-regulating-unit-lost-still-unsolved](last-regulating-unit-lost-still-unsolved.md) | Losing the last regulating unit still left outages unsolved |
 | [last-regulating-unit-lost](last-regulating-unit-lost.md) | The loss of the last unit that holds a voltage |
 | [last-state-404-in-another-island](last-state-404-in-another-island.md) | A collapse's last state was 404 in another island |
 | [last-state-misreports-reactive-output](last-state-misreports-reactive-output.md) | A last state showed reserve that a plant lacked |
@@ -228,6 +229,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [replay-keeps-the-old-model](replay-keeps-the-old-model.md) | A running replay kept a replaced model |
 | [replay-loses-its-model-at-a-parted-replica](replay-loses-its-model-at-a-parted-replica.md) | replay lost its model at a parted replica |
 | [resealed-solution-dropped-as-duplicate](resealed-solution-dropped-as-duplicate.md) | A solution that was sealed again was dropped as a duplicate |
+| [reserve-feed-escapes-the-narrow-tolerance](reserve-feed-escapes-the-narrow-tolerance.md) | A board on its reserve cable was 50 tolerances out |
 | [restore-marks-missing-blobs-as-held](restore-marks-missing-blobs-as-held.md) | `restore` left missing blobs marked as held |
 | [restored-center-confirms-other-readings](restored-center-confirms-other-readings.md) | A restored center confirmed other readings for a published ID |
 | [restored-center-waits-at-every-later-start](restored-center-waits-at-every-later-start.md) | After a restore, every start without a sibling waited |
@@ -244,6 +246,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [six-console-tabs-freeze](six-console-tabs-freeze.md) | Six tabs of the console froze |
 | [slack-range-gives-away-a-unit](slack-range-gives-away-a-unit.md) | The slack's range gave away a unit |
 | [solutions-lost-digits](solutions-lost-digits.md) | Solutions were not in full precision |
+| [solvable-base-case-refused-between-two-roots](solvable-base-case-refused-between-two-roots.md) | A base case between two sound roots was refused |
 | [solvable-outage-undetermined-by-the-cut](solvable-outage-undetermined-by-the-cut.md) | A solvable outage left undetermined by the cut |
 | [sound-snapshots-refused-for-ever](sound-snapshots-refused-for-ever.md) | Sound snapshots refused for ever |
 | [stale-opinion-erases-solutions](stale-opinion-erases-solutions.md) | Two wrong limits that never met erased a solution |

@@ -18,7 +18,7 @@ The first version read the steps after the evaluation, which has overwritten the
 new test showed.
 
 **Limits.** The impedance is that of the base case in the lanes, so an outage that leaves a bus on a far weaker path is
-caught only by the older signs of weakness. Past 50,000 pu the least tolerance binds.
+caught only by the older signs of weakness ([cured since](reserve-feed-escapes-the-narrow-tolerance.md)). Past 50,000 pu the least tolerance binds.
 
 **Cost.** One search of shortest paths for each base solution and hard outage, and more iterations in areas above 5 pu.
 `stitched-62k` and `strained-62k` take the same exchanges as before. The collapses of the latter took 4.0 s of CPU for 3.0 s,

@@ -1,6 +1,5 @@
 """If the only unit that holds a voltage trips, and another can hold it in an ordinary state, that is the answer."""
 
-import pytest
 from open_bugs import open_bug, promised
 from small_networks import deploy
 from steps import publish
@@ -14,6 +13,17 @@ THREE_BUSES = (
         (3, 2, 0.0432, 0.1482, 0.018),
         (3, 1, 0.0576, 0.1953, 0.0213),
         (3, 1, 0.0321, 0.188, 0.0268),
+    ],
+)
+FOUR_BUSES = (
+    [(3, 81.1, 30.25, 25.07, 1), (1, 39.88, 11.25, 0, 1), (2, 119.7, 14.61, -18.05, 2), (2, 37.24, 7.58, 0, 2)],
+    [(1, 72.67, 36.33, -20.36, 1.0393), (4, 126.32, 63.16, -46.51, 0.9925), (3, 94.46, 28.34, -16.32, 1.0247)],
+    [
+        (1, 2, 0.0153, 0.0924, 0.0361),
+        (1, 3, 0.029, 0.1128, 0.1309),
+        (4, 3, 0.0187, 0.2, 0.2352),
+        (3, 4, 0.0409, 0.1759, 0.2365),
+        (1, 4, 0.0143, 0.0774, 0.1179),
     ],
 )
 SEVEN_BUSES = (
@@ -43,17 +53,23 @@ SEVEN_BUSES = (
         (7, 1, 0.0286, 0.1139, 0),
     ],
 )
-UNIT = "generator-1"
+
+
+def check(program, folder, network, *spans_pu, unit, stubs=0):
+    with deploy(program, folder, *network, outage=unit, stubs=stubs).running() as federation:
+        assessment = publish(federation, 1)
+        promised(any(is_solved_at(assessment, unit, span) for span in spans_pu), assessment.outages[unit])
+
+
+def test_a_root_with_every_unit_at_a_limit_does_not_hide_those_beside_it(program, tmp_path):
+    check(program, tmp_path, FOUR_BUSES, (1.018, 1.039), (0.982, 1.004), unit="generator-3")
+
+
+def test_a_curve_that_turns_with_no_voltage_held_is_no_collapse(program, tmp_path):
+    check(program, tmp_path, SEVEN_BUSES, (0.971, 0.994), unit="generator-1", stubs=520)
 
 
 @open_bug("last-regulating-unit-lost-still-unsolved", is_race=True)
-@pytest.mark.parametrize(
-    ("network", "stubs", "span_pu"),
-    [(THREE_BUSES, 130, (1.029, 1.033)), (SEVEN_BUSES, 520, (0.971, 0.994))],
-    ids=["left undetermined", "called a collapse"],
-)
-def test_idle_buses_do_not_keep_another_unit_from_taking_over(program, tmp_path, network, stubs, span_pu):
+def test_idle_buses_do_not_keep_another_unit_from_taking_over(program, tmp_path):
     """Not strict, since the processor's rounding may decide where the search ends."""
-    with deploy(program, tmp_path, *network, outage=UNIT, stubs=stubs).running() as federation:
-        assessment = publish(federation, 1)
-        promised(is_solved_at(assessment, UNIT, span_pu), assessment.outages[UNIT])
+    check(program, tmp_path, THREE_BUSES, (1.029, 1.033), unit="generator-1", stubs=130)

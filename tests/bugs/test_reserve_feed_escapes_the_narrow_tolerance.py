@@ -1,6 +1,6 @@
 """A solved outage is within 1e-4 pu of exact, even if it leaves a feeder on a path of high impedance."""
 
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from small_networks import deploy
 from steps import publish
 
@@ -11,7 +11,6 @@ TRANSFORMER = "branch-3"
 EXACT_PU = 0.89778  # By a central Newton's method, to a mismatch of 1e-11 pu.
 
 
-@open_bug("reserve-feed-escapes-the-narrow-tolerance")
 def test_a_board_that_is_left_on_its_reserve_cable_has_its_exact_voltage(program, tmp_path):
     with deploy(program, tmp_path, BUSES, UNITS, BRANCHES, outage=TRANSFORMER).running() as federation:
         areas = publish(federation, 1).areas_after(TRANSFORMER)

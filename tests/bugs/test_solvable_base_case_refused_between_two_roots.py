@@ -3,7 +3,7 @@
 This one has two, at 0.982 to 1.004 pu and at 1.018 to 1.039 pu. Between them lies a root with both units at limits.
 """
 
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from small_networks import deploy
 
 BUSES = [(3, 81.1, 30.25, 25.07, 1), (1, 39.88, 11.25, 0, 1), (1, 119.7, 14.61, -18.05, 2), (2, 37.24, 7.58, 0, 2)]
@@ -17,9 +17,7 @@ BRANCHES = [
 ]
 
 
-@open_bug("solvable-base-case-refused-between-two-roots", is_race=True)
 def test_idle_buses_do_not_get_a_snapshot_refused(program, tmp_path):
-    """Not strict, since the processor's rounding may decide where the search ends."""
     with deploy(program, tmp_path, BUSES, UNITS, BRANCHES, outage="branch-3", stubs=130).running() as federation:
         outcome = federation.decide(1)
         promised(outcome["state"] == "published", outcome)

@@ -54,6 +54,22 @@ TEST_P(HighImpedance, AFeederOfKilowattsIsAsExactAsALargerOne) {
   }
 }
 
+TEST_P(HighImpedance, ABoardThatIsLeftOnItsReserveCableIsExact) {
+  constexpr double load_mw = 0.01;
+  for (const double cable_pu : {100.0, 1000.0}) {
+    SmallGrid grid = beside_a_main_grid(3);
+    grid.load(3, load_mw, 0);
+    grid.line(2, 3, 0).r_pu = cable_pu;
+    grid.line(2, 3, 3).r_pu = 1;
+    const grid::Outage transformer = branch_outage(4);
+    const AreaReport report = Federation(grid, {&transformer, 1}, conditions).solve()->report(transformer.id);
+    // Over a resistance, V (E - V) = P R.
+    const double source_pu = bus_of(report, 2).vm_pu;
+    const double exact_pu = (source_pu + std::sqrt(source_pu * source_pu - 4 * cable_pu * load_mw / 100)) / 2;
+    EXPECT_NEAR(bus_of(report, 3).vm_pu, exact_pu, 1e-4) << cable_pu;
+  }
+}
+
 TEST_P(HighImpedance, AnIslandOfKilowattsCanRunShort) {
   constexpr double load_mw = 0.005;
   // Over a resistance, V (1 - V) = P R.

@@ -39,10 +39,12 @@ InteriorImpedance::InteriorImpedance(const Network& network) : by_node_pu_(netwo
   while (!queue.empty()) {
     const auto [impedance_pu, node] = queue.top();
     queue.pop();
+    // A path that arrives second counts too, since an outage can take away the first.
+    largest_pu_ = impedance_pu;
     if (std::exchange(is_reached[node], 1) != 0) {
       continue;
     }
-    largest_pu_ = by_node_pu_[node] = impedance_pu;
+    by_node_pu_[node] = impedance_pu;
     for (const auto& [further_pu, far] : by_node[node]) {
       if (is_reached[far] == 0) {
         queue.emplace(impedance_pu + further_pu, far);

@@ -8,8 +8,8 @@ namespace tieline::solver {
 
 class InteriorImpedance {
  public:
-  /// That of the furthest bus, by its best path to an X-node, or else to the first running unit. Other paths only lower
-  /// it.
+  /// That of the furthest line, with the best path from its nearer end to an X-node, or else to the first running unit.
+  /// The loss of one line leaves no bus behind more than three times that.
   explicit InteriorImpedance(const Network& network);
 
   /// At most `tolerance_pu`, and so little power that it moves no bus by half the tolerance of a voltage.

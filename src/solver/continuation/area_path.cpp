@@ -268,7 +268,7 @@ void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
     if (step.flattens()) {
       flatten(area);
     }
-    if (step.lift() > 0) {
+    if (step.lift() != 0) {
       lift(area, step);
     }
     if (step.droops()) {

@@ -28,7 +28,7 @@ peer::Move placed(peer::Move move, std::span<const double> boundary, std::span<c
     list->Assign(part.begin(), part.end());
   };
   place(boundary, move.mutable_boundary());
-  if (move.newton().lift() > 0) {
+  if (move.newton().lift() != 0) {
     auto* rises = move.mutable_newton()->mutable_rises();
     place({rises->data(), rises->data() + rises->size()}, rises);
   }

@@ -201,7 +201,11 @@ Task<Verdict> on_upper_branch(Coordinator& coordinator, CheckedPoint start, Verd
     verdict.standing = Standing::twinless;
   }
   if (!found.is_sound()) {
-    found = co_await seek_sound_root(coordinator, std::move(start), !is_twinless);
+    found = co_await seek_sound_root(coordinator, start, !is_twinless);
+  }
+  if (!found.is_sound()) {
+    const CheckedPoint from = verdict.is_root() ? verdict.point : start;
+    found = co_await regain_voltage_control(coordinator, from, outage_tolerance);
   }
   if (found.is_sound() && (found.reason == peer::REASON_NONE || verdict.reason == peer::REASON_UNDETERMINED)) {
     co_return found;
