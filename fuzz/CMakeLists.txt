@@ -9,7 +9,7 @@ find_package(spdlog REQUIRED)
 
 add_executable(fuzz parsers.cpp ../src/base/check.cpp ../src/base/federation.cpp ../src/base/files.cpp ../src/api/http.cpp
                ../src/api/json_writer.cpp)
-foreach(name arithmetic case_fields change_table csv csv_numbers dc_lines fields foreign_formats islands
+foreach(name arithmetic case_fields change_table csv csv_numbers csv_splits dc_lines fields foreign_formats islands
              mat_file matlab matpower_reader matpower_writer numbering outages review revision snapshot text
              unit_limits)
   target_sources(fuzz PRIVATE ../src/grid/${name}.cpp)

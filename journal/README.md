@@ -141,6 +141,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [branch-into-itself-corrupts-the-heap](branch-into-itself-corrupts-the-heap.md) | A branch into itself wrote past a heap block |
 | [branch-into-itself-kills-a-center](branch-into-itself-kills-a-center.md) | A branch into itself killed every replica of a center |
 | [catch-up-never-ends-on-a-slow-link](catch-up-never-ends-on-a-slow-link.md) | Catching up never ended on a slow link |
+| [closed-tie-published-past-a-right-angle](closed-tie-published-past-a-right-angle.md) | A closed tie was published past a right angle |
 | [collapse-that-no-center-names](collapse-that-no-center-names.md) | A collapse that no center names |
 | [comma-still-splits-a-number](comma-still-splits-a-number.md) | A comma still split a number |
 | [confirmed-submission-refused-after-amendment](confirmed-submission-refused-after-amendment.md) | An amendment made a confirmed submission invalid |
@@ -169,6 +170,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [huge-angle-makes-outages-unreadable](huge-angle-makes-outages-unreadable.md) | A huge reference angle made outages unreadable |
 | [huge-pmax-loses-its-room-down](huge-pmax-loses-its-room-down.md) | A unit with a huge PMAX lost its room to go down |
 | [hung-disk-stays-healthy-and-never-answers](hung-disk-stays-healthy-and-never-answers.md) | A replica whose disk hung never answered a read |
+| [idle-midpoint-hides-the-lower-branch](idle-midpoint-hides-the-lower-branch.md) | An idle bus hid the lower branch |
 | [inodes-run-out-unseen](inodes-run-out-unseen.md) | The disk ran out of inodes unseen |
 | [large-database-votes-unchecked](large-database-votes-unchecked.md) | A large database voted before it was checked |
 | [large-outages-exhaust-memory](large-outages-exhaust-memory.md) | Outages of many rows exhausted a replica's memory |
@@ -263,6 +265,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [wait-stays-pending-at-parted-replica](wait-stays-pending-at-parted-replica.md) | A parted replica called a published snapshot pending |
 | [waiting-reads-leak-at-a-stop](waiting-reads-leak-at-a-stop.md) | Waiting reads leaked at a stop |
 | [what-is-lost-at-units](what-is-lost-at-units.md) | Losses left out what is lost at units |
+| [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes of 0.5.0 cost |
 | [where-to-look-misses-a-mistake-in-the-model](where-to-look-misses-a-mistake-in-the-model.md) | Where to look missed a mistake in a model |
 | [whole-backup-does-not-restore](whole-backup-does-not-restore.md) | A whole backup did not restore |
 | [wrong-outage-after-a-kill-among-unlike-processors](wrong-outage-after-a-kill-among-unlike-processors.md) | An answer was rebuilt from the wrong predecessor |

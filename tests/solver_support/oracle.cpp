@@ -70,11 +70,13 @@ Quality quality_of(const grid::Grid& grid, Physics physics, const CentralState& 
   const std::vector<double> rises = newton.rises(lit);
   // Near a nose, a bus beside a series capacitor moves against those that rise far.
   const double allowed = slight_fall * std::max(1.0, std::ranges::max(rises) - 1);
+  const bool has_capacitor = std::ranges::any_of(
+      grid.branches, [](const grid::Branch& branch) { return branch.circuit.in_service && branch.circuit.x_pu < 0; });
   const auto falls = [&](std::size_t bus) {
     // A bus that takes and makes nothing has no nose. Between a capacitor and its line it falls with the current.
     const auto& site = network.sites[bus];
     const bool only_follows =
-        site.load == Phasor() && site.scheduled == Phasor() && !site.set_point && lit.vm[bus] >= 0.8;
+        has_capacitor && site.load == Phasor() && site.scheduled == Phasor() && !site.set_point && lit.vm[bus] >= 0.8;
     return !only_follows && !(rises[bus] > -(lit.vm[bus] < 0.7 ? 1 : 3) * allowed);
   };
   if (std::ranges::any_of(std::views::iota(std::size_t{0}, rises.size()), falls)) {

@@ -34,12 +34,12 @@ std::vector<Pair> node_rises(const Interior& area, std::span<const double> bound
 }
 
 /// A bus with no load and no output has no nose of its own, and follows from the others. Beside a series capacitor it
-/// falls with the current on the upper branch too. Only a deep sag, as between plants that are too far apart in angle,
-/// makes it a witness.
+/// falls with the current on the upper branch too. In an area that has one, only a deep sag, as between plants that are
+/// too far apart in angle, makes it a witness.
 bool shows_branch(const Interior& area, Node node) {
   const Bus& bus = area.network().buses[node];
   return bus.load != Complex() || bus.plant.scheduled != Complex() || bus.plant.regulates ||
-         !(area.state().vm[node] >= continuation::sagging_passive_vm_pu);
+         !(area.state().vm[node] >= continuation::sagging_passive_vm_pu) || !has_series_capacitor(area.network());
 }
 
 /// Nothing if no bus falls. The X-nodes do not count, since they are wherever the borders run.
