@@ -26,3 +26,6 @@ now begin with 16 entries and grow fourfold only while the asker is soon back, a
 **Tests.** `Backlogged.AnEmptyDiskOnASlowLinkGetsMostEntriesOnlyOnce`, in which 1,500 entries came as 82,432 before, and
 the test in `tests/bugs`.
 `SlowLink.AnEmptyDiskGetsEachPageOfTheLogOnce` is for the pages.
+
+**Still open.** The test in `tests/bugs` failed in one of three runs of the whole suite: on 0.27 Mbit/s the replica needed 332 kB,
+and had received 1,003. The cause was not found. The test keeps its limits, and is marked as an open bug again.
