@@ -1,15 +1,19 @@
-# A center that missed the new authorities of all others cannot rejoin by itself
+# A center that missed the new authorities of all others could not rejoin by itself
 
 Bug `down-center-locked-out-by-new-authorities`, found by a model tester of the fixes to rounds, links, keys and amendments.
-It is open.
 
 **How it showed.** A center approved an amendment in which both others changed their authorities, and lost power. When it
 returned they had renewed their certificates. It refused them all, and nobody could publish.
 
 **Cause.** An amendment travels only over connections, which the old charter's authorities authenticate.
 
-**Not fixed.** No cure was tried. One needs a link from the old authority to the new, such as a cross-signature, which a lost
-key cannot make, or `renew` must refuse while a center lacks the charter. [The guide](../docs/joining.md#keys) gives the way
-out: copy the adopted charter to that center.
+**Fix.** The link from the old authorities to the new was there already: every center that stays must approve, so its own
+ledger holds the next charter, with its own operator's word for it. A replica now trusts the members' authorities in
+each amendment of the next revision that its center has approved. It connects, fetches the adoption, and starts afresh.
+Newcomers in that charter are still refused until then. A cross-signature was the first idea, but a lost key cannot make one.
 
-**Tests.** `tests/bugs/test_down_center_locked_out_by_new_authorities.py` shows the bug, and that the way out works.
+**Cost.** An approved authority is trusted before the last approval. That ends when any amendment is adopted.
+
+**Left.** A center none of whose disks has its own approval still needs the adopted charter copied to it.
+
+**Tests.** `tests/bugs/test_down_center_locked_out_by_new_authorities.py`, which also shows that the copy works.

@@ -8,8 +8,6 @@ kept answering reads, which ask only for a healthy store. With one replica, `lat
 A run whose charter is replaced now answers no read, and its 503 says whether its center has left. A member's reads
 get that 503 too, in the 250 ms before its next run begins.
 
-Left open: a leaver that was down at the adoption is refused by every peer, and so never learns of it. It behaves as a
-center that is cut off, which may serve. Telling it would take a way for former members to connect.
-`tests/bugs/test_leaver_that_was_down_goes_on_serving.py` shows that.
+A leaver that was down at the adoption has [a file of its own](leaver-that-was-down-goes-on-serving.md).
 
 Test: `test_a_center_that_has_left_serves_nothing` in `tests/cluster/test_charter_file.py`.

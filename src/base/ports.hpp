@@ -44,6 +44,9 @@ class Runtime {
   virtual void compute(Urgency urgency, Task work, Task done) = 0;
 };
 
+/// What the other centers say of this one's membership. Those out of reach are presumed to say nothing against it.
+enum class Welcome { not_known_yet, presumed, withdrawn };
+
 /// Carries one kind of message. A message may be lost, late, doubled or overtaken, but its sender is authentic.
 template <typename Message>
 class Link {
@@ -60,6 +63,7 @@ class Link {
   [[nodiscard]] virtual bool still_sending(ReplicaId /*replica*/) const { return false; }
   /// A hint: some replica is so far away that one hop less is worth many messages more.
   [[nodiscard]] virtual bool reaches_far() const = 0;
+  [[nodiscard]] virtual Welcome welcome() const { return Welcome::presumed; }
 
   void send(ReplicaId to, Message message) { send(std::span(&to, 1), std::move(message)); }
 };

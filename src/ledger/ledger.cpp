@@ -134,6 +134,9 @@ class Replica final : public Ledger {
   [[nodiscard]] std::optional<peer::Amendment> amendment() const override {
     return context_.log.amended_slot() > 0 ? std::optional(context_.log.amendment()) : std::nullopt;
   }
+  [[nodiscard]] std::vector<peer::Amendment> approved_here() const override {
+    return context_.log.approved_by(context_.self.center);
+  }
   [[nodiscard]] std::vector<CenterId> awaited(const peer::Amendment& amendment) const override {
     return context_.log.awaited(amendment);
   }

@@ -141,6 +141,17 @@ std::vector<CenterId> Log::awaited(const peer::Amendment& amendment) const {
   return centers;
 }
 
+std::vector<peer::Amendment> Log::approved_by(CenterId center) const {
+  std::vector<peer::Amendment> amendments;
+  for (const auto& [key, row] :
+       disk_.scan(first_approval_key(center), first_approval_key(CenterId{raw(center) + 1}), position_)) {
+    if (rows::Index index; decode_row(row, index) && index.slot() <= position_) {
+      amendments.push_back(read_entry(index.slot()).value_or(Entry()).record.approval().amendment());
+    }
+  }
+  return amendments;
+}
+
 const rows::Declared& Log::declared(ReplicaId replica) const {
   const auto found = declared_.find(replica);
   return found == declared_.end() ? rows::Declared::default_instance() : found->second;

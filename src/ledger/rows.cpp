@@ -26,8 +26,12 @@ std::string outcome_key(SnapshotId snapshot) {
   return ordered_key("ledger/outcome/", raw(snapshot));
 }
 
+std::string first_approval_key(CenterId center) {
+  return ordered_key("ledger/approval/", raw(center));
+}
+
 std::string approval_key(const peer::Amendment& amendment, CenterId center) {
-  return ordered_key("ledger/approval/", raw(center)) + Digest::of(amendment.SerializeAsString()).hex();
+  return first_approval_key(center) + Digest::of(amendment.SerializeAsString()).hex();
 }
 
 std::optional<std::string> subject_key(const peer::Record& record) {

@@ -18,6 +18,8 @@ inline constexpr std::string_view head_key = "ledger/head";
 
 std::string entry_key(Slot slot);
 std::string outcome_key(SnapshotId snapshot);
+/// All of one center's approvals lie between its own and the next center's.
+std::string first_approval_key(CenterId center);
 std::string approval_key(const peer::Amendment& amendment, CenterId center);
 /// The index row of what a record is about. No two entries share one. Nothing for `joined` and `absences`.
 std::optional<std::string> subject_key(const peer::Record& record);

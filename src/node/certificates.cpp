@@ -201,6 +201,14 @@ std::optional<Certified> identify(const FederationConfig& federation, std::strin
   return std::nullopt;
 }
 
+bool claims_former_center(const Membership& membership, std::string_view certificate_pem) {
+  const Certificate certificate = parse_certificate(certificate_pem);
+  return certificate && std::ranges::any_of(membership.former, [&](const Center& center) {
+           const std::string name = certificate_name({center.id, 0});
+           return common_name(*certificate).ends_with(name.substr(name.find('.')));
+         });
+}
+
 bool is_outdated(std::string_view certificate_pem, std::string_view others_pem) {
   const Certificate certificate = parse_certificate(certificate_pem);
   return certificate && std::ranges::any_of(parse_certificates(others_pem), [&](const Certificate& other) {

@@ -27,8 +27,12 @@ std::optional<KnownCertificates::Standing> KnownCertificates::note(const std::st
       return Standing{replica};
     }
   }
-  const std::optional<Certified> certified = identify(config_.federation, certificate_pem);
-  if (!certified || certified->recency.valid_from > std::chrono::system_clock::now()) {
+  std::optional<Certified> certified = identify(config_.federation, certificate_pem);
+  for (auto charter = approved_.begin(); !certified && charter != approved_.end(); ++charter) {
+    certified = identify(*charter, certificate_pem);
+  }
+  if (!certified || !config_.federation.membership.has(certified->replica) ||
+      certified->recency.valid_from > std::chrono::system_clock::now()) {
     return std::nullopt;
   }
   const ReplicaId replica = certified->replica;

@@ -26,6 +26,9 @@ class KnownCertificates {
 
   /// Nothing unless the authority of the named replica's own center signed it, and its time has begun.
   std::optional<Standing> note(const std::string& certificate_pem);
+  /// Also takes the members' authorities in a charter that this center has approved. If it is away when that is
+  /// adopted, all who could tell it so may have certificates from those by its return.
+  void trust(const FederationConfig& approved) { approved_.push_back(approved); }
   /// `changed` is told whose certificate is new.
   void subscribe(std::function<void(ReplicaId)> changed) { subscribers_.push_back(std::move(changed)); }
   /// Notes the siblings' certificates in the keys folder, for those that are not `connected`, once a majority of the
@@ -46,6 +49,7 @@ class KnownCertificates {
   };
 
   const NodeConfig& config_;
+  std::vector<FederationConfig> approved_;
   std::map<ReplicaId, Known> newest_;
   std::vector<std::function<void(ReplicaId)>> subscribers_;
   bool loading_ = true;

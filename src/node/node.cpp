@@ -61,7 +61,16 @@ Node::Node(NodeConfig config)
                {runtime_, *disk_, transport_->peers(), transport_->siblings()}) {
   metrics_.certificate_expiry_s.Set(std::chrono::system_clock::to_time_t(*expiry(config_.certificate_pem)));
   replica_.subscribe(reporter());
+  for (const peer::Amendment& approved : replica_.ledger().approved_here()) {
+    trust_if_pending(approved);
+  }
   watch_long_snapshots({}, 0);
+}
+
+void Node::trust_if_pending(const peer::Amendment& approved) {
+  if (approved.revision() == config_.federation.membership.revision + 1) {
+    transport_->trust(parse_federation(approved.charter(), "the ledger's charter"));
+  }
 }
 
 std::vector<std::string> Node::warnings() {
@@ -130,6 +139,9 @@ Replica::Observer Node::reporter() {
           [this](const ledger::Entry& entry) {
             metrics_.record(entry);
             log_outcome(config_.federation, entry);
+            if (entry.record.has_approval() && CenterId{entry.record.approval().center()} == config_.self.center) {
+              trust_if_pending(entry.record.approval().amendment());
+            }
           },
       .refused = [](SnapshotId snapshot) { spdlog::warn("event=refused_here snapshot={}", raw(snapshot)); },
       .finished =

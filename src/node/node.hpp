@@ -35,6 +35,7 @@ class Node {
  private:
   [[nodiscard]] Transport::Delivery delivery();
   [[nodiscard]] Replica::Observer reporter();
+  void trust_if_pending(const peer::Amendment& approved);
   void review_heap();
   /// Once a second. `oldest` was pending the last time, and had been so for `seconds`.
   void watch_long_snapshots(SnapshotId oldest, int seconds);

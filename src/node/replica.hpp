@@ -73,6 +73,7 @@ class Replica {
   [[nodiscard]] bool ready() const { return ready_; }
   [[nodiscard]] bool connected(ReplicaId replica) const { return ports_.peers.connected(replica); }
   [[nodiscard]] bool stopped(ReplicaId sibling) const { return ports_.siblings.stopped(sibling); }
+  [[nodiscard]] Welcome welcome() const { return ports_.peers.welcome(); }
   [[nodiscard]] const Setup& setup() const { return setup_; }
   [[nodiscard]] Runtime& runtime() const { return ports_.runtime; }
   [[nodiscard]] ledger::Ledger& ledger() const { return *ledger_; }

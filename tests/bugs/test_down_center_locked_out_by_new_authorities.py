@@ -4,7 +4,7 @@ import shutil
 
 from amendments import approve, await_adoption, draft_command, write_cards
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 
 def change_the_other_authorities_without(away, federation, draft):
@@ -27,7 +27,6 @@ def change_the_other_authorities_without(away, federation, draft):
     federation.restart(rest)
 
 
-@open_bug("down-center-locked-out-by-new-authorities")
 def test_a_center_that_was_down_learns_of_the_new_authorities_of_all_others(program, study, tmp_path):
     federation = Deployment(program, study, tmp_path)
     federation.move_to_own_folders("area-3")
@@ -35,6 +34,8 @@ def test_a_center_that_was_down_learns_of_the_new_authorities_of_all_others(prog
         change_the_other_authorities_without("area-3", federation, tmp_path / "next.toml")
         federation.start(away := federation.centers["area-3"])
         promised(within(8, away[0].is_healthy), "it refuses every peer's certificate")
+        await_adoption(tmp_path / "next.toml", away)
+        federation.must_publish(2)
 
 
 def test_such_a_center_serves_once_it_is_given_the_adopted_charter(program, study, tmp_path):

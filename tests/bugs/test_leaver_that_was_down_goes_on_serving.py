@@ -4,7 +4,7 @@ import subprocess
 from contextlib import ExitStack, suppress
 
 from interconnection import Interconnection, ring
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 from harness.replica import wait_until
 
@@ -14,8 +14,17 @@ def status_of_latest(replica):
         return replica.call("GET", "/v1/solutions/latest").status
 
 
-@open_bug("leaver-that-was-down-goes-on-serving")
-def test_it_learns_that_it_has_left(program, tmp_path):
+def start_and_ask(replicas, for_s):
+    with ExitStack() as running:
+        for replica in replicas:
+            running.callback(running.enter_context(subprocess.Popen(replica.command, stderr=subprocess.DEVNULL)).kill)
+        reader = replicas[0]
+        wait_until(lambda: status_of_latest(reader), "it answers")
+        promised(not within(for_s, lambda: status_of_latest(reader) == 200), "it gives its old solution as the latest")
+        assert "has left the federation" in reader.call("GET", "/v1/solutions/latest").json()["message"]
+
+
+def test_it_learns_that_it_has_left_and_remembers_that(program, tmp_path):
     with ExitStack() as cleanup:
         grid = Interconnection(program, tmp_path, cleanup)
         grid.found()
@@ -25,8 +34,7 @@ def test_it_learns_that_it_has_left(program, tmp_path):
         grid.rebuild(ring([1, 2]))
         grid.adopt(grid.draft("--without", leaver.name), [1, 2])
 
-        for replica in leaver.replicas:
-            cleanup.callback(cleanup.enter_context(subprocess.Popen(replica.command, stderr=subprocess.DEVNULL)).kill)
-        reader = leaver.replicas[0]
-        wait_until(lambda: status_of_latest(reader), "it answers")
-        promised(not within(10, lambda: status_of_latest(reader) == 200), "it gives its old solution as the latest")
+        start_and_ask(leaver.replicas, 10)
+        for room in grid.rooms.values():
+            room.down()
+        start_and_ask(leaver.replicas, 4)

@@ -58,7 +58,9 @@ class ReplicaDesk final : public Desk {
     timelines_.resize(std::min(timelines_.size(), recent_outcomes));
   }
 
-  [[nodiscard]] bool healthy() const override { return context_.ledger.enrolled() && context_.vault.healthy(); }
+  [[nodiscard]] bool healthy() const override {
+    return context_.ledger.enrolled() && context_.vault.healthy() && context_.welcome() != Welcome::withdrawn;
+  }
   [[nodiscard]] ledger::Slot position() const override { return context_.ledger.position(); }
 
   [[nodiscard]] double age_s(const peer::Published& record) const override {
@@ -155,7 +157,9 @@ class ReplicaDesk final : public Desk {
       return;
     }
     // Its charter file may be from before the center grew, and then it is no majority. Only a seat rules that out.
-    if (context_.membership.at(context_.self.center).replicas == 1 && !healthy()) {
+    // Or the others may have published on without its center, and be about to say so.
+    const bool is_alone = context_.membership.at(context_.self.center).replicas == 1;
+    if ((is_alone || context_.welcome() == Welcome::not_known_yet) && !healthy()) {
       allow_stale ? newest_known(done) : done(Refusal{Obstacle::unavailable, hindrance_of(context_).message});
       return;
     }
@@ -233,7 +237,9 @@ class ReplicaDesk final : public Desk {
   /// many a reader must have. So they go on while the other centers are down.
   template <typename Value>
   bool readable(const Answered<Value>& done) const {
-    return (context_.vault.healthy() && !context_.ledger.forked() && !context_.ledger.superseded()) || serving(done);
+    return (context_.vault.healthy() && !context_.ledger.forked() && !context_.ledger.superseded() &&
+            context_.welcome() != Welcome::withdrawn) ||
+           serving(done);
   }
 
   void read(const ledger::Entry& entry, bool possibly_stale, const Answered<SolutionRead>& done) {
@@ -454,7 +460,8 @@ std::unique_ptr<Desk> Desk::create(Replica& replica) {
   const Replica::Setup& setup = replica.setup();
   auto desk = create({setup.self, setup.membership, setup.center_key, setup.settings.physics, replica.runtime(),
                       replica.ledger(), replica.vault(), replica.library(), replica.rounds(),
-                      std::bind_front(&Replica::connected, &replica), std::bind_front(&Replica::stopped, &replica)});
+                      std::bind_front(&Replica::connected, &replica), std::bind_front(&Replica::stopped, &replica),
+                      std::bind_front(&Replica::welcome, &replica)});
   replica.subscribe({.decided = std::bind_front(&Desk::decided, desk.get()),
                      .refused = std::bind_front(&Desk::refused, desk.get()),
                      .finished = std::bind_front(&Desk::finished, desk.get())});

@@ -194,6 +194,7 @@ class Desk {
     round::Rounds& rounds;
     std::function<bool(ReplicaId)> connected;  ///< As Link::connected, for any replica of the federation.
     std::function<bool(ReplicaId)> stopped;    ///< As Link::stopped.
+    std::function<Welcome()> welcome;
   };
 
   static std::unique_ptr<Desk> create(Context context);

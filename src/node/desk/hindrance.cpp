@@ -40,6 +40,9 @@ Hindrance hindrance_of(const Desk::Context& context) {
                     "\"A different history\" in the operator's guide",
                     names_of(context.ledger.other_histories(), context.membership))};
   }
+  if (context.welcome() == Welcome::withdrawn && !context.ledger.superseded()) {
+    return {"this replica no longer serves: its center has left the federation, as a member has told it"};
+  }
   if (const auto amendment = context.ledger.amendment(); amendment && context.ledger.superseded()) {
     const Membership members = parse_federation(amendment->charter(), "the ledger's charter").membership;
     return {fmt::format("{} under revision {}",

@@ -9,7 +9,22 @@ Authentication::Authentication(const NodeConfig& config, KnownCertificates& cert
       certificates_(certificates),
       refused_peers_(metrics.refused_peers),
       tls_(peer_tls(config)),
-      log_(metrics.failed_peer_handshakes) {}
+      log_(metrics.failed_peer_handshakes) {
+  // A center that has left gets as far as its refusal. Only `peer_of` admits, and that checks the signature itself.
+  tls_.set_verify_callback([this](bool verified, boost::asio::ssl::verify_context& chain) {
+    return verified || claims_former_center(config_.federation.membership,
+                                            to_pem(*X509_STORE_CTX_get0_cert(chain.native_handle())));
+  });
+}
+
+void Authentication::trust(const FederationConfig& approved) {
+  for (const auto& [center, card] : approved.cards) {
+    if (config_.federation.cards.contains(center)) {
+      tls_.add_certificate_authority(boost::asio::buffer(card.authority_pem));
+    }
+  }
+  certificates_.trust(approved);
+}
 
 std::variant<ReplicaId, std::string> Authentication::peer_of(const Connection& connection) {
   const std::optional<KnownCertificates::Standing> standing = certificates_.note(connection.peer_certificate());
@@ -33,6 +48,18 @@ void Authentication::refuse(const std::string& other_end, Connection& connection
   refused_peers_.Increment();
   log_.report(other_end, "refused here: " + cause);
   connection.write(greeting(wire::SERVICE_PEER, cause), [](bool) {});
+}
+
+bool Authentication::dismiss(const std::string& other_end, Connection& connection) {
+  if (!claims_former_center(config_.federation.membership, connection.peer_certificate())) {
+    return false;
+  }
+  refused_peers_.Increment();
+  wire::Frame refusal = greeting(wire::SERVICE_PEER, "the caller's center has left the federation");
+  refusal.mutable_greeting()->set_has_left(true);
+  log_.report(other_end, "refused here: " + refusal.greeting().refusal());
+  connection.write(refusal, [](bool) {});
+  return true;
 }
 
 void Authentication::refused_by(const std::string& other_end, const wire::Greeting& refusal) {

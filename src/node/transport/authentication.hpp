@@ -19,6 +19,8 @@ class Authentication {
   Authentication(const NodeConfig& config, KnownCertificates& certificates, Metrics& metrics);
 
   [[nodiscard]] boost::asio::ssl::context& tls() { return tls_; }
+  /// See KnownCertificates::trust.
+  void trust(const FederationConfig& approved);
   /// The other replica, or why its certificate is refused.
   std::variant<ReplicaId, std::string> peer_of(const Connection& connection);
 
@@ -26,6 +28,8 @@ class Authentication {
   void failed(const std::string& other_end, const Connection& connection);
   /// Tells the other end the cause, and the log.
   void refuse(const std::string& other_end, Connection& connection, const std::string& cause);
+  /// Tells a caller whose center has left just that. False for any other.
+  bool dismiss(const std::string& other_end, Connection& connection);
   void refused_by(const std::string& other_end, const wire::Greeting& refusal);
 
  private:

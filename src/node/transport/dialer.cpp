@@ -21,13 +21,17 @@ constexpr Duration handshake_limit = 5s;
 /// Inside a machine nothing is lost, so a slow handshake waits for a core, and a second one would wait longer.
 constexpr Duration loopback_handshake_limit = 30s;
 constexpr Duration lookup_gap = 1s;
+/// By then a member has been dialled by those that run.
+constexpr Duration first_knock = 2 * redial_gap;
+constexpr Duration knock_gap = 1s;
 
 }  // namespace
 
-Dialer::Dialer(asio::io_context& loop, Authentication& authentication, const NodeConfig& config, ReplicaId peer,
-               wire::Service service, Conduit& conduit)
+Dialer::Dialer(asio::io_context& loop, Authentication& authentication, Admission& admission, const NodeConfig& config,
+               ReplicaId peer, wire::Service service, Conduit& conduit)
     : loop_(loop),
       authentication_(authentication),
+      admission_(admission),
       federation_(config.federation),
       peer_(peer),
       log_field_("peer=" + federation_.name_of(peer)),
@@ -35,7 +39,12 @@ Dialer::Dialer(asio::io_context& loop, Authentication& authentication, const Nod
       service_(service),
       conduit_(conduit),
       timer_(loop) {
-  dial_after({});
+  dial_after(asks_for_welcome() ? first_knock : Duration());
+}
+
+void Dialer::try_again() {
+  admission_.tried(peer_);
+  dial_after(asks_for_welcome() || admission_.welcome() == Welcome::withdrawn ? knock_gap : redial_gap);
 }
 
 void Dialer::dial_after(Duration delay) {
@@ -49,8 +58,8 @@ void Dialer::dial_after(Duration delay) {
 
 // Each lookup has its own thread. Asio's share one, where a lost center's name would hold up all the others.
 void Dialer::dial() {
-  if (only_knocks_ && conduit_.connected()) {
-    dial_after(redial_gap);
+  if (only_knocks_ && (conduit_.connected() || (asks_for_welcome() && admission_.has_quorum()))) {
+    dial_after(asks_for_welcome() ? knock_gap : redial_gap);
     return;
   }
   if (std::chrono::steady_clock::now() < next_lookup_ || (address().is_loopback() && !endpoints_.empty())) {
@@ -88,7 +97,7 @@ void Dialer::connect() {
   std::ranges::rotate(order, order.begin() + (order.empty() ? 0 : timeouts_ % std::ssize(order)));
   asio::async_connect(connection->socket(), order, [this, connection](error_code failed, const Tcp::endpoint&) {
     conduit_.set_refused(failed == asio::error::connection_refused);
-    failed || only_knocks_ ? dial_after(redial_gap) : shake_hands(connection);
+    failed || (only_knocks_ && !asks_for_welcome()) ? try_again() : shake_hands(connection);
   });
 }
 
@@ -105,7 +114,9 @@ void Dialer::greet(const std::shared_ptr<Connection>& connection) {
   } else if (std::get<ReplicaId>(found) != peer_) {
     refuse(*connection, "its address answers with another's certificate");
   } else {
-    connection->write(greeting(service_), [this, connection](bool) {
+    wire::Frame call = greeting(service_);
+    call.mutable_greeting()->set_knocks(only_knocks_);
+    connection->write(call, [this, connection](bool) {
       connection->read([this, connection](const auto& frame) {
         frame ? take_reply(connection, frame->greeting()) : give_up(*connection);
       });
@@ -116,10 +127,15 @@ void Dialer::greet(const std::shared_ptr<Connection>& connection) {
 void Dialer::take_reply(const std::shared_ptr<Connection>& connection, const wire::Greeting& reply) {
   if (!reply.refusal().empty()) {
     authentication_.refused_by(log_field_, reply);
-    dial_after(redial_gap);
+    if (reply.has_left()) {
+      admission_.dismissed_by(peer_);
+    }
+    try_again();
   } else if (reply.protocol() != protocol_version) {
     refuse(*connection, fmt::format("it speaks protocol version {}, and this replica version {}", reply.protocol(),
                                     protocol_version));
+  } else if (only_knocks_) {
+    try_again();
   } else {
     timer_.cancel();
     conduit_.open(connection, [this] { dial_after(redial_gap / 10); });
@@ -128,12 +144,12 @@ void Dialer::take_reply(const std::shared_ptr<Connection>& connection, const wir
 
 void Dialer::refuse(Connection& connection, const std::string& cause) {
   authentication_.refuse(log_field_, connection, cause);
-  dial_after(redial_gap);
+  try_again();
 }
 
 void Dialer::give_up(const Connection& connection) {
   authentication_.failed(log_field_, connection);
-  dial_after(redial_gap);
+  try_again();
 }
 
 }  // namespace tieline::node

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 
+#include "node/transport/admission.hpp"
 #include "node/transport/authentication.hpp"
 #include "node/transport/conduit.hpp"
 
@@ -14,15 +15,17 @@ namespace tieline::node {
 
 /// Keeps a conduit supplied with a connection whose other end is `peer`, vouched for by the peer's own center.
 ///
-/// Only the lower of two replicas opens connections. The higher one's dialer only knocks while it has none, to learn
-/// whether the peer has stopped or is out of reach.
+/// Only the lower of two replicas opens connections. The higher one's dialer only knocks while it has none: at a
+/// sibling to learn whether it has stopped or is out of reach, and without a quorum at other centers, to hear whether
+/// its own has left.
 class Dialer {
  public:
-  Dialer(boost::asio::io_context& loop, Authentication& authentication, const NodeConfig& config, ReplicaId peer,
-         wire::Service service, Conduit& conduit);
+  Dialer(boost::asio::io_context& loop, Authentication& authentication, Admission& admission, const NodeConfig& config,
+         ReplicaId peer, wire::Service service, Conduit& conduit);
 
  private:
   [[nodiscard]] const Address& address() const { return federation_.cards.at(peer_.center).replicas.at(peer_.index); }
+  [[nodiscard]] bool asks_for_welcome() const { return only_knocks_ && service_ == wire::SERVICE_PEER; }
   void dial();
   void connect();
   void limit(const std::shared_ptr<Connection>& connection, Duration time);
@@ -31,10 +34,12 @@ class Dialer {
   void take_reply(const std::shared_ptr<Connection>& connection, const wire::Greeting& reply);
   void refuse(Connection& connection, const std::string& cause);
   void give_up(const Connection& connection);
+  void try_again();
   void dial_after(Duration delay);
 
   boost::asio::io_context& loop_;
   Authentication& authentication_;
+  Admission& admission_;
   const FederationConfig& federation_;
   ReplicaId peer_;
   std::string log_field_;

@@ -100,6 +100,9 @@ void Listener::tick() {
 }
 
 void Listener::examine(const std::shared_ptr<Connection>& connection, const wire::Greeting& caller) {
+  if (authentication_.dismiss(caller_of(*connection), *connection)) {
+    return;
+  }
   const auto refuse = [&](const std::string& cause) {
     authentication_.refuse(caller_of(*connection), *connection, cause);
   };
@@ -115,6 +118,8 @@ void Listener::examine(const std::shared_ptr<Connection>& connection, const wire
                        protocol_version));
   } else if (service != wire::SERVICE_PEER && peer->center != config_.self.center) {
     refuse("this service is for the center's own replicas");
+  } else if (caller.knocks()) {
+    connection->write(greeting(service), [](bool) {});
   } else {
     connection->write(greeting(service), [this, from = *peer, service, connection](bool ok) {
       if (ok) {

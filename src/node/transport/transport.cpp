@@ -26,6 +26,7 @@ struct Wiring {
   Metrics& metrics;
   boost::asio::io_context& loop;
   Uplink& uplink;
+  Admission& admission;
   std::optional<Notices>& notices;  ///< Made once the conduits are.
 };
 
@@ -90,6 +91,7 @@ class ServiceLink final : public Link<Envelope> {
   }
 
   [[nodiscard]] bool reaches_far() const override { return any_far_; }
+  [[nodiscard]] Welcome welcome() const override { return wiring_.admission.welcome(); }
 
   [[nodiscard]] std::map<ReplicaId, Conduit>& conduits() { return conduits_; }
 
@@ -149,6 +151,9 @@ class ServiceLink final : public Link<Envelope> {
       spdlog::info("event={} peer={}", connected ? "connected" : "disconnected",
                    wiring_.config.federation.name_of(peer));
       wiring_.notices->connection_changed(peer, connected);
+      if (connected) {
+        wiring_.admission.connected(peer);
+      }
     }
   }
 
@@ -196,9 +201,10 @@ class TlsTransport final : public Transport {
       : certificates_(delivery.certificates),
         authentication_(config, certificates_, metrics),
         uplink_(delivery.loop),
-        peers_({config, metrics, delivery.loop, uplink_, notices_}, config.federation.membership.replicas(),
+        admission_(config, [this](ReplicaId replica) { return peers_.connected(replica); }),
+        peers_({config, metrics, delivery.loop, uplink_, admission_, notices_}, config.federation.membership.replicas(),
                std::move(delivery.from_peer)),
-        siblings_({config, metrics, delivery.loop, uplink_, notices_},
+        siblings_({config, metrics, delivery.loop, uplink_, admission_, notices_},
                   config.federation.membership.replicas_of(config.self.center), std::move(delivery.from_sibling)),
         listener_(delivery.loop, authentication_, config,
                   [this](ReplicaId peer, wire::Service service, std::shared_ptr<Connection> connection) {
@@ -222,8 +228,8 @@ class TlsTransport final : public Transport {
     for (const wire::Service service : services) {
       for (auto& [peer, conduit] : conduits(service)) {
         all.push_back(&conduit);
-        if (peer > config.self || service == wire::SERVICE_CENTER) {
-          dialers_.emplace_back(delivery.loop, authentication_, config, peer, service, conduit);
+        if (peer > config.self || peer.center != config.self.center || service == wire::SERVICE_CENTER) {
+          dialers_.emplace_back(delivery.loop, authentication_, admission_, config, peer, service, conduit);
         }
       }
     }
@@ -236,6 +242,7 @@ class TlsTransport final : public Transport {
 
   Link<wire::PeerEnvelope>& peers() override { return peers_; }
   Link<wire::CenterEnvelope>& siblings() override { return siblings_; }
+  void trust(const FederationConfig& approved) override { authentication_.trust(approved); }
 
  private:
   static constexpr std::array services{wire::SERVICE_PEER, wire::SERVICE_CENTER};
@@ -283,6 +290,7 @@ class TlsTransport final : public Transport {
   Authentication authentication_;
   std::optional<Notices> notices_;
   Uplink uplink_;
+  Admission admission_;
   ServiceLink<wire::PeerEnvelope> peers_;
   ServiceLink<wire::CenterEnvelope> siblings_;
   Listener listener_;

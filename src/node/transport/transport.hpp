@@ -38,6 +38,8 @@ class Transport {
 
   [[nodiscard]] virtual Link<wire::PeerEnvelope>& peers() = 0;
   [[nodiscard]] virtual Link<wire::CenterEnvelope>& siblings() = 0;
+  /// See KnownCertificates::trust.
+  virtual void trust(const FederationConfig& approved) = 0;
 };
 
 }  // namespace tieline::node
