@@ -8,10 +8,10 @@ buses were left `undetermined`, and one of seven was called a `collapse` at 0.48
 **Cause.** As for [the base case](solvable-base-case-refused-between-two-roots.md), the searches end with every plant at a
 limit. A first guess, that the collapse was never put in doubt, was wrong: the search for a sound root ran, and failed.
 
-**Fix, in part.** The same last resort, from the turned-down root or else from the outage's start, if no voltage is held there.
-It solves the networks of four and seven buses, for up to 40 exchanges more.
+**First fix, in part.** The same last resort, from the turned-down root or else from the outage's start, if no voltage is held there.
+It solved the networks of four and seven buses. In that of three, switching went round in a circle from both starts. Relaxation in place of
+switching did not cure it, and lost the seven buses again. So did starting from a plain Newton root.
 
-**Still open.** In the network of three buses, switching goes round in a circle from both starts. Relaxation in place of
-switching did not cure it, and lost the seven buses again. So did starting from a plain Newton root. Releasing one plant at a time is left to try.
+**Fix.** [Each plant is tried](one-regulating-unit-base-case-refused.md) as the one that holds its voltage.
 
-**Tests.** `tests/bugs/test_last_regulating_unit_lost_still_unsolved.py`, whose last test is expected to fail.
+**Tests.** `tests/bugs/test_last_regulating_unit_lost_still_unsolved.py`, and `NarrowRanges.LetAnotherUnitTakeOverFromOneThatTrips`.

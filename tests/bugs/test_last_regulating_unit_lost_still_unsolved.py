@@ -1,6 +1,6 @@
 """If the only unit that holds a voltage trips, and another can hold it in an ordinary state, that is the answer."""
 
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from small_networks import deploy
 from steps import publish
 from verdicts import is_solved_at
@@ -69,7 +69,5 @@ def test_a_curve_that_turns_with_no_voltage_held_is_no_collapse(program, tmp_pat
     check(program, tmp_path, SEVEN_BUSES, (0.971, 0.994), unit="generator-1", stubs=520)
 
 
-@open_bug("last-regulating-unit-lost-still-unsolved", is_race=True)
 def test_idle_buses_do_not_keep_another_unit_from_taking_over(program, tmp_path):
-    """Not strict, since the processor's rounding may decide where the search ends."""
     check(program, tmp_path, THREE_BUSES, (1.029, 1.033), unit="generator-1", stubs=130)

@@ -3,7 +3,7 @@
 This one is at 1.003 to 1.004 pu. The first unit holds its voltage, and the others are at QMAX.
 """
 
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from small_networks import deploy
 
 BUSES = [(3, 22.5, 3.13, 0, 1), (2, 0, 0, 0, 1), (2, 6.18, 0.56, 0, 2)]
@@ -17,9 +17,7 @@ BRANCHES = [
 ]
 
 
-@open_bug("one-regulating-unit-base-case-refused", is_race=True)
 def test_idle_buses_do_not_get_a_snapshot_refused(program, tmp_path):
-    """Not strict, since the processor's rounding may decide where the search ends."""
     with deploy(program, tmp_path, BUSES, UNITS, BRANCHES, outage="branch-3", stubs=130).running() as federation:
         outcome = federation.decide(1)
         promised(outcome["state"] == "published", outcome)

@@ -279,6 +279,8 @@ TEST(HardOutages, NameTheBusesThatGiveWayThoughALimitEndsAFlatCurve) {
 }
 
 TEST(HardOutages, StayInTheirBudgetOfExchanges) {
+  // Where no plant holds a voltage, each is tried as the one that does.
+  static constexpr int trials = 40;
   const auto most_exchanges = [](const RandomStudy& study) {
     int most = 0;
     for (const grid::Outage& outage : study.outages) {
@@ -286,7 +288,7 @@ TEST(HardOutages, StayInTheirBudgetOfExchanges) {
       const Tap tap = std::ref(abandoned);
       const auto run = Federation(study.grid, {&outage, 1}, {.physics = study.conditions.physics, .tap = &tap}).solve();
       const int exchanges = run->batches.exchanges + run->hard_outages[outage.id].exchanges;
-      EXPECT_LE(exchanges - abandoned.count(), 200) << "in the last start of " << outage.id;
+      EXPECT_LE(exchanges - abandoned.count(), 200 + trials) << "in the last start of " << outage.id;
       most = std::max(most, exchanges);
     }
     return most;

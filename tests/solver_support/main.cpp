@@ -10,6 +10,7 @@
 #include "grid/study.hpp"
 #include "solver_support/audit.hpp"
 #include "solver_support/kept_case.hpp"
+#include "solver_support/narrow_ranges.hpp"
 #include "solver_support/parallel.hpp"
 #include "solver_support/random_grids.hpp"
 #include "solver_support/shocks.hpp"
@@ -30,6 +31,7 @@ struct Options {
   std::set<std::string> only;
   std::pair<int, int> drifts;  ///< The first, and how many.
   bool flat = false;
+  bool narrow_ranges = false;
   bool each_hard_outage = false;
   std::uint64_t cut_seed = 0;
   std::string audit;
@@ -159,7 +161,8 @@ int run_random(const Options& options) {
     if (!options.write.empty()) {
       write_study_folder(random_study(seed, options.more_buses), options.write / std::to_string(seed));
     }
-    Audit found = survey_small(random_study(seed, options.more_buses), options);
+    Audit found = options.narrow_ranges ? survey_narrow_ranges(seed, options.idle_buses)
+                                        : survey_small(random_study(seed, options.more_buses), options);
     found.label(fmt::format("seed {}, ", seed));
     return found;
   });
@@ -239,6 +242,8 @@ int main(int argc, char** argv) try {
   app.add_option("--more-buses", options.more_buses, "Give each random network this many more");
   app.add_option("--idle-buses", options.idle_buses,
                  "Hang this many unloaded buses on each, so that it counts as large");
+  app.add_flag("--narrow-ranges", options.narrow_ranges,
+               "Draw networks of a few units with little reactive range, and try all their limit states");
   app.add_option("--areas", options.areas, "Partition the case anew");
   app.add_option("--snapshots", options.snapshots, "At most this many");
   app.add_option("--outages", options.outages, "At most this many");

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <utility>
 
 #include "solver/area/limits.hpp"
@@ -18,6 +19,12 @@ double within_limits(const Plant& plant, double reactive) {
   return std::max(plant.q_min, std::min(reactive, plant.q_max));
 }
 
+Plant without_limits(Plant plant) {
+  plant.q_max = std::numeric_limits<double>::infinity();
+  plant.q_min = -plant.q_max;
+  return plant;
+}
+
 }  // namespace
 
 Droops::Droops(const Network& network, std::span<const double> reactive) {
@@ -30,6 +37,30 @@ Droops::Droops(const Network& network, std::span<const double> reactive) {
                          .gain = has_range ? first_gain(plant) : 0});
     }
   }
+}
+
+bool Droops::lift_limits(const Network& network, std::size_t rank) {
+  const auto range_of = [&](const Droop* droop) {
+    return network.buses[droop->bus].plant.q_max - network.buses[droop->bus].plant.q_min;
+  };
+  std::vector<Droop*> ranked;
+  for (Droop& droop : plants_) {
+    if (range_of(&droop) > 0) {
+      ranked.push_back(&droop);
+    }
+  }
+  if (rank > ranked.size()) {
+    return false;
+  }
+  std::ranges::stable_sort(ranked, std::greater{}, range_of);
+  Droop& droop = *ranked[rank - 1];
+  droop.is_unlimited = true;
+  droop.gain = first_gain(without_limits(network.buses[droop.bus].plant));
+  return true;
+}
+
+bool Droops::regulates() const {
+  return std::ranges::count(plants_, Mode::holding, &Droop::mode) > 0;
 }
 
 void Droops::subtract_outputs(const Network& network, std::span<const double> vm, std::span<Complex> powers) const {
@@ -54,7 +85,8 @@ void Droops::advance(const Network& network, std::span<const double> vm) {
 
 // Behind a series capacitor a plant lowers its voltage by making more, and too long a step then leads the wrong way,
 // back to the limit that the plant has left. So each return shortens its next steps, and slows their growth.
-bool Droops::Droop::advance(const Plant& plant, double vm) {
+bool Droops::Droop::advance(Plant plant, double vm) {
+  plant = is_unlimited ? without_limits(plant) : plant;
   const double last_error = std::exchange(error, plant.set_point - vm);
   const double made = reactive + gain * error;
   reactive = within_limits(plant, made);

@@ -24,6 +24,9 @@ class Droops {
   /// Every plant starts between its limits, as near as it can to what `reactive` gives for its bus.
   Droops(const Network& network, std::span<const double> reactive);
 
+  /// From now on, the plant with the widest reactive range, at a `rank` of 1, has no limits. False if there are fewer.
+  bool lift_limits(const Network& network, std::size_t rank);
+
   /// Takes from each bus's power what its plant makes beyond its schedule.
   void subtract_outputs(const Network& network, std::span<const double> vm, std::span<Complex> powers) const;
   /// How fast the output at a bus falls as its voltage rises.
@@ -32,6 +35,8 @@ class Droops {
   void advance(const Network& network, std::span<const double> vm);
   /// In the last step no plant has reached or left a limit, and those between their limits were at their setpoints.
   [[nodiscard]] bool is_at_rest() const { return is_at_rest_; }
+  /// Some plant is between its limits.
+  [[nodiscard]] bool regulates() const;
   /// Sets those of the buses that regulate. A plant that is between its limits is `holding`.
   void give_modes(std::span<Mode> modes) const;
 
@@ -44,9 +49,10 @@ class Droops {
     double reactive = 0;
     double gain = 0;   ///< 0 at a limit.
     double error = 0;  ///< Its setpoint less its voltage, after the last step.
+    bool is_unlimited = false;
 
     /// True if it is at rest.
-    bool advance(const Plant& plant, double vm);
+    bool advance(Plant plant, double vm);
   };
 
   std::vector<Droop> plants_;  ///< In the order of their buses.

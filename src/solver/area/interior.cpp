@@ -296,6 +296,15 @@ void Interior::advance_droops() {
   is_evaluated_ = false;
 }
 
+bool Interior::lift_limits(std::size_t rank) {
+  auto next = std::make_shared<Droops>(*droops_);
+  const bool has_plant = next->lift_limits(*network_, rank);
+  droops_ = std::move(next);
+  tangent_ = {};
+  is_evaluated_ = false;
+  return has_plant;
+}
+
 void Interior::end_droops() {
   if (droops_) {
     std::exchange(droops_, nullptr)->give_modes(state_.modes);

@@ -107,6 +107,8 @@ class Interior {
   [[nodiscard]] const std::shared_ptr<const Droops>& droops() const { return droops_; }
   /// The plants begin to droop or, if they do, end one step and begin the next. `evaluate` must follow.
   void advance_droops();
+  /// One of them loses its limits while they droop: see `Droops::lift_limits`. `evaluate` must follow.
+  bool lift_limits(std::size_t rank);
   /// They take the limit states that they have reached. `evaluate` must follow.
   void end_droops();
   /// By node: dF by the share. Empty if the share changes nothing.

@@ -283,6 +283,7 @@ void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
     area.place(boundary_of(move));
     area.evaluate();
     step.droops() ? area.advance_droops() : switch_plants(area, step);
+    answer.set_failed(step.droops() && step.unlimited_rank() > 0 && !area.lift_limits(step.unlimited_rank()));
     area.evaluate();
   }
   if (!answer.failed()) {
@@ -296,6 +297,7 @@ void describe_state(const Interior& area, Answer& answer) {
   const State& state = area.state();
   double lowest_pu = 1;
   double highest_pu = 1;
+  answer.set_holds_voltage(area.droops() && area.droops()->regulates());
   for (Node node = 0; node < network.bus_count(); ++node) {
     if (network.energised[node] != 0) {
       lowest_pu = std::min(lowest_pu, state.vm[node]);

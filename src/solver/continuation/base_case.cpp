@@ -101,8 +101,9 @@ class BaseCase {
     } else if (!is_settled()) {
       co_await solve_as_textbook();
     }
-    if (!best_.is_sound()) {
-      consider(co_await regain_voltage_control(coordinator_, unregulated_, base_tolerance));
+    if (!best_.is_sound() && coordinator_.has_lost_voltage_control()) {
+      const CheckedPoint start = co_await begin(problem_.start(Start::MODEL));
+      consider(co_await regain_voltage_control(coordinator_, start, base_tolerance));
     }
     co_return true;
   }
@@ -122,8 +123,6 @@ class BaseCase {
     if (verdict.is_root() && verdict.standing < least) {
       if (verdict.lift) {
         lower_ = std::move(verdict);
-      } else if (!verdict.point.any(&Answer::holds_voltage)) {
-        unregulated_ = std::move(verdict.point);
       }
       return;
     }
@@ -245,8 +244,7 @@ class BaseCase {
   CheckedPoint origin_;  ///< The model's start or, once that has been tried, the last solution's.
   CheckedPoint loaded_;  ///< Where the curve from no load has ended.
   Verdict best_;
-  Verdict lower_;             ///< The last root on the lower branch that may have a twin.
-  CheckedPoint unregulated_;  ///< The last root that was turned down with no voltage held.
+  Verdict lower_;  ///< The last root on the lower branch that may have a twin.
   bool ran_out_ = false;
   std::vector<CenterId> folded_;
 };

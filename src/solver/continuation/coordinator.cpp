@@ -259,6 +259,13 @@ Task<CheckedPoint> Coordinator::step_in_lockstep(const CurvePoint& from, double 
   return ask_in_lockstep(std::move(position), std::move(move), {}, may_jump);
 }
 
+Task<CheckedPoint> Coordinator::lift_limits(const CurvePoint& from, std::size_t party, int rank) {
+  peer::Move move = plain_move();
+  move.mutable_newton()->set_droops(true);
+  move.mutable_newton()->set_unlimited_rank(rank);
+  return ask_in_lockstep(from->at, std::move(move), party);
+}
+
 Task<CheckedPoint> Coordinator::ask_in_lockstep(Position position, peer::Move move,
                                                 std::optional<std::size_t> only_party, bool may_jump) {
   Answer own;
@@ -433,6 +440,10 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
     describe_state(*position.area, own);
   }
   CheckedPoint point{std::make_shared<const Linearisation>(std::move(position)), std::move(own)};
+  // An area that has not been asked has not said what it holds.
+  *has_lost_voltage_control_ |=
+      !point.any(&Answer::holds_voltage) &&
+      std::ranges::all_of(point.others(), [](const auto& area) { return area->path != nullptr; });
   co_return point;
 }
 

@@ -69,6 +69,9 @@ class Coordinator {
   /// Of exchanges, and of the bytes that the parties allow. A solve that must restart, by their `slack_ends`, has none.
   [[nodiscard]] bool has_budget() const;
 
+  /// This coordinator, or one beside it, has met a point at which no plant holds a voltage.
+  [[nodiscard]] bool has_lost_voltage_control() const { return *has_lost_voltage_control_; }
+
   /// From now on, the other areas' plants switch by one state in each exchange at most.
   void stop_at_set_points() { stops_at_set_points_ = true; }
 
@@ -83,6 +86,9 @@ class Coordinator {
   /// exchange if the conductor's own area jumps.
   Task<CheckedPoint> step_in_lockstep(const CurvePoint& from, double share, peer::NewtonStep step,
                                       bool may_jump = true);
+  /// Where the plants have just begun to droop, that party's plant of that `rank` loses its limits. Only its area is
+  /// asked, and fails if it has fewer.
+  Task<CheckedPoint> lift_limits(const CurvePoint& from, std::size_t party, int rank);
   /// Has every area take its part in one step along the curve. It fails if that would pass a reactive limit.
   Task<CheckedPoint> step_along_curve(const CurvePoint& from, const CurveStep& step);
   /// Nothing moves. Each area says whether Newton's step to `share` would break a limit rule, or one plant
@@ -132,6 +138,7 @@ class Coordinator {
   int exchanges_ = 0;
   int budget_ = 0;
   std::shared_ptr<Traffic> traffic_ = std::make_shared<Traffic>();
+  std::shared_ptr<bool> has_lost_voltage_control_ = std::make_shared<bool>();
 };
 
 /// Which way the voltages run at a nose that lies ahead of `point`, for an area with these X-nodes.

@@ -190,22 +190,27 @@ Task<Verdict> seek_sound_root(Coordinator& coordinator, CheckedPoint start, bool
 }
 
 /// The upper branch comes before the state that is connected to the base case.
-Task<Verdict> on_upper_branch(Coordinator& coordinator, CheckedPoint start, Verdict verdict) {
+Task<Verdict> on_upper_branch(Coordinator& coordinator, CheckedPoint start, Verdict verdict, bool is_small) {
   verdict = co_await with_standing(coordinator, std::move(verdict));
-  if (!has_left_upper_branch(verdict)) {
+  if (verdict.is_sound()) {
     co_return verdict;
   }
-  Verdict found = co_await upper_twin_of(coordinator, verdict, outage_tolerance);
-  const bool is_twinless = found.standing == Standing::twinless;
-  if (is_twinless) {
-    verdict.standing = Standing::twinless;
+  Verdict found;
+  if (has_left_upper_branch(verdict)) {
+    found = co_await upper_twin_of(coordinator, verdict, outage_tolerance);
+    const bool is_twinless = found.standing == Standing::twinless;
+    if (is_twinless) {
+      verdict.standing = Standing::twinless;
+    }
+    if (!found.is_sound()) {
+      found = co_await seek_sound_root(coordinator, start, !is_twinless);
+    }
   }
-  if (!found.is_sound()) {
-    found = co_await seek_sound_root(coordinator, start, !is_twinless);
-  }
-  if (!found.is_sound()) {
-    const CheckedPoint from = verdict.is_root() ? verdict.point : start;
-    found = co_await regain_voltage_control(coordinator, from, outage_tolerance);
+  // Long steps check no point just where the last plant reaches its limit.
+  const bool may_lose_control =
+      !is_small && !verdict.is_root() && rests_on_few_plants(verdict.furthest ? verdict.furthest : start);
+  if (!found.is_sound() && (coordinator.has_lost_voltage_control() || may_lose_control)) {
+    found = co_await regain_voltage_control(coordinator, start, outage_tolerance);
   }
   if (found.is_sound() && (found.reason == peer::REASON_NONE || verdict.reason == peer::REASON_UNDETERMINED)) {
     co_return found;
@@ -229,7 +234,7 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
     OutageInLongSteps outage(coordinator, problem, start);
     verdict = co_await outage.solve();
   }
-  verdict = co_await on_upper_branch(coordinator, start, std::move(verdict));
+  verdict = co_await on_upper_branch(coordinator, start, std::move(verdict), problem.is_small);
   // Where no unit can move either way, the headroom has ended before any nose.
   const auto is_fixed = [](const peer::PathAnswer& area) {
     return area.slack_range().least() == area.slack_range().most();

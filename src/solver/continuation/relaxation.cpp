@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <tuple>
 
 #include "solver/constants.hpp"
 #include "solver/continuation/switching.hpp"
@@ -21,9 +23,9 @@ Task<CheckedPoint> step_from(Coordinator& coordinator, const CheckedPoint& from,
 
 enum class Goal : std::uint8_t { upper_root, any_root, nearby_root };
 
-Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, double share, Tolerance tolerance, Goal goal) {
+/// From where the plants have begun to droop.
+Task<Verdict> settle(Coordinator& coordinator, CheckedPoint here, double share, Tolerance tolerance, Goal goal) {
   const bool stays_near = goal == Goal::nearby_root;
-  CheckedPoint here = co_await step_from(coordinator, start, share, 0);
   double allowed = 1;
   for (int long_steps = 0;
        here && std::isfinite(here->distance) && long_steps < relaxation::most_long_steps && coordinator.has_budget();) {
@@ -48,7 +50,69 @@ Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, double share, 
   co_return Verdict{};
 }
 
+Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, double share, Tolerance tolerance, Goal goal) {
+  CheckedPoint drooping = co_await step_from(coordinator, start, share, 0);
+  co_return co_await settle(coordinator, std::move(drooping), share, tolerance, goal);
+}
+
+Task<Verdict> settle_round_plant(Coordinator& coordinator, CheckedPoint drooping, std::size_t party, int rank,
+                                 Tolerance tolerance) {
+  CheckedPoint lifted = co_await coordinator.lift_limits(drooping.point, party, rank);
+  const Verdict found = co_await settle(coordinator, std::move(lifted), 1, tolerance, Goal::upper_root);
+  co_return found.is_sound() ? found : Verdict{};
+}
+
+/// Such roots lie above each other at every node, so the highest is the same wherever the borders run.
+auto preference_for(const Verdict& verdict) {
+  const std::vector<double> none;
+  const std::vector<double>& boundary = verdict.point ? verdict.point->at.boundary : none;
+  double level_pu = 0;
+  for (std::size_t row = 1; row + 2 < boundary.size(); row += 2) {
+    level_pu += boundary[row];
+  }
+  if (verdict.point && verdict.point->at.area) {
+    const std::vector<double>& vm = verdict.point->at.area->state().vm;
+    level_pu += std::reduce(vm.begin(), vm.end());
+  }
+  return std::tuple(verdict.is_sound(), verdict.reason == peer::REASON_NONE, level_pu);
+}
+
 }  // namespace
+
+bool rests_on_few_plants(const CheckedPoint& point) {
+  const std::vector<Mode>& modes = point->at.area.value().state().modes;
+  std::ptrdiff_t holding = std::ranges::count(modes, Mode::holding);
+  std::ptrdiff_t plants = std::ssize(modes) - std::ranges::count(modes, Mode::scheduled);
+  // Another area does not tell how many it has, so it counts as one, which may hold if it has not been asked.
+  for (const auto& area : point.others()) {
+    const Answer& answer = area->answer;
+    const bool has_plant = answer.holds_voltage() || answer.slack_range().least() < answer.slack_range().most();
+    plants += has_plant ? 1 : 0;
+    holding += answer.holds_voltage() || !area->path ? 1 : 0;
+  }
+  return holding <= relaxation::few_plants && plants > 1;
+}
+
+Task<Verdict> regain_voltage_control(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
+  if (!start) {
+    co_return Verdict{};
+  }
+  coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
+  const CheckedPoint drooping = co_await step_from(coordinator, start, 1, 0);
+  if (!drooping) {
+    co_return Verdict{};
+  }
+  const int parties = static_cast<int>(start.others().size()) + (start->at.area ? 1 : 0);
+  std::vector<Job<Verdict>> jobs;
+  for (int trial = 0; trial < std::min(relaxation::most_trials, parties * relaxation::most_trials_in_an_area);
+       ++trial) {
+    jobs.emplace_back([&, trial](Coordinator& each) {
+      return settle_round_plant(each, drooping, trial % parties, 1 + trial / parties, tolerance);
+    });
+  }
+  const std::vector<Verdict> found = co_await in_parallel(coordinator, std::move(jobs));
+  co_return std::ranges::max(found, {}, preference_for);
+}
 
 Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
   return relax(coordinator, std::move(start), 1, tolerance, Goal::upper_root);

@@ -11,9 +11,6 @@ namespace {
 
 using Answer = peer::PathAnswer;
 
-/// More than the setpoints of a network usually differ.
-constexpr float past_set_points_pu = 0.125F;
-
 /// Points that have been met, told apart by where Newton's method leads from them.
 class Places {
  public:
@@ -177,28 +174,6 @@ Task<Verdict> solve_as_central_solver(Coordinator& coordinator, CheckedPoint sta
                       .rank = std::move(rank),
                       .tries_flat_start = true};
   co_return co_await switch_between_solves(coordinator, search);
-}
-
-Task<Verdict> regain_voltage_control(Coordinator& coordinator, CheckedPoint from, Tolerance tolerance) {
-  if (!from || from.any(&Answer::holds_voltage)) {
-    co_return Verdict{};
-  }
-  for (const float lift_pu : {past_set_points_pu, -past_set_points_pu}) {
-    coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges / 2);
-    peer::NewtonStep step;
-    step.set_lift(lift_pu);
-    step.mutable_rises()->Resize(static_cast<int>(from->at.boundary.size()), 0);
-    step.set_switching_share(1);
-    const CheckedPoint start = co_await coordinator.step_in_lockstep(from.point, 1, step);
-    if (!start) {
-      continue;
-    }
-    const Verdict found = co_await solve_briefly(coordinator, start, 1, tolerance);
-    if (found.is_sound()) {
-      co_return found;
-    }
-  }
-  co_return Verdict{};
 }
 
 Task<Verdict> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share, Tolerance tolerance,

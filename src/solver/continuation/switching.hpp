@@ -39,11 +39,6 @@ Task<Verdict> switch_between_solves(Coordinator& coordinator, const Search& sear
 Task<Verdict> solve_as_central_solver(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance,
                                       std::function<double(const Verdict&)> rank);
 
-/// A state with every plant at a limit can lie between two sound roots, and draw every other search. This starts above
-/// it, where the plants at QMAX hold their voltages again, and then below it, where those at QMIN do. It has a budget
-/// of its own, and gives only a sound root. It tries nothing if a plant holds a voltage at `from`.
-Task<Verdict> regain_voltage_control(Coordinator& coordinator, CheckedPoint from, Tolerance tolerance);
-
 /// One brief attempt from there.
 Task<Verdict> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share, Tolerance tolerance,
                             bool gives_lower_roots = false);

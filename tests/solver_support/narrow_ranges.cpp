@@ -1,0 +1,106 @@
+#include "solver_support/narrow_ranges.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "grid/outages.hpp"
+#include "solver_support/dice.hpp"
+#include "solver_support/oracle.hpp"
+#include "solver_support/random_grids.hpp"
+#include "solver_support/reported.hpp"
+
+namespace tieline::solver::testing {
+namespace {
+
+grid::Grid draw_grid(int seed) {
+  Dice dice(seed);
+  grid::Grid grid;
+  const int count = 3 + dice.below(10);
+  const int areas = 1 + dice.below(3);
+  const double size_mw = 30 << dice.below(3);
+  const double charging_pu = std::array{0.0, 0.05, 0.3}.at(dice.below(3));
+  const double share_with_banks = 0.3 * dice.below(3);
+  double load_mw = 0;
+  for (int index = 0; index < count; ++index) {
+    grid.buses.push_back({.number = index + 1, .area = 1 + index * areas / count, .base_kv = 230});
+    grid::Bus& bus = grid.buses.back();
+    bus.pd_mw = dice.chance(0.7) ? size_mw * dice.between(0.2, 1) : 0;
+    bus.qd_mvar = bus.pd_mw * dice.between(0, 0.4);
+    bus.bs_mvar = dice.chance(share_with_banks) ? bus.pd_mw * dice.between(0, 0.8) : 0;
+    load_mw += bus.pd_mw;
+  }
+  for (int index = 1, lines = count + dice.below(count); index <= lines; ++index) {
+    const int from = index < count ? index : 1 + dice.below(count - 1);
+    const int to = dice.below(from);
+    const double x_pu = dice.between(0.02, 0.2);
+    grid.branches.push_back(
+        {index,
+         from,
+         to,
+         {.r_pu = x_pu * dice.between(0.03, 0.3), .x_pu = x_pu, .b_pu = dice.between(0, charging_pu)}});
+  }
+  const int units = 2 + dice.below(std::min(4, count - 1));
+  for (int unit = 0; unit < units; ++unit) {
+    const int bus = unit * count / units;
+    grid.buses[bus].type = unit == 0 ? grid::BusType::reference : grid::BusType::pv;
+    const double pg_mw = 1 + load_mw / units * dice.between(0.6, 1.4);
+    const double qmax_mvar = pg_mw * std::array{0.1, 0.15, 0.3, 0.5, 0.8}.at(dice.below(5));
+    grid::Generator& generator = grid.generators.emplace_back(grid::Generator{
+        .element = unit + 1, .bus = bus, .pg_mw = pg_mw, .qmax_mvar = qmax_mvar, .pmax_mw = 2 * load_mw + 50});
+    generator.qmin_mvar = -qmax_mvar * dice.between(0.2, 1);
+    generator.vg_pu = dice.between(0.99, 1.05);
+  }
+  return grid;
+}
+
+/// Tries every limit state from flat voltages. Only a state between 0.8 and 1.2 pu counts.
+bool has_ordinary_root(const grid::Grid& grid, const Islands& islands) {
+  const WholeNetwork network(grid, {}, islands);
+  Newton newton(network, {.iterations = 10});
+  for (int states = 0; network.is_balanced() && states < std::pow(3, grid.generators.size()); ++states) {
+    CentralState state = start_of(grid, network, nullptr);
+    for (int rest = states; const grid::Generator& unit : grid.generators) {
+      state.limit[unit.bus] = network.sites[unit.bus].set_point ? rest % 3 - 1 : 0;
+      rest /= 3;
+    }
+    if (newton.is_regulated(state, 0) && newton.solve(state) && newton.breaches(state).empty() &&
+        network.spare(state.slack) > 0 && std::ranges::min(state.vm) > 0.8 && std::ranges::max(state.vm) < 1.2 &&
+        quality_of(grid, {}, state) == Quality::ordinary) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+Audit survey_narrow_ranges(int seed, int idle_buses) {
+  const grid::Grid bare = draw_grid(seed);
+  const std::vector<grid::Outage> outages = grid::all_single_outages(bare);
+  grid::Grid whole = bare;
+  enlarge(whole, 0, idle_buses);
+  const auto run = Federation(whole, outages).solve();
+  Audit audit;
+  const auto judge = [&](const std::string& name, const std::optional<Reported>& ours, const grid::Grid& solved,
+                         const grid::Grid& without_idle, const Islands& islands) {
+    if (ours && is_regulated(solved, {}, ours->state)) {
+      ++audit.both_solved;
+    } else if (has_ordinary_root(without_idle, islands)) {
+      audit.faults.push_back(name + (ours ? ": no voltage is held" : ": it is not solved") + ", though it could be");
+    } else {
+      ++audit.neither_solved;
+    }
+  };
+  const bool is_solved = run->base().refusal() == peer::REASON_NONE;
+  const auto base = is_solved ? std::optional(check_report(run->report(), whole, {}, nullptr)) : std::nullopt;
+  judge("base case", base, whole, bare, base_islands(bare));
+  for (const grid::Outage& outage : std::span(outages).first(base ? outages.size() : 0)) {
+    const grid::Grid after = without(whole, outage);
+    const bool has_state = run->outage(outage.id).no_solution() == peer::REASON_NONE;
+    judge(outage.id, has_state ? std::optional(check_report(run->report(outage.id), after, {}, &*base)) : std::nullopt,
+          after, without(bare, outage), surviving_islands(without(bare, outage), base_islands(bare)));
+  }
+  return audit;
+}
+
+}  // namespace tieline::solver::testing
