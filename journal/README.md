@@ -208,6 +208,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [old-solution-changes-when-a-center-joins](old-solution-changes-when-a-center-joins.md) | A solution read differently once a center joined |
 | [one-cut-link-stalls-every-exchange](one-cut-link-stalls-every-exchange.md) | One cut link stalled every exchange |
 | [one-read-exhausts-memory](one-read-exhausts-memory.md) | One read exhausted the memory |
+| [one-regulating-unit-base-case-refused](one-regulating-unit-base-case-refused.md) | Few units with little reactive range got solvable cases refused |
 | [one-slow-clock-refuses-a-snapshot](one-slow-clock-refuses-a-snapshot.md) | One slow clock refused a snapshot |
 | [operators-folder-never-gets-the-charter](operators-folder-never-gets-the-charter.md) | The operator's folder never learned an adopted charter |
 | [outage-angles-out-by-four-tolerances](outage-angles-out-by-four-tolerances.md) | Solved outages were four tolerances out at the far end of a long area |

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <tuple>
 
 #include "solver/constants.hpp"
 #include "solver/continuation/switching.hpp"
@@ -58,23 +57,18 @@ Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, double share, 
 Task<Verdict> settle_round_plant(Coordinator& coordinator, CheckedPoint drooping, std::size_t party, int rank,
                                  Tolerance tolerance) {
   CheckedPoint lifted = co_await coordinator.lift_limits(drooping.point, party, rank);
-  const Verdict found = co_await settle(coordinator, std::move(lifted), 1, tolerance, Goal::upper_root);
-  co_return found.is_sound() ? found : Verdict{};
+  co_return co_await settle(coordinator, std::move(lifted), 1, tolerance, Goal::upper_root);
 }
 
-/// Such roots lie above each other at every node, so the highest is the same wherever the borders run.
-auto preference_for(const Verdict& verdict) {
-  const std::vector<double> none;
-  const std::vector<double>& boundary = verdict.point ? verdict.point->at.boundary : none;
-  double level_pu = 0;
-  for (std::size_t row = 1; row + 2 < boundary.size(); row += 2) {
-    level_pu += boundary[row];
+/// Headroom comes first. Sound roots lie above each other at every node, so the highest is the same wherever the
+/// borders run.
+std::pair<bool, double> preference_for(const Verdict& root) {
+  const Position& at = root.point->at;
+  double level_pu = at.area ? std::reduce(at.area->state().vm.begin(), at.area->state().vm.end()) : 0;
+  for (std::size_t row = 1; row + 2 < at.boundary.size(); row += 2) {
+    level_pu += at.boundary[row];
   }
-  if (verdict.point && verdict.point->at.area) {
-    const std::vector<double>& vm = verdict.point->at.area->state().vm;
-    level_pu += std::reduce(vm.begin(), vm.end());
-  }
-  return std::tuple(verdict.is_sound(), verdict.reason == peer::REASON_NONE, level_pu);
+  return {root.reason == peer::REASON_NONE, level_pu};
 }
 
 }  // namespace
@@ -110,8 +104,9 @@ Task<Verdict> regain_voltage_control(Coordinator& coordinator, CheckedPoint star
       return settle_round_plant(each, drooping, trial % parties, 1 + trial / parties, tolerance);
     });
   }
-  const std::vector<Verdict> found = co_await in_parallel(coordinator, std::move(jobs));
-  co_return std::ranges::max(found, {}, preference_for);
+  std::vector<Verdict> found = co_await in_parallel(coordinator, std::move(jobs));
+  std::erase_if(found, [](const Verdict& each) { return !each.is_sound(); });
+  co_return found.empty() ? Verdict{} : std::ranges::max(found, {}, preference_for);
 }
 
 Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
