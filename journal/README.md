@@ -154,6 +154,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [dataframe-rows-after-end](dataframe-rows-after-end.md) | A DataFrame with rows after its end was taken |
 | [dataframe-skips-file-rules](dataframe-skips-file-rules.md) | A DataFrame's text was not judged as a file's |
 | [debug-switch-turns-the-tolerances-off](debug-switch-turns-the-tolerances-off.md) | A stray switch turned the narrow tolerances off |
+| [ditto-marks-swallow-rows](ditto-marks-swallow-rows.md) | Ditto marks swallowed rows |
 | [down-center-locked-out-by-new-authorities](down-center-locked-out-by-new-authorities.md) | A center that missed the new authorities of all others could not rejoin by itself |
 | [down-replica-locked-out-by-new-authority](down-replica-locked-out-by-new-authority.md) | A replica that missed a change of authority could never return |
 | [earlier-snapshot-still-chooses-the-root](earlier-snapshot-still-chooses-the-root.md) | One snapshot still chose between two sound roots |
@@ -163,6 +164,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [export-exit-codes](export-exit-codes.md) | export gave the wrong exit codes |
 | [export-with-zero-impedance-unsolvable](export-with-zero-impedance-unsolvable.md) | An export with a zero impedance could not be solved |
 | [false-collapse-depends-on-earlier-snapshots](false-collapse-depends-on-earlier-snapshots.md) | A nose is probed before it counts |
+| [file-cut-inside-its-last-number-is-taken](file-cut-inside-its-last-number-is-taken.md) | A file cut inside its last number was taken |
+| [first-of-two-joined-files-dropped](first-of-two-joined-files-dropped.md) | The first of two joined files was dropped |
 | [flipped-log-bit-after-a-checkpoint-gives-404](flipped-log-bit-after-a-checkpoint-gives-404.md) | A flipped bit in the log left a mixture of pages |
 | [full-disks-take-latest-away](full-disks-take-latest-away.md) | Full disks took `latest` away |
 | [full-disks-that-differ-never-restart](full-disks-that-differ-never-restart.md) | Disks that filled a snapshot apart never became healthy again |
@@ -198,6 +201,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [metrics-scrape-crashes-replica](metrics-scrape-crashes-replica.md) | A scrape of /metrics crashed the replica |
 | [metrics-scrape-gives-torn-solution](metrics-scrape-gives-torn-solution.md) | A scrape of /metrics tore a solution |
 | [minor-island-published-on-the-lower-branch](minor-island-published-on-the-lower-branch.md) | A minor island on the lower branch |
+| [misnamed-study-files-skipped](misnamed-study-files-skipped.md) | Files with another extension were skipped |
 | [model-in-force-only-in-the-archive](model-in-force-only-in-the-archive.md) | The model in force lived only in the archive |
 | [neighbours-disk-is-taken-for-own](neighbours-disk-is-taken-for-own.md) | A replica ran on another center's data folder |
 | [new-federation-adopts-a-leftover-disk](new-federation-adopts-a-leftover-disk.md) | A new federation adopted the history of one leftover disk |

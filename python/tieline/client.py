@@ -4,7 +4,6 @@ import json
 import os
 import time
 import tomllib
-import warnings
 from collections.abc import Iterator, Sequence
 from datetime import datetime
 from os import PathLike
@@ -64,13 +63,10 @@ def _outage_text(file: Path) -> str:
     if b"\0" in (content := file.read_bytes()):  # The center refuses it, and names its format.
         return content.decode("utf-8", "replace")
     try:
-        text = file.read_text("utf-8")
+        return file.read_text("utf-8")
     except UnicodeDecodeError as error:  # Replacing letters could merge two names.
         error.add_note(f"Save {file} as UTF-8.")
         raise
-    if (unended := text.rpartition("\n")[2]) not in ("", "end,,", "];"):
-        warnings.warn(f"{file} stops at {unended!r} with no line end. Make sure that it is not cut off.", stacklevel=3)
-    return text
 
 
 def _read_token(file: Path) -> str:

@@ -101,7 +101,7 @@ void run_check(CheckOptions options) {
   for (const fs::path& snapshot : options.snapshots) {
     attempt(snapshot, [&] {
       const auto coverage = is_study ? grid::Coverage::study : center_coverage;
-      const std::string text = is_study ? read_table_text(snapshot) : read_file(snapshot);
+      const std::string text = read_file(snapshot);
       return fmt::format("{} values",
                          grid::read_snapshot(text, snapshot.string(), grid, coverage, physics).readings.size());
     });

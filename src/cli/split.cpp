@@ -136,8 +136,7 @@ void write_snapshots(const fs::path& folder, const grid::Study& study, const Mod
   constexpr std::size_t between_reports = 50;
   std::size_t written = 0;
   for (const auto& [id, file] : study.snapshots) {
-    write(id,
-          grid::read_snapshot(read_table_text(file), file.string(), study.grid, grid::Coverage::study, study.physics));
+    write(id, grid::read_snapshot(read_file(file), file.string(), study.grid, grid::Coverage::study, study.physics));
     if (++written % between_reports == 0) {
       fmt::print(stderr, "Split {} of {} snapshots\n", written, study.snapshots.size());
     }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <tuple>
+
 #include "base/files.hpp"
 #include "grid/foreign_formats.hpp"
 #include "grid/mat_file.hpp"
@@ -29,13 +31,7 @@ std::string read_table_text(const std::filesystem::path& file) {
   if (text.find('\0') != std::string::npos) {
     grid::refuse_foreign_format(text, file.string(), "save it as CSV");
   }
-  const std::string_view plain = grid::plain_text(text, file.string());
-  // Typed files often end so too, and nothing tells them from a cut one.
-  if (const std::string_view unended = plain.substr(plain.find_last_of("\r\n") + 1);
-      !unended.empty() && unended != "end,," && unended != "];") {
-    fmt::print(stderr, "Note: {} stops at {} with no line end. Make sure that it is not cut off.\n", file.string(),
-               grid::excerpt(unended));
-  }
+  std::ignore = grid::plain_text(text, file.string());
   return text;
 }
 

@@ -13,7 +13,7 @@ namespace tieline::cli {
 
 /// A case as text. A MAT file is written out as a `.m` file would be.
 std::string read_model_text(const std::filesystem::path& file);
-/// Outage lists and a study's snapshots need no end marker, so this says when a file may have been cut off.
+/// Throws InputError, naming the format, if the file is not text.
 std::string read_table_text(const std::filesystem::path& file);
 /// Without a file, every single outage. Throws InputError.
 std::vector<grid::Outage> read_outage_list(const std::optional<std::filesystem::path>& file, const grid::Grid& grid);

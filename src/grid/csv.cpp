@@ -1,12 +1,14 @@
 #include "grid/csv.hpp"
 
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 
 #include "base/check.hpp"
+#include "grid/fields.hpp"
 #include "grid/foreign_formats.hpp"
 #include "grid/text.hpp"
 
@@ -37,6 +39,34 @@ constexpr bool is_bare(std::string_view cell) {
   return cell.empty() || (is_plain(cell.front()) && is_plain(cell.back()));
 }
 
+/// Whether a line has three cells or more, among them a table's name and a number, whatever its separator, its quotes
+/// and the order of its columns.
+bool reads_as_data(std::string_view line) {
+  std::size_t cells = 0;
+  bool has_table = false;
+  bool has_number = false;
+  for (const absl::string_view piece : absl::StrSplit(std::string(line), absl::ByAnyChar(",;\t|\""))) {
+    const std::string_view cell = trimmed(without_byte_order_mark({piece.data(), piece.size()}));
+    cells += cell.empty() ? 0 : 1;
+    has_table = has_table || table_named(cell);
+    has_number = has_number || parse_number(cell);
+  }
+  return cells >= 3 && has_table && has_number;
+}
+
+/// Of the lines of `text` that read as data, the one after `skipped` others. They count from 0.
+std::optional<std::size_t> find_data_line(std::string_view text, std::size_t skipped) {
+  for (std::size_t line = 0; !text.empty(); ++line) {
+    const std::size_t length = std::min(text.find_first_of("\r\n"), text.size());
+    if (reads_as_data(text.substr(0, length)) && skipped-- == 0) {
+      return line;
+    }
+    text.remove_prefix(length);
+    text.remove_prefix(std::min<std::size_t>(text.starts_with("\r\n") ? 2 : 1, text.size()));
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 CsvReader::CsvReader(std::string_view text, std::string_view file_name, std::initializer_list<std::string_view> columns)
@@ -52,7 +82,12 @@ CsvReader::CsvReader(std::string_view text, std::string_view file_name, std::ini
   if (separator_ == ',') {
     splits_.emplace(file_name, places_, cells_.size());
   }
-  check_other_columns();
+  check_column_names();
+  // An unnamed first column is a DataFrame's index. Text under a later one is a number split at its decimal comma.
+  for (std::size_t place = 0; place < cells_.size(); ++place) {
+    may_hold_text_.push_back(is_known_column(place) || place == 0);
+  }
+  first_unnamed_ = std::find(may_hold_text_.begin(), may_hold_text_.end(), false) - may_hold_text_.begin();
   check_title_rows();
 }
 
@@ -98,31 +133,45 @@ bool CsvReader::find_header(std::vector<std::string_view>& closest_missing) {
   return false;
 }
 
-void CsvReader::check_other_columns() {
-  // An unnamed first column is a DataFrame's index. Text under a later one is a number split at its decimal comma.
+bool CsvReader::is_known_column(std::size_t place) const {
+  return std::ranges::count(places_, place) > 0 ||
+         std::ranges::any_of(remark_columns, [&](auto remark) { return is_word(cells_[place], remark); });
+}
+
+void CsvReader::check_column_names() const {
   for (std::size_t place = 0; place < cells_.size(); ++place) {
-    const std::string_view name = cells_[place];
-    const bool known = std::ranges::count(places_, place) > 0 ||
-                       std::ranges::any_of(remark_columns, [&](auto remark) { return is_word(name, remark); });
-    if (!known && !name.empty()) {
+    if (!is_known_column(place) && !cells_[place].empty()) {
       fail(fmt::format("the column {} is unknown or repeated; the columns are {}, and remarks go under 'comment'",
-                       excerpt(name), fmt::join(columns_, ", ")));
+                       excerpt(cells_[place]), fmt::join(columns_, ", ")));
     }
-    may_hold_text_.push_back(known || place == 0);
   }
-  first_unnamed_ = std::find(may_hold_text_.begin(), may_hold_text_.end(), false) - may_hold_text_.begin();
 }
 
 void CsvReader::check_title_rows() {
   const std::size_t header_line = row_line_;
+  const std::string cause = fmt::format("this row of data stands above the header, which is on line {}", header_line);
+  if (const auto line = find_data_line(text_.substr(0, row_offset_), 0)) {
+    reject(file_name_, *line + 1, cause + "; files that are joined need the same separator and columns");
+  }
+  // A row whose table is misspelt.
   const std::size_t element = std::ranges::find(columns_, "element") - columns_.begin();
   rewind();
   for (read_row(); row_line_ < header_line; read_row()) {
     const bool filled =
         std::ranges::all_of(places_, [&](auto place) { return place < cells_.size() && !cells_[place].empty(); });
     if (filled && parse_number(absl::StrReplaceAll(std::string(text(element)), {{",", "."}}))) {
-      fail(fmt::format("this row of data stands above the header, which is on line {}", header_line));
+      fail(cause);
     }
+  }
+}
+
+void CsvReader::check_quoted_lines() const {
+  // One line of the row holds its own data.
+  if (const auto line = find_data_line(text_.substr(row_offset_, offset_ - row_offset_), row_is_header() ? 0 : 1)) {
+    fail(
+        fmt::format("a quote opens here and takes in line {}, which reads as a row of data; write no ditto marks, "
+                    "and close each quote on its own line",
+                    row_line_ + *line));
   }
 }
 
@@ -131,6 +180,7 @@ std::string_view CsvReader::read_quoted_cell() {
   std::string* unescaped = nullptr;
   for (std::size_t piece = start; offset_ < text_.size(); ++offset_) {
     next_line_ += text_[offset_] == '\n' ? 1 : 0;
+    quotes_line_end_ = quotes_line_end_ || text_[offset_] == '\n' || text_[offset_] == '\r';
     if (text_[offset_] != '"') {
       continue;
     }
@@ -168,6 +218,8 @@ void CsvReader::read_row() {
   cells_.clear();
   unescaped_.clear();
   open_quote_ = false;
+  quotes_line_end_ = false;
+  row_offset_ = offset_;
   row_line_ = next_line_++;
   char stop = 0;
   do {
@@ -196,13 +248,21 @@ bool CsvReader::next() {
     if (open_quote_) {
       fail("a quoted cell is not closed, or text follows its closing quote");
     }
+    if (quotes_line_end_) {
+      check_quoted_lines();
+    }
+    if (row_is_header()) {
+      cells_.front() = without_byte_order_mark(cells_.front());
+      check_column_names();
+      continue;
+    }
     for (std::size_t place = first_unnamed_; place < cells_.size(); ++place) {
       if (!cells_[place].empty() && (place >= may_hold_text_.size() || !may_hold_text_[place])) {
         fail(fmt::format("the cell {} is under no column; a decimal comma needs quotes or semicolons between cells",
                          excerpt(cells_[place])));
       }
     }
-    if (!std::ranges::all_of(cells_, &std::string_view::empty) && !row_is_header()) {
+    if (!std::ranges::all_of(cells_, &std::string_view::empty)) {
       if (splits_) {
         splits_->take_row(cells_, row_line_);
       }
@@ -218,6 +278,15 @@ bool CsvReader::next() {
 
 bool CsvReader::at_last_row() const {
   return text_.find_first_not_of(",;\t| \r\n", offset_) == std::string_view::npos;
+}
+
+std::string_view CsvReader::run_on(std::size_t column) const {
+  const std::size_t after = places_[column] + 1;
+  if (separator_ != ',' || after >= cells_.size() || std::ranges::count(places_, after) > 0) {
+    return {};
+  }
+  const std::string_view row = text_.substr(row_offset_, offset_ - row_offset_);
+  return row.find(fmt::format("{}, {}", text(column), cells_[after])) == std::string_view::npos ? "" : cells_[after];
 }
 
 std::int64_t CsvReader::integer(std::size_t column) const {

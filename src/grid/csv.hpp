@@ -20,7 +20,7 @@ namespace tieline::grid {
 class CsvReader {
  public:
   /// Finds the header, which must name all of `columns`. One of them is "element". Cells are then asked for by their
-  /// position in `columns`.
+  /// position in `columns`. No line that reads as a row of data is passed over as a title or a remark.
   CsvReader(std::string_view text, std::string_view file_name, std::initializer_list<std::string_view> columns);
 
   /// Moves to the next row with content. False at the end of the file.
@@ -31,6 +31,8 @@ class CsvReader {
   [[nodiscard]] bool ends_file(std::size_t column) const {
     return std::to_address(text(column).end()) == std::to_address(text_.end());
   }
+  /// The remark after this cell, if only a comma and a space part them, as they would the words of one text.
+  [[nodiscard]] std::string_view run_on(std::size_t column) const;
   [[nodiscard]] std::size_t line() const { return row_line_; }
 
   /// Without quotes and surrounding spaces; valid until `next`.
@@ -51,8 +53,10 @@ class CsvReader {
   std::string_view unwrap(std::string_view cell);
   [[nodiscard]] bool row_is_header() const;
   bool find_header(std::vector<std::string_view>& closest_missing);
+  [[nodiscard]] bool is_known_column(std::size_t place) const;
+  void check_column_names() const;
   void check_title_rows();
-  void check_other_columns();
+  void check_quoted_lines() const;
 
   std::string_view text_;
   std::string_view file_name_;
@@ -63,9 +67,11 @@ class CsvReader {
   char separator_ = ',';
   std::array<bool, 256> ends_cell_{};  ///< By letter.
   std::size_t offset_ = 0;
+  std::size_t row_offset_ = 0;
   std::size_t next_line_ = 1;
   std::size_t row_line_ = 0;
   bool open_quote_ = false;
+  bool quotes_line_end_ = false;
   std::vector<std::string_view> cells_;
   std::deque<std::string> unescaped_;  ///< Backs the cells that held doubled quotes.
   DecimalReader numbers_;

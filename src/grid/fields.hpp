@@ -3,12 +3,14 @@
 // What each field of a snapshot is called, where it belongs and what it may hold.
 
 #include <array>
+#include <optional>
 #include <string_view>
 #include <vector>
 
 #include "grid/numbering.hpp"
 #include "grid/range.hpp"
 #include "grid/snapshot.hpp"
+#include "grid/text.hpp"
 
 namespace tieline::grid {
 
@@ -53,6 +55,16 @@ constexpr const FieldInfo& info(Field field) {
 
 constexpr std::string_view name(Table table) {
   return table_names[raw(table)];
+}
+
+/// As a CSV file spells it.
+constexpr std::optional<Table> table_named(std::string_view cell) {
+  for (std::size_t table = 0; table < table_names.size(); ++table) {
+    if (is_word(cell, table_names[table])) {
+      return static_cast<Table>(table);
+    }
+  }
+  return is_word(cell, "generator") ? std::optional(Table::gen) : std::nullopt;
 }
 
 /// The to end of a tie has no tap or shift of its own.

@@ -1,6 +1,7 @@
 #include "grid/numbering.hpp"
 
 #include <algorithm>
+#include <string>
 
 namespace tieline::grid {
 
@@ -23,6 +24,17 @@ std::int64_t number_at(const Grid& grid, Table table, std::int32_t position) {
                                            : grid.ties[position - grid.branches.size()].element;
   }
   return table == Table::bus ? grid.buses[position].number : grid.generators[position].element;
+}
+
+std::optional<std::int64_t> longer_number(const Grid& grid, Table table, std::int64_t number) {
+  const std::string digits = std::to_string(number);
+  for (std::int32_t position = 0; position < table_size(grid, table); ++position) {
+    if (const std::int64_t other = number_at(grid, table, position);
+        other != number && std::to_string(other).starts_with(digits)) {
+      return other;
+    }
+  }
+  return std::nullopt;
 }
 
 Numbering::Numbering(const Grid& grid, Table table) : sorted_(table_size(grid, table)) {

@@ -17,6 +17,8 @@ enum class Table { bus, gen, branch, dcline };
 std::int32_t table_size(const Grid& grid, Table table);
 /// The number by which files and results name a position.
 std::int64_t number_at(const Grid& grid, Table table, std::int32_t position);
+/// Another number of the table that begins with the digits of `number`, and so could have been cut down to it.
+std::optional<std::int64_t> longer_number(const Grid& grid, Table table, std::int64_t number);
 
 /// Finds positions by those numbers. Numbers asked for in rising order cost no search.
 class Numbering {

@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <boost/locale/encoding_utf.hpp>
 #include <iterator>
+#include <map>
 #include <unordered_map>
 
 #include "grid/change_table.hpp"
 #include "grid/csv.hpp"
+#include "grid/fields.hpp"
 #include "grid/numbering.hpp"
 #include "grid/text.hpp"
 
@@ -39,15 +41,6 @@ std::string read_id(const CsvReader& csv) {
 /// The digits that end an id, as in branch-120.
 std::string_view number_in(std::string_view id) {
   return id.substr(id.find_last_not_of("0123456789") + 1);
-}
-
-/// Where ids carry their element's number, they show a file that stops inside that number.
-void refuse_cut_number(const CsvReader& csv) {
-  const std::string_view named = number_in(csv.text(id_column));
-  const std::string_view element = csv.text(element_column);
-  if (csv.ends_file(element_column) && named.starts_with(element) && named != element) {
-    csv.fail(fmt::format("the file seems cut off inside the number {}; if {} is meant, end the line", named, element));
-  }
 }
 
 void add_once(std::vector<std::int32_t>& positions, std::int32_t position) {
@@ -119,25 +112,65 @@ bool is_end_row(const CsvReader& csv) {
          csv.text(element_column).empty();
 }
 
+/// Reads the ids of a CSV list, and what they say about the rows.
+class IdReader {
+ public:
+  explicit IdReader(const CsvReader& csv) : csv_(csv) {}
+
+  std::string read() {
+    std::string id = read_id(csv_);
+    const auto [entry, is_new] = run_ons_.try_emplace(id, csv_.run_on(id_column));
+    if (entry->second != csv_.run_on(id_column)) {
+      csv_.fail(fmt::format("the id {} of several rows could go on after its comma; put the whole id in quotes",
+                            excerpt(id)));
+    }
+    returns_ = !is_new && id != last_;
+    has_other_numbers_ = has_other_numbers_ || (!number_in(id).empty() && number_in(id) != csv_.text(element_column));
+    last_ = id;
+    return id;
+  }
+
+  /// Whether the list's ids end with their element's number, and so does this one.
+  [[nodiscard]] bool confirms_element() const { return !has_other_numbers_ && !number_in(last_).empty(); }
+
+  /// Another outage that the row could belong to, if its id was cut.
+  [[nodiscard]] std::string rival() const {
+    if (const auto next = run_ons_.upper_bound(last_); next != run_ons_.end() && next->first.starts_with(last_)) {
+      return "the outage " + excerpt(next->first);
+    }
+    return returns_ ? "a new outage with a longer id" : "";
+  }
+
+ private:
+  const CsvReader& csv_;
+  std::map<std::string, std::string> run_ons_;  ///< By id.
+  std::string last_;
+  bool returns_ = false;  ///< To an outage other than that of the row before.
+  bool has_other_numbers_ = false;
+};
+
 OutageList read_csv_list(std::string_view text, std::string_view file_name, const Grid& grid) {
   CsvReader csv(text, file_name, {"id", "kind", "element"});
+  IdReader ids(csv);
   ListBuilder builder(grid, file_name);
   OutageList list;
-  bool id_named_element = false;  // In the row before.
   while (csv.next()) {
     // Rows may be added after it, and the list is then open again.
     list.closed = is_end_row(csv);
     if (list.closed) {
       continue;
     }
-    std::string id = read_id(csv);
+    std::string id = ids.read();
     const ListedElement element{read_kind(csv), csv.integer(element_column)};
-    if (id_named_element) {
-      refuse_cut_number(csv);
-    }
-    id_named_element = number_in(id) == csv.text(element_column);
-    list.unended = csv.ends_file(element_column) ? std::optional(element) : std::nullopt;
     builder.add(csv.line(), std::move(id), element);
+    list.last_line = csv.line();
+    if (csv.ends_file(id_column)) {
+      list.rival_ending = ids.rival();
+    } else if (csv.ends_file(element_column)) {
+      list.unended = element;
+      const auto longer = longer_number(grid, table_named(element.kind).value(), element.number);
+      list.rival_ending = longer && !ids.confirms_element() ? fmt::format("{} {}", element.kind, *longer) : "";
+    }
   }
   list.outages = builder.take();
   return list;
@@ -177,9 +210,19 @@ void refuse_empty(const OutageList& list, std::string_view file_name) {
   }
 }
 
+void refuse_unended(const OutageList& list, std::string_view file_name) {
+  if (!list.rival_ending.empty()) {
+    reject(file_name, list.last_line,
+           fmt::format("the file stops with no line end, so it may be cut off, and this row could have named {}; if "
+                       "it is whole, end the line",
+                       list.rival_ending));
+  }
+}
+
 std::vector<Outage> read_outages(std::string_view text, std::string_view file_name, const Grid& grid) {
   OutageList list = read_outage_list(text, file_name, grid);
   refuse_empty(list, file_name);
+  refuse_unended(list, file_name);
   return std::move(list.outages);
 }
 

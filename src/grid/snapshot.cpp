@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <cmath>
 #include <iterator>
 #include <optional>
 
@@ -40,6 +41,12 @@ class SnapshotReader {
     if (const auto found = find_contradiction(readings_.generators(), grid_.buses, physics)) {
       throw InputError(fmt::format("{}: with this snapshot, gen {}'s {}", file_name_,
                                    grid_.generators[found->unit].element, found->cause));
+    }
+    if (!unended_.empty()) {
+      csv_.fail(
+          fmt::format("the file stops at {} with no line end, so that number may be cut off; if it is whole, "
+                      "end the line",
+                      excerpt(unended_)));
     }
     return readings_.snapshot();
   }
@@ -78,6 +85,7 @@ class SnapshotReader {
       csv_.fail(fmt::format("the model has no {} {}", name(table), element));
     }
     const double written = csv_.number(value_column);
+    note_cut_number(field, element, written);
     if (const auto expected = expected_instead(written, range)) {
       csv_.fail(fmt::format("{} of {} {} is {}; it must be {}", field_name, name(table), element, written, *expected));
     }
@@ -95,17 +103,21 @@ class SnapshotReader {
     }
   }
 
+  /// A study's snapshot needs no end marker, so only a line end shows that its last number is whole.
+  void note_cut_number(Field field, std::int64_t element, double value) {
+    if (csv_.ends_file(value_column) && info(field).name != "status" && std::isfinite(value)) {
+      unended_ = csv_.text(value_column);
+    } else if (csv_.ends_file(element_column) && longer_number(grid_, info(field).table, element)) {
+      unended_ = csv_.text(element_column);
+    }
+  }
+
   [[nodiscard]] Table read_table() const {
-    const std::string_view cell = csv_.text(table_column);
-    for (std::size_t table = 0; table < table_names.size(); ++table) {
-      if (is_word(cell, table_names[table])) {
-        return static_cast<Table>(table);
-      }
+    const std::optional<Table> table = table_named(csv_.text(table_column));
+    if (!table) {
+      csv_.fail(fmt::format("table is {}; it must be bus, gen, branch or dcline", excerpt(csv_.text(table_column))));
     }
-    if (!is_word(cell, "generator")) {
-      csv_.fail(fmt::format("table is {}; it must be bus, gen, branch or dcline", excerpt(cell)));
-    }
-    return Table::gen;
+    return *table;
   }
 
   [[nodiscard]] Field read_field(Table table) const {
@@ -143,6 +155,7 @@ class SnapshotReader {
   const Grid& grid_;
   Coverage coverage_;
   Readings readings_;
+  std::string_view unended_;  ///< The last cell, if a cut could have shortened it.
   std::array<std::optional<Numbering>, table_names.size()> numberings_;  ///< Each is built when a row needs it.
 };
 

@@ -15,6 +15,23 @@ namespace tieline::grid {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+/// Without any extension, of which an editor may have added a second.
+std::string first_name(const fs::path& file) {
+  const std::string name = file.filename().string();
+  return name.substr(0, name.find('.'));
+}
+
+std::optional<SnapshotId> snapshot_named(std::string_view name) {
+  std::int64_t number = 0;
+  const auto [end, error] = std::from_chars(name.data(), name.data() + name.size(), number);
+  const bool is_number = error == std::errc() && end == name.data() + name.size() && number >= 1;
+  return is_number ? std::optional(static_cast<SnapshotId>(number)) : std::nullopt;
+}
+
+}  // namespace
+
 Grid read_case_file(const fs::path& file, Physics physics) {
   return read_case(file, physics).grid;
 }
@@ -40,6 +57,14 @@ std::optional<fs::path> outages_file(const fs::path& folder) {
       found = file;
     }
   }
+  for (const fs::path& file : fs::directory_iterator(folder)) {
+    if (!found && is_word(first_name(file), "contingencies")) {
+      throw InputError(
+          fmt::format("{}: an outage list must be CSV text named contingencies.csv; save it so, or move "
+                      "it away to study every single outage",
+                      file.string()));
+    }
+  }
   return found;
 }
 
@@ -53,14 +78,19 @@ std::map<SnapshotId, fs::path> snapshot_files(const fs::path& folder) {
     if (!is_word(file.extension().string(), ".csv") || stem.starts_with('.')) {
       continue;
     }
-    std::int64_t number = 0;
-    const auto [end, error] = std::from_chars(stem.data(), stem.data() + stem.size(), number);
-    if (error != std::errc() || end != stem.data() + stem.size() || number < 1) {
+    const std::optional<SnapshotId> id = snapshot_named(stem);
+    if (!id) {
       throw InputError(
           fmt::format("{}: a snapshot's name must be a positive whole number, as in 1.csv", file.string()));
     }
-    if (const auto [other, is_new] = files.emplace(static_cast<SnapshotId>(number), file); !is_new) {
-      throw InputError(fmt::format("{} and {} are both snapshot {}", other->second.string(), file.string(), number));
+    if (const auto [other, is_new] = files.emplace(*id, file); !is_new) {
+      throw InputError(fmt::format("{} and {} are both snapshot {}", other->second.string(), file.string(), raw(*id)));
+    }
+  }
+  for (const fs::path& file : fs::directory_iterator(folder / "snapshots")) {
+    if (const auto id = snapshot_named(first_name(file)); id && !files.contains(*id)) {
+      throw InputError(fmt::format("{}: a snapshot must be CSV text named {}.csv; save it so, or move it away",
+                                   file.string(), raw(*id)));
     }
   }
   return files;

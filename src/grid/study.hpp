@@ -18,7 +18,7 @@ Grid read_case_file(const std::filesystem::path& file, Physics physics = {});
 /// A study's case.m or case.mat, or else a case in another format, so that reading it names the format.
 std::filesystem::path case_file(const std::filesystem::path& folder);
 
-/// A folder's contingencies.csv, in any letter case.
+/// A folder's contingencies.csv, in any letter case. Another extension is refused, unless that file is beside it.
 std::optional<std::filesystem::path> outages_file(const std::filesystem::path& folder);
 
 /// The files in a study's or a center's snapshots/, by number. The folder may be absent.

@@ -1,7 +1,7 @@
 """A file that was cut off is never solved as if it were whole."""
 
 import pytest
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from tiny import Line, Network
 
 WHOLE = {
@@ -10,7 +10,6 @@ WHOLE = {
 }
 
 
-@open_bug("file-cut-inside-its-last-number-is-taken")
 @pytest.mark.parametrize("name", WHOLE)
 def test_a_studys_file_that_has_lost_its_last_digit_is_refused(program, tmp_path, name):
     study = Network(lines=[Line(x=1)] * 12).write(tmp_path / "study")

@@ -133,10 +133,10 @@ def test_mistakes_are_named(federation, clients, tmp_path):
     assert client.status()["model_versions"] == [version]
 
 
-def test_a_list_that_may_be_cut_off_brings_a_warning(clients, tmp_path):
+def test_the_list_in_force_is_taken_again_without_its_last_line_end(clients, tmp_path):
     folder = next(iter(clients))
     (tmp_path / "list.csv").write_text((folder / "contingencies.csv").read_text().rstrip())
-    with tieline.Client.from_folder(folder, "admin") as admin, pytest.warns(UserWarning, match="no line end"):
+    with tieline.Client.from_folder(folder, "admin") as admin:
         assert [admin.register_model(folder / "model.m", tmp_path / "list.csv")] == admin.status()["model_versions"]
 
 

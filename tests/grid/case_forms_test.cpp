@@ -103,7 +103,8 @@ TEST(UnusedValues, AreTakenUntilASnapshotPutsThemInUse) {
     const Grid grid =
         read(replaced(four_buses, "30 0   0 40  -40  1.01 100 0 80  10", example.unit), example.physics).grid;
     const auto snapshot = [&](const std::string& rows) {
-      return read_snapshot("table,element,field,value\n" + rows, "1.csv", grid, Coverage::study, example.physics);
+      return read_snapshot("table,element,field,value\n" + rows + "\n", "1.csv", grid, Coverage::study,
+                           example.physics);
     };
     EXPECT_EQ(snapshot("gen,3,qg,1").readings.size(), 1);
     EXPECT_THAT([&] { snapshot(example.reading); }, refuses_with(example.refusal));

@@ -100,6 +100,35 @@ TEST(Outages, ACutInsideARowNeverNamesAnotherElement) {
   EXPECT_EQ(read_outages(before + "branch-120,branch,12\n", "", grid).back().branches, std::vector{2});
 }
 
+TEST(Outages, ALastCellThatCouldBeTheBeginningOfAnotherNeedsALineEnd) {
+  Grid grid = four_bus_grid();
+  grid.branches[3].element = 12;
+  for (const auto& [text, rival] : std::vector<std::pair<std::string, std::string>>{
+           {"id,kind,element\nTower 40,branch,1", "branch 12"},
+           {"id,kind,element\nTower 7,branch,2\nTower 1,branch,1", "branch 12"},
+           {"kind,element,id\nbranch,1,Tower 40\nbranch,2,Tower 4", "the outage 'Tower 40'"},
+           {"kind,element,id\nbranch,1,c1\nbranch,2,c9\nbranch,3,c1", "a new outage"},
+       }) {
+    EXPECT_THAT([&] { read_outages(text, "", grid); }, refuses_with("could have named " + rival)) << text;
+    EXPECT_NO_THROW(read_outages(text + "\n", "", grid));
+  }
+  for (const std::string text :
+       {"id,kind,element\nNorth,branch,2\nbranch-1,branch,1", "id,kind,element\nNorth,branch,12",
+        "id,kind,element\nNorth,generator,1", "kind,element,id\nbranch,1,Tower 40\nbranch,2,Tower 40"}) {
+    EXPECT_NO_THROW(read_outages(text, "", grid)) << text;
+  }
+}
+
+TEST(Outages, ACommaInAnIdNeverJoinsTwoOutages) {
+  const auto read = [](const std::string& rows) {
+    return ids(read_outages("kind,element,id,comment\n" + rows, "", four_bus_grid()));
+  };
+  EXPECT_THAT([&] { read("branch,1,Line 4, circuit 1\nbranch,2,Line 4, circuit 2\n"); },
+              refuses_with("line 3: the id 'Line 4' of several rows could go on"));
+  EXPECT_THAT(read("branch,1,Tower,circuit 1\nbranch,2,Tower,circuit 2\n"), ElementsAre("Tower"));
+  EXPECT_THAT(read("branch,1,\"Tower\", circuit 1\nbranch,2,\"Tower\", circuit 2\n"), ElementsAre("Tower"));
+}
+
 TEST(Outages, ATypedListNeedsNoLastLineEnd) {
   EXPECT_THAT(ids(read_rows("c9,branch,2\nc10,branch,1")), ElementsAre("c9", "c10"));
   EXPECT_THAT(ids(read_rows("branch-2,branch,2\nNorth,branch,1")), ElementsAre("branch-2", "North"));

@@ -31,7 +31,7 @@ Snapshot read(std::string_view text, Coverage coverage = Coverage::study) {
 }
 
 Snapshot read_rows(std::string_view rows) {
-  return read(std::string(header).append(rows));
+  return read(std::string(header).append(rows).append("\n"));
 }
 
 TEST(Snapshot, EveryFieldReachesItsPlace) {
@@ -126,6 +126,53 @@ TEST(Snapshot, RefusesWhatItCouldOnlyGuessAt) {
            {std::string("\xFF\xFEt\0a\0", 6), "UTF-16"},
        }) {
     EXPECT_THAT([&] { read(text); }, refuses_with(words));
+  }
+}
+
+TEST(Snapshot, NoRowOfDataIsTakenForATitle) {
+  for (const std::string text : {
+           "table;element;field;value\nbranch;3;status;0\ntable,element,field,value\nbus,2,pd,1\n",
+           "Export\r\n\"branch\"\t3\t\"status\"\t0\r\ntable;element;field;value\r\n",
+           "Export\nbranch,3,status,0\n,table,element,field,value\n",
+           "\"Export\nbranch,3,status,0\nof Monday\"\ntable,element,field,value\n",
+       }) {
+    EXPECT_THAT([&] { read(text); }, refuses_with("line 2: this row of data stands above the header")) << text;
+  }
+  EXPECT_EQ(read("Loads of bus 2, Monday, 12\nbus,4\ntable,element,field,value\nbus,2,pd,1\n").readings.size(), 1);
+}
+
+TEST(Snapshot, NoRowOfDataIsTakenForPartOfARemark) {
+  for (const std::string text : {
+           "table,element,field,value,note\nbranch,1,status,0,\"\nbranch,3,status,0,\"\n",
+           "table;element;field;value;note\rbranch;1;status;0;\"for now\rbranch;3;status;0;pipe 12\"\r",
+           "note,table,element,field,value\r\n\",branch,1,status,0\r\n\",branch,3,status,0\r\n",
+           "table,element,note,field,value\nbranch,1,\",status,0\nbranch,3,\",status,0\n",
+       }) {
+    EXPECT_THAT([&] { read(text); }, refuses_with("line 2: a quote opens here and takes in line 3")) << text;
+  }
+  EXPECT_EQ(read("table,element,field,value,note\nbus,2,pd,1,\"moved from\nbus 1, at 12\"\n").readings.size(), 1);
+}
+
+TEST(Snapshot, ARepeatedHeaderBringsNoUnknownColumn) {
+  const std::string first = "table,element,field,value,comment\nbus,2,qd,1,\n";
+  EXPECT_THAT([&] { read(first + "table,element,field,value,unit\nbus,2,pd,300,kW\n"); },
+              refuses_with("line 3: the column 'unit'"));
+  EXPECT_EQ(read(first + "table,element,field,value\nbus,2,pd,3\n").readings.size(), 2);
+}
+
+TEST(Snapshot, AStudysLastNumberNeedsALineEndIfItCouldGoOn) {
+  Grid grid = four_bus_grid();
+  grid.buses[0].number = 3;
+  const auto read_study = [&](const std::string& text) { return read_snapshot(text, "1.csv", grid, Coverage::study); };
+  for (const std::string text : {"table,element,field,value\nbus,2,pd,15", "table,field,value,element\nbus,pd,1,3"}) {
+    EXPECT_THAT([&] { read_study(text); }, refuses_with("end the line")) << text;
+    EXPECT_EQ(read_study(text + "\n").readings.size(), 1);
+  }
+  for (const std::string text :
+       {"table,element,field,value\nbranch,1,status,0", "table,element,field,value\ngen,2,qmax,Inf",
+        "table,element,field,value\nbus,2,pd,\"15\"", "table,element,field,value,note\nbus,2,pd,15,North",
+        "table,element,field,value\nbus,2,pd,15\nend", "table,field,value,element\nbus,pd,1,2"}) {
+    EXPECT_EQ(read_study(text).readings.size(), 1) << text;
   }
 }
 

@@ -101,14 +101,22 @@ def test_a_misnamed_snapshot_is_not_skipped(study: Path, federation: Path, name:
     assert cause in tieline("split", study, federation).stderr
 
 
-def test_a_file_without_a_last_line_end_is_taken_and_its_last_row_shown(study: Path, federation: Path) -> None:
-    assert tieline("check", study).stderr == ""
-    (study / "contingencies.csv").write_text("id,kind,element\nborder,branch,2")
-    (study / "snapshots/3.csv").write_text(HEADER + "bus,7,pd,4")
+@pytest.mark.parametrize("name", ["contingencies.csv.txt", "Contingencies.xlsx", "snapshots/9.txt"])
+def test_a_file_with_another_extension_is_not_skipped(study: Path, federation: Path, name: str) -> None:
+    (study / "contingencies.csv").unlink(missing_ok=True)
+    (study / name).write_text(HEADER)
     for result in (tieline("check", study), tieline("split", study, federation)):
-        assert result.returncode == 0
-        assert "stops at 'border,branch,2' with no line end" in result.stderr
-        assert "3.csv stops at 'bus,7,pd,4'" in result.stderr
+        assert result.returncode == 2
+        assert name in result.stderr
+
+
+def test_a_typed_file_that_can_mean_only_one_thing_needs_no_last_line_end(study: Path, federation: Path) -> None:
+    (study / "contingencies.csv").write_text("id,kind,element\nborder,branch,2")
+    (study / "snapshots/3.csv").write_text(HEADER + "branch,2,status,0")
+    for spare in ("contingencies.xlsx", "snapshots/3.csv.bak", "snapshots/README.txt"):
+        (study / spare).write_text("")
+    for result in (tieline("check", study), tieline("split", study, federation)):
+        assert (result.returncode, result.stderr) == (0, "")
 
 
 def test_check_names_every_bad_file(study: Path, federation: Path) -> None:

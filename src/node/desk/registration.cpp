@@ -123,6 +123,7 @@ class Registering : public std::enable_shared_from_this<Registering> {
                         files_.outages_name, list_.outages.size(), solver->model().outages.size(), version));
       }
     }
+    grid::refuse_unended(list_, files_.outages_name);
     if (in_force_.empty() || !in_force_.front().solver->model().outages.empty()) {
       grid::refuse_empty(list_, files_.outages_name);
     }
