@@ -266,7 +266,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [tests-side-by-side](tests-side-by-side.md) | Running the Python tests side by side, and keeping open bugs in them |
 | [thousands-separator-read-as-comment](thousands-separator-read-as-comment.md) | 1,104.00 MW was read as 1 MW |
 | [unsaved-charter-is-never-retried](unsaved-charter-is-never-retried.md) | A charter that met a full disk was never saved again |
+| [up-stops-a-replica-over-a-stale-model](up-stops-a-replica-over-a-stale-model.md) | `up` stopped a healthy replica over a model that was no longer used |
 | [upgrade-reads-an-old-outage-on-a-twin-root](upgrade-reads-an-old-outage-on-a-twin-root.md) | After an upgrade, an outage read back on a twin root |
+| [upgrade-registers-a-second-model](upgrade-registers-a-second-model.md) | An upgrade gave a center a second model |
 | [verify-passes-a-lost-blob](verify-passes-a-lost-blob.md) | `verify` passed a lost blob |
 | [wait-stays-pending-at-parted-replica](wait-stays-pending-at-parted-replica.md) | A parted replica called a published snapshot pending |
 | [waiting-reads-leak-at-a-stop](waiting-reads-leak-at-a-stop.md) | Waiting reads leaked at a stop |

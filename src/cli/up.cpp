@@ -12,11 +12,10 @@
 #include "base/check.hpp"
 #include "base/files.hpp"
 #include "cli/commands.hpp"
+#include "cli/folder_model.hpp"
 #include "cli/nodes_file.hpp"
 #include "cli/options.hpp"
 #include "cli/ownership.hpp"
-#include "cli/submission.hpp"
-#include "grid/study.hpp"
 #include "node/config.hpp"
 #include "node/layout.hpp"
 
@@ -159,31 +158,23 @@ void await_health(const std::vector<Local>& locals, const std::function<bool()>&
 }
 
 /// Through any of one center's replicas.
-void load_model(std::span<Local> replicas, const std::function<bool()>& keep_trying) {
-  const Local& local = replicas.front();
-  const fs::path model = local.folder() / "model.m";
+void load_model(std::span<Local> replicas, const fs::path& listed, const std::function<bool()>& keep_trying) {
   std::vector<Endpoint> endpoints;
   std::ranges::transform(replicas, std::back_inserter(endpoints),
                          [](const Local& each) { return each.endpoint(node::Role::admin); });
   Contact contact(endpoints);
-  const Response response = register_model(contact, model, grid::outages_file(local.folder()), keep_trying);
-  if (response.status == 400) {
-    throw InputError(fmt::format("{}: {}", local.folder().string(), response.message()));
-  }
-  if (!response.ok()) {
-    throw std::runtime_error(fmt::format("{} did not take {}: {}", local.name(), model.string(), response.message()));
-  }
+  const std::string version = load_folder_model(contact, replicas.front().folder(), listed, keep_trying);
   for (Local& each : replicas) {
-    each.model_version = expect(response).at("model_version");
+    each.model_version = version;
   }
 }
 
-void load_models(std::vector<Local>& locals, const std::function<bool()>& keep_trying) {
+void load_models(std::vector<Local>& locals, const fs::path& listed, const std::function<bool()>& keep_trying) {
   std::vector<std::future<void>> loads;
   for (auto next = locals.begin(); next != locals.end();) {
     const std::span<Local> replicas = std::ranges::equal_range(
         locals, next->config.self.center, {}, [](const Local& local) { return local.config.self.center; });
-    loads.push_back(std::async(std::launch::async, load_model, replicas, keep_trying));
+    loads.push_back(std::async(std::launch::async, load_model, replicas, listed, keep_trying));
     next += std::ssize(replicas);
   }
   std::ranges::for_each(loads, &std::future<void>::get);
@@ -209,7 +200,7 @@ void up(const UpOptions& options) {
     }
     fmt::print("Replicas started: {}. Already running: {}.\n", started.size(), locals.size() - started.size());
     await_health(locals, keep_trying);
-    load_models(locals, keep_trying);
+    load_models(locals, nodes_file(options.federation), keep_trying);
     list_nodes(options, locals, earlier);
   } catch (...) {
     stop(started);

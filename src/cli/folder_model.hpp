@@ -1,0 +1,21 @@
+#pragma once
+
+// When `up` registers the model and outage list that lie in a center's folder.
+
+#include <filesystem>
+#include <functional>
+#include <string>
+
+#include "cli/contact.hpp"
+
+namespace tieline::cli {
+
+/// Registers the files if the center has no model, or if they have changed since the last call for this folder. A
+/// restart must not: the center may have moved on, and a newer program may read the same files as another model, after
+/// which every submission has to name its version. Gives the version that stands for the files.
+///
+/// `listed` is the folder's `nodes.json`, whose age tells a change where the last `up` kept no note.
+std::string load_folder_model(Contact& contact, const std::filesystem::path& center,
+                              const std::filesystem::path& listed, const std::function<bool()>& keep_trying);
+
+}  // namespace tieline::cli
