@@ -131,10 +131,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [amendment-stops-a-center-whose-survivors-were-both-excused](amendment-stops-a-center-whose-survivors-were-both-excused.md) | An amendment stopped a center whose dead replica had excused both siblings |
 | [amendment-stops-a-center-with-one-dead-replica](amendment-stops-a-center-with-one-dead-replica.md) | An amendment stopped a center whose dead replica had excused a sibling |
 | [amendment-switches-all-tokens-at-once](amendment-switches-all-tokens-at-once.md) | An amendment switched all of a center's tokens at once |
-| [amendment-with-a-dead-replica-in-most-centers](amendment-with-a-dead-replica-in-most-centers.md) | An amendment stops a federation in which most centers lack a replica |
+| [amendment-with-a-dead-replica-in-most-centers](amendment-with-a-dead-replica-in-most-centers.md) | An amendment stopped a federation in which most centers lacked a replica |
 | [approval-says-drop-while-it-adds](approval-says-drop-while-it-adds.md) | An approval said "drops" for an amendment that brought an authority back |
 | [archive-ledger-goes-back](archive-ledger-goes-back.md) | `archive` replaced its ledger with a shorter one |
 | [archive-under-an-old-replica](archive-under-an-old-replica.md) | archive took solutions away from a replica that still ran 0.3.0 |
+| [backlog-of-refusals-is-late](backlog-of-refusals-is-late.md) | A backlog of refusals came late |
 | [backup-of-a-parted-replica-is-called-whole](backup-of-a-parted-replica-is-called-whole.md) | A backup of a parted replica was called whole |
 | [backup-of-a-replica-that-cannot-write](backup-of-a-replica-that-cannot-write.md) | A backup of a read-only disk was called whole |
 | [backup-takes-a-running-replica-for-stopped](backup-takes-a-running-replica-for-stopped.md) | `backup` took a replica that gave no answer for a stopped one |
@@ -148,6 +149,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [connection-stuck-when-the-route-becomes-near](connection-stuck-when-the-route-becomes-near.md) | A connection stuck when its route became near |
 | [console-no-banner-for-dark-island](console-no-banner-for-dark-island.md) | The console had no banner for a dark island |
 | [converter-starts-to-hold-voltage](converter-starts-to-hold-voltage.md) | Outages ignored a DC setpoint that only the snapshot gave |
+| [cut-off-center-stays-pending](cut-off-center-stays-pending.md) | A cut-off center showed an overdue snapshot as pending |
 | [damaged-blob-header-takes-two-gigabytes](damaged-blob-header-takes-two-gigabytes.md) | A damaged header took two gigabytes |
 | [damaged-center-key-goes-unnoticed](damaged-center-key-goes-unnoticed.md) | A replica with a damaged center key was healthy |
 | [damaged-mat-file-takes-much-memory](damaged-mat-file-takes-much-memory.md) | A damaged MAT file took much memory |
@@ -185,6 +187,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [last-state-404-in-another-island](last-state-404-in-another-island.md) | A collapse's last state was 404 in another island |
 | [last-state-misreports-reactive-output](last-state-misreports-reactive-output.md) | A last state showed reserve that a plant lacked |
 | [last-state-share-null-at-a-dark-owner](last-state-share-null-at-a-dark-owner.md) | A last state had no share at its dark owner |
+| [late-refusal-forgets-its-stage](late-refusal-forgets-its-stage.md) | A refusal after a blackout blamed the submissions, and named nobody |
 | [leaver-goes-on-serving](leaver-goes-on-serving.md) | A center that had left went on serving |
 | [leaver-that-was-down-goes-on-serving](leaver-that-was-down-goes-on-serving.md) | A center that was down when it left went on serving |
 | [ledger-fetches-flood-a-slow-link](ledger-fetches-flood-a-slow-link.md) | Fetches of the ledger flooded a slow link |
@@ -213,6 +216,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [one-cut-link-stalls-every-exchange](one-cut-link-stalls-every-exchange.md) | One cut link stalled every exchange |
 | [one-read-exhausts-memory](one-read-exhausts-memory.md) | One read exhausted the memory |
 | [one-regulating-unit-base-case-refused](one-regulating-unit-base-case-refused.md) | Few units with little reactive range got solvable cases refused |
+| [one-replica-refuses-for-its-center](one-replica-refuses-for-its-center.md) | One replica with a fast clock refused a snapshot for its center |
 | [one-slow-clock-refuses-a-snapshot](one-slow-clock-refuses-a-snapshot.md) | One slow clock refused a snapshot |
 | [operators-folder-never-gets-the-charter](operators-folder-never-gets-the-charter.md) | The operator's folder never learned an adopted charter |
 | [outage-angles-out-by-four-tolerances](outage-angles-out-by-four-tolerances.md) | Solved outages were four tolerances out at the far end of a long area |
@@ -229,6 +233,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [python-mat-drops-fields](python-mat-drops-fields.md) | The Python client dropped a MAT file's fields |
 | [read-error-at-a-start-erases-the-store](read-error-at-a-start-erases-the-store.md) | One failed read at a start erased the store |
 | [read-error-sets-every-blob-aside](read-error-sets-every-blob-aside.md) | A second of read errors set every blob aside |
+| [refusal-names-healthy-centers](refusal-names-healthy-centers.md) | A center that was cut off got the healthy ones named |
 | [refusal-names-nobody-after-restarts](refusal-names-nobody-after-restarts.md) | A refusal named nobody after restarts |
 | [refusals-starve-new-snapshots](refusals-starve-new-snapshots.md) | Old refusals starved new snapshots |
 | [repeat-refused-under-new-settings](repeat-refused-under-new-settings.md) | A repeat was refused under new settings |
@@ -263,6 +268,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [steering-fields-cross-in-every-snapshot](steering-fields-cross-in-every-snapshot.md) | Some fields that only steer a solve still cross |
 | [stray-disk-overwrites-the-charter](stray-disk-overwrites-the-charter.md) | A stray disk wrote a foreign charter over federation.toml |
 | [stray-disk-poisons-its-siblings](stray-disk-poisons-its-siblings.md) | A stray disk erased its siblings' solutions |
+| [submissions-wait-behind-too-much-work](submissions-wait-behind-too-much-work.md) | Submissions waited behind a snapshot that was too much work |
 | [tests-side-by-side](tests-side-by-side.md) | Running the Python tests side by side, and keeping open bugs in them |
 | [thousands-separator-read-as-comment](thousands-separator-read-as-comment.md) | 1,104.00 MW was read as 1 MW |
 | [unsaved-charter-is-never-retried](unsaved-charter-is-never-retried.md) | A charter that met a full disk was never saved again |

@@ -27,7 +27,7 @@ Without that, a center restarted after the deadline would accuse the others of n
 announcing once overdue. With two centers, that one vote would decide.
 
 What is left: if a center alone hears of an ID while cut off, and returns just after the others have submitted it, they
-abstain and are listed as late. They were, by that center's clock.
+abstain and are listed as late. They were, by that center's clock. That was [cured later](refusal-names-healthy-centers.md).
 
 ## Rival attempts
 

@@ -25,8 +25,9 @@ using Task = std::function<void()>;
 
 /// Waiting work starts in this order, except that a few workers may take a read before a batch. A snapshot waits
 /// for its longest chain of exchanges, so the steps of a long one, both at its owner and in the areas that it asks, go
-/// before those of other batches.
-enum class Urgency { critical, long_chain, batch, read, background };
+/// before those of other batches. One worker is kept for the intake of submissions and models, so that no snapshot
+/// holds that up.
+enum class Urgency { intake, critical, long_chain, batch, read, background };
 
 class Runtime {
  public:

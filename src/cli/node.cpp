@@ -53,6 +53,7 @@ void restart_with_tuned_heap(const std::filesystem::path& config_file, const nod
 struct Run {
   node::NodeConfig config;
   std::optional<center::LogCursor> stored_before;  ///< See Vault::hand_over.
+  bool inherits_seat = false;
 };
 
 /// Runs until a signal, or until the ledger adopts a charter. It then gives the next run.
@@ -63,6 +64,9 @@ std::optional<Run> serve(Run run) {
   node::Node node(run.config);
   if (run.stored_before) {
     node.replica().vault().carry_on_from(*run.stored_before);
+  }
+  if (run.inherits_seat) {
+    node.replica().ledger().inherit_seat();
   }
   const auto desk = node::Desk::create(node.replica());
   boost::asio::signal_set signals(node.runtime().context(), SIGINT, SIGTERM);
@@ -114,6 +118,7 @@ std::optional<Run> serve(Run run) {
   if (!next) {
     return std::nullopt;
   }
+  run.inherits_seat = node.replica().ledger().bequeaths_seat();
   run.config = node::under_charter(std::move(run.config), std::move(*next));
   return run;
 }

@@ -12,7 +12,7 @@ peer::LedgerMessage::Vote vote_on(const Context& context, const peer::Ballot& ba
 
 /// Tells the proposer if the reason is a higher ballot.
 bool declines(Context& context, ReplicaId proposer, const peer::Ballot& ballot) {
-  if (!context.votes() || (!ballot.cold() && !context.seated())) {
+  if (!context.votes() || (!ballot.cold() && !context.seated() && !context.inherits_seat())) {
     context.count("ledger_vote_withheld");
     return true;
   }

@@ -7,6 +7,8 @@ namespace {
 
 /// Three weeks of refusals at one snapshot every 30 s.
 constexpr std::size_t max_records = 65'536;
+/// About 10 kB at 14 centers, so that an urgent record does not wait long for the link.
+constexpr int refusals_per_ballot = 256;
 
 std::string identity(const peer::Record& record, peer::Record::KindCase kind) {
   return subject_key(record).value() + static_cast<char>(kind);
@@ -56,6 +58,25 @@ const peer::Record* Backlog::next() {
     }
   }
   return nullptr;
+}
+
+std::optional<peer::Record> Backlog::next_proposal() {
+  const peer::Record* first = next();
+  if (first == nullptr) {
+    return std::nullopt;
+  }
+  if (!first->has_incomplete() || !urgent_.empty()) {
+    return *first;
+  }
+  peer::Record together;
+  peer::Refusals& refusals = *together.mutable_refusals();
+  for (auto key = patient_.begin(); key != patient_.end() && refusals.each_size() < refusals_per_ballot; ++key) {
+    const Wish& wish = wishes_.at(*key);
+    if (wish.record.has_incomplete() && context_.runtime.now() < wish.until && context_.log.admits(wish.record)) {
+      *refusals.add_each() = wish.record.incomplete();
+    }
+  }
+  return refusals.each_size() > 1 ? together : *first;
 }
 
 void Backlog::drop_oldest(Identities& queue) {

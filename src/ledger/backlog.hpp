@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <string>
 #include <unordered_map>
 
@@ -22,6 +23,8 @@ class Backlog {
   /// The first record that the rules admit in the open slot, or null. It drops those that they exclude, and those
   /// whose time is up.
   const peer::Record* next();
+  /// That record. If it is a refusal that can wait, those that wait behind it go with it.
+  std::optional<peer::Record> next_proposal();
 
  private:
   struct Wish {

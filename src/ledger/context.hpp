@@ -32,6 +32,8 @@ struct Context {
   bool forked = false;
   /// Another process has taken this boot's seat. It sends nothing more, lest it be seated again in turn.
   bool displaced = false;
+  /// See Ledger::inherit_seat.
+  bool heir = false;
 
   [[nodiscard]] Standing standing() const;
   /// Whether this run counts the open slot's quorums rightly. If not, it proposes nothing.
@@ -40,6 +42,9 @@ struct Context {
   [[nodiscard]] bool votes() const { return standing() != Standing::superseded && !forked && !displaced; }
   /// Whether this boot votes on ordinary ballots in the open slot.
   [[nodiscard]] bool seated() const { return votes() && log.seat(self).boot == boot; }
+  /// It votes like a seated boot until its replica's first seat under this charter is given. No other boot can have
+  /// voted on an ordinary ballot since the amendment, and this one remembers all its votes.
+  [[nodiscard]] bool inherits_seat() const { return heir && in_force() && log.seat(self).boot == BootId{}; }
   /// An operator's override serves for this start only.
   [[nodiscard]] bool overridden() const { return override_given && !seated(); }
 

@@ -21,6 +21,17 @@ constexpr Slot few_entries = 8;
 
 }  // namespace
 
+peer::LedgerMessage batch_of(std::vector<Entry> entries) {
+  peer::LedgerMessage message;
+  peer::LedgerMessage::Entries& batch = *message.mutable_entries();
+  batch.set_first_slot(entries.front().slot);
+  batch.set_last_chain(entries.back().chain.bytes());
+  for (Entry& entry : entries) {
+    *batch.add_records() = std::move(entry.record);
+  }
+  return message;
+}
+
 void Follower::hear(ReplicaId from, Slot position) {
   if (position > context_.log.position()) {
     ahead_[from] = position;
@@ -119,14 +130,10 @@ void Follower::serve(ReplicaId to, Slot after) {
   if (entries.empty()) {
     return;
   }
-  peer::LedgerMessage message;
-  peer::LedgerMessage::Entries& batch = *message.mutable_entries();
-  batch.set_first_slot(after + 1);
-  batch.set_last_chain(entries.back().chain.bytes());
-  for (Entry& entry : entries) {
-    *batch.add_records() = std::move(entry.record);
+  while (entries.back().record.continues()) {
+    entries.push_back(std::move(context_.log.entries(entries.back().slot, 1).at(0)));
   }
-  context_.send(to, std::move(message));
+  context_.send(to, batch_of(std::move(entries)));
 }
 
 void Follower::fetch_from(std::span<const ReplicaId> sources) const {

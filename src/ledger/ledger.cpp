@@ -92,6 +92,7 @@ class Replica final : public Ledger {
     }
   }
   void override_wait() override { context_.override_given = true; }
+  void inherit_seat() override { context_.heir = true; }
   void catch_up() override { follower_.ask_around(); }
   void follow(ReplicaId replica, Slot position) override {
     if (context_.membership.has(replica) && !forks_.differs(replica)) {
@@ -100,6 +101,10 @@ class Replica final : public Ledger {
   }
 
   [[nodiscard]] bool enrolled() const override { return enrolled_ && context_.in_force(); }
+  [[nodiscard]] bool bequeaths_seat() const override { return was_seated_ && !context_.displaced && !context_.forked; }
+  [[nodiscard]] Instant awake_since() const override {
+    return context_.runtime.now() - ticked_at_ > 2 * tick_interval ? context_.runtime.now() : awake_since_;
+  }
   [[nodiscard]] bool has_room() const override { return context_.log.has_room(); }
   [[nodiscard]] std::vector<ReplicaId> absent() const override { return survey_.absent(); }
   [[nodiscard]] std::vector<ReplicaId> other_histories() const override { return forks_.differing(); }
@@ -192,14 +197,15 @@ class Replica final : public Ledger {
 
   /// A quorum has the record on disk, so it is final before any replica writes it down as decided.
   void announce(peer::Record record) {
-    const Entry entry = context_.log.append(std::move(record));
-    peer::LedgerMessage message;
-    message.mutable_entries()->set_first_slot(entry.slot);
-    message.mutable_entries()->set_last_chain(entry.chain.bytes());
-    *message.mutable_entries()->add_records() = entry.record;
-    context_.send(context_.others(), std::move(message));
+    if (record.has_refusals()) {
+      context_.count("ledger_refusals_shared_a_ballot");
+    }
+    const std::vector<Entry> entries = context_.log.append_chosen(std::move(record));
+    context_.send(context_.others(), batch_of(entries));
     accepted_at_.reset();
-    report(entry);
+    for (const Entry& entry : entries) {
+      report(entry);
+    }
     learned();
   }
 
@@ -208,7 +214,9 @@ class Replica final : public Ledger {
     if (accepted_at_) {
       context_.observe_round_trip(2 * (context_.runtime.now() - *std::exchange(accepted_at_, std::nullopt)));
     }
-    report(context_.log.append(context_.log.votes().accepted().record()));
+    for (const Entry& entry : context_.log.append_chosen(context_.log.votes().accepted().record())) {
+      report(entry);
+    }
     learned();
   }
 
@@ -216,6 +224,11 @@ class Replica final : public Ledger {
     const peer::LedgerMessage::Entries& batch = message.entries();
     const Slot open = context_.log.open_slot();
     if (batch.first_slot() > open || open - batch.first_slot() >= batch.records_size() || !context_.log.has_room()) {
+      return;
+    }
+    // This replica would take the next slot for open, and vote in it.
+    if (batch.records().rbegin()->continues()) {
+      context_.count("ledger_message_refused");
       return;
     }
     const auto fresh =
@@ -288,6 +301,8 @@ class Replica final : public Ledger {
   }
 
   void tick() {
+    awake_since_ = awake_since();
+    ticked_at_ = context_.runtime.now();
     follower_.gossip();
     // The record may be chosen, and even reported by its proposer, with no running replica knowing.
     if (accepted_at_ && context_.runtime.now() - *accepted_at_ >= tick_interval &&
@@ -307,6 +322,8 @@ class Replica final : public Ledger {
   Tally tally_{context_};
   bool enrolled_ = false;
   bool was_seated_ = false;
+  Instant ticked_at_ = context_.runtime.now();
+  Instant awake_since_ = ticked_at_;
   std::optional<Request> early_request_;  ///< For a slot that is not open here yet.
   std::optional<Instant> accepted_at_;
   std::set<ReplicaId> refused_;

@@ -77,12 +77,18 @@ class Ledger {
   virtual void declare(peer::Absence absence) = 0;
   /// An operator accepts the loss of what only this center's absent replicas know. A cold start then goes on without.
   virtual void override_wait() = 0;
+  /// Before any message: the run before this one, in the same process, bequeaths its seat.
+  virtual void inherit_seat() = 0;
   /// Asks other replicas for entries beyond `position()`, when the caller has heard that there are some.
   virtual void catch_up() = 0;
   /// Fetches from a replica that the caller has heard to be at this position, if that is ahead.
   virtual void follow(ReplicaId replica, Slot position) = 0;
 
   [[nodiscard]] virtual bool enrolled() const = 0;
+  /// For a run that is superseded: it was the last to hold its replica's seat, and has cast no vote since.
+  [[nodiscard]] virtual bool bequeaths_seat() const = 0;
+  /// Its start, or the end of its last pause of over a second or two.
+  [[nodiscard]] virtual Instant awake_since() const = 0;
   /// False once its disk has taken no entry for so long that it learns no more, and so can have nothing decided.
   [[nodiscard]] virtual bool has_room() const = 0;
   /// Until it is enrolled: the replicas that do not answer.

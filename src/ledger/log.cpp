@@ -226,6 +226,20 @@ Entry Log::append(peer::Record record) {
   return entry;
 }
 
+std::vector<Entry> Log::append_chosen(peer::Record chosen) {
+  if (!chosen.has_refusals()) {
+    return {append(std::move(chosen))};
+  }
+  std::vector<Entry> appended;
+  for (const peer::Incomplete& refusal : chosen.refusals().each()) {
+    peer::Record record;
+    *record.mutable_incomplete() = refusal;
+    record.set_continues(std::ssize(appended) + 1 < chosen.refusals().each_size());
+    appended.push_back(append(std::move(record)));
+  }
+  return appended;
+}
+
 void Log::promise(const peer::Ballot& ballot) {
   *votes_.mutable_promised() = ballot;
   changed_ = true;

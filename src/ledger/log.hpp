@@ -63,6 +63,8 @@ class Log {
   [[nodiscard]] bool has_room() const;
   /// Fills the open slot, and forgets the votes in it.
   Entry append(peer::Record record);
+  /// Likewise with a proposal that is decided. Several refusals fill the following slots too.
+  std::vector<Entry> append_chosen(peer::Record chosen);
 
   [[nodiscard]] const rows::Votes& votes() const { return votes_; }
   void promise(const peer::Ballot& ballot);

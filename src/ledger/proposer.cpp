@@ -160,8 +160,8 @@ std::optional<peer::Record> Proposer::wish() {
     *record.mutable_absences() = declarations_.waiting();
     return record;
   }
-  if (const peer::Record* next = backlog_.next()) {
-    return *next;
+  if (std::optional<peer::Record> next = backlog_.next_proposal()) {
+    return next;
   }
   return slot_.finishing ? std::optional(context_.log.votes().accepted().record()) : std::nullopt;
 }

@@ -66,6 +66,7 @@ peer::LedgerMessage Survey::hello(bool asks, bool answers) const {
   message.mutable_hello()->set_asks(asks);
   message.mutable_hello()->set_answers(answers);
   message.mutable_hello()->set_overridden(context_.overridden());
+  message.mutable_hello()->set_inherits_seat(context_.inherits_seat());
   return message;
 }
 
@@ -79,6 +80,7 @@ void Survey::hear(ReplicaId from, const peer::LedgerMessage& message) {
   if (polling_ && message.hello().answers()) {
     peer.answered_at = peer.heard_at;
     peer.overridden = message.hello().overridden();
+    peer.inherits_seat = message.hello().inherits_seat() && message.position() >= context_.log.amended_slot();
     peer.asked = false;
     peer.unanswered = {};
     changed_();
@@ -95,7 +97,8 @@ void Survey::hear(ReplicaId from, const peer::LedgerMessage& message) {
 bool Survey::finds_running_quorum() const {
   return is_quorum(context_.membership, [this](ReplicaId replica) {
     const Peer& peer = peers_.at(replica);
-    return present(peer) && peer.boot == context_.log.seat(replica).boot;
+    const BootId holder = context_.log.seat(replica).boot;
+    return present(peer) && (peer.boot == holder || (holder == BootId{} && peer.inherits_seat));
   });
 }
 

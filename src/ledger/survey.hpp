@@ -36,6 +36,7 @@ class Survey {
     Instant heard_at;
     std::optional<Instant> answered_at;  ///< By this boot, in this poll.
     bool overridden = false;
+    bool inherits_seat = false;
     bool asked = false;
     /// Summed over the polling intervals, not read from the clock: a pause here must not make the others seem silent.
     Duration unanswered{};

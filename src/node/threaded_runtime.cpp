@@ -13,10 +13,10 @@
 namespace tieline::node {
 namespace {
 
-constexpr std::array batches_first{Urgency::critical, Urgency::long_chain, Urgency::batch, Urgency::read,
-                                   Urgency::background};
-constexpr std::array reads_first{Urgency::critical, Urgency::read, Urgency::long_chain, Urgency::batch,
-                                 Urgency::background};
+constexpr std::array batches_first{Urgency::intake, Urgency::critical, Urgency::long_chain,
+                                   Urgency::batch,  Urgency::read,     Urgency::background};
+constexpr std::array reads_first{Urgency::intake,     Urgency::critical, Urgency::read,
+                                 Urgency::long_chain, Urgency::batch,    Urgency::background};
 
 /// A long chain passes only the batches that came this shortly before it. Held back for longer, a batch would begin its
 /// own exchanges, and find its hard outages, when all else has ended.
@@ -39,8 +39,9 @@ ThreadedRuntime::ThreadedRuntime(unsigned workers, std::function<CoreUse()> core
       core_use_(std::move(core_use)),
       reading_first_(workers / 3),
       most_reading_((workers + 1) / 2),
-      most_unhurried_(workers) {
-  for (unsigned index = 0; index < workers + reserved; ++index) {
+      most_unhurried_(workers),
+      most_computing_(static_cast<int>(workers + reserved)) {
+  for (unsigned index = 0; index <= workers + reserved; ++index) {
     workers_.emplace_back([this] { work(); });
   }
 }
@@ -85,7 +86,7 @@ void ThreadedRuntime::lend(int most, const Task& help) {
   most = std::min(most, use.cores - use.runnable_threads);
   std::unique_lock lock(mutex_);
   auto& queue = waiting_.at(raw(Urgency::critical));
-  const int lent = std::min(most, idle_ - static_cast<int>(queue.size()));
+  const int lent = std::min(most, std::min(idle_, most_computing_ - computing_) - static_cast<int>(queue.size()));
   for (int count = 0; count < lent; ++count) {
     queue.push_back({Urgency::critical, help, nullptr, {}});
   }
@@ -108,6 +109,9 @@ void ThreadedRuntime::run() {
 }
 
 bool ThreadedRuntime::may_start(Urgency urgency) const {
+  if (urgency != Urgency::intake && computing_ >= most_computing_) {
+    return false;
+  }
   if (urgency == Urgency::long_chain) {
     return !batch_is_overdue() || unhurried_ >= most_unhurried_;
   }
@@ -120,8 +124,9 @@ bool ThreadedRuntime::batch_is_overdue() const {
   return !batches.empty() && !chains.empty() && batches.front().queued_at + longest_lead < chains.front().queued_at;
 }
 
-std::optional<ThreadedRuntime::Job> ThreadedRuntime::next_job() {
+std::optional<ThreadedRuntime::Job> ThreadedRuntime::next_job(bool was_computing) {
   std::unique_lock lock(mutex_);
+  computing_ -= was_computing ? 1 : 0;
   while (!stopping_) {
     for (const Urgency urgency : reading_ < reading_first_ ? reads_first : batches_first) {
       if (auto& queue = waiting_.at(raw(urgency)); !queue.empty() && may_start(urgency)) {
@@ -129,6 +134,10 @@ std::optional<ThreadedRuntime::Job> ThreadedRuntime::next_job() {
         queue.pop_front();
         reading_ += can_wait(urgency) ? 1 : 0;
         unhurried_ += urgency >= Urgency::batch ? 1 : 0;
+        computing_ += urgency != Urgency::intake ? 1 : 0;
+        if (was_computing && urgency == Urgency::intake) {
+          wake_.notify_one();  // Its place is free.
+        }
         return job;
       }
     }
@@ -143,7 +152,9 @@ void ThreadedRuntime::work() {
   pthread_setname_np(pthread_self(), "worker");
   schedule_for_arithmetic();
   serve_this_thread();
-  while (std::optional<Job> job = next_job()) {
+  bool was_computing = false;
+  while (std::optional<Job> job = next_job(was_computing)) {
+    was_computing = job->urgency != Urgency::intake;
     job->work();
     job->work = nullptr;  // Frees its inputs here, off the protocol thread.
     if (job->done) {

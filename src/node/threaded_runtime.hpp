@@ -23,6 +23,7 @@ class ThreadedRuntime final : public Runtime, private SpareThreads {
  public:
   /// No more workers help with a loop than there are idle cores: one that lost its core would hold the loop up.
   /// The `reserved` ones come on top, so that what is more urgent than a batch need not wait for one to end.
+  /// So does one for the intake.
   explicit ThreadedRuntime(unsigned workers, std::function<CoreUse()> core_use = node::core_use, unsigned reserved = 0);
   ~ThreadedRuntime() override { join_workers(); }
 
@@ -59,7 +60,8 @@ class ThreadedRuntime final : public Runtime, private SpareThreads {
   void work();
   [[nodiscard]] bool may_start(Urgency urgency) const;
   [[nodiscard]] bool batch_is_overdue() const;
-  std::optional<Job> next_job();
+  /// `was_computing` is for the worker's last job.
+  std::optional<Job> next_job(bool was_computing);
   void join_workers();
 
   boost::asio::io_context context_{1};
@@ -70,7 +72,7 @@ class ThreadedRuntime final : public Runtime, private SpareThreads {
 
   std::mutex mutex_;
   std::condition_variable wake_;
-  std::array<std::deque<Job>, 5> waiting_;  ///< By urgency.
+  std::array<std::deque<Job>, 6> waiting_;  ///< By urgency.
   int idle_ = 0;                            ///< Workers that wait for a job.
   unsigned reading_ = 0;                    ///< Workers that have a read or background work.
   /// While fewer have, a read goes before the batches: a long list of outages leaves no gap for seconds on end.
@@ -78,6 +80,8 @@ class ThreadedRuntime final : public Runtime, private SpareThreads {
   unsigned most_reading_;   ///< The rest stay free for the next snapshot.
   unsigned unhurried_ = 0;  ///< Workers that have a batch, or something less urgent.
   unsigned most_unhurried_;
+  int computing_ = 0;  ///< Workers that have anything but intake.
+  int most_computing_;
   bool stopping_ = false;
   std::vector<std::jthread> workers_;
 };

@@ -1,8 +1,11 @@
 #include "round/blame.hpp"
 
 #include <algorithm>
+#include <functional>
+#include <limits>
 #include <ranges>
 #include <set>
+#include <vector>
 
 namespace tieline::round {
 namespace {
@@ -15,6 +18,54 @@ auto given_by(const Testimonies& testimonies, const Center& center) {
 
 bool lists(const google::protobuf::RepeatedField<std::uint32_t>& centers, CenterId center) {
   return std::ranges::find(centers, raw(center)) != centers.end();
+}
+
+/// The most that a majority of the center's replicas reach.
+std::int64_t by_majority(const Testimonies& testimonies, const Center& center,
+                         std::int64_t (peer::Testimony::*measure)() const) {
+  std::vector<std::int64_t> values;
+  std::ranges::transform(given_by(testimonies, center), std::back_inserter(values), measure);
+  std::ranges::sort(values, std::greater());
+  return values.size() < center.majority() ? std::numeric_limits<std::int64_t>::min() : values[center.majority() - 1];
+}
+
+/// Those whose majority has run from the first center's deadline until now.
+std::set<CenterId> awake_throughout(const Testimonies& testimonies, const Membership& membership) {
+  std::int64_t overdue_ms = std::numeric_limits<std::int64_t>::min();
+  for (const Center& center : membership.centers) {
+    overdue_ms = std::max(overdue_ms, by_majority(testimonies, center, &peer::Testimony::overdue_ms));
+  }
+  std::set<CenterId> awake;
+  for (const Center& center : membership.centers) {
+    if (by_majority(testimonies, center, &peer::Testimony::awake_ms) > overdue_ms) {
+      awake.insert(center.id);
+    }
+  }
+  return awake;
+}
+
+/// The centers whose witnesses reached less than half, while a larger group was together. Those that ran and had not
+/// heard of the snapshot make such a group.
+std::set<CenterId> cut_off(const Testimonies& testimonies, const Membership& membership) {
+  const auto centers = std::ssize(membership.centers);
+  std::map<CenterId, std::int64_t> reached;
+  for (const auto& [replica, testimony] : testimonies) {
+    if (testimony.witness()) {
+      reached[replica.center] = std::max(reached[replica.center], centers - testimony.unreachable_size());
+    }
+  }
+  const std::set<CenterId> awake = awake_throughout(testimonies, membership);
+  std::int64_t largest = std::ranges::count_if(awake, [&](CenterId center) { return !reached.contains(center); });
+  for (const auto& [center, group] : reached) {
+    largest = std::max(largest, awake.contains(center) ? group : 0);
+  }
+  std::set<CenterId> found;
+  for (const auto& [center, group] : reached) {
+    if (group < largest && 2 * group < centers) {
+      found.insert(center);
+    }
+  }
+  return found;
 }
 
 /// One center, one vote, which accuses only if all its witnesses do.
@@ -57,9 +108,38 @@ bool admits(const Testimonies& testimonies, const Center& center) {
          (cannot_seal || std::ranges::none_of(own, &peer::Testimony::submitted));
 }
 
+/// Nobody is known to lack its submission, and yet nobody that testifies has seen the work begin.
+void name_interrupted(const Testimonies& testimonies, const Membership& membership, peer::Incomplete& incomplete) {
+  const std::set<CenterId> awake = awake_throughout(testimonies, membership);
+  const bool all_ran = awake.size() == membership.centers.size();
+  for (const Center& center : membership.centers) {
+    const bool unheard = std::ranges::all_of(testimonies, [&](const auto& each) {
+      return each.first.center == center.id || lists(each.second.unannounced(), center.id);
+    });
+    if (all_ran ? unheard : !awake.contains(center.id)) {
+      incomplete.add_missing_centers(raw(center.id));
+    }
+  }
+  const bool were_late = all_ran && !incomplete.missing_centers().empty();
+  incomplete.set_unfinished(were_late ? peer::STAGE_SUBMISSIONS : peer::STAGE_BASE_CASE);
+  *incomplete.mutable_unfinished_centers() = incomplete.missing_centers();
+}
+
 }  // namespace
 
-peer::Incomplete blame(const Testimonies& testimonies, const Membership& membership) {
+peer::Incomplete blame(const Testimonies& given, const Membership& membership) {
+  Testimonies testimonies = given;
+  std::map<CenterId, std::uint32_t> witnesses_of_own_cut;
+  for (const CenterId center : cut_off(given, membership)) {
+    for (auto& [replica, testimony] : testimonies) {
+      if (replica.center == center && testimony.witness()) {
+        testimony.set_witness(false);
+        testimony.clear_unreachable();
+        ++witnesses_of_own_cut[center];
+      }
+    }
+  }
+  const bool unwitnessed = std::ranges::none_of(testimonies | std::views::values, &peer::Testimony::witness);
   peer::Incomplete incomplete;
   incomplete.set_reason(peer::REASON_LATE);
   for (const Center& center : membership.centers) {
@@ -68,7 +148,8 @@ peer::Incomplete blame(const Testimonies& testimonies, const Membership& members
       return unreachable(each) || lists(each.unannounced(), center.id);
     };
     const bool away = most_accuse(testimonies, membership, center.id, unreachable) ||
-                      is_away_unwitnessed(testimonies, membership, center);
+                      is_away_unwitnessed(testimonies, membership, center) ||
+                      (unwitnessed && witnesses_of_own_cut[center.id] >= center.majority());
     if (away || most_accuse(testimonies, membership, center.id, absent) || admits(testimonies, center)) {
       incomplete.add_missing_centers(raw(center.id));
     }
@@ -79,7 +160,7 @@ peer::Incomplete blame(const Testimonies& testimonies, const Membership& members
   return incomplete;
 }
 
-void name_unfinished(const Testimonies& testimonies, peer::Incomplete& incomplete) {
+void name_unfinished(const Testimonies& testimonies, const Membership& membership, peer::Incomplete& incomplete) {
   std::map<CenterId, peer::Stage> stages;
   for (const auto& [replica, testimony] : testimonies) {
     stages[replica.center] = std::max(stages[replica.center], testimony.stage());
@@ -88,6 +169,10 @@ void name_unfinished(const Testimonies& testimonies, peer::Incomplete& incomplet
   const auto [slowest, furthest] = std::ranges::minmax(stages | std::views::values);
   const peer::Stage common = std::min(furthest, peer::STAGE_OUTAGES);
   const peer::Stage stage = std::max(slowest, common);
+  if (stage == peer::STAGE_SUBMISSIONS && incomplete.missing_centers().empty()) {
+    name_interrupted(testimonies, membership, incomplete);
+    return;
+  }
   std::set<std::uint32_t> whose;
   for (const auto& [replica, testimony] : testimonies) {
     if (stage == peer::STAGE_BASE_CASE) {

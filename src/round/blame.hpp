@@ -12,12 +12,14 @@ using Testimonies = std::map<ReplicaId, peer::Testimony>;
 /// The missing centers and the reason, `unreachable` or `late`.
 ///
 /// A center is missing if most of the other centers that bear witness say so, or if a majority of its own replicas
-/// testify and admit to having no submission or no working storage. So the view of one center that was cut off or
-/// paused blames nobody. With no witness at all, it is missing if it is out of reach now.
+/// testify and admit to having no submission or no working storage. A center that was on the smaller side
+/// of a cut, or paused, blames nobody. With no witness at all, it is missing if it is out of reach now, or if it is
+/// known to have been on that side.
 peer::Incomplete blame(const Testimonies& testimonies, const Membership& membership);
 
 /// Adds to a `late` refusal the first stage that was unfinished, and whose: the centers that had not submitted, had not
-/// answered in the base case, had outages of their own left, or had not sealed.
-void name_unfinished(const Testimonies& testimonies, peer::Incomplete& incomplete);
+/// answered in the base case, had outages of their own left, or had not sealed. If all who knew that have restarted
+/// since, the centers that did not run through the deadline are missing.
+void name_unfinished(const Testimonies& testimonies, const Membership& membership, peer::Incomplete& incomplete);
 
 }  // namespace tieline::round

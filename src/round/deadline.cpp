@@ -27,7 +27,8 @@ Deadline::Deadline(Site& site, SnapshotId snapshot, const Roll& roll, std::span<
       roll_(roll),
       order_(order),
       began_at_(site.runtime.now()),
-      at_(began_at_ + site.settings.deadline - std::min<Duration>(site.vault.age_of(snapshot), site.settings.deadline)),
+      due_at_(began_at_ + site.settings.deadline - site.vault.age_of(snapshot)),
+      at_(std::max(due_at_, began_at_)),
       scope_(site.runtime) {}
 
 std::vector<CenterId> Deadline::missing() const {
@@ -41,9 +42,11 @@ std::vector<CenterId> Deadline::missing() const {
 }
 
 Pending Deadline::pending() const {
+  const Instant now = site_.runtime.now();
   return {.snapshot = snapshot_,
-          .overdue = site_.runtime.now() >= at() || refused_for_,
+          .overdue = now >= at() || refused_for_,
           .refused = refused_for_.has_value(),
+          .in_doubt = over() && now >= at() && !refused_for_ && now - quorum_seen_at_ > 2 * alone_after,
           .missing = refused_for_ ? *refused_for_ : missing()};
 }
 
@@ -105,7 +108,12 @@ void Deadline::testify_to(ReplicaId inquirer) {
   if (!testimony.witness()) {  // Its view may be from the moment of its start, when it knew nothing of the others.
     *testimony.mutable_unreachable() = view().unreachable();
   }
-  testimony.set_in_time(site_.runtime.now() + as_good_as_due < at_);
+  const Instant now = site_.runtime.now();
+  const Instant awake_since =
+      std::max({site_.started_at, site_.ledger.awake_since(), site_.liveness.woke_at().value_or(site_.started_at)});
+  testimony.set_in_time(now + as_good_as_due < at_);
+  testimony.set_overdue_ms((now - due_at_) / 1ms);
+  testimony.set_awake_ms((now - awake_since) / 1ms);
   testimony.set_submitted(submitted_);
   testimony.set_sealed(seal_ == store::Saved::yes);
   testimony.set_seal_failed(seal_ && seal_ != store::Saved::yes);
@@ -115,7 +123,11 @@ void Deadline::testify_to(ReplicaId inquirer) {
 void Deadline::receive(ReplicaId from, const peer::Testimony& testimony) {
   site_.liveness.heard(from);
   if (inquired_at_) {
-    testimonies_[from] = testimony;
+    // They come at different times, so all are counted back from one moment.
+    peer::Testimony& kept = testimonies_[from] = testimony;
+    const std::int64_t later_ms = (site_.runtime.now() - began_at_) / 1ms;
+    kept.set_overdue_ms(kept.overdue_ms() - later_ms);
+    kept.set_awake_ms(kept.awake_ms() - later_ms);
   }
   if (!testimony.in_time()) {
     overdue_replicas_.insert(from);
@@ -148,7 +160,9 @@ void Deadline::tick(Outlook outlook) {
   }
   if (outlook.quorum_reachable) {
     quorum_seen_at_ = now;
-  } else if (now - quorum_seen_at_ > alone_after && now >= at()) {
+  } else if (now >= at() && !is_overdue_at(site_.center())) {
+    ask_siblings();
+  } else if (now >= at() && now - quorum_seen_at_ > alone_after) {
     refuse_alone();
   }
   // One that starts after the deadline first gives the others time to start, or to publish if only its clock is wrong.
@@ -171,10 +185,21 @@ void Deadline::inquire() {
 }
 
 // A minority may have counted by a wrong clock. A center whose majority is overdue can no longer seal.
+bool Deadline::is_overdue_at(const Center& center) const {
+  return std::ranges::count(overdue_replicas_, center.id, &ReplicaId::center) >= center.majority();
+}
+
 bool Deadline::is_overdue_somewhere() const {
-  return std::ranges::any_of(site_.membership.centers, [this](const Center& center) {
-    return std::ranges::count(overdue_replicas_, center.id, &ReplicaId::center) >= center.majority();
-  });
+  return std::ranges::any_of(site_.membership.centers, [this](const Center& center) { return is_overdue_at(center); });
+}
+
+void Deadline::ask_siblings() {
+  if (site_.runtime.now() - alone_after / 2 >= siblings_asked_at_) {
+    siblings_asked_at_ = site_.runtime.now();
+    peer::RoundMessage message = about(snapshot_);
+    message.mutable_inquiry();
+    site_.post.send(site_.membership.replicas_of(site_.self.center), std::move(message));
+  }
 }
 
 // Testimonies add up over inquiries, so a lossy link needs only a few.
@@ -202,7 +227,7 @@ void Deadline::conclude() {
   if (superseded_) {
     incomplete.set_reason(peer::REASON_SUPERSEDED);
   } else if (incomplete.reason() == peer::REASON_LATE) {
-    name_unfinished(testimonies_, incomplete);
+    name_unfinished(testimonies_, site_.membership, incomplete);
   }
   proposed_ = true;
   site_.ledger.propose(std::move(record));

@@ -26,6 +26,7 @@ class Deadline {
   [[nodiscard]] Instant at() const { return at_; }
   /// This replica has stopped working on the snapshot.
   [[nodiscard]] bool over() const { return final_view_.has_value(); }
+  [[nodiscard]] bool proposed() const { return proposed_; }
   [[nodiscard]] Pending pending() const;
   /// That replica has said that its own deadline has come.
   [[nodiscard]] bool is_overdue_at(ReplicaId replica) const { return overdue_replicas_.contains(replica); }
@@ -44,10 +45,12 @@ class Deadline {
   [[nodiscard]] peer::Testimony view() const;
   [[nodiscard]] std::vector<CenterId> missing() const;
   [[nodiscard]] bool my_turn() const;
+  [[nodiscard]] bool is_overdue_at(const Center& center) const;
   [[nodiscard]] bool is_overdue_somewhere() const;
   void end();
   void inquire();
   void conclude();
+  void ask_siblings();
   void refuse_alone();
 
   Site& site_;
@@ -56,7 +59,8 @@ class Deadline {
   std::span<const ReplicaId> order_;
   Instant began_at_;
   /// Counted from the submission, if this center had it earlier: a restart does not extend it.
-  Instant at_;
+  Instant due_at_;
+  Instant at_;  ///< The same, but not before this replica heard of the snapshot.
   bool submitted_ = false;
   peer::Stage stage_ = peer::STAGE_SUBMISSIONS;
   std::optional<store::Saved> seal_;
@@ -65,6 +69,7 @@ class Deadline {
   Instant queued_at_;  ///< Turns count from here.
   Instant quorum_seen_at_;
   Instant inquiry_heard_at_ = Instant::min();
+  Instant siblings_asked_at_ = Instant::min();
   std::optional<Instant> inquired_at_;
   Testimonies testimonies_;
   std::set<ReplicaId> overdue_replicas_;

@@ -54,7 +54,7 @@ class RecentModels final : public Library {
   void fetch(const Digest& model) {
     vault_.fetch(model, scope_.guard([this, model](const store::Vault::Fetched& fetched) {
       scope_.compute(
-          Urgency::critical,
+          Urgency::intake,
           [center = center_, key = center_key_, physics = physics_, blob = fetched.blob] {
             return blob ? prepare_model(center, key, physics, *blob) : nullptr;
           },

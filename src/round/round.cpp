@@ -15,7 +15,9 @@ constexpr Duration tick_slack = 30ms;
 /// Beyond this, only this center's own submissions open a round.
 constexpr std::size_t most_rounds = 4096;
 constexpr std::size_t most_prepared = 3;
-constexpr int most_inquiries = 8;
+/// Of the lowest IDs that still need one, and of the highest. Without a quorum only a few are surveyed for.
+constexpr int most_inquiries = 512;
+constexpr int few_inquiries = 8;
 constexpr Duration catch_up_period = 100ms;
 constexpr Duration overdue_catch_up_period = 2s;
 /// Replicas register a model one after the other, so that the first usually spares the rest.
@@ -287,15 +289,18 @@ class ReplicaRounds final : public Rounds {
 
   void review() {
     const bool quorum_reachable = site_.liveness.quorum_reachable();
-    int ended = 0;
+    const int most = quorum_reachable ? most_inquiries : few_inquiries;
+    bool any_ended = false;
+    int inquiries = 0;
     auto higher = std::ssize(rounds_);
     for (auto& [snapshot, round] : rounds_) {
       // A backlog is cleared from both ends, since clients wait for the newest.
-      const bool near_an_end = --higher < most_inquiries || ended < most_inquiries;
+      const bool near_an_end = --higher < few_inquiries || inquiries < most;
       round.tick({.quorum_reachable = quorum_reachable, .may_inquire = near_an_end});
-      ended += round.over() ? 1 : 0;
+      any_ended = any_ended || round.over();
+      inquiries += round.over() && !round.refusal_proposed() ? 1 : 0;
     }
-    if (ended > 0) {
+    if (any_ended) {
       catch_up(overdue_catch_up_period);
     }
     choose();

@@ -24,6 +24,8 @@ struct Pending {
   bool overdue = false;
   /// A majority of this center has marked it refused, so it can never be published.
   bool refused = false;
+  /// It is overdue and not refused, and the ledger is out of reach, so the others may have decided it either way.
+  bool in_doubt = false;
   /// Centers that have not announced it, or do not answer.
   std::vector<CenterId> missing;
 };

@@ -16,6 +16,7 @@ class SnapshotRound {
   SnapshotRound& operator=(const SnapshotRound&) = delete;
 
   [[nodiscard]] bool over() const { return deadline_.over(); }
+  [[nodiscard]] bool refusal_proposed() const { return deadline_.proposed(); }
   [[nodiscard]] bool solvable() const { return !over() && roll_.pin(); }
   [[nodiscard]] bool under_way() const { return work_ && work_->under_way(); }
   [[nodiscard]] Pending pending() const { return deadline_.pending(); }

@@ -2,10 +2,9 @@
 
 from amendments import approve, draft_command, write_cards
 from deployment import Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 
-@open_bug("amendment-with-a-dead-replica-in-most-centers")
 def test_an_amendment_is_held_back_or_survived_when_two_of_three_centers_lack_a_replica(program, study, tmp_path):
     federation = Deployment(program, study, tmp_path)
     for replica in federation.replicas:

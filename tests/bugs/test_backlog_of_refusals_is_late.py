@@ -3,7 +3,7 @@
 import time
 
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from wide_area import WideArea
 
 from harness.federation import now
@@ -12,7 +12,6 @@ from harness.replica import at_once
 DEADLINE_S, ALLOWED_S, ROUND_TRIP_S = 5, 4, 0.1
 
 
-@open_bug("backlog-of-refusals-is-late")
 @in_namespaces
 def test_two_hundred_snapshots_that_one_center_alone_submitted_are_refused_in_time(program, study, tmp_path):
     federation = WideArea(program, study, tmp_path, "--replicas", 1, "--deadline", DEADLINE_S)

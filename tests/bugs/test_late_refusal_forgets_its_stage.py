@@ -3,7 +3,7 @@
 import time
 
 from deployment import Deployment, synth, with_rows
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from too_much_work import SIZES, largest_first, shuffle_ends
 
 from harness.federation import now
@@ -11,7 +11,6 @@ from harness.federation import now
 DEADLINE_S = 10
 
 
-@open_bug("late-refusal-forgets-its-stage", is_race=True)
 def test_a_snapshot_that_all_submitted_is_not_refused_for_its_submissions(program, tmp_path):
     study = synth(program, tmp_path, SIZES)
     with Deployment(program, study, tmp_path, "--replicas", 1, "--deadline", DEADLINE_S).running() as federation:
@@ -29,3 +28,4 @@ def test_a_snapshot_that_all_submitted_is_not_refused_for_its_submissions(progra
 
         outcome = others[0].outcome(1)
         promised(outcome["reason"] != "late" or outcome["unfinished"]["stage"] != "submissions", outcome)
+        promised(outcome["missing_areas"], outcome)

@@ -3,13 +3,12 @@
 import time
 
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from wide_area import WideArea
 
 DEADLINE_S = 4
 
 
-@open_bug("refusal-names-healthy-centers", is_race=True)
 @in_namespaces
 def test_a_center_that_was_cut_off_with_an_early_submission_is_the_one_named(program, study, tmp_path):
     with WideArea(program, study, tmp_path, "--replicas", 1, "--deadline", DEADLINE_S).running() as federation:

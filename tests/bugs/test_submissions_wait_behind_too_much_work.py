@@ -3,7 +3,7 @@
 import time
 
 from deployment import Deployment, synth, with_rows
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from too_much_work import SIZES, largest_first, shuffle_ends
 
 from harness.federation import now
@@ -11,7 +11,6 @@ from harness.federation import now
 DEADLINE_S, ANSWER_S = 24, 5
 
 
-@open_bug("submissions-wait-behind-too-much-work", is_race=True)
 def test_a_submission_is_answered_while_a_snapshot_is_too_much_work(program, tmp_path):
     study = synth(program, tmp_path, SIZES)
     federation = Deployment(program, study, tmp_path, "--replicas", 1, "--deadline", DEADLINE_S)

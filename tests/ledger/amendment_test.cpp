@@ -44,6 +44,32 @@ TEST_F(Amendment, TakesEffectWithTheLastApprovalAndKeepsTheHistory) {
   cluster.audit(replica(4, 2));
 }
 
+TEST_F(Amendment, NeedsNoMoreThanAMajorityOfEachCenter) {
+  for (const Center& center : centers) {
+    cluster.machine({center.id, 2}).crash();
+  }
+  approve(cluster.draft(centers), {1, 2, 3});
+  ASSERT_EQ(cluster.membership().revision, 1);
+  ASSERT_TRUE(cluster.settle(1s));
+  ASSERT_TRUE(cluster.publish(replica(1, 0), 2));
+}
+
+TEST_F(Amendment, AReplicaThatRestartsAfterItInheritsNoSeat) {
+  for (const Center& center : centers) {
+    cluster.machine({center.id, 2}).crash();
+  }
+  cluster.network().drop_if([&](ReplicaId, ReplicaId, const peer::LedgerMessage& message) {
+    return message.has_prepare() && cluster.membership().revision == 1;
+  });
+  approve(cluster.draft(centers), {1, 2, 3});
+  cluster.machine(replica(1, 1)).restart();
+  cluster.machine(replica(2, 1)).restart();
+  cluster.network().drop_if({});
+  EXPECT_FALSE(cluster.publish(replica(1, 0), 2, 2 * Cluster::grace));
+  cluster.start_all();
+  EXPECT_TRUE(cluster.settle(5s));
+}
+
 TEST_F(Amendment, ApprovalsOfRivalsDoNotAddUpAndTheLoserLapses) {
   const peer::Amendment one = cluster.draft(centers);
   const peer::Amendment other = cluster.draft(centers);

@@ -50,6 +50,21 @@ TEST_F(Backlogged, AReplicaThatStartsIsSeatedBeforeTheRefusalsEnd) {
   EXPECT_TRUE(cluster.world().run_until([&] { return cluster.ledger(replica(1, 0)).enrolled(); }, 3s));
 }
 
+TEST_F(Backlogged, ManyRefusalsShareABallotAndAreHandedOutTogether) {
+  spread_out();
+  const ReplicaId away = replica(1, 0);
+  cluster.machine(away).crash();
+  refuse_many(replica(3, 2), 1000);
+  cluster.world().run_for(2s);
+  EXPECT_TRUE(cluster.ledger(replica(2, 0)).outcome(SnapshotId{1000}));
+  cluster.network().tap([](ReplicaId, ReplicaId, const peer::LedgerMessage& message) {
+    EXPECT_FALSE(message.has_entries() && message.entries().records().rbegin()->continues());
+  });
+  cluster.machine(away).start();
+  ASSERT_TRUE(cluster.settle(3s));
+  cluster.audit(away);
+}
+
 TEST_F(Backlogged, AnUrgentProposerThatCannotSucceedDoesNotStopTheRefusals) {
   spread_out();
   const ReplicaId deaf = replica(1, 0);

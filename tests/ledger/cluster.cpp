@@ -96,6 +96,9 @@ void Cluster::superseded(ReplicaId id) {
                [this, id, &next, life = machine(id).life()] {
                  if (machine(id).life() == life) {
                    files_.at(id) = next;
+                   if (ledger(id).bequeaths_seat()) {
+                     heirs_.insert(id);
+                   }
                    machine(id).restart();
                  }
                });
@@ -128,6 +131,10 @@ std::shared_ptr<Ledger> Cluster::boot(ReplicaId id) {
   }
   std::shared_ptr<Ledger> ledger =
       Ledger::create(id, charter, grace, machine(id), machine(id).disk(), network_.link(id), std::move(events));
+  if (heirs_.erase(id) > 0) {
+    world_.count("seat inherited");
+    ledger->inherit_seat();
+  }
   network_.listen(id, [raw = ledger.get()](ReplicaId from, const auto& message) { raw->receive(from, message); });
   lives_[id] = {.ledger = ledger,
                 .position = ledger->position(),

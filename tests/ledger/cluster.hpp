@@ -103,6 +103,7 @@ class Cluster {
   std::set<std::uint32_t> stuck_indices_;
   std::vector<ReplicaId> everyone_;
   std::map<ReplicaId, Life> lives_;
+  std::set<ReplicaId> heirs_;
   std::set<ReplicaId> amnesiacs_;
   std::vector<Entry> history_;
   std::map<std::uint64_t, Slot> outcomes_;

@@ -44,6 +44,7 @@ TEST(Storm, KeepsEveryPromise) {
                            "ledger_record_recovered",
                            "ledger_record_recovered_cold",
                            "ledger_learnt_from_votes",
+                           "ledger_refusals_shared_a_ballot",
                            "ledger_request_overtook_entry",
                            "ledger_request_repeated",
                            "ledger_slot_stalled",
@@ -68,8 +69,8 @@ TEST(Storm, KeepsEveryPromise) {
 TEST(Storm, SurvivesChangesOfMembers) {
   const std::uint64_t seeds = from_environment("TIELINE_SEEDS", 1500);
   simulation::Counters totals = run_seeds(seeds, Members::changing);
-  for (const char* path : {"charter replaced", "rival charter replaced", "replica left", "old disk", "empty disk",
-                           "replica gone for good", "ledger_record_recovered_cold"}) {
+  for (const char* path : {"charter replaced", "rival charter replaced", "replica left", "seat inherited", "old disk",
+                           "empty disk", "replica gone for good", "ledger_record_recovered_cold"}) {
     EXPECT_TRUE(seeds < 1000 || totals[path] > 0) << path << " never ran";
   }
 }

@@ -165,6 +165,21 @@ TEST(ThreadedRuntime, ALongChainPassesOnlyTheBatchesThatCameShortlyBefore) {
   EXPECT_EQ(order, "old chain new");
 }
 
+TEST(ThreadedRuntime, IntakeWaitsForNoOtherWork) {
+  ThreadedRuntime runtime(1);
+  std::promise<void> intake_has_run;
+  std::atomic<bool> first_has_ended = false;
+  const auto first = [&] {
+    EXPECT_EQ(intake_has_run.get_future().wait_for(std::chrono::seconds(20)), std::future_status::ready);
+    first_has_ended = true;
+  };
+  runtime.compute(Urgency::critical, first, [] {});
+  runtime.compute(Urgency::critical, [&] { EXPECT_TRUE(first_has_ended); }, [&] { runtime.stop(); });
+  runtime.after(std::chrono::milliseconds(20),
+                [&] { runtime.compute(Urgency::intake, [&] { intake_has_run.set_value(); }, [] {}); });
+  runtime.run();
+}
+
 TEST(ThreadedRuntime, ReservedWorkerTakesALongChainButNoBatch) {
   ThreadedRuntime runtime(1, core_use, 1);
   std::promise<void> chain_has_run;

@@ -125,6 +125,92 @@ TEST(Deadline, NamesAnAbsentCenterThoughAllOthersHaveStartedSince) {
   }
 }
 
+TEST(Deadline, NamesAllThatABlackoutKeptFromIt) {
+  Federation federation(1, {});
+  spread_out(federation);
+  federation.submit_everywhere(1);
+  federation.on_first(base_case.match(), [&](auto...) {
+    for (const CenterId center : {first, second, third}) {
+      federation.world().after({}, [&federation, center] { federation.each_replica_of(center, &Machine::crash); });
+    }
+  });
+  federation.world().run_for(12s);
+  for (const CenterId center : {first, second, third}) {
+    federation.each_replica_of(center, &Machine::start);
+  }
+  const peer::Incomplete refusal = federation.outcome(1).incomplete();
+  EXPECT_EQ(refusal.unfinished(), peer::STAGE_BASE_CASE);
+  EXPECT_THAT(refusal.missing_centers(), ElementsAre(1, 2, 3));
+}
+
+TEST(Deadline, NamesTheCenterThatWasCutOffWithAnEarlySubmission) {
+  for (int snapshot = 1; snapshot < 5; ++snapshot) {
+    Federation federation(snapshot, {});
+    federation.cut_off(third);
+    federation.submit(snapshot, third);
+    federation.world().run_for(13s);
+    federation.submit(snapshot, first);
+    federation.submit(snapshot, second);
+    federation.world().run_for(100ms);
+    federation.world().heal();
+    EXPECT_THAT(federation.outcome(snapshot).incomplete().missing_centers(), ElementsAre(raw(third)));
+  }
+}
+
+TEST(Deadline, NamesTheCentersThatWerePausedBesideAnEarlySubmission) {
+  Federation federation(1, {});
+  federation.each_replica_of(first, &Machine::pause);
+  federation.each_replica_of(second, &Machine::pause);
+  federation.submit(1, third);
+  federation.world().run_for(13s);
+  federation.each_replica_of(first, &Machine::resume);
+  federation.each_replica_of(second, &Machine::resume);
+  federation.submit(1, first);
+  federation.submit(1, second);
+  EXPECT_THAT(federation.outcome(1).incomplete().missing_centers(), ElementsAre(raw(first), raw(second)));
+}
+
+TEST(Deadline, DoesNotNameTheHalfThatStayedTogether) {
+  Federation federation(1, {.centers = 4});
+  federation.cut_off(first);
+  federation.cut_off(second);
+  federation.submit_everywhere(1);
+  federation.world().run_for(13s);
+  federation.world().heal();
+  EXPECT_THAT(federation.outcome(1).incomplete().missing_centers(), ElementsAre(raw(first), raw(second)));
+}
+
+TEST(Deadline, IsNotCutShortByAReplicaWithAFastClockThatReachesOnlyItsSiblings) {
+  Federation federation(1, {});
+  const ReplicaId wrong{first, 2};
+  federation.submit(1, first);
+  federation.world().run_for(500ms);
+  federation.machine(wrong).jump_wall_clock(2min);
+  federation.machine(wrong).restart();
+  federation.world().run_for(1ms);
+  ASSERT_TRUE(federation.await_ready(1s));
+  for (const CenterId center : {second, third}) {
+    federation.world().partition(std::span(&wrong, 1), federation.membership().replicas_of(center));
+  }
+  federation.world().run_for(5s);
+  federation.submit(1, second);
+  federation.submit(1, third);
+  EXPECT_TRUE(federation.outcome(1).has_published());
+}
+
+TEST(Deadline, IsKeptForHundredsOfSnapshotsAtOnce) {
+  constexpr int backlog = 600;
+  Federation federation(1, {.deadline = 2s});
+  spread_out(federation);
+  for (int snapshot = 1; snapshot <= backlog; ++snapshot) {
+    federation.submit(snapshot, first);
+  }
+  federation.world().run_for(2s + 4s);
+  for (int snapshot = 1; snapshot <= backlog; ++snapshot) {
+    ASSERT_THAT(federation.outcome(snapshot, {}).incomplete().missing_centers(), ElementsAre(2, 3)) << snapshot;
+  }
+}
+
 TEST(Deadline, AnIdBelowTheLatestThatOneCenterSubmitsIsSupersededInTime) {
   Federation federation(1, {.centers = 8, .buses = 240});
   federation.publish(1000);

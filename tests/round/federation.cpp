@@ -122,7 +122,11 @@ void Federation::take_new_charter(ReplicaId id) {
   world_.after(world_.random().between(0ms, 100ms), [this, id, life = machine(id).life()] {
     if (machine(id).life() == life) {
       amended_.insert(id);
+      const bool inherits = replica(id)->ledger().bequeaths_seat();
       machine(id).restart();
+      if (inherits) {
+        replica(id)->ledger().inherit_seat();
+      }
     }
   });
 }

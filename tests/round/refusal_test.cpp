@@ -321,6 +321,7 @@ TEST(Refusal, CenterThatSealedStaysPendingWhileCutOff) {
   const auto pending = federation.replica({sealer, 0})->rounds().pending(SnapshotId{1});
   ASSERT_TRUE(pending);
   EXPECT_TRUE(pending->overdue);
+  EXPECT_TRUE(pending->in_doubt);
   EXPECT_FALSE(federation.refused_alone(1, sealer));
   federation.world().heal();
   federation.world().run_for(5s);

@@ -326,6 +326,12 @@ class ReplicaDesk final : public Desk {
         done(*refusal);
       } else if (!ended() && context_.runtime.now() < until) {
         await_outcome(snapshot, until, wanted, done);
+      } else if (const auto pending = context_.rounds.pending(snapshot); pending && pending->in_doubt) {
+        done(
+            Refusal{Obstacle::unavailable,
+                    fmt::format("snapshot {} is past its deadline, and this replica cannot know its outcome while most "
+                                "centers are out of reach",
+                                raw(snapshot))});
       } else if (std::optional<SnapshotState> state = state_of(snapshot)) {
         show(std::move(*state), done);
       } else {

@@ -157,7 +157,7 @@ void Intake::store_snapshot(std::shared_ptr<const SnapshotFile> file, const Dige
         save(std::move(encoded.submission));
       }
     };
-    compute_answer(context_.runtime, Urgency::critical, std::move(encode), then<Encoded>(done, std::move(admit)));
+    compute_answer(context_.runtime, Urgency::intake, std::move(encode), then<Encoded>(done, std::move(admit)));
   });
 }
 

@@ -1,0 +1,16 @@
+# A cut-off center showed an overdue snapshot as pending
+
+Bug `cut-off-center-stays-pending` (K47), which the journal had on record and a model helper reproduced.
+
+**How it showed.** A center lost a replica as it was cut off, or had sealed already. Its snapshot stayed `pending` until the cut ended.
+
+**Cause.** It could not refuse alone, and had no other answer.
+
+**Fix.** From 2 s after the deadline, such a replica answers 503 and says that it cannot know. `wait` is still held.
+
+**Not fixed**, and open as `cut-off-center-cannot-refuse`: it does not say `incomplete`. Having sealed it cannot, since the
+others may have published. In the other case the mark is on two disks, and nobody can record that the third lacks it. If one
+of them is then lost and the third starts with a slow clock, those two could seal after all. So `incomplete` would be a guess.
+
+**Tests.** `Refusal.CenterThatSealedStaysPendingWhileCutOff`, `tests/bugs/test_cut_off_center_stays_pending.py`, and for what is
+open `tests/bugs/test_cut_off_center_cannot_refuse.py`.
