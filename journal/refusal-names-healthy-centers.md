@@ -11,6 +11,9 @@ refusal named both of them as unreachable. Two of four centers, each cut off by 
 witness is left, it is the one named. That alone would blame the survivor when most centers were down or paused, so
 centers count as a group only if they ran throughout. The rounds set no timer while idle, so the ledger's tick notices pauses.
 
+That passed in the simulator and failed on real replicas, whose connections come back one by one: the first made a quorum,
+but no group. So for 3 s after its cut, such a center's inquiry waits for every center. That is the cost.
+
 Waiting until the others are witnesses too was the simpler way. But centers that had been down would then accuse the
 survivor, which announces nothing once it is overdue.
 

@@ -1,6 +1,7 @@
 #include "round/deadline.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "ledger/quorum.hpp"
 
@@ -16,6 +17,8 @@ constexpr Duration turn_length = 400ms;
 constexpr Duration shared_turns = 3 * turn_length;
 constexpr Duration inquiry_span = 1s;
 constexpr Duration alone_after = 1s;
+/// After a cut, connections come back one by one.
+constexpr Duration reconnection_span = 3s;
 /// Replicas hear of a snapshot at slightly different times.
 constexpr Duration as_good_as_due = 500ms;
 
@@ -158,6 +161,7 @@ void Deadline::tick(Outlook outlook) {
   if (!over()) {
     return;
   }
+  cut_off_at_ = outlook.quorum_reachable ? std::max(cut_off_at_, at_) : now;
   if (outlook.quorum_reachable) {
     quorum_seen_at_ = now;
   } else if (now >= at() && !is_overdue_at(site_.center())) {
@@ -202,12 +206,25 @@ void Deadline::ask_siblings() {
   }
 }
 
+// Only the others together can show that it was this center which was cut off, and not they.
+bool Deadline::awaits_reconnection() const {
+  const bool was_cut_off = 2 * final_view_->unreachable_size() > std::ssize(site_.membership.centers);
+  return was_cut_off && site_.runtime.now() - reconnection_span < cut_off_at_ &&
+         std::ranges::any_of(
+             site_.membership.centers,
+             [this](const Center& center) {
+               return std::ranges::count(testimonies_ | std::views::keys, center.id, &ReplicaId::center) <
+                      center.majority();
+             });
+}
+
 // Testimonies add up over inquiries, so a lossy link needs only a few.
 void Deadline::conclude() {
   const bool complete = std::ranges::all_of(
       order_, [this](ReplicaId replica) { return testimonies_.contains(replica) || !site_.liveness.trusted(replica); });
-  const bool enough =
-      ledger::is_quorum(site_.membership, [this](ReplicaId replica) { return testimonies_.contains(replica); });
+  const bool enough = !awaits_reconnection() && ledger::is_quorum(site_.membership, [this](ReplicaId replica) {
+    return testimonies_.contains(replica);
+  });
   if (!(complete && enough) && site_.runtime.now() - *inquired_at_ < inquiry_span) {
     return;
   }

@@ -47,6 +47,7 @@ class Deadline {
   [[nodiscard]] bool my_turn() const;
   [[nodiscard]] bool is_overdue_at(const Center& center) const;
   [[nodiscard]] bool is_overdue_somewhere() const;
+  [[nodiscard]] bool awaits_reconnection() const;
   void end();
   void inquire();
   void conclude();
@@ -68,6 +69,7 @@ class Deadline {
   std::optional<peer::Testimony> final_view_;
   Instant queued_at_;  ///< Turns count from here.
   Instant quorum_seen_at_;
+  Instant cut_off_at_ = Instant::min();  ///< The deadline, or the last time without a quorum since.
   Instant inquiry_heard_at_ = Instant::min();
   Instant siblings_asked_at_ = Instant::min();
   std::optional<Instant> inquired_at_;

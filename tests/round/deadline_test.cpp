@@ -129,7 +129,7 @@ TEST(Deadline, NamesAllThatABlackoutKeptFromIt) {
   Federation federation(1, {});
   spread_out(federation);
   federation.submit_everywhere(1);
-  federation.on_first(base_case.match(), [&](auto...) {
+  federation.on_first(base_case.match(), [&](const auto&...) {
     for (const CenterId center : {first, second, third}) {
       federation.world().after({}, [&federation, center] { federation.each_replica_of(center, &Machine::crash); });
     }
@@ -144,7 +144,7 @@ TEST(Deadline, NamesAllThatABlackoutKeptFromIt) {
 }
 
 TEST(Deadline, NamesTheCenterThatWasCutOffWithAnEarlySubmission) {
-  for (int snapshot = 1; snapshot < 5; ++snapshot) {
+  for (int snapshot = 1; snapshot < 9; ++snapshot) {
     Federation federation(snapshot, {});
     federation.cut_off(third);
     federation.submit(snapshot, third);
@@ -153,6 +153,11 @@ TEST(Deadline, NamesTheCenterThatWasCutOffWithAnEarlySubmission) {
     federation.submit(snapshot, second);
     federation.world().run_for(100ms);
     federation.world().heal();
+    if (snapshot % 2 == 0) {  // One link comes back later than the other.
+      federation.world().partition(federation.membership().replicas_of(third),
+                                   federation.membership().replicas_of(second));
+      federation.world().after(2s, [&] { federation.world().heal(); });
+    }
     EXPECT_THAT(federation.outcome(snapshot).incomplete().missing_centers(), ElementsAre(raw(third)));
   }
 }
