@@ -149,6 +149,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [connection-stuck-when-the-route-becomes-near](connection-stuck-when-the-route-becomes-near.md) | A connection stuck when its route became near |
 | [console-no-banner-for-dark-island](console-no-banner-for-dark-island.md) | The console had no banner for a dark island |
 | [converter-starts-to-hold-voltage](converter-starts-to-hold-voltage.md) | Outages ignored a DC setpoint that only the snapshot gave |
+| [cut-collapses-the-pace](cut-collapses-the-pace.md) | A cut to some peers collapsed the pace to all others |
 | [cut-off-center-stays-pending](cut-off-center-stays-pending.md) | A cut-off center showed an overdue snapshot as pending |
 | [damaged-blob-header-takes-two-gigabytes](damaged-blob-header-takes-two-gigabytes.md) | A damaged header took two gigabytes |
 | [damaged-center-key-goes-unnoticed](damaged-center-key-goes-unnoticed.md) | A replica with a damaged center key was healthy |
@@ -159,6 +160,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [ditto-marks-swallow-rows](ditto-marks-swallow-rows.md) | Ditto marks swallowed rows |
 | [down-center-locked-out-by-new-authorities](down-center-locked-out-by-new-authorities.md) | A center that missed the new authorities of all others could not rejoin by itself |
 | [down-replica-locked-out-by-new-authority](down-replica-locked-out-by-new-authority.md) | A replica that missed a change of authority could never return |
+| [dropped-packets-stay-in-flight](dropped-packets-stay-in-flight.md) | Packets that the machine's own queue dropped stayed in flight for ever |
 | [earlier-snapshot-still-chooses-the-root](earlier-snapshot-still-chooses-the-root.md) | One snapshot still chose between two sound roots |
 | [emptied-replica-copies-a-strays-ledger](emptied-replica-copies-a-strays-ledger.md) | An emptied replica copied the ledger of a stray |
 | [event-stream-opens-without-an-id](event-stream-opens-without-an-id.md) | A stream that broke before its first event lost outcomes |

@@ -1,7 +1,9 @@
 """A `Deployment` with a machine for each replica, on links that can be cut, long or slow. It needs `in_namespaces`."""
 
 import itertools
+import re
 import subprocess
+from contextlib import contextmanager
 from pathlib import Path
 
 from deployment import Deployment
@@ -51,6 +53,18 @@ class WideArea(Deployment):
         """Each way."""
         limit_rate(f"m{replica.index}", mbit_s)
         limit_rate("eth0", mbit_s, self._on(replica))
+
+    @contextmanager
+    def full_queue(self, replica):
+        """Its machine drops all that it is to send."""
+        _run(*self._on(replica), "tc", "qdisc", "replace", "dev", "eth0", "root", "pfifo", "limit", 0)
+        yield
+        _run(*self._on(replica), "tc", "qdisc", "delete", "dev", "eth0", "root")
+
+    def pace_bytes_per_s(self, sender, receiver):
+        """The limit that the sender has set on their connection."""
+        listing = _run(*self._on(sender), "ss", "-tinH", "dst", machines.address(receiver.index))
+        return int(re.findall(r"pacing_rate \d+bps/(\d+)bps", listing)[0]) / 8
 
     def received_bytes(self, replica):
         """What the router has sent to its machine."""

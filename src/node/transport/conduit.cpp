@@ -76,7 +76,9 @@ void Conduit::flush() {
 
 std::size_t Conduit::send(std::size_t bytes, double bytes_per_s) {
   const wire::Frame frame = outbox_.next_frame(bytes);
-  session_->connection->set_pace(bytes_per_s);
+  if (session_->far) {  // It may have become near while it waited, and would keep that pace.
+    session_->connection->set_pace(bytes_per_s);
+  }
   write(frame);
   return frame.ByteSizeLong();
 }

@@ -2,8 +2,10 @@
 
 #include "node/transport/tcp_state.hpp"
 
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -17,7 +19,12 @@ TcpState TcpState::of(int socket) {
   const std::int64_t segment = info.tcpi_snd_mss;
   const auto acknowledged = static_cast<std::int64_t>(info.tcpi_bytes_acked);
   const auto resent = static_cast<std::int64_t>(info.tcpi_bytes_retrans);
-  const std::int64_t outstanding = static_cast<std::int64_t>(info.tcpi_bytes_sent) - resent - acknowledged;
+  // Not from the count of bytes sent, which keeps those that this machine's own full queue has dropped.
+  int queued = 0;
+  if (info.tcpi_unacked > 1) {
+    ioctl(socket, SIOCOUTQ, &queued);
+  }
+  const std::int64_t outstanding = std::int64_t{queued} - info.tcpi_notsent_bytes;
   return {.least_round_trip = std::chrono::microseconds(info.tcpi_min_rtt),
           .since_arrival = std::chrono::milliseconds(info.tcpi_last_data_recv),
           .unsent_bytes = info.tcpi_notsent_bytes,
@@ -25,7 +32,13 @@ TcpState TcpState::of(int socket) {
           .lost_bytes = segment * info.tcpi_lost,
           .delivered_bytes = acknowledged + segment * info.tcpi_sacked,
           .resent_bytes = resent,
+          .interrupted = info.tcpi_ca_state == TCP_CA_Loss || info.tcpi_last_ack_recv > info.tcpi_rtt / 1000 + 1,
           .receiver_full = info.tcpi_notsent_bytes > 0 && info.tcpi_snd_wnd < segment};
+}
+
+std::int64_t TcpState::overflow_since(const TcpState& before) const {
+  // A new connection counts from nothing.
+  return interrupted ? 0 : std::max<std::int64_t>(0, resent_bytes - before.resent_bytes);
 }
 
 }  // namespace tieline::node

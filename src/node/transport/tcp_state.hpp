@@ -16,9 +16,13 @@ struct TcpState {
   std::int64_t lost_bytes = 0;       ///< Not yet delivered, and taken for lost.
   std::int64_t delivered_bytes = 0;  ///< Since the connection began, like the next.
   std::int64_t resent_bytes = 0;
+  /// Its peer has acknowledged nothing for a round trip, or it is still making up for a timeout.
+  bool interrupted = false;
   bool receiver_full = false;  ///< The peer's machine has said that its program does not read.
 
   static TcpState of(int socket);
+  /// What has been sent again for want of room on the link. What a cut swallows says nothing about that.
+  [[nodiscard]] std::int64_t overflow_since(const TcpState& before) const;
 };
 
 }  // namespace tieline::node

@@ -47,7 +47,7 @@ void Uplink::read_sockets(Instant now) {
     const TcpState before = std::exchange(state, conduit->tcp_state());
     // A new connection counts from nothing.
     totals_.delivered_bytes += std::max<std::int64_t>(0, state.delivered_bytes - before.delivered_bytes);
-    totals_.resent_bytes += std::max<std::int64_t>(0, state.resent_bytes - before.resent_bytes);
+    totals_.resent_bytes += state.overflow_since(before);
     round_trip = std::max(round_trip, state.least_round_trip);
   }
   totals_.at = now;
