@@ -116,6 +116,22 @@ TEST_P(NetworkOfAnySize, KeepsAFallingRootThatHasNoPlausibleTwin) {
   });
 }
 
+// A large interconnection has dozens of these, and each exchange has every area solve.
+TEST(APocketInALargeNetwork, IsShownToHaveNoTwinWithoutAnExchange) {
+  SmallGrid grid = one_line(140, 3);
+  grid.branches[0].circuit.x_pu = 0.6;
+  grid.line(1, 2, 0.02);
+  grid.bus(2).bs_mvar = 110;
+  grid.bus(2).area = grid.bus(1).area;
+  grid.bus(3).area = grid.bus(1).area + 1;
+  grid.load(3, 10, 0);
+  grid.line(1, 3, 0.05);
+  enlarge(grid, 0, continuation::modest_area_buses);
+  const auto run = solve(grid, {branch_outage(2)});
+  EXPECT_NEAR(bus_of(run->report("branch-2"), 2).vm_pu, 0.88036, 1e-4);
+  EXPECT_LE(run->hard_outages.at("branch-2").exchanges, 5);
+}
+
 // Higher setpoints lessen the current, and with it the voltage between the capacitor and its line. The load's rises.
 TEST_P(NetworkOfAnySize, TakesNoSeriesCompensatedLineForTheLowerBranch) {
   SmallGrid grid(4);

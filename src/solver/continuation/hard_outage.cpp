@@ -1,6 +1,7 @@
 #include "solver/continuation/last_state.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/outage_in_lockstep.hpp"
+#include "solver/continuation/pocket.hpp"
 #include "solver/continuation/relaxation.hpp"
 #include "solver/continuation/switching.hpp"
 #include "solver/continuation/upper_branch.hpp"
@@ -234,7 +235,12 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
     OutageInLongSteps outage(coordinator, problem, start);
     verdict = co_await outage.solve();
   }
-  verdict = co_await on_upper_branch(coordinator, start, std::move(verdict), problem.is_small);
+  verdict = co_await with_standing(coordinator, std::move(verdict));
+  if (!problem.is_modest && is_twinless_pocket(verdict)) {
+    verdict.standing = Standing::twinless;
+  } else {
+    verdict = co_await on_upper_branch(coordinator, start, std::move(verdict), problem.is_small);
+  }
   // Where no unit can move either way, the headroom has ended before any nose.
   const auto is_fixed = [](const peer::PathAnswer& area) {
     return area.slack_range().least() == area.slack_range().most();

@@ -133,7 +133,8 @@ Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict) {
   if (!root.others().empty()) {
     // No area can test itself without knowing how its X-nodes move, or the result would depend on the borders.
     const CheckedPoint tested = co_await coordinator.test_branch(root, response.boundary);
-    falls = falls || !tested || tested.any(&Answer::has_lift);
+    verdict.falls_in_another_area = !tested || tested.any(&Answer::has_lift);
+    falls = falls || verdict.falls_in_another_area;
     for (std::size_t party = 0; tested && party < tested.others().size(); ++party) {
       if (const Answer& answer = tested.others()[party]->answer; answer.has_lift()) {
         lift = std::min(answer.lift(), lift.value_or(answer.lift()));
@@ -155,15 +156,23 @@ Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict) {
   co_return verdict;
 }
 
+std::array<peer::NewtonStep, 2> lifts_of(const Verdict& lower) {
+  std::array steps{lower.lift.value(), lower.lift.value()};
+  steps[0].set_lift(continuation::first_lift * steps[0].lift());
+  return steps;
+}
+
+bool may_be_twinless(const Verdict& lower) {
+  return lower.lift && lower.lift->lift() >= least_twinless_lift;
+}
+
 Task<Verdict> upper_twin_of(Coordinator& coordinator, Verdict lower, Tolerance tolerance) {
   if (!lower.lift) {
     co_return Verdict{};
   }
   coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
   Verdict found;
-  for (const float part : {continuation::first_lift, 1.0F}) {
-    peer::NewtonStep step = *lower.lift;
-    step.set_lift(part * step.lift());
+  for (const peer::NewtonStep& step : lifts_of(lower)) {
     Search search{
         .attempts = 2, .tolerance = tolerance, .rank = [](const Verdict&) { return 1.0; }, .gives_lower_roots = true};
     const CheckedPoint start = co_await coordinator.step_in_lockstep(lower.point.point, 1, step);
@@ -176,7 +185,7 @@ Task<Verdict> upper_twin_of(Coordinator& coordinator, Verdict lower, Tolerance t
       co_return found;
     }
   }
-  if (!found.is_root() || lower.lift->lift() < least_twinless_lift ||
+  if (!found.is_root() || !may_be_twinless(lower) ||
       distance_between(found.point->at, lower.point->at) > continuation::same_place) {
     co_return Verdict{};
   }

@@ -6,6 +6,8 @@
 // voltage falls. Where no plant holds a voltage the setpoints move nothing, so reactive power is injected instead,
 // which must raise the voltages too.
 
+#include <array>
+
 #include "solver/continuation/continuation.hpp"
 
 namespace tieline::solver {
@@ -24,6 +26,12 @@ void lift(Interior& area, const peer::NewtonStep& step);
 
 /// Gives a root its `standing`, and leaves any other verdict as it is. That takes one exchange beyond the budget.
 Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict);
+
+/// The steps from a lower root with a `lift` to where its twin is sought, the nearer first.
+std::array<peer::NewtonStep, 2> lifts_of(const Verdict& lower);
+
+/// Its buses fall too gently for a nose to be near.
+bool may_be_twinless(const Verdict& lower);
 
 /// A root on the lower branch has a twin on the upper one, across the nose. This starts Newton's method near there, and
 /// then far above, with a budget of its own. If that comes down to the same root there is no nose, and it gives that

@@ -10,6 +10,7 @@
 #include "solver/lanes/border.hpp"
 #include "solver/lanes/kept_voltages.hpp"
 #include "solver/lanes/overlay.hpp"
+#include "solver/lanes/remaining_error.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -118,15 +119,21 @@ class Group {
   }
 
   void measure_steps() {
+    step_lengths_ = largest_steps(tables_, linear_);
     for (int lane = 0; lane < count(); ++lane) {
-      float& length = step_lengths_[lane] = 0;
-      for (int position = 0; position < tables_.bus_count; ++position) {
-        if (!cases_[lane]->is_dark(position)) {
-          length = std::max(
-              {length, std::abs(linear_.steps(position, 0, lane)), std::abs(linear_.steps(position, 1, lane))});
-        }
+      // A dark bus drifts.
+      if (!cases_[lane]->dark.empty() && step_lengths_[lane] >= lanes::last_step_pu && !moves_live_bus(lane)) {
+        step_lengths_[lane] = 0;
       }
     }
+  }
+
+  [[nodiscard]] bool moves_live_bus(int lane) const {
+    return std::ranges::any_of(std::views::iota(0, tables_.bus_count), [&](int position) {
+      return std::max(std::abs(linear_.steps(position, 0, lane)), std::abs(linear_.steps(position, 1, lane))) >=
+                 lanes::last_step_pu &&
+             !cases_[lane]->is_dark(position);
+    });
   }
 
   /// Behind a series capacitor the limits can allow several states, far apart, and only the curve tells which is the
