@@ -46,10 +46,11 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
         judge(own_id, step);
       }
     }
+    if (exchanges_ == 0 && !attempts_.empty()) {
+      weigh_efforts();
+      hand_on_failures(step);
+    }
     while (!attempts_.empty() && step.questions.empty()) {
-      if (exchanges_ == 0) {
-        weigh_efforts();
-      }
       Matrix boundaries = solve_own_area(attempts_);
       if (exchanges_ == 0) {
         restart_the_misled(boundaries);
@@ -119,6 +120,8 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
       double& size = attempt->effort.second;
       const double strain = attempt->own.correction.strain() + lanes::strain_by_power * size;
       size = std::isfinite(strain) ? strain : std::numeric_limits<double>::max();
+      attempt->failed =
+          !owner_->others.empty() && attempt->own.correction.added_impedance_pu() > lanes::most_added_impedance_pu;
     }
   }
 

@@ -312,6 +312,29 @@ double Correction::strain() {
   return most;
 }
 
+double Correction::added_impedance_pu() const {
+  if (cuts_.empty()) {
+    return 0;
+  }
+  Matrix weights(static_cast<int>(responses_.size()), static_cast<int>(cuts_.size()));
+  for (int cut = 0; cut < weights.columns(); ++cut) {
+    weights[cut][cut] = 1;
+  }
+  factors_.value().solve(weights.view());
+  double most = 0;
+  for (int cut = 0; cut < weights.columns(); ++cut) {
+    weights[cut][cut] -= 1;
+    for (const int place : {cuts_[cut].near_place, cuts_[cut].near_place + 1}) {
+      double move = 0;
+      for (int row = 0; row < weights.rows(); ++row) {
+        move += weights[row][cut] * responses_[row][place];
+      }
+      most = std::max(most, std::abs(move));
+    }
+  }
+  return most;
+}
+
 void Correction::respond(const LinearLanes& linear, int lane, std::vector<Side>& sides) {
   if (empty()) {
     return;
