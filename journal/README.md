@@ -148,6 +148,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [confirmed-submission-refused-after-amendment](confirmed-submission-refused-after-amendment.md) | An amendment made a confirmed submission invalid |
 | [connection-stuck-when-the-route-becomes-near](connection-stuck-when-the-route-becomes-near.md) | A connection stuck when its route became near |
 | [console-no-banner-for-dark-island](console-no-banner-for-dark-island.md) | The console had no banner for a dark island |
+| [continent-is-late-after-the-fixes](continent-is-late-after-the-fixes.md) | The fixes made `continent-250k` miss its deadline |
 | [converter-starts-to-hold-voltage](converter-starts-to-hold-voltage.md) | Outages ignored a DC setpoint that only the snapshot gave |
 | [cut-collapses-the-pace](cut-collapses-the-pace.md) | A cut to some peers collapsed the pace to all others |
 | [cut-off-center-stays-pending](cut-off-center-stays-pending.md) | A cut-off center showed an overdue snapshot as pending |
@@ -179,6 +180,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [hung-disk-stays-healthy-and-never-answers](hung-disk-stays-healthy-and-never-answers.md) | A replica whose disk hung never answered a read |
 | [idle-midpoint-hides-the-lower-branch](idle-midpoint-hides-the-lower-branch.md) | An idle bus hid the lower branch |
 | [inodes-run-out-unseen](inodes-run-out-unseen.md) | The disk ran out of inodes unseen |
+| [iron-losses-stay-when-a-transformer-opens](iron-losses-stay-when-a-transformer-opens.md) | Iron losses stayed when a transformer opened |
 | [large-database-votes-unchecked](large-database-votes-unchecked.md) | A large database voted before it was checked |
 | [large-outages-exhaust-memory](large-outages-exhaust-memory.md) | Outages of many rows exhausted a replica's memory |
 | [largest-number-as-pmax](largest-number-as-pmax.md) | A huge PMAX got the snapshot refused |
@@ -232,6 +234,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [passed-over-disk-with-the-same-ledger](passed-over-disk-with-the-same-ledger.md) | A passed-over disk displaced a submission that was published later |
 | [paused-replica-and-a-new-disk-extend-the-deadline](paused-replica-and-a-new-disk-extend-the-deadline.md) | A new disk took a paused replica's late deadline |
 | [paused-replica-extends-the-deadline](paused-replica-extends-the-deadline.md) | A paused replica gave a snapshot a new deadline |
+| [pending-snapshot-solved-with-swapped-limits](pending-snapshot-solved-with-swapped-limits.md) | An amendment put senseless limits of a pending snapshot in use |
 | [python-mat-drops-fields](python-mat-drops-fields.md) | The Python client dropped a MAT file's fields |
 | [read-error-at-a-start-erases-the-store](read-error-at-a-start-erases-the-store.md) | One failed read at a start erased the store |
 | [read-error-sets-every-blob-aside](read-error-sets-every-blob-aside.md) | A second of read errors set every blob aside |
@@ -245,6 +248,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [replay-loses-its-model-at-a-parted-replica](replay-loses-its-model-at-a-parted-replica.md) | replay lost its model at a parted replica |
 | [resealed-solution-dropped-as-duplicate](resealed-solution-dropped-as-duplicate.md) | A solution that was sealed again was dropped as a duplicate |
 | [reserve-feed-escapes-the-narrow-tolerance](reserve-feed-escapes-the-narrow-tolerance.md) | A board on its reserve cable was 50 tolerances out |
+| [reserve-tie-escapes-the-narrow-tolerance](reserve-tie-escapes-the-narrow-tolerance.md) | A feeder left on a neighbour's cable was solved 0.005 pu from exact |
 | [restore-marks-missing-blobs-as-held](restore-marks-missing-blobs-as-held.md) | `restore` left missing blobs marked as held |
 | [restored-center-confirms-other-readings](restored-center-confirms-other-readings.md) | A restored center confirmed other readings for a published ID |
 | [restored-center-waits-at-every-later-start](restored-center-waits-at-every-later-start.md) | After a restore, every start without a sibling waited |
@@ -266,6 +270,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [sound-snapshots-refused-for-ever](sound-snapshots-refused-for-ever.md) | Sound snapshots refused for ever |
 | [stale-opinion-erases-solutions](stale-opinion-erases-solutions.md) | Two wrong limits that never met erased a solution |
 | [stalled-peer-is-dropped](stalled-peer-is-dropped.md) | A live peer that stalled for 5 s was dropped |
+| [standby-dc-line-with-swapped-limits](standby-dc-line-with-swapped-limits.md) | A standby DC line with swapped limits was published out of balance |
 | [status-hides-misplaced-keys](status-hides-misplaced-keys.md) | status hid a sibling's warnings |
 | [steering-fields-cross-in-every-snapshot](steering-fields-cross-in-every-snapshot.md) | Some fields that only steer a solve still cross |
 | [stray-disk-overwrites-the-charter](stray-disk-overwrites-the-charter.md) | A stray disk wrote a foreign charter over federation.toml |

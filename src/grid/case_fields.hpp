@@ -2,7 +2,11 @@
 
 // What Tieline does with each field of a MATPOWER case.
 
+#include <array>
 #include <string_view>
+#include <utility>
+
+#include "grid/model.hpp"
 
 namespace tieline::grid {
 
@@ -15,5 +19,9 @@ enum class FieldUse {
 };
 
 FieldUse field_use(std::string_view field);
+
+/// Each lists one value for each row of `mpc.branch`.
+inline constexpr std::array<std::pair<std::string_view, double Circuit::*>, 3> branch_shunt_fields{
+    {{"branch_g", &Circuit::g_pu}, {"branch_g_asym", &Circuit::g_asym_pu}, {"branch_b_asym", &Circuit::b_asym_pu}}};
 
 }  // namespace tieline::grid

@@ -48,18 +48,16 @@ auto columns(DcTerminal& terminal) {
   return std::tie(terminal.element, terminal.bus, terminal.p_mw, terminal.q_mvar, terminal.in_service);
 }
 
-auto further_columns(Bus& bus) {
-  return std::tie(bus.reference_rank);
-}
-
-auto further_columns(HalfTie& tie) {
-  return std::tie(tie.own_half);
-}
-
-auto further_columns(DcTerminal& terminal) {
+// Further columns.
+constexpr auto reference_rank = [](Bus& bus) { return std::tie(bus.reference_rank); };
+constexpr auto own_half = [](HalfTie& tie) { return std::tie(tie.own_half); };
+constexpr auto dc_controls = [](DcTerminal& terminal) {
   return std::tie(terminal.peer, terminal.end, terminal.vm_pu, terminal.qmin_mvar, terminal.qmax_mvar,
                   terminal.loss0_mw, terminal.loss1);
-}
+};
+constexpr auto shunts = [](auto& line) {
+  return std::tie(line.circuit.g_pu, line.circuit.g_asym_pu, line.circuit.b_asym_pu);
+};
 
 void require(bool holds, std::string_view what) {
   if (!holds) {
@@ -106,7 +104,7 @@ std::vector<Row> decode_table(const Numbers& numbers) {
 }
 
 template <typename Row>
-void encode_further(const std::vector<Row>& rows, Numbers& numbers) {
+void encode_further(const std::vector<Row>& rows, const auto& further_columns, Numbers& numbers) {
   Row plain;
   if (std::ranges::all_of(rows, [&](Row row) { return further_columns(row) == further_columns(plain); })) {
     return;
@@ -117,7 +115,7 @@ void encode_further(const std::vector<Row>& rows, Numbers& numbers) {
 }
 
 template <typename Row>
-void decode_further(const Numbers& numbers, std::vector<Row>& rows) {
+void decode_further(const Numbers& numbers, const auto& further_columns, std::vector<Row>& rows) {
   constexpr std::size_t width = std::tuple_size_v<decltype(further_columns(std::declval<Row&>()))>;
   require(numbers.empty() || numbers.size() == width * rows.size(), "model");
   const double* next = numbers.data();
@@ -168,9 +166,11 @@ std::string encode(const Model& model) {
   encode_table(model.grid.branches, *message.mutable_branches());
   encode_table(model.grid.ties, *message.mutable_ties());
   encode_table(model.grid.dc_terminals, *message.mutable_dc_terminals());
-  encode_further(model.grid.buses, *message.mutable_reference_ranks());
-  encode_further(model.grid.ties, *message.mutable_own_halves());
-  encode_further(model.grid.dc_terminals, *message.mutable_dc_controls());
+  encode_further(model.grid.buses, reference_rank, *message.mutable_reference_ranks());
+  encode_further(model.grid.ties, own_half, *message.mutable_own_halves());
+  encode_further(model.grid.dc_terminals, dc_controls, *message.mutable_dc_controls());
+  encode_further(model.grid.branches, shunts, *message.mutable_branch_shunts());
+  encode_further(model.grid.ties, shunts, *message.mutable_tie_shunts());
   for (const Outage& outage : model.outages) {
     auto& entry = *message.add_outages();
     entry.set_id(outage.id);
@@ -192,9 +192,11 @@ Model decode_model(std::string_view bytes) {
                        .ties = decode_table<HalfTie>(message.ties()),
                        .dc_terminals = decode_table<DcTerminal>(message.dc_terminals())}};
   Grid& grid = model.grid;
-  decode_further(message.reference_ranks(), grid.buses);
-  decode_further(message.own_halves(), grid.ties);
-  decode_further(message.dc_controls(), grid.dc_terminals);
+  decode_further(message.reference_ranks(), reference_rank, grid.buses);
+  decode_further(message.own_halves(), own_half, grid.ties);
+  decode_further(message.dc_controls(), dc_controls, grid.dc_terminals);
+  decode_further(message.branch_shunts(), shunts, grid.branches);
+  decode_further(message.tie_shunts(), shunts, grid.ties);
   require_buses(grid, grid.generators, &Generator::bus);
   require_buses(grid, grid.branches, &Branch::from);
   require_buses(grid, grid.branches, &Branch::to);

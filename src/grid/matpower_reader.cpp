@@ -147,14 +147,22 @@ Branch read_branch(Row row, Numbering& buses) {
 }
 
 HalfTie read_tie(Row row, Numbering& buses) {
-  const HalfTie tie{.id = static_cast<TieId>(row.integer("TIE_ID", 1)),
-                    .element = row.integer("BRANCH_ID", 1),
-                    .peer = static_cast<CenterId>(row.integer("PEER", 1)),
-                    .bus = row.bus("BUS", buses),
-                    .from_end = row.number("FROM_END", Range::status) > 0,
-                    .base_kv = row.number("BASE_KV", Range::not_negative),
-                    .circuit = read_circuit(row),
-                    .own_half = row.has_more() && row.number("OWN_HALF", Range::status) > 0};
+  HalfTie tie{.id = static_cast<TieId>(row.integer("TIE_ID", 1)),
+              .element = row.integer("BRANCH_ID", 1),
+              .peer = static_cast<CenterId>(row.integer("PEER", 1)),
+              .bus = row.bus("BUS", buses),
+              .from_end = row.number("FROM_END", Range::status) > 0,
+              .base_kv = row.number("BASE_KV", Range::not_negative),
+              .circuit = read_circuit(row),
+              .own_half = row.has_more() && row.number("OWN_HALF", Range::status) > 0};
+  if (row.has_more()) {
+    tie.circuit.g_pu = row.number("BR_G");
+    tie.circuit.g_asym_pu = row.number("BR_G_ASYM");
+    tie.circuit.b_asym_pu = row.number("BR_B_ASYM");
+  }
+  if (tie.own_half && !tie.circuit.has_only_charging()) {
+    row.fail("BR_G, BR_G_ASYM and BR_B_ASYM are those of a whole tie, and must be 0 with OWN_HALF");
+  }
   if (!tie.from_end && (tie.circuit.tap != 1 || tie.circuit.shift_deg != 0)) {
     row.fail("TAP and SHIFT belong to the center at the tie's from end, and must be 0 here");
   }
@@ -217,15 +225,13 @@ class CaseReader {
 
   CaseFile read(Physics physics) {
     CaseFile file{.grid = read_grid(), .closed = structure_.closed};
-    if (const auto found = find_contradiction(file.grid.generators, file.grid.buses, physics)) {
-      rows("gen")[found->unit].fail(found->cause);
+    if (const auto found = find_contradiction(file.grid, physics)) {
+      check(found->table == Table::gen, "a DC terminal is judged with its row");
+      rows("gen")[found->position].fail(found->cause);
     }
     for (const auto& [field, matrix] : fields_) {
       refuse_unless_read(field, matrix);
       file.tables.insert(field);
-    }
-    if (add_branch_shunts(file.grid)) {
-      file.remarks.emplace_back("Branches' iron losses and unequal charging are added to their buses' GS and BS");
     }
     for (const char* table : {"dcline", "tie", "dc_terminal"}) {
       if (structure_.passed_over.contains(table)) {
@@ -253,35 +259,22 @@ class CaseReader {
     }
   }
 
-  /// pandapower keeps a branch's shunt conductance, and what its to end has more, in columns of their own. Returns
-  /// whether there was any.
-  bool add_branch_shunts(Grid& grid) const {
-    const auto column = [&](std::string_view field) {
+  /// pandapower keeps a branch's shunt conductance, and what its to end has more, in columns of their own.
+  void read_branch_shunts(Grid& grid) const {
+    for (const auto& [field, member] : branch_shunt_fields) {
       const auto found = fields_.find(field);
       if (found == fields_.end() || found->second.values.empty()) {
-        return std::vector<double>(grid.branches.size());
+        continue;
       }
       const std::vector<double>& values = found->second.values;
       if (values.size() != grid.branches.size() ||
           !std::ranges::all_of(values, [](double each) { return std::abs(each) < 1e9; })) {
         reject(file_name_, found->second.line, fmt::format("mpc.{} must list one admittance for each branch", field));
       }
-      return values;
-    };
-    const std::vector<double> g_pu = column("branch_g");
-    const std::vector<double> more_g_pu = column("branch_g_asym");
-    const std::vector<double> more_b_pu = column("branch_b_asym");
-    bool any = false;
-    for (std::size_t i = 0; i < grid.branches.size(); ++i) {
-      const Branch& branch = grid.branches[i];
-      if (branch.circuit.in_service && (g_pu[i] != 0 || more_g_pu[i] != 0 || more_b_pu[i] != 0)) {
-        grid.buses[branch.from].gs_mw += grid.base_mva * g_pu[i] / 2 / (branch.circuit.tap * branch.circuit.tap);
-        grid.buses[branch.to].gs_mw += grid.base_mva * (g_pu[i] + more_g_pu[i]) / 2;
-        grid.buses[branch.to].bs_mvar += grid.base_mva * more_b_pu[i] / 2;
-        any = true;
+      for (std::size_t i = 0; i < values.size(); ++i) {
+        grid.branches[i].circuit.*member = values[i];
       }
     }
-    return any;
   }
 
   [[nodiscard]] Grid read_grid() const {
@@ -301,6 +294,7 @@ class CaseReader {
       grid.branches.push_back(read_branch(row, buses));
     }
     renumber(grid.branches, "branch_id");
+    read_branch_shunts(grid);
     read_ties(grid, buses);
     for (const Row& row : rows("dcline")) {
       std::ranges::copy(read_dc_line(row, buses), std::back_inserter(grid.dc_terminals));

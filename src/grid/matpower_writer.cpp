@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "grid/case_fields.hpp"
 #include "grid/dc_lines.hpp"
 #include "grid/matpower.hpp"
 
@@ -24,11 +25,13 @@ class CaseWriter {
     fmt::format_to(out(), "mpc.version = '2';\nmpc.baseMVA = {};\n", grid_.base_mva);
     // The optional tables come first, so that a file cut off between tables lacks a required one.
     if (!grid_.ties.empty()) {
-      table("tie",
-            fmt::format(
-                "TIE_ID BRANCH_ID PEER BUS FROM_END BASE_KV BR_R BR_X BR_B RATE_A RATE_B RATE_C TAP SHIFT BR_STATUS{}",
-                has_own_halves_ ? " OWN_HALF" : ""),
-            grid_.ties);
+      table(
+          "tie",
+          fmt::format(
+              "TIE_ID BRANCH_ID PEER BUS FROM_END BASE_KV BR_R BR_X BR_B RATE_A RATE_B RATE_C TAP SHIFT BR_STATUS{}{}",
+              has_own_halves_ || has_tie_shunts_ ? " OWN_HALF" : "",
+              has_tie_shunts_ ? " BR_G BR_G_ASYM BR_B_ASYM" : ""),
+          grid_.ties);
     }
     if (!grid_.dc_terminals.empty()) {
       table("dc_terminal",
@@ -43,6 +46,12 @@ class CaseWriter {
     }
     if (!ranks.empty()) {
       table("reference_rank", "BUS RANK", ranks);
+    }
+    for (const auto& [field, member] : branch_shunt_fields) {
+      const auto values = grid_.branches | std::views::transform(&Branch::circuit) | std::views::transform(member);
+      if (std::ranges::any_of(values, [](double value) { return value != 0; })) {
+        table(field, "One admittance for each branch", values);
+      }
     }
     numbers("gen_id", grid_.generators);
     numbers("branch_id", grid_.branches);
@@ -62,6 +71,7 @@ class CaseWriter {
   [[nodiscard]] std::int64_t number(BusIndex bus) const { return grid_.buses[bus].number; }
 
   void row(std::int32_t element) { cells(element); }
+  void row(double value) { cells(value); }
 
   void row(const Bus& bus) {
     cells(bus.number, raw(bus.type), bus.pd_mw, bus.qd_mvar, bus.gs_mw, bus.bs_mvar, bus.area, bus.vm_pu, bus.va_deg,
@@ -88,8 +98,11 @@ class CaseWriter {
   void row(const HalfTie& tie) {
     cells(raw(tie.id), tie.element, raw(tie.peer), number(tie.bus), tie.from_end, tie.base_kv);
     row(tie.circuit);
-    if (has_own_halves_) {
+    if (has_own_halves_ || has_tie_shunts_) {
       cells(tie.own_half);
+    }
+    if (has_tie_shunts_) {
+      cells(tie.circuit.g_pu, tie.circuit.g_asym_pu, tie.circuit.b_asym_pu);
     }
   }
 
@@ -122,6 +135,7 @@ class CaseWriter {
 
   const Grid& grid_;
   bool has_own_halves_ = std::ranges::any_of(grid_.ties, &HalfTie::own_half);
+  bool has_tie_shunts_ = !std::ranges::all_of(grid_.ties, &Circuit::has_only_charging, &HalfTie::circuit);
   bool has_dc_controls_ = has_dc_controls(grid_);
   fmt::memory_buffer text_;
 };

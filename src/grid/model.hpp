@@ -2,6 +2,8 @@
 
 // Networks in the units of a MATPOWER file: MW, MVAr, degrees, and per-unit impedances on `base_mva`.
 
+#include <array>
+#include <complex>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -69,6 +71,15 @@ struct Circuit {
   double tap = 1;  ///< Never 0: readers turn MATPOWER's sentinel into 1.
   double shift_deg = 0;
   bool in_service = true;
+  double g_pu = 0;       ///< Iron losses, which the ends share as they do the charging.
+  double g_asym_pu = 0;  ///< What the to end has more, also counted double.
+  double b_asym_pu = 0;
+
+  [[nodiscard]] std::complex<double> shunt_pu(bool at_from_end) const {
+    return {(g_pu + (at_from_end ? 0 : g_asym_pu)) / 2, (b_pu + (at_from_end ? 0 : b_asym_pu)) / 2};
+  }
+  [[nodiscard]] bool has_only_charging() const { return g_pu == 0 && g_asym_pu == 0 && b_asym_pu == 0; }
+  std::array<double*, 4> shunts() { return {&b_pu, &g_pu, &g_asym_pu, &b_asym_pu}; }
 
   bool operator==(const Circuit&) const = default;
 };
@@ -84,8 +95,8 @@ struct Branch {
 
 /// One center's half of a tie, from its own bus to the X-node at the midpoint.
 ///
-/// `circuit` holds the whole tie's r, x and b. The half has (r + jx) / 2 in series, b / 2 at its own bus and nothing
-/// at the X-node. Its tap and shift stand at its own bus; at the to end they are 1 and 0.
+/// `circuit` holds the whole tie's r, x and b. The half has (r + jx) / 2 in series, its end's shunt at its own bus and
+/// nothing at the X-node. Its tap and shift stand at its own bus; at the to end they are 1 and 0.
 struct HalfTie {
   TieId id{};
   std::int32_t element = 0;  ///< Shares its number space with the branches.

@@ -38,9 +38,9 @@ class SnapshotReader {
       throw InputError(fmt::format("{}: the file lacks {}; state every load and running unit, or submit it as partial",
                                    file_name_, missing));
     }
-    if (const auto found = find_contradiction(readings_.generators(), grid_.buses, physics)) {
-      throw InputError(fmt::format("{}: with this snapshot, gen {}'s {}", file_name_,
-                                   grid_.generators[found->unit].element, found->cause));
+    Snapshot snapshot = readings_.snapshot();
+    if (const auto found = find_contradiction(with_snapshot(grid_, snapshot), physics)) {
+      throw InputError(fmt::format("{}: with this snapshot, {}", file_name_, describe(*found, grid_)));
     }
     if (!unended_.empty()) {
       csv_.fail(
@@ -48,7 +48,7 @@ class SnapshotReader {
                       "end the line",
                       excerpt(unended_)));
     }
-    return readings_.snapshot();
+    return snapshot;
   }
 
  private:

@@ -1,39 +1,53 @@
 #include "grid/unit_limits.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <map>
 #include <vector>
 
+#include "grid/fields.hpp"
 #include "grid/range.hpp"
 
 namespace tieline::grid {
 
-std::optional<Contradiction> find_contradiction(std::span<const Generator> units, std::span<const Bus> buses,
-                                                Physics physics) {
-  std::vector<bool> has_setpoint(buses.size());
-  for (std::size_t index = 0; index < units.size(); ++index) {
-    const Generator& unit = units[index];
-    const BusType type = buses[unit.bus].type;
+std::optional<Contradiction> find_contradiction(const Grid& grid, Physics physics) {
+  std::vector<bool> has_setpoint(grid.buses.size());
+  for (std::int32_t index = 0; index < std::ssize(grid.generators); ++index) {
+    const Generator& unit = grid.generators[index];
+    const BusType type = grid.buses[unit.bus].type;
     if (!unit.in_service || type == BusType::isolated) {
       continue;
     }
     const bool shares_slack =
         physics.slack == SlackRule::shared && unit.pmax_mw > 0 && (unit.pg_mw > 0 || type == BusType::reference);
     if (shares_slack && unit.pmin_mw > unit.pmax_mw) {
-      return Contradiction{index, "PMIN is above PMAX, and the unit shares the slack"};
+      return Contradiction{Table::gen, index, "PMIN is above PMAX, and the unit shares the slack"};
     }
     if (type == BusType::pq) {
       continue;
     }
     if (physics.q_limits && unit.qmin_mvar > unit.qmax_mvar) {
-      return Contradiction{index, "QMIN is above QMAX, and the unit holds a voltage within them"};
+      return Contradiction{Table::gen, index, "QMIN is above QMAX, and the unit holds a voltage within them"};
     }
     if (expected_instead(unit.vg_pu, Range::setpoint) && (unit.vg_pu != 0 || !has_setpoint[unit.bus])) {
-      return Contradiction{index, "VG is not a voltage between 0.5 and 2 pu, and the unit holds its bus's voltage"};
+      return Contradiction{Table::gen, index,
+                           "VG is not a voltage between 0.5 and 2 pu, and the unit holds its bus's voltage"};
     }
     has_setpoint[unit.bus] = true;
   }
+  for (std::int32_t index = 0; physics.q_limits && index < std::ssize(grid.dc_terminals); ++index) {
+    const DcTerminal& terminal = grid.dc_terminals[index];
+    if (terminal.in_service && terminal.vm_pu > 0 && terminal.qmin_mvar > terminal.qmax_mvar) {
+      return Contradiction{Table::dcline, index, "QMIN is above QMAX at an end that holds a voltage within them"};
+    }
+  }
   return std::nullopt;
+}
+
+std::string describe(const Contradiction& contradiction, const Grid& grid) {
+  const auto& [table, position, cause] = contradiction;
+  return fmt::format("{} {}'s {}", name(table), number_at(grid, table, position), cause);
 }
 
 void inherit_setpoints(std::span<Generator> units) {

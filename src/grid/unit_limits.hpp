@@ -4,10 +4,11 @@
 
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "base/federation.hpp"
-#include "grid/model.hpp"
+#include "grid/numbering.hpp"
 
 namespace tieline::grid {
 
@@ -15,13 +16,15 @@ namespace tieline::grid {
 inline constexpr Physics physics_without_limits{.slack = SlackRule::reference, .q_limits = false};
 
 struct Contradiction {
-  std::size_t unit = 0;  ///< Its position.
+  Table table = Table::gen;
+  std::int32_t position = 0;  ///< Of the generator or DC terminal.
   std::string_view cause;
 };
 
 /// The first value that is in use and makes no sense.
-std::optional<Contradiction> find_contradiction(std::span<const Generator> units, std::span<const Bus> buses,
-                                                Physics physics);
+std::optional<Contradiction> find_contradiction(const Grid& grid, Physics physics);
+/// Such as "gen 3's QMIN is above QMAX".
+std::string describe(const Contradiction& contradiction, const Grid& grid);
 
 /// A running unit with VG 0 takes the setpoint of its bus, and so keeps that if the first unit there is lost.
 void inherit_setpoints(std::span<Generator> units);

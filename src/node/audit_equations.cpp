@@ -39,9 +39,8 @@ Complex impedance_of(const grid::Circuit& circuit, const grid::Grid& grid, doubl
   return Complex(circuit.r_pu, circuit.x_pu) * base_mva / grid.base_mva;
 }
 
-/// At one end.
-Complex charging_of(const grid::Circuit& circuit, const grid::Grid& grid, double base_mva) {
-  return {0, circuit.b_pu / 2 * grid.base_mva / base_mva};
+Complex shunt_of(const grid::Circuit& circuit, bool at_from_end, const grid::Grid& grid, double base_mva) {
+  return circuit.shunt_pu(at_from_end) * grid.base_mva / base_mva;
 }
 
 }  // namespace
@@ -65,7 +64,7 @@ double audit_balance(const grid::Grid& solved, const solver::AreaReport& report,
       continue;
     }
     const Complex inner = voltage[from] / phasor(circuit.tap, circuit.shift_deg);
-    const Complex charging = charging_of(circuit, solved, base_mva);
+    const Complex charging = shunt_of(circuit, true, solved, base_mva);
     const Complex impedance = impedance_of(circuit, solved, base_mva);
     // Voltages do not give the current in a branch without impedance. It need only join equal ones.
     Complex current = std::conj(report.branches[index].from_mva / base_mva / inner) - charging * inner;
@@ -75,7 +74,7 @@ double audit_balance(const grid::Grid& solved, const solver::AreaReport& report,
       current = (inner - voltage[to]) / impedance;
     }
     leaving[from] += inner * std::conj(charging * inner + current);
-    leaving[to] += voltage[to] * std::conj(charging * voltage[to] - current);
+    leaving[to] += voltage[to] * std::conj(shunt_of(circuit, false, solved, base_mva) * voltage[to] - current);
   }
   for (std::size_t index = 0; index < solved.buses.size(); ++index) {
     if (const grid::Bus& bus = solved.buses[index]; bus.type != grid::BusType::isolated) {
@@ -107,10 +106,9 @@ double audit_ties(const grid::Grid& area, const solver::AreaReport& report, cons
     }
     const grid::Circuit& circuit = tie.circuit;
     const Complex near = report.buses[tie.bus].vm_pu / circuit.tap;
-    const Complex charging = charging_of(circuit, area, base_mva);
-    const Complex current = std::conj(here / near) - charging * near;
+    const Complex current = std::conj(here / near) - shunt_of(circuit, tie.from_end, area, base_mva) * near;
     const Complex far = near - impedance_of(circuit, area, base_mva) * current;
-    const Complex there = far * std::conj(charging * far - current);
+    const Complex there = far * std::conj(shunt_of(circuit, !tie.from_end, area, base_mva) * far - current);
     worst =
         std::max(worst, within_tolerance(there - (tie.from_end ? at_to : at_from), "the far end of tie", flow->id()));
   }

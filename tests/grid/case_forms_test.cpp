@@ -69,11 +69,13 @@ TEST(CaseFields, ThoseWithAnEffectAreNeverPassedOver) {
   EXPECT_THAT([] { read_with("end\nmpc.tie = [];"); }, refuses_with("line 22: this statement follows the 'end'"));
 }
 
-TEST(CaseFields, IronLossesGoToTheBuses) {
+TEST(CaseFields, IronLossesBelongToTheirBranch) {
   const Grid grid = read_with("mpc.branch_g = [0 0.02 0 0]; mpc.branch_b_asym = [0 -0.04 0 0];").grid;
-  EXPECT_DOUBLE_EQ(grid.buses[1].gs_mw, 1 / (1.05 * 1.05));
-  EXPECT_DOUBLE_EQ(grid.buses[2].gs_mw, 1);
-  EXPECT_DOUBLE_EQ(grid.buses[2].bs_mvar, -2);
+  const Circuit& circuit = grid.branches[1].circuit;
+  EXPECT_EQ(circuit.shunt_pu(true), std::complex(0.01, circuit.b_pu / 2));
+  EXPECT_EQ(circuit.shunt_pu(false), std::complex(0.01, (circuit.b_pu - 0.04) / 2));
+  EXPECT_EQ(grid.buses, read_with("").grid.buses);
+  EXPECT_EQ(read(write_matpower(grid, "")).grid.branches, grid.branches);
 }
 
 TEST(CaseFields, AHeadingWithoutItsTableShowsACut) {

@@ -26,6 +26,14 @@ Snapshot snapshot_of(const Grid& grid, std::string_view rows) {
   return read_snapshot("table,element,field,value\n" + std::string(rows), "1.csv", grid, Coverage::study);
 }
 
+TEST(DcLines, WithSwappedLimitsAreNotPutInUseByASnapshot) {
+  const Grid grid =
+      with("mpc.dcline = [30 2 0 10 0 0 0 1 1 0 20 5 -5 -7 7 0 0; 30 40 1 4 0 0 0 1 0 0 9 0 0 5 -5 0 0];");
+  EXPECT_THAT([&] { snapshot_of(grid, "dcline,1,status,1\n"); }, refuses_with("dcline 1's QMIN is above QMAX"));
+  EXPECT_THAT([&] { snapshot_of(grid, "dcline,2,vt,1.02\n"); }, refuses_with("dcline 2's QMIN is above QMAX"));
+  EXPECT_EQ(snapshot_of(grid, "dcline,1,pf,5\ndcline,2,vf,1.02\n").readings.size(), 2);
+}
+
 TEST(DcLines, KeepTheirControlsThroughASplitAFileAndTheStore) {
   Grid whole = with_two_lines();
   whole.buses[2].type = BusType::reference;

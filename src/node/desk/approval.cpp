@@ -21,11 +21,11 @@ std::optional<Refusal> objection_to(Physics physics, const solver::AreaSolver* n
     return Refusal{Obstacle::unavailable, "no replica in reach has this center's newest model"};
   }
   const grid::Grid& grid = newest->model().grid;
-  if (const auto found = grid::find_contradiction(grid.generators, grid.buses, physics)) {
+  if (const auto found = grid::find_contradiction(grid, physics)) {
     return Refusal{Obstacle::conflict,
-                   fmt::format("this center's newest model cannot meet the amendment's settings: generator {}: {}. "
+                   fmt::format("this center's newest model cannot meet the amendment's settings: {}. "
                                "Register a corrected model first",
-                               grid.generators[found->unit].element, found->cause)};
+                               grid::describe(*found, grid))};
   }
   return std::nullopt;
 }

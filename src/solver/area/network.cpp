@@ -30,14 +30,14 @@ Complex series_admittance(const grid::Circuit& circuit, const Network& network) 
   return square < least_pu * least_pu ? Complex(0, -1 / least_pu) : std::conj(impedance) / square;
 }
 
-Line line_of(Node from, Node to, const grid::Circuit& circuit, Complex series, double to_charging) {
+Line line_of(Node from, Node to, const grid::Circuit& circuit, Complex series, Complex from_shunt, Complex to_shunt) {
   const Complex turn = circuit.shift_deg == 0 ? 1 : std::polar(1.0, circuit.shift_deg * std::numbers::pi / 180);
   return {.from = from,
           .to = to,
-          .y_ff = (series + Complex(0, circuit.b_pu / 2)) / (circuit.tap * circuit.tap),
+          .y_ff = (series + from_shunt) / (circuit.tap * circuit.tap),
           .y_ft = -series * turn / circuit.tap,
           .y_tf = -series * std::conj(turn) / circuit.tap,
-          .y_tt = series + Complex(0, to_charging),
+          .y_tt = series + to_shunt,
           .live = circuit.in_service};
 }
 
@@ -100,8 +100,9 @@ void add_dc_terminals(const grid::Grid& grid, Physics physics, Network& network)
 Line half_of(const grid::HalfTie& tie, const Network& network, const grid::Circuit& circuit) {
   const Node x_node = network.node_count();
   const Complex series = series_admittance(circuit, network);
-  return tie.own_half ? line_of(tie.bus, x_node, circuit, series, circuit.b_pu / 2)
-                      : line_of(tie.bus, x_node, circuit, 2.0 * series, 0);
+  const Complex shunt = circuit.shunt_pu(tie.from_end);
+  return tie.own_half ? line_of(tie.bus, x_node, circuit, series, shunt, shunt)
+                      : line_of(tie.bus, x_node, circuit, 2.0 * series, shunt, 0);
 }
 
 void add_unit(Plant& plant, const Unit& unit) {
@@ -149,7 +150,8 @@ std::uint32_t base_decades_for(const grid::Grid& grid) {
   }
   const auto add_charging = [&](const auto& lines) {
     for (const auto& line : lines) {
-      load_mva += line.circuit.in_service ? std::abs(line.circuit.b_pu) * grid.base_mva : 0;
+      const double shunts_pu = std::abs(line.circuit.shunt_pu(true)) + std::abs(line.circuit.shunt_pu(false));
+      load_mva += line.circuit.in_service ? shunts_pu * grid.base_mva : 0;
     }
   };
   add_charging(grid.branches);
@@ -178,7 +180,9 @@ grid::Circuit rebased(grid::Circuit circuit, double from_mva, double to_mva) {
   const double ratio = to_mva / from_mva;
   circuit.r_pu *= ratio;
   circuit.x_pu *= ratio;
-  circuit.b_pu /= ratio;
+  for (double* shunt : circuit.shunts()) {
+    *shunt /= ratio;
+  }
   return circuit;
 }
 
@@ -204,8 +208,8 @@ Network build_network(const grid::Grid& grid, Physics physics) {
   network.lines.reserve(grid.branches.size() + grid.ties.size());
   for (const auto& [element, from, to, stated] : grid.branches) {
     const grid::Circuit circuit = rebased(stated, grid.base_mva, network.base_mva);
-    Line& line =
-        network.lines.emplace_back(line_of(from, to, circuit, series_admittance(circuit, network), circuit.b_pu / 2));
+    Line& line = network.lines.emplace_back(line_of(from, to, circuit, series_admittance(circuit, network),
+                                                    circuit.shunt_pu(true), circuit.shunt_pu(false)));
     if (from == to) {  // Each end is then a shunt, and no bus is coupled to itself.
       line.y_ff += std::exchange(line.y_ft, 0);
       line.y_tt += std::exchange(line.y_tf, 0);

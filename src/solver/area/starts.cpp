@@ -141,7 +141,9 @@ grid::Grid ramped(grid::Grid grid, const State& no_load, double share) {
   }
   const auto ramp_circuit = [&](grid::Circuit& circuit, Node from, Node to) {
     const double across_deg = (no_load.va[from] - no_load.va[to]) * 180 / std::numbers::pi;
-    circuit.b_pu *= share;
+    for (double* shunt : circuit.shunts()) {
+      *shunt *= share;
+    }
     circuit.shift_deg = across_deg + share * std::remainder(circuit.shift_deg - across_deg, 360);
     circuit.tap = std::lerp(1.0, circuit.tap, share);
   };

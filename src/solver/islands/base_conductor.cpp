@@ -54,6 +54,10 @@ class BaseConductor final : public ScriptedConductor {
       step.base = disagreement();
       co_return step;
     }
+    if (peer::BaseResult refusal = senseless_submissions(); !refusal.suspect_centers().empty()) {
+      step.base = std::move(refusal);
+      co_return step;
+    }
     std::vector<std::function<Task<peer::BaseResult>(Channel&)>> jobs;
     jobs.reserve(energised_.size() + 1);
     for (const Part& part : energised_) {
@@ -112,6 +116,17 @@ class BaseConductor final : public ScriptedConductor {
     suspects.erase(std::remove_if(suspects.begin(), suspects.end(),
                                   [this](std::uint32_t center) { return !outlines_.contains(CenterId{center}); }),
                    suspects.end());
+    return result;
+  }
+
+  [[nodiscard]] peer::BaseResult senseless_submissions() const {
+    peer::BaseResult result;
+    result.set_refusal(peer::REASON_DIVERGED);
+    for (const auto& [center, outline] : outlines_) {
+      if (outline.is_senseless()) {
+        result.add_suspect_centers(raw(center));
+      }
+    }
     return result;
   }
 

@@ -1,4 +1,5 @@
 #include "solver/islands/open_area.hpp"
+#include "grid/unit_limits.hpp"
 
 #include <algorithm>
 
@@ -49,6 +50,7 @@ class OpenArea final : public AreaCase {
         outline_.set_rejoins(true);
       }
     }
+    outline_.set_is_senseless(grid::find_contradiction(*whole_.grid, solver->physics()).has_value());
     outline_.set_is_small(is_small(*whole_.network));
     const State no_load = no_load_state(*whole_.network, {});
     outline_.mutable_no_load_angles()->Assign(no_load.va.begin() + whole_.network->bus_count(), no_load.va.end());
@@ -91,6 +93,9 @@ class OpenArea final : public AreaCase {
     half.set_r_pu(circuit.r_pu);
     half.set_x_pu(circuit.x_pu);
     half.set_b_pu(circuit.b_pu);
+    half.set_g_pu(circuit.g_pu);
+    half.set_g_asym_pu(circuit.g_asym_pu);
+    half.set_b_asym_pu(circuit.b_asym_pu);
     half.set_own_half(tie.own_half);
     const FlowLimits limits = limits_of(circuit.ratings);
     half.set_base_limit_mva(limits.base_mva);

@@ -1,6 +1,7 @@
 #include "solver/islands/ties.hpp"
 
 #include <algorithm>
+#include <array>
 
 #include "grid/agreement.hpp"
 #include "solver/area/violations.hpp"
@@ -17,12 +18,16 @@ bool same_circuit(const peer::Half& a, const peer::Half& b) {
   if (a.own_half() || b.own_half()) {
     return a.own_half() == b.own_half();
   }
-  return grid::same_tie_value(a.r_pu(), b.r_pu()) && grid::same_tie_value(a.x_pu(), b.x_pu()) &&
-         grid::same_tie_value(a.b_pu(), b.b_pu());
+  using Half = peer::Half;
+  return std::ranges::all_of(
+      std::array{&Half::r_pu, &Half::x_pu, &Half::b_pu, &Half::g_pu, &Half::g_asym_pu, &Half::b_asym_pu},
+      [&](auto value) { return grid::same_tie_value((a.*value)(), (b.*value)()); });
 }
 
 peer::Scope::OpenEnd open_end(const peer::Half& open) {
-  const Complex charging(0, open.b_pu() / 2);
+  const grid::Circuit shunts{
+      .b_pu = open.b_pu(), .g_pu = open.g_pu(), .g_asym_pu = open.g_asym_pu(), .b_asym_pu = open.b_asym_pu()};
+  const Complex charging = shunts.shunt_pu(open.from_end());
   const Complex impedance = Complex(open.r_pu(), open.x_pu()) / (open.own_half() ? 1.0 : 2.0);
   const Complex admittance = charging / (1.0 + impedance * charging) + (open.own_half() ? charging : 0.0);
   peer::Scope::OpenEnd end;
