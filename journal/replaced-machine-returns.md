@@ -13,7 +13,7 @@ before its ledger has that entry too.
 
 An old machine that reboots is the later boot, so it stays and the replacement exits. That is safe, as any old disk is.
 
-What remains: a sibling that is cut off with the old process before it hears of the new seat still answers it. The two
-confirm a write only if the ledger had excused the third replica before the cut, but they can give an older `latest`.
+That left a sibling that is cut off with the old process before it hears of the new seat. It is
+[cured too](replaced-machine-serves-an-old-latest.md).
 
 Test: `Seat.AReplicaThatWasReplacedWhileItHungDoesNotTakeItsSeatBack`.

@@ -1,6 +1,6 @@
 # A machine that was replaced while cut off gives an old `latest`
 
-`replaced-machine-serves-an-old-latest`, found by a model tester of the store's fixes. It is open.
+`replaced-machine-serves-an-old-latest`, found by a model tester of the store's fixes.
 
 The site with replicas 0 and 1 lost its uplink, and the operator started replica 0 anew, empty, beside replica 2.
 The new pair published 2 and 3. The old pair went on giving 1 as `latest`, and 404 for 3.
@@ -8,27 +8,43 @@ The new pair published 2 and 3. The old pair went on giving 1 as `latest`, and 4
 The old process stops only when it [learns that its seat is taken](replaced-machine-returns.md), which it cannot behind
 the cut. So {old 0, 1} and {new 0, 2} are two majorities for the read position, and do not meet.
 
-## Why no rule of the protocol can cure it
+## The wrong guess: that no rule can cure it
 
 No message crosses the cut, so each side must act as it does in any other run that looks the same to it.
 
-| Side | Cannot tell this from | In which it is promised to |
+| Side | Was said not to tell this from | In which it is promised to |
 |---|---|---|
-| Old 0 and 1 | Replica 2 is dead, the center is cut off, and nobody was replaced | Give `latest`: a majority of a cut-off center keeps its last solution readable |
+| Old 0 and 1 | Replica 2 is dead, the center is cut off, and nobody was replaced | Give `latest` |
 | New 0 and 2 | Replica 0 lost its disk, and replica 1 is dead | Catch up by the ledger's witness, and publish |
 
-Any rule that stops one side here stops it in that other run too, for as long as the fault lasts. Writes escape this
-because they need the ledger's word to go on without a sibling. Reads are meant to do without the ledger.
+The first row is true. The second is true only of what the protocol carried. A replica that lost its disk runs where its
+last process ran, so that process has ended. A replacement runs elsewhere, and can know it.
 
-## What was weighed, and not built
+## The fix
 
-- **A lease on reads.** Fewer than all replicas would give `latest` only for some seconds after they last heard from a
-  quorum of the ledger, and a recovery would wait that long. That assumes bounded clock rates, which safety nowhere
-  else does, and a cut-off center with one replica down would lose `latest` just when it has nothing else.
-- **An empty disk waits for every sibling.** A machine that is cloned or restored from a backup is not empty, and a
-  disk cannot show that it is old. So every start without a sibling would have to wait, after any power cut.
+Every message of the store has a fingerprint of its sender's host. Each replica stores the hosts on which its siblings
+have run since they last caught up, and lists them in its pages. A start that finds itself listed under another host:
 
-The lease is the one to try if that price is accepted. Until then the guide says to make sure that the old machine is
-off, which is no fix.
+1. polls again, asking each sibling to fence the boots from other hosts;
+2. is not healthy until *all* siblings have answered that, or an operator overrides the wait.
 
-Test, expected to fail: `tests/bugs/test_replaced_machine_serves_an_old_latest.py`.
+The fence is in memory. A sibling that restarts must catch up, and for that it needs the ledger or all the others, which
+have the new seat: the old process then [exits](replaced-machine-returns.md).
+
+| Option | Verdict |
+|---|---|
+| A lease on reads | Assumes clock rates, and takes `latest` from a cut-off center with one replica down, which P4 promises. Not built. |
+| Every start waits for every sibling | One dead machine and one restart would stop the federation. |
+| Only an empty disk waits | A replacement that is restored from a backup is not empty. |
+| Wait until the old process can have no majority | Less than all, among five. But two machines replaced in turn each pass that test, and their old processes are a majority with the absent one. |
+| The network namespace as part of the host | It changes at every restart of a container. |
+| Fence a host, not its boots | After an override, the absent sibling would ignore the new host for ever. |
+| Fence every boot from another host | Built first. Seed 0 of the new trial failed: a late poll of a dead boot fenced its successor. The poll now names the boots. |
+
+**Cost.** The first start after a move waits while any sibling is absent, also among five. So does one after a network card
+was changed, or the folder was restored from a copy. Each message has 9 more bytes, and the rows gain one.
+
+**What it cannot see.** An image of a whole machine that runs beside its original, with the same cards' addresses.
+
+Tests: `tests/bugs/test_replaced_machine_serves_an_old_latest.py`; `Witnessed.AReplicaThatHasMoved*`,
+`.ASiblingThatLostItsDisk*` and `.TheSiblingsOfAReplicaThatHasMoved*`; `SeededFaults.ReplicasWhoseMachinesAreReplaced`.

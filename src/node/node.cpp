@@ -4,6 +4,7 @@
 
 #include "node/certificates.hpp"
 #include "node/folder_owner.hpp"
+#include "node/host.hpp"
 #include "store/file_disk.hpp"
 
 namespace tieline::node {
@@ -57,7 +58,8 @@ Node::Node(NodeConfig config)
                 .center_key = config_.center_key,
                 .grace = config_.grace,
                 .retention = config_.retention,
-                .provenance = provenance_},
+                .provenance = provenance_,
+                .host = host_of(config_)},
                {runtime_, *disk_, transport_->peers(), transport_->siblings()}) {
   metrics_.certificate_expiry_s.Set(std::chrono::system_clock::to_time_t(*expiry(config_.certificate_pem)));
   replica_.subscribe(reporter());

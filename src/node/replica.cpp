@@ -25,7 +25,7 @@ Replica::Replica(Setup setup, Ports ports)
                           },
                       .counted = [this](std::string_view what) { tell(&Observer::counted, what); }}),
       vault_(store::Vault::create(setup_.self, setup_.membership.at(setup_.self.center), setup_.retention, witness_,
-                                  ports.runtime, ports.disk, history_check_, vault_events())),
+                                  ports.runtime, ports.disk, history_check_, vault_events(), setup_.host)),
       library_(round::Library::create(setup_.self.center, setup_.center_key, setup_.settings.physics, ports.runtime,
                                       *vault_)),
       rounds_(round::Rounds::create({.self = setup_.self,

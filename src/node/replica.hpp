@@ -33,6 +33,7 @@ class Replica {
     Duration grace = std::chrono::seconds(10);
     store::Retention retention;
     ledger::Provenance provenance = ledger::Provenance::own;
+    std::uint64_t host = 0;  ///< As for Vault::create.
   };
 
   struct Ports {

@@ -321,6 +321,7 @@ void Calls::finish(std::uint64_t id, bool close) {
 center::VaultMessage Calls::envelope(std::uint64_t id, std::uint64_t transmission) const {
   center::VaultMessage message;
   message.set_boot(context_.boot);
+  message.set_host(context_.host);
   message.set_replicas(context_.center.replicas);
   message.set_starts_seen(starts_seen_.size());
   message.set_call(id);

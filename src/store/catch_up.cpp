@@ -118,6 +118,7 @@ Proof::Polled CatchUp::polled() const {
   const Present now = present();
   Proof::Polled polled{.replicas = {context_.self.index}};
   for (const Follower& follower : parts_.followers) {
+    polled.has_moved = polled.has_moved || follower.saw_a_move();
     if (now.contains(follower.sibling())) {
       polled.replicas.insert(follower.sibling());
       if (follower.healthy()) {

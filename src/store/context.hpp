@@ -20,6 +20,7 @@ struct Context {
   Center center;
   std::vector<std::uint32_t> siblings;
   std::uint64_t boot = 0;  ///< Random, and never 0.
+  std::uint64_t host = 0;
   /// How long a call waits for replies.
   Duration patience = std::chrono::seconds(10);
   Runtime& runtime;

@@ -14,12 +14,13 @@ constexpr Duration urgent_interval = 200ms;
 
 }  // namespace
 
-Follower::Follower(const Context& context, std::uint32_t sibling, Rows& rows, Catalog& catalog, Calls& calls,
-                   Task advanced)
+Follower::Follower(const Context& context, std::uint32_t sibling, Rows& rows, Catalog& catalog, Hosts& hosts,
+                   Calls& calls, Task advanced)
     : context_(context),
       sibling_(sibling),
       rows_(rows),
       catalog_(catalog),
+      hosts_(hosts),
       calls_(calls),
       advanced_(std::move(advanced)),
       cursor_(rows.read<center::LogCursor>(Table::cursor, sortable(sibling))) {}
@@ -37,6 +38,9 @@ void Follower::pull() {
   Calls::Call call{.targets = {sibling_}};
   *call.request.mutable_pull()->mutable_cursor() = cursor_;
   call.request.mutable_pull()->set_starting(!context_.healthy);
+  if (!context_.healthy) {
+    call.request.mutable_pull()->mutable_supplants()->Add(supplanted_.begin(), supplanted_.end());
+  }
   call.request.mutable_pull()->set_synced(rows_.synced(Table::cursor, sortable(sibling_)));
   call.done = [this](const Replies& replies) {
     if (replies.empty()) {
@@ -51,6 +55,11 @@ void Follower::pull() {
 }
 
 void Follower::take(const Reply& page) {
+  for (const std::uint64_t boot : hosts_.learn(page)) {
+    if (supplanted_.insert(boot).second) {
+      required_ = sent_ + 1;
+    }
+  }
   for (const Record& record : page.records()) {
     catalog_.learn(record);
   }

@@ -4,6 +4,7 @@
 
 #include "store/calls.hpp"
 #include "store/catalog.hpp"
+#include "store/hosts.hpp"
 
 namespace tieline::store {
 
@@ -11,7 +12,8 @@ namespace tieline::store {
 class Follower {
  public:
   /// `advanced` is called whenever a poll has reached the end of the log.
-  Follower(const Context& context, std::uint32_t sibling, Rows& rows, Catalog& catalog, Calls& calls, Task advanced);
+  Follower(const Context& context, std::uint32_t sibling, Rows& rows, Catalog& catalog, Hosts& hosts, Calls& calls,
+           Task advanced);
 
   /// Asks for a poll that begins no earlier than now.
   void refresh();
@@ -23,6 +25,8 @@ class Follower {
   [[nodiscard]] bool healthy() const { return healthy_; }
   /// It was healthy up to an amendment, and has lost nothing since.
   [[nodiscard]] bool carries_on() const { return carries_on_; }
+  /// The sibling knew this replica on another host. By the end of a fresh poll it has fenced that process.
+  [[nodiscard]] bool saw_a_move() const { return !supplanted_.empty(); }
 
  private:
   void pull();
@@ -33,6 +37,7 @@ class Follower {
   std::uint32_t sibling_;
   Rows& rows_;
   Catalog& catalog_;
+  Hosts& hosts_;
   Calls& calls_;
   Task advanced_;
   center::LogCursor cursor_;
@@ -44,6 +49,7 @@ class Follower {
   bool healthy_ = false;
   bool carries_on_ = false;
   bool excused_ = false;
+  std::set<std::uint64_t> supplanted_;  ///< Boots.
 };
 
 }  // namespace tieline::store

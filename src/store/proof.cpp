@@ -70,6 +70,11 @@ bool Proof::suffices(const Polled& polled) {
   if (overridden_) {
     return rests_on(Ground::operator_override);
   }
+  if (polled.has_moved) {
+    return fails(
+        "it last ran on another machine or in another folder, and that process may still be serving with the absent "
+        "replicas");
+  }
   Indices intact = polled.healthy;
   intact.insert(polled.carrying_on.begin(), polled.carrying_on.end());
   if (context_.carries_on) {

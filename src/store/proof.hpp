@@ -20,7 +20,8 @@ class Proof {
   struct Polled {
     Indices replicas;  ///< This one too.
     Indices healthy;
-    Indices carrying_on;  ///< The siblings that were healthy up to an amendment.
+    Indices carrying_on;     ///< The siblings that were healthy up to an amendment.
+    bool has_moved = false;  ///< This replica last ran on another host.
   };
 
   Proof(const Context& context, Catalog& catalog) : context_(context), catalog_(catalog) {}

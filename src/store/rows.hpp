@@ -41,6 +41,7 @@ class Rows {
     blob = 'o',
     want = 'w',
     trash = 't',
+    hosts = 'm',
   };
 
   Rows(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(disk) {}

@@ -122,6 +122,7 @@ void Server::pull(const Request::Pull& pull, const Respond& respond) {
   }
   Reply page = catalog_.page_after(pull.cursor());
   page.set_carries_on(context_.carries_on);
+  hosts_.add_to(page);
   if (page.records().empty() && !went_back) {
     respond(std::move(page));
     return;

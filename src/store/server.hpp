@@ -4,6 +4,7 @@
 
 #include "store/calls.hpp"
 #include "store/catalog.hpp"
+#include "store/hosts.hpp"
 
 namespace tieline::store {
 
@@ -11,8 +12,8 @@ namespace tieline::store {
 /// but takes part in no majority.
 class Server {
  public:
-  Server(const Context& context, Rows& rows, Shelf& shelf, Catalog& catalog)
-      : context_(context), rows_(rows), shelf_(shelf), catalog_(catalog) {}
+  Server(const Context& context, Rows& rows, Shelf& shelf, Catalog& catalog, const Hosts& hosts)
+      : context_(context), rows_(rows), shelf_(shelf), catalog_(catalog), hosts_(hosts) {}
 
   void serve(const Request& request, const std::vector<Blob>& blobs, const Respond& respond);
 
@@ -29,6 +30,7 @@ class Server {
   Rows& rows_;
   Shelf& shelf_;
   Catalog& catalog_;
+  const Hosts& hosts_;
 };
 
 }  // namespace tieline::store

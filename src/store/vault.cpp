@@ -48,7 +48,8 @@ class ReplicatedVault final : public Vault {
         shelf_(context_, rows_, disk,
                {.wanted = [this] { repair_.wake(); }, .damaged = [this] { scrub_.on_damage(); }}),
         catalog_(context_, rows_, shelf_, std::bind_front(&ReplicatedVault::changed, this)),
-        server_(context_, rows_, shelf_, catalog_),
+        hosts_(context_, rows_),
+        server_(context_, rows_, shelf_, catalog_, hosts_),
         calls_(context_, link, std::bind_front(&ReplicatedVault::serve, this)),
         excuses_(context_, rows_, catalog_, calls_),
         majority_(context_, calls_, excuses_, std::bind_front(&ReplicatedVault::accepted, this)),
@@ -60,7 +61,7 @@ class ReplicatedVault final : public Vault {
         expiry_(context_, retention, rows_, catalog_, calls_),
         catch_up_(context_, {rows_, shelf_, catalog_, calls_, finder_, followers_}, [this] { become_healthy(); }) {
     for (const std::uint32_t sibling : context_.siblings) {
-      followers_.emplace_back(context_, sibling, rows_, catalog_, calls_, [this] { catch_up_.advance(); });
+      followers_.emplace_back(context_, sibling, rows_, catalog_, hosts_, calls_, [this] { catch_up_.advance(); });
     }
     for (const Record& model : catalog_.models()) {
       changed({}, model);
@@ -72,7 +73,7 @@ class ReplicatedVault final : public Vault {
     // Majorities of two sizes need not meet. So while a center grows, a replica is no witness for the larger size until
     // it has stopped counting by the smaller.
     if (from.center != context_.self.center || from.index >= context_.center.replicas ||
-        message.replicas() != context_.center.replicas) {
+        message.replicas() != context_.center.replicas || !hosts_.admit(from.index, message)) {
       return;
     }
     message.has_accepted() ? accepted(message.accepted()) : calls_.receive(from.index, message);
@@ -246,6 +247,7 @@ class ReplicatedVault final : public Vault {
   Rows rows_;
   Shelf shelf_;
   Catalog catalog_;
+  Hosts hosts_;
   Server server_;
   Calls calls_;
   Excuses excuses_;
@@ -264,8 +266,10 @@ class ReplicatedVault final : public Vault {
 }  // namespace
 
 std::unique_ptr<Vault> Vault::create(ReplicaId self, Center center, Retention retention, Witness& witness,
-                                     Runtime& runtime, Disk& disk, Link<center::VaultMessage>& link, Events events) {
+                                     Runtime& runtime, Disk& disk, Link<center::VaultMessage>& link, Events events,
+                                     std::uint64_t host) {
   Context context = make_context(self, std::move(center), runtime, witness, events);
+  context.host = host;
   return std::make_unique<ReplicatedVault>(std::move(context), retention, disk, link, std::move(events));
 }
 

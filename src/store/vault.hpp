@@ -87,9 +87,11 @@ class Vault {
     bool expired = false;  ///< With no blob: gone for good, not merely out of reach.
   };
 
-  /// Starts at once, and calls no event before it returns.
+  /// Starts at once, and calls no event before it returns. No two processes of a replica that run at the same time may
+  /// have the same `host`.
   static std::unique_ptr<Vault> create(ReplicaId self, Center center, Retention retention, Witness& witness,
-                                       Runtime& runtime, Disk& disk, Link<center::VaultMessage>& link, Events events);
+                                       Runtime& runtime, Disk& disk, Link<center::VaultMessage>& link, Events events,
+                                       std::uint64_t host);
 
   virtual ~Vault() = default;
 

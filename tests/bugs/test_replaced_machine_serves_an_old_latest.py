@@ -1,10 +1,14 @@
-"""A machine that was replaced while it was only cut off still makes a majority with the sibling at its site."""
+"""A machine that was replaced while it was only cut off still makes a majority with the sibling at its site.
+
+So its replacement may not make another.
+"""
 
 import subprocess
+from contextlib import suppress
 
 from deployment import synth
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised
+from open_bugs import promised, within
 from wide_area import WideArea
 
 from harness.replica import wait_until
@@ -29,7 +33,6 @@ def give_address_to_a_spare(old, neighbour):
     configure(["link set lo up", "link set eth0 up", own, f"route add default via {router}"], "spare")
 
 
-@open_bug("replaced-machine-serves-an-old-latest")
 @in_namespaces
 def test_latest_does_not_go_back_beside_a_replaced_machine(program, tmp_path):
     study = synth(program, tmp_path, "--areas 3 --buses 90 --ties 6 --contingencies 3")
@@ -45,12 +48,20 @@ def test_latest_does_not_go_back_beside_a_replaced_machine(program, tmp_path):
         federation.part([old, neighbour], federation.others(old, neighbour))
         give_address_to_a_spare(old, neighbour)
         federation.part([neighbour], federation.others(neighbour))
-        federation.restart([new])
+        federation.start([new])
+
+        def names_the_neighbour():
+            with suppress(OSError):
+                health = new.call("GET", "/v1/health").json()
+                return "another machine" in health.get("message", "") and health["awaiting"] == ["area-1/1"]
+
+        wait_until(lambda: new.is_healthy() or names_the_neighbour(), "the replacement has polled its siblings")
+        promised(not within(5, new.is_healthy), "both sides of the cut have a majority")
+        assert far.call("GET", "/v1/solutions/latest").status == 503
+        assert neighbour.get("/v1/solutions/latest")["solution"]["snapshot"] == 1
+
+        configure(["link del site"], f"m{neighbour.index}")
+        federation.part([], [])
+        wait_until(new.is_healthy, "every sibling has fenced the old process")
         federation.must_publish(2, [far, *federation.one_per_center()[1:]])
-        assert far.get("/v1/solutions/latest")["solution"]["snapshot"] == 2
-
-        def shows_an_old_one():
-            answer = neighbour.call("GET", "/v1/solutions/latest")
-            return answer.status == 200 and answer.json()["solution"]["snapshot"] < 2
-
-        promised(not any(shows_an_old_one() for _ in range(10)), "`latest` went back from 2 to 1")
+        assert neighbour.get("/v1/solutions/latest")["solution"]["snapshot"] == 2

@@ -34,8 +34,9 @@ std::shared_ptr<SimulatedCenter::Replica> SimulatedCenter::boot(std::uint32_t in
                        .counted = [this](std::string_view what) { world.count(what); }};
   life->witness =
       std::make_unique<SimulatedLedger::View>(ledger, index, machine(index), [told] { told->vault->witnessed(); });
-  life->vault = Vault::create(id(index), {CenterId{1}, "area-1", known_sizes_[index]}, own_retention_[index],
-                              *life->witness, machine(index), disk(index), network.link(id(index)), std::move(events));
+  life->vault =
+      Vault::create(id(index), {CenterId{1}, "area-1", known_sizes_[index]}, own_retention_[index], *life->witness,
+                    machine(index), disk(index), network.link(id(index)), std::move(events), hosts_[index]);
   network.listen(id(index), [told](ReplicaId from, const auto& message) { told->vault->receive(from, message); });
   lives_[index] = life;
   return life;

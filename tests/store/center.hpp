@@ -55,6 +55,8 @@ class SimulatedCenter {
   void adopt_size(std::uint32_t index) { known_sizes_[index] = size(); }
   /// From its next start on, the replica has these limits.
   void set_retention(std::uint32_t index, const Retention& retention) { own_retention_[index] = retention; }
+  /// From its next start on, the replica runs on another host.
+  void move(std::uint32_t index) { ++hosts_[index]; }
   void isolate(std::uint32_t index);
   std::uint32_t holders(const Blob& blob);
 
@@ -91,6 +93,7 @@ class SimulatedCenter {
   Options options_;
   std::vector<std::uint32_t> known_sizes_;
   std::vector<Retention> own_retention_;
+  std::map<std::uint32_t, std::uint64_t> hosts_;
   std::deque<std::weak_ptr<Replica>> lives_;
 };
 

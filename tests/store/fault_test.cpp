@@ -99,6 +99,13 @@ class Faults {
     }
   }
 
+  /// A machine is replaced by another, with the same disk or an empty one.
+  void replace_machine() {
+    const auto at = static_cast<std::uint32_t>(random_.below(center_.size()));
+    center_.move(at);
+    random_.chance(0.5) ? center_.machine(at).restart() : lose_disk(at);
+  }
+
   /// Notes who has caught up, and starts some who are down.
   void tend() {
     std::erase_if(lost_, [this](std::uint32_t index) { return center_.healthy(index); });
@@ -214,6 +221,7 @@ struct Trial {
   std::uint32_t mistyped_limits = 0;  ///< At this many replicas, which would erase all but the latest solution.
   /// Read errors and lost files are drawn too, over a history that is longer than a start reads back.
   bool file_faults = false;
+  bool replaced_machines = false;
 };
 
 std::vector<std::string> violations_in(const Trial& trial, std::uint64_t seed, simulation::Counters& counters) {
@@ -253,6 +261,9 @@ std::vector<std::string> violations_in(const Trial& trial, std::uint64_t seed, s
     center.world.run_for(random.between(0ms, random.chance(0.5) ? 1ms : 120ms));
     if (trial.long_silences && random.chance(0.02)) {
       center.world.run_for(random.between(1s, random.chance(0.9) ? 5s : 2min));
+    }
+    if (trial.replaced_machines && random.chance(0.02)) {
+      faults.replace_machine();
     }
     if (random.chance(fault_chance)) {
       trial.file_faults&& random.chance(0.4) ? faults.strike_files() : faults.strike();
@@ -328,6 +339,11 @@ TEST(SeededFaults, FiveReplicasWithLongSilences) {
 
 TEST(SeededFaults, ThreeReplicasWithReadErrorsAndLostFiles) {
   expect_no_violation({.file_faults = true}, {"blob_unreadable", "blob mislaid", "old disk", "empty disk"});
+}
+
+TEST(SeededFaults, ReplicasWhoseMachinesAreReplaced) {
+  expect_no_violation({.long_silences = true, .replaced_machines = true}, {"replaced_process_fenced"});
+  expect_no_violation({.replicas = 5, .replaced_machines = true}, {"replaced_process_fenced"});
 }
 
 TEST(SeededFaults, OneReplicaWithReadErrors) {

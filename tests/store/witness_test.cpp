@@ -269,6 +269,57 @@ TEST_F(Witnessed, ADiskThatWasPassedOverGivesWayToThePublishedSubmission) {
   EXPECT_EQ(center.holders(passed_over), 0);
 }
 
+TEST_F(Witnessed, AReplicaThatHasMovedWaitsForEverySiblingAndOnlyOnce) {
+  center.move(0);
+  ASSERT_FALSE(recovers_from_a_power_cut());
+  EXPECT_THAT(center.vault(0).wait().obstacle, HasSubstr("another machine"));
+  ASSERT_FALSE(recovers_from_a_power_cut());
+  center.machine(1).resume();
+  ASSERT_TRUE(center.start_all(2s));
+  center.world.run_for(10s);
+  EXPECT_TRUE(recovers_from_a_power_cut());
+}
+
+TEST_F(Witnessed, ASiblingThatLostItsDiskLearnsWhereAnAbsentReplicaRan) {
+  center.machine(0).pause();
+  center.restart_with(2, {});
+  ASSERT_TRUE(center.await_healthy(2, 5s));
+  center.world.run_for(10s);
+  center.move(0);
+  center.machine(1).pause();
+  center.restart_with(0, {});
+  EXPECT_FALSE(center.await_healthy(0, 1min));
+  EXPECT_THAT(center.vault(0).wait().obstacle, HasSubstr("another machine"));
+  center.vault(0).override_wait();
+  EXPECT_TRUE(center.await_healthy(0));
+}
+
+TEST_F(Witnessed, TheSiblingsOfAReplicaThatHasMovedIgnoreItsOldProcess) {
+  Message request;
+  int answers = 0;
+  center.network.drop_if([&](ReplicaId from, ReplicaId, const Message& message) {
+    if (from.index == 0 && message.request().has_raise_position()) {
+      request = message;
+    }
+    answers += message.has_reply() && message.call() == request.call() ? 1 : 0;
+    return false;
+  });
+  ASSERT_TRUE(center.read_position(0, 0));
+  const auto is_answered = [&](std::uint32_t sibling) {
+    center.world.run_for(100ms);
+    answers = 0;
+    center.machine(sibling).run([&] { center.vault(sibling).receive(SimulatedCenter::id(0), request); });
+    center.world.run_for(100ms);
+    return answers > 0;
+  };
+  ASSERT_TRUE(is_answered(1));
+  center.move(0);
+  center.restart_with(0, {});
+  ASSERT_TRUE(center.await_healthy(0));
+  EXPECT_FALSE(is_answered(1));
+  EXPECT_FALSE(is_answered(2));
+}
+
 TEST_F(Witnessed, AnOverrideEndsTheWaitForThisStartOnly) {
   center.isolate(2);
   ASSERT_EQ(center.submit(1, 1, submission_of(1)), Saved::yes);

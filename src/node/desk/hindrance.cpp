@@ -99,7 +99,9 @@ Answer<Override> override_wait(const Desk::Context& context, bool dry_run) {
   if (!context.vault.healthy()) {
     result.risks.push_back(fmt::format(
         "Models, submissions and this center's part of solutions that only {} still holds would be lost, and a "
-        "second content could be confirmed for such a snapshot ID.",
+        "second content could be confirmed for such a snapshot ID. If this replica has moved, and its old machine "
+        "still runs beside them, "
+        "they would go on giving an old solution as the latest.",
         absent));
     if (const std::string obstacle = context.vault.wait().obstacle; !obstacle.empty()) {
       result.risks.push_back(fmt::format("What is known: {}.", obstacle));
