@@ -211,6 +211,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [misnamed-study-files-skipped](misnamed-study-files-skipped.md) | Files with another extension were skipped |
 | [model-in-force-only-in-the-archive](model-in-force-only-in-the-archive.md) | The model in force lived only in the archive |
 | [neighbours-disk-is-taken-for-own](neighbours-disk-is-taken-for-own.md) | A replica ran on another center's data folder |
+| [new-disk-restarted-twice-extends-the-deadline](new-disk-restarted-twice-extends-the-deadline.md) | A new disk that was restarted while it waited extended a deadline |
 | [new-federation-adopts-a-leftover-disk](new-federation-adopts-a-leftover-disk.md) | A new federation adopted the history of one leftover disk |
 | [no-warning-of-a-filling-disk](no-warning-of-a-filling-disk.md) | No warning of a filling disk |
 | [not-saved-submission-is-published](not-saved-submission-is-published.md) | A submission that was told "not saved" was published |
@@ -241,6 +242,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [refusal-names-healthy-centers](refusal-names-healthy-centers.md) | A center that was cut off got the healthy ones named |
 | [refusal-names-nobody-after-restarts](refusal-names-nobody-after-restarts.md) | A refusal named nobody after restarts |
 | [refusals-starve-new-snapshots](refusals-starve-new-snapshots.md) | Old refusals starved new snapshots |
+| [refused-model-keeps-full-replicas-from-starting](refused-model-keeps-full-replicas-from-starting.md) | A model that got 507 kept full replicas from starting |
 | [repeat-refused-under-new-settings](repeat-refused-under-new-settings.md) | A repeat was refused under new settings |
 | [replaced-machine-returns](replaced-machine-returns.md) | A replaced machine came back, and voted beside its replacement |
 | [replaced-machine-serves-an-old-latest](replaced-machine-serves-an-old-latest.md) | A machine that was replaced while cut off gives an old `latest` |
@@ -253,6 +255,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [restored-center-confirms-other-readings](restored-center-confirms-other-readings.md) | A restored center confirmed other readings for a published ID |
 | [restored-center-waits-at-every-later-start](restored-center-waits-at-every-later-start.md) | After a restore, every start without a sibling waited |
 | [retention-cannot-free-a-full-disk](retention-cannot-free-a-full-disk.md) | Retention could not free a full disk |
+| [retention-erases-solutions-that-fit](retention-erases-solutions-that-fit.md) | Two retention limits erased solutions that fitted both |
 | [retired-key-gets-the-new-token](retired-key-gets-the-new-token.md) | The commands sent the new token to a retired key |
 | [retired-key-let-in-by-a-returning-replica](retired-key-let-in-by-a-returning-replica.md) | A replica that had missed a retirement let the old key in |
 | [reused-roster-gives-false-410](reused-roster-gives-false-410.md) | A reused roster gave a false 410 |
@@ -271,6 +274,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [stale-opinion-erases-solutions](stale-opinion-erases-solutions.md) | Two wrong limits that never met erased a solution |
 | [stalled-peer-is-dropped](stalled-peer-is-dropped.md) | A live peer that stalled for 5 s was dropped |
 | [standby-dc-line-with-swapped-limits](standby-dc-line-with-swapped-limits.md) | A standby DC line with swapped limits was published out of balance |
+| [start-waits-for-dead-machines](start-waits-for-dead-machines.md) | A start waits for dead machines |
 | [status-hides-misplaced-keys](status-hides-misplaced-keys.md) | status hid a sibling's warnings |
 | [steering-fields-cross-in-every-snapshot](steering-fields-cross-in-every-snapshot.md) | Some fields that only steer a solve still cross |
 | [stray-disk-overwrites-the-charter](stray-disk-overwrites-the-charter.md) | A stray disk wrote a foreign charter over federation.toml |
@@ -278,6 +282,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [submissions-wait-behind-too-much-work](submissions-wait-behind-too-much-work.md) | Submissions waited behind a snapshot that was too much work |
 | [tests-side-by-side](tests-side-by-side.md) | Running the Python tests side by side, and keeping open bugs in them |
 | [thousands-separator-read-as-comment](thousands-separator-read-as-comment.md) | 1,104.00 MW was read as 1 MW |
+| [tied-rival-is-confirmed-afterwards](tied-rival-is-confirmed-afterwards.md) | A rival that was told "tied" was confirmed afterwards |
 | [unsaved-charter-is-never-retried](unsaved-charter-is-never-retried.md) | A charter that met a full disk was never saved again |
 | [up-stops-a-replica-over-a-stale-model](up-stops-a-replica-over-a-stale-model.md) | `up` stopped a healthy replica over a model that was no longer used |
 | [upgrade-reads-an-old-outage-on-a-twin-root](upgrade-reads-an-old-outage-on-a-twin-root.md) | After an upgrade, an outage read back on a twin root |

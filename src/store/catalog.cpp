@@ -55,11 +55,10 @@ Record Catalog::learn(const Record& facts) {
     after.clear_content();
   }
   merge(after, facts, context_.healthy ? context_.boot : 0);
-  // The sibling that a starting replica asked first may itself have heard of the submission late. An age that was on
-  // this disk at the start is kept, or one wrong clock could shorten the deadline at the whole center.
-  const Instant submitted_at = context_.runtime.now() + milliseconds(facts.submitted_at_ms());
-  const auto learnt = submitted_at_.find(facts.name());
-  const bool is_older = !context_.healthy && learnt != submitted_at_.end() && submitted_at + same_age < learnt->second;
+  // The sibling that a starting replica asked first may itself have heard of the submission late. An age with which
+  // this replica has once caught up is kept, or one wrong clock could shorten the deadline at the whole center.
+  const Duration age = -milliseconds(facts.submitted_at_ms());
+  const bool is_older = before.age_may_grow() && is_undecided(before) && age > age_of(before) + same_age;
   if (!is_older && after.SerializeAsString() == before.SerializeAsString()) {
     return after;
   }
@@ -68,8 +67,10 @@ Record Catalog::learn(const Record& facts) {
   }
   if (is_undecided(after) && (!before.has_content() || is_older)) {
     after.set_submitted_at_ms(wall_clock_ms() + facts.submitted_at_ms());
-    submitted_at_[after.name()] = submitted_at;
+    after.set_age_may_grow(!context_.healthy);
+    submitted_at_[after.name()] = context_.runtime.now() - age;
   } else if (after.decided()) {
+    after.clear_age_may_grow();
     submitted_at_.erase(after.name());
   }
   log(after);
@@ -78,6 +79,15 @@ Record Catalog::learn(const Record& facts) {
   shelf_.relink(after.name(), references_of(before), references_of(after));
   changed_(before, after);
   return after;
+}
+
+void Catalog::keep_ages() {
+  for (Record& record : undecided()) {
+    if (record.age_may_grow()) {
+      record.clear_age_may_grow();
+      rows_.put(Table::record, record.name(), record.SerializeAsString());
+    }
+  }
 }
 
 void Catalog::raise_position(std::uint64_t known) {

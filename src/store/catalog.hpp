@@ -40,6 +40,8 @@ class Catalog {
   /// How long an undecided snapshot has had a submission, downtime included. Across a restart it rests on the wall
   /// clock.
   [[nodiscard]] Duration age_of(const Record& record) const;
+  /// For when this replica has caught up. Until then it takes the oldest age that any sibling gives.
+  void keep_ages();
 
   /// Runs only while the replica does, so no wall clock can make it expire anything early.
   [[nodiscard]] std::uint64_t service_clock_ms() const;

@@ -16,10 +16,10 @@ constexpr Duration retry_interval = std::chrono::milliseconds(500);
 constexpr std::size_t wants_per_survey = 512;
 constexpr std::size_t copies_at_once = 8;
 
-/// Its snapshot was refused with no submission confirmed. Disks that fill one after another leave such blobs on a
-/// minority, and a start that waited for room for them would never get as far as erasing anything.
-bool is_left_over(const Record& record) {
-  return record.decided() && record.named_seal().empty() && record.content().confirmed().empty();
+/// A model or a submission that is not confirmed, and can be only by new votes. Disks that fill one after another leave
+/// such blobs on a minority, and a start that waited for room for them would never get as far as erasing anything.
+bool is_left_over(const Record& record, const Digest& blob) {
+  return record.named_seal().empty() && std::ranges::count(record.content().seen(), blob.bytes()) > 0;
 }
 
 }  // namespace
@@ -203,7 +203,7 @@ void CatchUp::copy(Wants wants, const std::string& survey_after) {
 // A copy that cannot be read now may yet be the last, so it is waited for. If a majority have one, none rests on this.
 bool CatchUp::can_go_without(const Want& want, const Finder::Found& found) {
   if (found.refused) {
-    return is_left_over(parts_.catalog.get(want.record));
+    return is_left_over(parts_.catalog.get(want.record), want.digest);
   }
   if (found.out_of_reach.size() >= context_.center.majority()) {
     return true;

@@ -82,7 +82,9 @@ Reply Expiry::past_limits() const {
   const std::uint64_t details_left =
       apply({Table::detail, Record::DETAILS, retention_.detail_age, retention_.detail_bytes, detail_bytes},
             head.detail_bytes(), rows_, catalog_, changes);
-  apply({Table::solution, Record::EVERYTHING, retention_.solution_age, retention_.solution_bytes, solution_bytes},
+  // While more details are due to go than one step takes, it is not known whether the solutions will fit.
+  const auto room = changes.size() < most_steps ? retention_.solution_bytes : std::nullopt;
+  apply({Table::solution, Record::EVERYTHING, retention_.solution_age, room, solution_bytes},
         head.solution_bytes() - (head.detail_bytes() - details_left), rows_, catalog_, changes);
   Reply reply;
   for (const auto& [name, record] : changes) {

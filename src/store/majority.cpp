@@ -13,6 +13,9 @@ namespace {
 /// is found silent meanwhile is excused at the next review.
 constexpr Duration patience_with_the_last = std::chrono::milliseconds(200);
 constexpr Duration review_interval = std::chrono::milliseconds(10);
+/// Before votes are asked for again.
+constexpr Duration shortest_pause = std::chrono::milliseconds(2);
+constexpr Duration longest_pause = std::chrono::milliseconds(250);
 
 std::uint64_t highest(const Replies& replies, std::uint64_t (Reply::*field)() const) {
   std::uint64_t found = 0;
@@ -20,6 +23,10 @@ std::uint64_t highest(const Replies& replies, std::uint64_t (Reply::*field)() co
     found = std::max(found, (reply.*field)());
   }
   return found;
+}
+
+bool ended_unconfirmed(const Record& record) {
+  return record.decided() && record.content().confirmed().empty();
 }
 
 center::StoredAttempt describe(const Bundle& bundle) {
@@ -47,12 +54,46 @@ std::vector<Blob> blobs_of(const Bundle& bundle) {
 }
 
 void Majority::write_content(const std::string& name, Blob content, Vault::Done done, bool repeat) {
+  write_until_final({name, std::move(content), std::move(done), context_.runtime.now()}, repeat);
+}
+
+void Majority::write_until_final(const ContentWrite& content, bool repeat) {
+  write_once(content, repeat, [this, content](Saved saved, const Replies& replies) {
+    const Duration waited = context_.runtime.now() - content.began_at;
+    if (is_final(saved, replies)) {
+      content.done(saved);
+    } else if (waited >= context_.patience / 2) {
+      content.done(saved == Saved::unwitnessed ? saved : Saved::unavailable);
+    } else {
+      context_.count("votes_asked_again");
+      context_.runtime.after(std::min(waited / 2, longest_pause) + shortest_pause,
+                             [this, content] { write_until_final(content, true); });
+    }
+  });
+}
+
+bool Majority::is_final(Saved saved, const Replies& replies) const {
+  if (saved == Saved::conflict) {
+    // A bare majority's votes for a rival can be lost with a disk, until that is confirmed.
+    return count_of(replies, Reply::OVERRULED) > 0 || count_of(replies, Reply::NO) == context_.center.replicas;
+  }
+  if (saved == Saved::tied) {
+    // One that has not called it a tie may hold earlier votes, and with an excuse it can confirm them.
+    return std::ranges::all_of(std::views::iota(0U, context_.center.replicas), [&](std::uint32_t replica) {
+      return (replies.contains(replica) && replies.at(replica).verdict() == Reply::TIED) ||
+             context_.witness.declared(replica).excused.empty();
+    });
+  }
+  return saved != Saved::unwitnessed;
+}
+
+void Majority::write_once(const ContentWrite& content, bool repeat, Written done) {
   Record news;
-  news.set_name(name);
-  news.set_content_bytes(content.content->size());
+  news.set_name(content.name);
+  news.set_content_bytes(content.blob.content->size());
   Record proposal = news;
-  proposal.mutable_content()->add_seen(content.digest.bytes());
-  news.mutable_content()->set_confirmed(content.digest.bytes());
+  proposal.mutable_content()->add_seen(content.blob.digest.bytes());
+  news.mutable_content()->set_confirmed(content.blob.digest.bytes());
   const auto fact = std::make_shared<Record>(std::move(news));
   const auto at_majority = [this, fact](const Replies& replies) {
     if (snapshot_of(*fact)) {
@@ -63,15 +104,13 @@ void Majority::write_content(const std::string& name, Blob content, Vault::Done 
     }
     return *fact;
   };
-  write_to_all(std::move(proposal), {.blobs = {std::move(content)}, .blobs_only_if_asked = repeat}, at_majority,
-               [this, fact, done = std::move(done)](Saved saved, const Replies&) {
-                 if (saved != Saved::yes) {
-                   done(saved);
-                   return;
+  write_to_all(std::move(proposal), {.blobs = {content.blob}, .blobs_only_if_asked = repeat}, at_majority,
+               [this, fact, done = std::move(done)](Saved saved, const Replies& replies) {
+                 if (saved == Saved::yes) {
+                   write_to_all(*fact, {}, [fact](const Replies&) { return *fact; }, done);
+                 } else {
+                   done(saved, replies);
                  }
-                 write_to_all(
-                     *fact, {}, [fact](const Replies&) { return *fact; },
-                     [done](Saved told, const Replies&) { done(told); });
                });
 }
 
@@ -174,9 +213,23 @@ void Majority::write_to_all(Record proposal, Calls::Call call, AtMajority at_maj
   const auto overtaken = [this, confirmation] {
     return context_.witness.recovered_slot() > confirmation->began_after_slot;
   };
-  call.goes_on = [this, confirmation, overtaken](const Replies& replies) {
+  // Those that have voted may since have told a client that the ID is tied. They would not if this writer had an excuse
+  // by then, and its own record shows whether it has said so itself.
+  const auto may_be_tied = [this, excused = context_.witness.declared(context_.self.index).excused](const Record& own) {
+    return is_tied(own) ||
+           (ended_unconfirmed(own) && context_.witness.declared(context_.self.index).excused != excused);
+  };
+  call.goes_on = [=, this, name = proposal.name(),
+                  is_vote = !proposal.content().seen().empty()](const Replies& replies) {
+    const Record own = is_vote ? catalog_.get(name) : Record();
+    if (result_of(replies) == Saved::conflict) {
+      // Nobody takes a rival over once its ID is decided, so only the last reply can make this final.
+      return ended_unconfirmed(own) && !is_final(Saved::conflict, replies) &&
+             replies.size() < context_.center.replicas && count_of(replies, Reply::NO) == replies.size();
+    }
     // A sibling that has recovered without this replica may have lost what it acknowledged before.
-    if (result_of(replies) != Saved::yes || (overtaken() && count_of(replies, Reply::YES) < context_.center.replicas)) {
+    if (result_of(replies) != Saved::yes ||
+        (count_of(replies, Reply::YES) < context_.center.replicas && (overtaken() || may_be_tied(own)))) {
       return false;
     }
     confirmation->confirmed = confirms(*confirmation, replies);

@@ -22,8 +22,9 @@ class Majority {
   using Position = std::function<void(std::optional<std::uint64_t>)>;
 
   /// `accepted` is told of a submission as soon as a majority has voted for it.
-  Majority(const Context& context, Calls& calls, Excuses& excuses, std::function<void(const Record&)> accepted)
-      : context_(context), calls_(calls), excuses_(excuses), accepted_(std::move(accepted)) {}
+  Majority(const Context& context, const Catalog& catalog, Calls& calls, Excuses& excuses,
+           std::function<void(const Record&)> accepted)
+      : context_(context), catalog_(catalog), calls_(calls), excuses_(excuses), accepted_(std::move(accepted)) {}
 
   /// Writes a model or a submission. Every replica is told as soon as it is confirmed. The answer also waits until
   /// they have synced that news, so that no restart can leave a saved submission in doubt.
@@ -40,6 +41,17 @@ class Majority {
   /// Is called once, when a majority has said yes, and gives the fact that the write then confirms.
   using AtMajority = std::function<Record(const Replies&)>;
   struct Confirmation;
+  struct ContentWrite {
+    std::string name;
+    Blob blob;
+    Vault::Done done;
+    Instant began_at;
+  };
+
+  /// Asks for the votes again while they are stale, or give an answer that might yet change.
+  void write_until_final(const ContentWrite& content, bool repeat);
+  [[nodiscard]] bool is_final(Saved saved, const Replies& replies) const;
+  void write_once(const ContentWrite& content, bool repeat, Written done);
 
   void write(Record proposal, Calls::Call call, Written done);
   /// Says yes only once each replica has, or is excused.
@@ -51,6 +63,7 @@ class Majority {
   void ask(Request request, std::function<void(const Replies&)> done);
 
   const Context& context_;
+  const Catalog& catalog_;
   Calls& calls_;
   Excuses& excuses_;
   std::function<void(const Record&)> accepted_;

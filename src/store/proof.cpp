@@ -84,7 +84,9 @@ bool Proof::suffices(const Polled& polled) {
   if (intact.size() >= majority) {
     return rests_on(Ground::healthy_majority);
   }
-  if (polled.healthy.empty() && !has_outgrown_smaller_sizes(polled.replicas, context_.center.replicas)) {
+  // Whoever has caught up at this size has seen to that, and the last replica is part of no smaller one.
+  if (polled.healthy.empty() && !context_.witness.caught_up_once(context_.center.replicas - 1) &&
+      !has_outgrown_smaller_sizes(polled.replicas, context_.center.replicas)) {
     return fails("if this center has grown, the absent replicas may still be serving as its old majority");
   }
   if (!testimony() && context_.witness.enrolled() && !context_.witness.declaring()) {

@@ -118,6 +118,10 @@ Reply::Verdict judge(const center::WriteOnce& value, const center::WriteOnce& pr
   return value.seen().empty() ? Reply::YES : Reply::ABSTAINED;
 }
 
+bool is_tied(const Record& record) {
+  return record.decided() && record.content().seen_size() > 1;
+}
+
 const center::StoredAttempt* find_attempt(const Record& record, std::string_view seal) {
   const auto found = std::ranges::find(record.attempts(), seal, &center::StoredAttempt::seal);
   return found == record.attempts().end() ? nullptr : &*found;

@@ -39,6 +39,9 @@ std::optional<std::string> vote_of(const center::WriteOnce& value, std::uint64_t
 /// How a replica that has caught up answers `proposed`, before it has merged it.
 Reply::Verdict judge(const center::WriteOnce& value, const center::WriteOnce& proposed, std::uint64_t boot);
 
+/// Its snapshot is decided, and none of its rival submissions is known to be confirmed.
+bool is_tied(const Record& record);
+
 /// Whether the record should have an attempt with this seal, which the ledger names, and has none.
 bool lacks_seal(const Record& record, const Digest& seal);
 /// Null if the record has no attempt with this seal.

@@ -23,7 +23,7 @@ std::set<Digest> blobs_of(const Record& proposal) {
 }
 
 Reply::Verdict judge(const Record& record, const Record& proposal, std::uint64_t boot) {
-  if (record.decided() && record.content().seen_size() > 1 && !proposal.content().seen().empty()) {
+  if (is_tied(record) && !proposal.content().seen().empty()) {
     return Reply::TIED;
   }
   const auto verdict = proposal.has_mark() ? store::judge(record.mark(), proposal.mark(), boot)

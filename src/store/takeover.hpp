@@ -24,6 +24,7 @@ class Takeover {
 
   /// Submits this replica's vote again and again, until the ID is confirmed or decided.
   void watch(SnapshotId snapshot);
+  [[nodiscard]] bool watching() const { return !watched_.empty(); }
 
  private:
   void submit_after(SnapshotId snapshot, Duration delay);

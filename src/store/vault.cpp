@@ -52,7 +52,7 @@ class ReplicatedVault final : public Vault {
         server_(context_, rows_, shelf_, catalog_, hosts_),
         calls_(context_, link, std::bind_front(&ReplicatedVault::serve, this)),
         excuses_(context_, rows_, catalog_, calls_),
-        majority_(context_, calls_, excuses_, std::bind_front(&ReplicatedVault::accepted, this)),
+        majority_(context_, catalog_, calls_, excuses_, std::bind_front(&ReplicatedVault::accepted, this)),
         finder_(context_, shelf_, calls_),
         takeover_(context_, catalog_, finder_, majority_, events_.unconfirmed),
         repair_(context_, shelf_, finder_),
@@ -84,6 +84,10 @@ class ReplicatedVault final : public Vault {
       if (context_.healthy) {
         calls_.review();
         excuses_.introduce();
+        // One declaration waits at a time, so this one may have been dropped.
+        if (takeover_.watching()) {
+          excuses_.excuse_disconnected();
+        }
       } else {
         catch_up_.advance();
       }
@@ -209,6 +213,7 @@ class ReplicatedVault final : public Vault {
 
   void become_healthy() {
     context_.healthy = true;
+    catalog_.keep_ages();
     for (const Record& record : catalog_.undecided()) {
       changed({}, record);
     }

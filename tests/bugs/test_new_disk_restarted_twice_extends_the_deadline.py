@@ -3,7 +3,7 @@
 import time
 
 from deployment import NO_ANSWER, Deployment
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 from harness.federation import now
 from harness.replica import PATIENCE_S, at_once, wait_until
@@ -11,7 +11,6 @@ from harness.replica import PATIENCE_S, at_once, wait_until
 DEADLINE_S = 6
 
 
-@open_bug("new-disk-restarted-twice-extends-the-deadline", is_race=True)
 def test_late_submissions_are_refused_though_the_emptied_replica_restarts_while_it_waits(program, study, tmp_path):
     with Deployment(program, study, tmp_path, "--deadline", DEADLINE_S).running() as federation:
         emptied, witness, sleeper = federation.centers["area-1"]

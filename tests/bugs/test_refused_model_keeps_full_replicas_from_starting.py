@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from deployment import Deployment
 from namespaces import in_namespaces, mount_disk
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 from harness.replica import wait_until
 
@@ -16,7 +16,6 @@ def fill(disk, name):
         (disk / name).write_bytes(bytes(shutil.disk_usage(disk).total))
 
 
-@open_bug("refused-model-keeps-full-replicas-from-starting", is_race=True)
 @in_namespaces
 def test_a_full_replica_starts_without_a_model_that_was_never_confirmed(program, study, tmp_path):
     federation = Deployment(program, study, tmp_path, "--deadline", 4)

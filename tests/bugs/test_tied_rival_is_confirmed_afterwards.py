@@ -3,14 +3,13 @@
 import time
 
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from rivals import DEADLINE_S, TIED, send_rivals, tie
 
 from harness.federation import now
 from harness.replica import wait_until
 
 
-@open_bug("tied-rival-is-confirmed-afterwards", is_race=True)
 def test_tied_rivals_stay_tied_when_the_third_replica_wakes(program, study, tmp_path):
     with Deployment(program, study, tmp_path, "--deadline", DEADLINE_S).running() as federation:
         center = federation.centers["area-1"]

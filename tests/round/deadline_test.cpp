@@ -36,7 +36,7 @@ TEST(Deadline, IsNotExtendedByAReplicaThatSleptThroughTheSubmission) {
   }
 }
 
-TEST(Deadline, IsNotExtendedByAnEmptyDiskThatFirstAsksTheReplicaThatSlept) {
+void expect_no_extension_by_the_sleeper(bool restarts_again) {
   for (int snapshot = 2; snapshot < 5; ++snapshot) {
     Federation federation(snapshot, {});
     federation.publish(1);
@@ -58,12 +58,24 @@ TEST(Deadline, IsNotExtendedByAnEmptyDiskThatFirstAsksTheReplicaThatSlept) {
     federation.each_replica_of(second, &Machine::start);
     federation.each_replica_of(third, &Machine::start);
     federation.world().run_for(1s);
+    if (restarts_again) {
+      federation.world().run_for(1s);
+      federation.machine(emptied).restart();
+    }
     federation.machine(witness).start();
     ASSERT_TRUE(federation.await_ready(5s));
     federation.submit(snapshot, second);
     federation.submit(snapshot, third);
     EXPECT_TRUE(federation.outcome(snapshot, 4s).has_incomplete()) << snapshot;
   }
+}
+
+TEST(Deadline, IsNotExtendedByAnEmptyDiskThatFirstAsksTheReplicaThatSlept) {
+  expect_no_extension_by_the_sleeper(false);
+}
+
+TEST(Deadline, NorIfThatIsRestartedBeforeItHasCaughtUp) {
+  expect_no_extension_by_the_sleeper(true);
 }
 
 TEST(Deadline, IsNotCutShortByReplicasThatStartWithAFastClock) {

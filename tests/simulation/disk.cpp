@@ -92,7 +92,18 @@ void SimulatedDisk::show(Commit& commit) {
   }
 }
 
+void SimulatedDisk::hang_writes(bool hang) {
+  writes_hang_ = hang;
+  for (const Task& write : std::exchange(hung_writes_, {})) {
+    write();
+  }
+}
+
 void SimulatedDisk::finish(Duration delay, Task sync, bool accepted, Synced done) {
+  if (writes_hang_) {
+    hung_writes_.emplace_back([=, this] { finish({}, sync, accepted, done); });
+    return;
+  }
   if (!accepted) {
     world_.count("write refused by a full disk");
   }
@@ -151,14 +162,15 @@ std::vector<Disk::Row> SimulatedDisk::scan(std::string_view first, std::string_v
 
 void SimulatedDisk::put_blob(Blob blob, Synced done) {
   const std::uint64_t order = blobs_put_++;
-  if (!full_) {
+  const bool accepted = !full_ && !refuses_blobs_;
+  if (accepted) {
     unsynced_blobs_.emplace(order, blob);
   }
   const auto sync = [this, order, blob = std::move(blob)] {
     unsynced_blobs_.erase(order);
     visible_.blobs[blob.digest] = blob.content;
   };
-  finish(world_.conditions().sync.draw(world_.random()), sync, !full_, std::move(done));
+  finish(world_.conditions().sync.draw(world_.random()), sync, accepted, std::move(done));
 }
 
 void SimulatedDisk::get_blob(const Digest& digest, std::function<void(Read)> done) {

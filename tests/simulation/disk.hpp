@@ -36,6 +36,11 @@ class SimulatedDisk final : public Disk {
   void set_unreadable(bool unreadable) { unreadable_ = unreadable; }
   /// From now on, no read of a blob returns.
   void hang_reads() { reads_hang_ = true; }
+  /// From now on it has room for rows alone, as in its reserve.
+  void refuse_blobs() { refuses_blobs_ = true; }
+  /// While it lasts, no write is synced or refused.
+  void hang_writes(bool hang);
+  [[nodiscard]] std::size_t hung_writes() const { return hung_writes_.size(); }
   /// A full disk refuses every write, except a commit that only erases.
   void set_full(bool full) { full_ = full; }
   /// Crashes the machine once `count` more writes are synced, before the program hears of the last. 0 disarms it.
@@ -75,6 +80,9 @@ class SimulatedDisk final : public Disk {
   std::uint64_t blobs_put_ = 0;
   Duration last_sync_{};
   bool full_ = false;
+  bool refuses_blobs_ = false;
+  bool writes_hang_ = false;
+  std::deque<Task> hung_writes_;
   bool unreadable_ = false;
   bool reads_hang_ = false;
   std::vector<std::function<void(Read)>> hung_reads_;

@@ -115,6 +115,23 @@ TEST(Retention, DetailsGoBeforeAnySolutionDoes) {
   EXPECT_EQ(center.holders(submission_of(1)), 3);
 }
 
+TEST(Retention, SoDoMoreDetailsThanOneStepErases) {
+  constexpr std::uint64_t solutions = 300;
+  SimulatedCenter center({});
+  ASSERT_TRUE(center.start_all());
+  for (std::uint64_t snapshot = 1; snapshot <= solutions; ++snapshot) {
+    center.publish(snapshot);
+  }
+  center.world.run_for(2s);
+  for (std::uint32_t index = 0; index < center.size(); ++index) {
+    center.set_retention(index, {.detail_bytes = 100, .solution_bytes = solutions * 400 + 100});
+    center.machine(index).restart();
+  }
+  center.world.run_for(20s);
+  EXPECT_EQ(center.holders(states_of(solutions - 1)), 0);
+  EXPECT_EQ(center.holders(submission_of(1)), 3);
+}
+
 TEST(Retention, ItGoesOnWhileAMinorityIsDown) {
   SimulatedCenter center({.retention = {.detail_age = 1min}});
   publish_five(center);

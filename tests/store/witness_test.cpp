@@ -320,6 +320,27 @@ TEST_F(Witnessed, TheSiblingsOfAReplicaThatHasMovedIgnoreItsOldProcess) {
   EXPECT_FALSE(is_answered(2));
 }
 
+TEST_F(Witnessed, AFullReplicaStartsWithoutAModelThatWasNotConfirmed) {
+  center.disk(0).refuse_blobs();
+  center.disk(1).refuse_blobs();
+  ASSERT_EQ(center.add_model(2, blob_of("model", 2)), Saved::disk_full);
+  center.world.run_for(1s);
+  center.machine(0).restart();
+  EXPECT_TRUE(center.await_healthy(0, 5s));
+}
+
+TEST(WitnessedFive, AnyThreeGoOnOnceTheLastHasCaughtUp) {
+  SimulatedCenter center({.replicas = 5});
+  ASSERT_TRUE(center.start_all());
+  center.publish(1);
+  center.world.run_for(2s);
+  for (std::uint32_t index = 0; index < center.size(); ++index) {
+    index < 2 ? center.machine(index).crash() : center.machine(index).restart();
+  }
+  ASSERT_TRUE(center.await_healthy(2, 5s) && center.await_healthy(3) && center.await_healthy(4));
+  EXPECT_TRUE(center.fetch(4, bundle_of(1).seal).blob);
+}
+
 TEST_F(Witnessed, AnOverrideEndsTheWaitForThisStartOnly) {
   center.isolate(2);
   ASSERT_EQ(center.submit(1, 1, submission_of(1)), Saved::yes);
