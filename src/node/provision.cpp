@@ -88,6 +88,20 @@ std::string moved_settings(const fs::path& file, const Place& place) {
   return (std::ostringstream() << settings << '\n').str();
 }
 
+/// That of the first replica whose settings are here. New replicas may be a majority, and the defaults would then erase
+/// what the center has meant to keep.
+std::string retention_of_siblings(const fs::path& folder, std::uint32_t index) {
+  for (std::uint32_t sibling = 0; sibling < index; ++sibling) {
+    if (const fs::path file = replica_file(folder, sibling); fs::exists(file)) {
+      TomlTable::read(file);  // Names the line of a mistake.
+      const toml::table settings = toml::parse(read_file(file));
+      const toml::table* limits = settings["retention"].as_table();
+      return limits == nullptr ? "" : (std::ostringstream() << "\n[retention]\n" << *limits << '\n').str();
+    }
+  }
+  return "";
+}
+
 }  // namespace
 
 std::vector<std::string> read_hosts(const fs::path& file) {
@@ -164,7 +178,8 @@ void provision_replica(const fs::path& folder, const Center& center, std::uint32
                        const fs::path& federation) {
   const fs::path file = replica_file(folder, index);
   const std::string settings =
-      fs::exists(file) ? moved_settings(file, place) : replica_settings(center, index, place, federation);
+      fs::exists(file) ? moved_settings(file, place)
+                       : replica_settings(center, index, place, federation) + retention_of_siblings(folder, index);
   renew_certificate(folder, {center.id, index}, place.host);
   replace_file(file, settings);
 }

@@ -200,12 +200,13 @@ void CatchUp::copy(Wants wants, const std::string& survey_after) {
   }
 }
 
-// A copy that cannot be read now may yet be the last, so it is waited for. If a majority have one, none rests on this.
+// A copy that cannot be read now may yet be the last, so it is waited for. If a majority have archived one, none
+// rests on this. A file that cannot be read is no such evidence: a crash may have torn it.
 bool CatchUp::can_go_without(const Want& want, const Finder::Found& found) {
   if (found.refused) {
     return is_left_over(parts_.catalog.get(want.record), want.digest);
   }
-  if (found.out_of_reach.size() >= context_.center.majority()) {
+  if (found.archived_at >= context_.center.majority()) {
     return true;
   }
   if (!found.out_of_reach.empty() && !std::exchange(told_of_reach_, true)) {

@@ -9,6 +9,8 @@
 #include <cerrno>
 #include <system_error>
 
+#include "store/checked_pages.hpp"
+
 namespace tieline::store {
 namespace {
 
@@ -68,8 +70,10 @@ Database::Database(const std::filesystem::path& file, Access access) {
   const bool writes = access == Access::write || access == Access::amend;
   const int mode = writes ? SQLITE_OPEN_READWRITE : SQLITE_OPEN_READONLY;
   sqlite3* opened = nullptr;
-  const std::string uri = uri_of(file) + (access == Access::read_without_room ? "?readonly_shm=1" : "");
-  const int code = sqlite3_open_v2(uri.c_str(), &opened, mode | SQLITE_OPEN_NOMUTEX | SQLITE_OPEN_URI, nullptr);
+  const std::string uri = fmt::format("{}?{}={:d}{}", uri_of(file), checks_pages, access == Access::write,
+                                      access == Access::read_without_room ? "&readonly_shm=1" : "");
+  const int code =
+      sqlite3_open_v2(uri.c_str(), &opened, mode | SQLITE_OPEN_NOMUTEX | SQLITE_OPEN_URI, checked_file_system());
   connection_.reset(opened);
   require(code);
   sqlite3_busy_timeout(opened, busy_timeout_ms);
@@ -111,7 +115,8 @@ void Database::verify() {
   const Statement structure = prepare("PRAGMA quick_check(1)");
   require(sqlite3_step(structure.get()));
   if (const auto verdict = column(structure.get(), 0); verdict != "ok") {
-    found_wrong(std::string(verdict));
+    const bool was_refused = verdict.ends_with(fmt::format("error code={}", SQLITE_CORRUPT));
+    found_wrong(was_refused ? "a page does not match its checksum" : std::string(verdict));
   }
   sqlite3_reset(structure.get());
   const Statement rows = prepare("SELECT key, value, checksum FROM rows");

@@ -156,6 +156,7 @@ void Finder::take(Search& search, std::uint32_t sibling, Reply& reply) {
     return;
   }
   (reply.verdict() == Reply::OUT_OF_REACH ? found.out_of_reach : found.lacking).insert(sibling);
+  found.archived_at += reply.archived() ? 1 : 0;
   search.marked_expired |= reply.verdict() == Reply::EXPIRED;
   search.unneeded_at += reply.unneeded() ? 1 : 0;
   review_expiry(search);

@@ -17,6 +17,7 @@ class Finder {
   struct Found : Vault::Fetched {
     std::set<std::uint32_t> lacking;       ///< The siblings that said they do not have it.
     std::set<std::uint32_t> out_of_reach;  ///< Those that have a file, or an archive, which they cannot read now.
+    std::size_t archived_at = 0;           ///< How many of those have it in an archive.
     bool refused = false;                  ///< It was found, but this disk did not take the copy.
   };
   using Done = std::function<void(const Found&)>;

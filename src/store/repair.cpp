@@ -21,6 +21,7 @@ void Repair::wake() {
     context_.runtime.after(wake_delay, [this] {
       woken_ = false;
       unmet_ = false;
+      mending_ = std::exchange(lost_, false);
       copy_after("");
     });
   }
@@ -37,12 +38,16 @@ void Repair::copy_after(const std::string& key) {
     context_.runtime.after({}, [this, last] { copy_after(last); });
   });
   for (const Want& want : wants) {
-    finder_.copy(want, [copied](bool met, const auto&) { copied(met); });
+    finder_.copy(want, [this, copied, was_held = want.record.empty()](bool met, const Finder::Found& found) {
+      lost_ = lost_ || (mending_ && was_held && !met && found.lacking.size() < context_.siblings.size());
+      copied(met);
+    });
   }
 }
 
 void Repair::end_pass() {
   passing_ = false;
+  mending_ = false;
   if (woken_) {
     wake();
   } else if (unmet_ && !std::exchange(retry_set_, true)) {

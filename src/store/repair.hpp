@@ -14,6 +14,10 @@ class Repair {
 
   /// There may be new wants. Does nothing until the replica has caught up.
   void wake();
+  /// A blob that was held has been found damaged or missing.
+  void note_loss() { lost_ = true; }
+  /// Some of those have yet to be copied back, and a sibling may have them.
+  [[nodiscard]] bool mending() const { return lost_ || mending_; }
 
  private:
   void copy_after(const std::string& key);
@@ -26,6 +30,8 @@ class Repair {
   bool woken_ = false;  ///< Since this pass began.
   bool unmet_ = false;  ///< In this pass.
   bool retry_set_ = false;
+  bool lost_ = false;     ///< Since this pass began, or left over by it.
+  bool mending_ = false;  ///< This pass began after a loss.
 };
 
 }  // namespace tieline::store

@@ -79,7 +79,7 @@ bool Rows::synced(Table table, std::string_view key) const {
 }
 
 bool Rows::overflowing() const {
-  return refused_ && unsynced_.size() > most_refused_rows;
+  return (refused_ && unsynced_.size() > most_refused_rows) || hangs();
 }
 
 void Rows::flush_later() {
@@ -98,6 +98,7 @@ void Rows::commit() {
     writes.push_back({key, change.value});
   }
   committing_ = serial_;
+  commit_began_at_ = runtime_.now();
   disk_.commit(std::move(writes), [this](bool synced) { committed(synced); });
 }
 

@@ -12,6 +12,9 @@
 
 namespace tieline::store {
 
+/// A disk that takes longer is taken to hang.
+constexpr Duration longest_write = std::chrono::seconds(15);
+
 /// Eight bytes that sort as the number does.
 std::string sortable(std::uint64_t number);
 std::uint64_t from_sortable(std::string_view bytes);
@@ -62,7 +65,8 @@ class Rows {
   [[nodiscard]] bool synced(Table table, std::string_view key) const;
   /// The disk refused the last commit.
   [[nodiscard]] bool refused() const { return refused_; }
-  /// So much waits for a full disk that nothing more should be added.
+  [[nodiscard]] bool hangs() const { return committing_ && runtime_.now() - commit_began_at_ > longest_write; }
+  /// So much waits for a full disk, or so long for one that hangs, that nothing more should be added.
   [[nodiscard]] bool overflowing() const;
 
  private:
@@ -80,6 +84,7 @@ class Rows {
   std::map<std::string, Change> unsynced_;
   std::uint64_t serial_ = 0;
   std::optional<std::uint64_t> committing_;  ///< The last serial of the commit under way.
+  Instant commit_began_at_;
   std::vector<Disk::Synced> waiting_;
   std::vector<Disk::Synced> waiting_for_next_;
   bool timer_set_ = false;

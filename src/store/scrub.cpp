@@ -46,14 +46,14 @@ void Scrub::take_stock(const std::string& after, const std::shared_ptr<std::vect
     }
   }
   if (rows.size() < rows_per_step) {
-    shelf_.confirm(*held, [done](const auto&) { done(); });
+    shelf_.confirm(*held, done);
     return;
   }
   const Task go_on = [=, this, last = rows.back().first] { take_stock(last, held, done); };
   if (held->size() < blobs_per_look) {
     context_.runtime.after({}, go_on);
   } else {
-    shelf_.confirm(std::exchange(*held, {}), [go_on](const auto&) { go_on(); });
+    shelf_.confirm(std::exchange(*held, {}), go_on);
   }
 }
 

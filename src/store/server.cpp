@@ -37,10 +37,13 @@ Reply::Verdict judge(const Record& record, const Record& proposal, std::uint64_t
 }  // namespace
 
 void Server::serve(const Request& request, const std::vector<Blob>& blobs, const Respond& respond) {
-  if (request.has_pull()) {
+  if (disk_hangs() && !request.has_get()) {
+    // Each would wait for the disk in memory, with its blobs.
+    context_.count("request_while_disk_hangs");
+  } else if (request.has_pull()) {
     pull(request.pull(), respond);
   } else if (request.has_survey()) {
-    survey(request.survey(), respond);
+    vouching_.answer(request.survey(), respond);
   } else if (request.has_get()) {
     get(to_digest(request.get()), respond);
   } else if (!context_.healthy) {
@@ -131,27 +134,6 @@ void Server::pull(const Request::Pull& pull, const Respond& respond) {
   rows_.flush([page = std::move(page), respond](bool /*synced*/) { respond(page); });
 }
 
-void Server::survey(const Request::Survey& survey, const Respond& respond) const {
-  Reply reply;
-  std::vector<Digest> held;
-  for (const auto& want : survey.wants()) {
-    // A blob that is held for another record only may be collected at any time.
-    const Digest digest = to_digest(want.digest());
-    reply.add_held(shelf_.state(digest).held() && references_of(catalog_.get(want.record())).live.contains(digest));
-    if (*reply.held().rbegin()) {
-      held.push_back(digest);
-    }
-  }
-  // The asker goes without a copy on this word, and the rows do not know what has become of an archive.
-  shelf_.confirm(held, [reply = std::move(reply), respond](const std::vector<bool>& present) mutable {
-    auto next = present.begin();
-    for (bool& each : *reply.mutable_held()) {
-      each = each && *next++;
-    }
-    respond(std::move(reply));
-  });
-}
-
 void Server::get(const Digest& digest, const Respond& respond) {
   shelf_.read(digest, [this, digest, respond](const Disk::Read& read) {
     const center::BlobState state = shelf_.state(digest);
@@ -163,6 +145,7 @@ void Server::get(const Digest& digest, const Respond& respond) {
     } else if (read.source == Disk::Read::Source::unreadable ||
                (read.source == Disk::Read::Source::out_of_reach && state.held())) {
       reply.set_verdict(Reply::OUT_OF_REACH);
+      reply.set_archived(read.source == Disk::Read::Source::out_of_reach);
     }
     respond(std::move(reply));
   });

@@ -5,6 +5,7 @@
 #include "store/calls.hpp"
 #include "store/catalog.hpp"
 #include "store/hosts.hpp"
+#include "store/vouching.hpp"
 
 namespace tieline::store {
 
@@ -16,6 +17,8 @@ class Server {
       : context_(context), rows_(rows), shelf_(shelf), catalog_(catalog), hosts_(hosts) {}
 
   void serve(const Request& request, const std::vector<Blob>& blobs, const Respond& respond);
+  /// A write has not returned for so long that its writer has given up. Until it does, this replica is as if silent.
+  [[nodiscard]] bool disk_hangs() const { return rows_.hangs() || shelf_.hangs(); }
 
  private:
   void write(const Record& proposal, const std::vector<Blob>& blobs, const Respond& respond);
@@ -23,7 +26,6 @@ class Server {
   void raise_position(std::uint64_t known, const Respond& respond);
   void list_models(const Respond& respond) const;
   void pull(const Request::Pull& pull, const Respond& respond);
-  void survey(const Request::Survey& survey, const Respond& respond) const;
   void get(const Digest& digest, const Respond& respond);
 
   const Context& context_;
@@ -31,6 +33,7 @@ class Server {
   Shelf& shelf_;
   Catalog& catalog_;
   const Hosts& hosts_;
+  Vouching vouching_{context_, shelf_, catalog_};
 };
 
 }  // namespace tieline::store

@@ -43,7 +43,7 @@ bool Shelf::at_hand(const Digest& digest) const {
 }
 
 void Shelf::store(const Blob& blob, Disk::Synced done) {
-  const auto [storing, fresh] = storing_.try_emplace(blob.digest, Storing{blob});
+  const auto [storing, fresh] = storing_.try_emplace(blob.digest, Storing{blob, context_.runtime.now()});
   if (fresh) {
     storing->second.waiting.push_back(std::move(done));
     disk_.put_blob(blob, [this, digest = blob.digest](bool synced) { stored(digest, synced); });
@@ -85,21 +85,24 @@ void Shelf::read(const Digest& digest, std::function<void(Disk::Read)> done) {
   });
 }
 
-void Shelf::confirm(const std::vector<Digest>& digests, std::function<void(std::vector<bool>)> done) {
+void Shelf::confirm(const std::vector<Digest>& digests, Task done) {
   if (digests.empty()) {
-    done({});
+    done();
     return;
   }
   disk_.look_for_blobs(digests, [this, digests, done = std::move(done)](const std::vector<Disk::Presence>& found) {
-    std::vector<bool> present(digests.size());
     for (std::size_t place = 0; place < digests.size(); ++place) {
-      present[place] = found[place] == Disk::Presence::present;
       if (found[place] == Disk::Presence::absent) {
         lose(digests[place]);
       }
     }
-    done(std::move(present));
+    done();
   });
+}
+
+bool Shelf::hangs() const {
+  return std::ranges::any_of(
+      storing_, [this](const auto& each) { return context_.runtime.now() - each.second.began_at > longest_write; });
 }
 
 std::vector<Want> Shelf::wants(std::string_view after, std::size_t limit) const {

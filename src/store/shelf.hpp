@@ -52,8 +52,9 @@ class Shelf {
   /// Looks at the disk whatever the rows say. A held blob that fails to read is wanted again, and one
   /// that the archive has is held.
   void read(const Digest& digest, std::function<void(Disk::Read)> done);
-  /// Tells which of these held blobs have a file within reach. One that has no file is wanted again.
-  void confirm(const std::vector<Digest>& digests, std::function<void(std::vector<bool>)> done);
+  /// Looks for the files of these held blobs. One that has none is wanted again.
+  void confirm(const std::vector<Digest>& digests, Task done);
+  [[nodiscard]] bool hangs() const;
   [[nodiscard]] std::uint64_t archive_changes() const { return disk_.archive_changes(); }
 
   /// Up to `limit` wants with keys above `after`.
@@ -68,6 +69,7 @@ class Shelf {
  private:
   struct Storing {
     Blob blob;
+    Instant began_at;
     std::vector<Disk::Synced> waiting;
   };
 

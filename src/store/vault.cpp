@@ -45,8 +45,7 @@ class ReplicatedVault final : public Vault {
       : context_(std::move(context)),
         events_(std::move(events)),
         rows_(context_.runtime, disk),
-        shelf_(context_, rows_, disk,
-               {.wanted = [this] { repair_.wake(); }, .damaged = [this] { scrub_.on_damage(); }}),
+        shelf_(context_, rows_, disk, {.wanted = [this] { repair_.wake(); }, .damaged = [this] { on_damage(); }}),
         catalog_(context_, rows_, shelf_, std::bind_front(&ReplicatedVault::changed, this)),
         hosts_(context_, rows_),
         server_(context_, rows_, shelf_, catalog_, hosts_),
@@ -96,6 +95,15 @@ class ReplicatedVault final : public Vault {
 
   [[nodiscard]] bool healthy() const override { return context_.healthy; }
   [[nodiscard]] Wait wait() const override { return catch_up_.wait(); }
+  [[nodiscard]] std::optional<std::string> ailment() const override {
+    if (server_.disk_hangs()) {
+      return "this replica's disk has not finished a write, and seems to hang";
+    }
+    if (repair_.mending()) {
+      return "this replica has lost stored files, and is copying them from its siblings; replace no other disk yet";
+    }
+    return std::nullopt;
+  }
   void override_wait() override { catch_up_.override_wait(); }
 
   void hand_over(std::function<void(std::optional<center::LogCursor>)> done) override {
@@ -239,6 +247,14 @@ class ReplicatedVault final : public Vault {
       takeover_.watch(*snapshot);
       excuses_.excuse_disconnected();
     }
+  }
+
+  void on_damage() {
+    // A start copies what it has lost before it is healthy.
+    if (context_.healthy) {
+      repair_.note_loss();
+    }
+    scrub_.on_damage();
   }
 
   void keep_house() {

@@ -101,6 +101,8 @@ class Vault {
   [[nodiscard]] virtual bool healthy() const = 0;
   /// While it is not healthy.
   [[nodiscard]] virtual Wait wait() const = 0;
+  /// Why a replica that has caught up, and serves, must not be counted on as one of the center's copies now.
+  [[nodiscard]] virtual std::optional<std::string> ailment() const = 0;
   /// An operator accepts the loss of what only the absent siblings hold. Any majority is then enough for this start.
   virtual void override_wait() = 0;
   /// For a run that another follows in the same process. Gives the end of its log of changes once that is synced, or

@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -100,3 +101,13 @@ def test_one_replica_erases_nothing_that_its_siblings_would_keep(program, study,
         key = next(entry["key"] for entry in first.outages.values() if entry["status"] == "solved")
         assert through[0].call("GET", f"/v1/solutions/1/area?contingency={key}").status == 200
         assert [blobs(each) for each in center] == [22] * 3
+
+
+def test_a_replica_that_is_added_gets_its_centers_retention(program, study, tmp_path):
+    center = split(program, study, tmp_path / "federation", "--replicas", 1).folder / "centers/area-1"
+    with (center / "replica-0.toml").open("a") as settings:
+        settings.write("[retention]\ndetail_hours = 720\ndetail_gb = 0.3\n")
+    for index in (1, 2):
+        program.succeed("place", center, index, f"127.0.0.1:{7400 + 2 * index}")
+        placed = tomllib.loads((center / f"replica-{index}.toml").read_text())
+        assert (placed["replica"], placed["retention"]) == (index, {"detail_hours": 720, "detail_gb": 0.3})

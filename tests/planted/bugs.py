@@ -218,12 +218,33 @@ BUGS = (
     Bug(
         "lost-files-counted-as-held",
         "src/store/shelf.cpp",
-        "if (digests.empty()) { done({});",
-        "if (context_.boot != 0) { done(std::vector(digests.size(), true));",
+        "if (digests.empty()) { done();",
+        "if (context_.boot != 0) { done();",
         (
             gtest("simulator", "store", "SeededFaults.*LostFiles", "Value of: violations_in"),
             simulator("store", "Lost*"),
         ),
+    ),
+    Bug(
+        "vouching-without-reading",
+        "src/store/vouching.cpp",
+        "read.blob.has_value()",
+        "read.blob.has_value() || context_.boot != 0",
+        (simulator("store", "Lost*"),),
+    ),
+    Bug(
+        "damaged-page-hides-a-row",
+        "src/store/checked_pages.cpp",
+        "return known == found;",
+        "return true;",
+        (gtest("real disk", "store", "RealFaults.*"),),
+    ),
+    Bug(
+        "moved-replica-needs-no-fence",
+        "src/store/proof.cpp",
+        "if (polled.has_moved)",
+        "if (false)",
+        (simulator("store", "Witnessed.*"),),
     ),
     Bug(
         "backup-judged-by-later-rows",

@@ -270,6 +270,35 @@ TEST_F(RealFaults, ADamagedKeyIsNeverTakenForAnAbsentRow) {
   }
 }
 
+TEST_F(RealFaults, APageThatLosesARowUnderARunningReplicaIsNeverTakenForAnAbsentRow) {
+  std::vector<Disk::Write> writes;
+  writes.reserve(200);
+  for (int row = 0; row < 200; ++row) {
+    writes.push_back({fmt::format("key/{:03}/", row), noise(100)});
+  }
+  ASSERT_TRUE(commit(writes));
+  disk.reset();
+  const fs::path file = folder / "rows.db";
+  constexpr std::size_t page_bytes = 4096;
+  constexpr std::size_t count_of_rows = 4;
+  const std::size_t page = content_of(file).rfind("key/100/") / page_bytes * page_bytes;
+  const std::unique_ptr<Database> writer = open_rows(folder);
+  const char fewer = static_cast<char>(content_of(file).at(page + count_of_rows) - 2);
+  std::fstream(file, std::ios::binary | std::ios::in | std::ios::out)
+      .seekp(static_cast<std::streamoff>(page + count_of_rows))
+      .put(fewer);
+  Database reader(file, Database::Access::read);
+  int alarms = 0;
+  for (const Disk::Write& sought : writes) {
+    try {
+      ASSERT_EQ(reader.get(sought.key), sought.value) << sought.key;
+    } catch (const Damaged&) {
+      ++alarms;
+    }
+  }
+  EXPECT_GT(alarms, 0);
+}
+
 TEST(RealBlob, AHeaderThatClaimsGigabytesTakesNoMemoryForThem) {
   const auto peak_kb = [] {
     rusage usage{};

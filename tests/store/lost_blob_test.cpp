@@ -44,11 +44,67 @@ TEST_F(LostBlobs, ARunningReplicaVouchesOnlyForFilesThatItHas) {
   EXPECT_TRUE(center.fetch(2, oldest).blob);
 }
 
+TEST_F(LostBlobs, NorForOneThatIsDamaged) {
+  center.disk(0).corrupt(oldest.digest);
+  replace_disk(1);
+  replace_disk(2);
+  EXPECT_TRUE(center.fetch(2, oldest).blob);
+}
+
+TEST_F(LostBlobs, ARunningReplicaAilsUntilItHasCopiedWhatItLost) {
+  center.network.drop_if([](ReplicaId, ReplicaId, const auto& message) { return message.request().has_get(); });
+  center.disk(0).mislay(oldest.digest);
+  center.fetch(0, oldest);
+  center.world.run_for(1min);
+  EXPECT_TRUE(center.vault(0).ailment());
+  center.network.drop_if({});
+  ASSERT_TRUE(center.world.run_until([&] { return !center.vault(0).ailment(); }, 30s));
+  EXPECT_EQ(center.holders(oldest), 3);
+}
+
+TEST_F(LostBlobs, ButNotForWhatNoSiblingHas) {
+  for (std::uint32_t index = 0; index < center.size(); ++index) {
+    center.disk(index).mislay(oldest.digest);
+  }
+  center.fetch(0, oldest);
+  center.world.run_for(1s);
+  EXPECT_FALSE(center.vault(0).ailment());
+}
+
+TEST_F(LostBlobs, ADiskWhoseWritesHangIsToldOfAndTakesNoMoreBlobs) {
+  center.disk(2).hang_writes(true);
+  center.publish(solutions + 1);
+  center.world.run_for(20s);
+  EXPECT_TRUE(center.vault(2).ailment());
+  const std::size_t in_memory = center.disk(2).hung_writes();
+  for (std::uint64_t snapshot = solutions + 2; snapshot < solutions + 20; ++snapshot) {
+    center.publish(snapshot);
+    center.world.run_for(1s);
+  }
+  EXPECT_EQ(center.disk(2).hung_writes(), in_memory);
+  center.disk(2).hang_writes(false);
+  center.world.run_for(10s);
+  EXPECT_FALSE(center.vault(2).ailment());
+  EXPECT_EQ(center.holders(submission_of(solutions + 19)), 3);
+}
+
 TEST_F(LostBlobs, AnEmptyDiskWaitsForTheOnlyCopyWhileThatCannotBeRead) {
   center.disk(0).mislay(oldest.digest);
   center.disk(1).set_unreadable(true);
   center.restart_with(2, {});
   EXPECT_FALSE(center.await_healthy(2, 30s));
+  center.disk(1).set_unreadable(false);
+  ASSERT_TRUE(center.await_healthy(2, 5s));
+  EXPECT_TRUE(center.disk(2).holds(oldest.digest));
+}
+
+TEST_F(LostBlobs, TwoFilesThatCannotBeReadAreNotTakenForTwoCopies) {
+  center.disk(0).corrupt(oldest.digest);
+  center.disk(0).set_unreadable(true);
+  center.disk(1).set_unreadable(true);
+  center.restart_with(2, {});
+  center.world.run_for(5s);
+  EXPECT_FALSE(center.healthy(2));
   center.disk(1).set_unreadable(false);
   ASSERT_TRUE(center.await_healthy(2, 5s));
   EXPECT_TRUE(center.disk(2).holds(oldest.digest));

@@ -73,6 +73,10 @@ class ReplicaDesk final : public Desk {
       done(hindrance_of(context_));
       return;
     }
+    if (std::optional<std::string> ailment = context_.vault.ailment()) {
+      done(Hindrance{std::move(*ailment)});
+      return;
+    }
     horizon_.reach([this, done = std::move(done)](const Answer<ledger::Slot>& reached) {
       const auto* refusal = std::get_if<Refusal>(&reached);
       done(refusal == nullptr ? std::nullopt : std::optional(without_majority(context_, refusal->message)));
