@@ -144,6 +144,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [catch-up-never-ends-on-a-slow-link](catch-up-never-ends-on-a-slow-link.md) | Catching up never ended on a slow link |
 | [closed-tie-published-past-a-right-angle](closed-tie-published-past-a-right-angle.md) | A closed tie was published past a right angle |
 | [collapse-that-no-center-names](collapse-that-no-center-names.md) | A collapse that no center names |
+| [collapse-though-a-solution-lies-beyond](collapse-though-a-solution-lies-beyond.md) | A verdict depended on the other outages in the list |
+| [collapses-flood-the-links-of-a-small-network](collapses-flood-the-links-of-a-small-network.md) | Nothing bounded the work of a snapshot's hard outages |
 | [comma-still-splits-a-number](comma-still-splits-a-number.md) | A comma still split a number |
 | [confirmed-submission-refused-after-amendment](confirmed-submission-refused-after-amendment.md) | An amendment made a confirmed submission invalid |
 | [connection-stuck-when-the-route-becomes-near](connection-stuck-when-the-route-becomes-near.md) | A connection stuck when its route became near |
@@ -269,6 +271,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [slack-range-gives-away-a-unit](slack-range-gives-away-a-unit.md) | The slack's range gave away a unit |
 | [solutions-lost-digits](solutions-lost-digits.md) | Solutions were not in full precision |
 | [solvable-base-case-refused-between-two-roots](solvable-base-case-refused-between-two-roots.md) | A base case between two sound roots was refused |
+| [solvable-outage-left-undetermined](solvable-outage-left-undetermined.md) | A solvable outage was left undetermined among others |
 | [solvable-outage-undetermined-by-the-cut](solvable-outage-undetermined-by-the-cut.md) | A solvable outage left undetermined by the cut |
 | [sound-snapshots-refused-for-ever](sound-snapshots-refused-for-ever.md) | Sound snapshots refused for ever |
 | [stale-opinion-erases-solutions](stale-opinion-erases-solutions.md) | Two wrong limits that never met erased a solution |

@@ -3,6 +3,7 @@
 // The solver's tuned constants. The tolerances that define a solved result are in area/network.hpp.
 
 #include "solver/area/network.hpp"
+#include "solver/continuation/work_budget.hpp"
 
 // ---- The lanes ----
 
@@ -394,26 +395,36 @@ inline constexpr int most_solves_of_an_island = 4;
 /// Exchanges in a row in lockstep: for the curves, and with the fallback. The lanes may have used 12 of 200.
 inline constexpr int lockstep_curve_exchanges = 150;
 inline constexpr int lockstep_exchanges = 188;
+/// A network that is not small has more limits on the way, and gets this many more.
+inline constexpr int more_lockstep_exchanges = 150;
 /// Of the fallback, side by side.
 inline constexpr int switching_attempts = 16;
 /// The first from each start are a central solver's: with the equations divided or not, and with the plants in the
 /// start's limit states or all holding their voltages.
 inline constexpr int textbook_attempts = 4;
-/// For an outage in long steps, those of the lanes included, and how many of them its last state may need.
-inline constexpr int outage_exchanges = 40;
-inline constexpr int last_state_exchanges = 2;
-/// Between centers, for an outage of a large island. Half of it serves the curve of any in the shared studies.
-inline constexpr std::int64_t outage_bytes = 10'000'000;
-/// Where the Jacobians are so large that they would not fit in that, it may send each four times.
-inline constexpr int outage_bytes_per_entry = 4;
+/// For an outage's curve in long steps, those of the lanes included.
+inline constexpr int outage_exchanges = 37;
+
+/// What a question costs, within a factor of two or three: for each area that moves, for each of its buses, and for the
+/// boundary system.
+inline constexpr double area_cpu_us = 100;
+inline constexpr double bus_cpu_us = 1;
+inline constexpr double x_node_pair_cpu_us = 0.03;
+/// Past this, an outage is undetermined. Its areas work side by side, so that takes under half of a cycle.
+inline constexpr Work outage_work{.cpu_us = 60'000'000, .bytes = 100'000'000};
+/// So are those that would take one replica's hard outages of a snapshot past this,
+inline constexpr Work snapshot_work{.cpu_us = 300'000'000, .bytes = 1'500'000'000};
+/// or take past this what they spend after their first questions. That fits the cycle on 4 cores and 100 Mbit/s.
+inline constexpr Work snapshot_search_work{.cpu_us = 100'000'000, .bytes = 300'000'000};
+inline constexpr int ordinary_questions = 40;
+/// At a true nose there is no end of limit states to try, so each search has an extent: of those near the nose, and of
+/// those that are drawn to find a root beyond it. A network of a few dozen buses runs out of exchanges first.
+inline constexpr Extent switchback_extent{.buses = 160'000, .bytes = 16'000'000};
+inline constexpr Extent search_extent{.buses = 80'000, .bytes = 16'000'000};
 /// For each curve of a base case, and half as many for a direct start. Most end within a dozen, but not near a nose.
 inline constexpr int base_path_exchanges = 56;
 /// A small network's fallback has at least this many, for its rounds of switching and its draws.
 inline constexpr int base_fallback_exchanges = 80;
-/// With no series capacitor a curve hardly ever goes on past a nose, so only this many outages of a batch search there.
-/// Up to the second number, each makes one brief attempt, which still takes more exchanges than finding the nose did.
-inline constexpr int most_searched_outages = 4;
-inline constexpr int most_briefly_searched_outages = 12;
 /// The hard outages that leave a batch together form this many groups, of which each takes one thread. A group has this
 /// many under way at a time, since each holds a few factorisations of its owner's area.
 inline constexpr int hard_outage_groups = 8;
@@ -422,8 +433,10 @@ inline constexpr int small_group_window = 32;
 /// Up to this many buses in each area and ties in all, a network's work does not matter.
 inline constexpr int small_area_buses = 100;
 inline constexpr int small_network_ties = 100;
-/// Up to this many buses in each area, it can still afford lockstep at a few noses.
-inline constexpr int modest_area_buses = 500;
+/// Up to this many buses in each area, it can still afford lockstep at every nose.
+inline constexpr int modest_area_buses = 1500;
+/// An area with up to this many makes all its factors anew whenever it needs any.
+inline constexpr int cheaply_factored_buses = 500;
 
 }  // namespace tieline::solver::continuation
 

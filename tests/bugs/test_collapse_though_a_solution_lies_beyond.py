@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from steps import publish
 
 KEPT_CASE = Path(__file__).parents[1] / "solver/cases/base-solution-past-a-fold/5016510.m"
@@ -21,8 +21,6 @@ def verdict(program, folder, outages):
         return publish(federation, 1).outages[OUTAGE]["reason"]
 
 
-@open_bug("collapse-though-a-solution-lies-beyond", is_race=True)
 def test_an_outage_that_is_solved_alone_is_no_collapse_among_others(program, tmp_path):
-    """Not strict, since the processor's rounding may decide how many of the others are hard."""
     alone, among = verdict(program, tmp_path / "alone", [OUTAGE]), verdict(program, tmp_path / "among", ALL_OUTAGES)
     promised("collapse" not in (alone, among), f"{alone or 'solved'} alone, and {among or 'solved'} among others")

@@ -3,7 +3,7 @@
 import shutil
 
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from steps import publish
 from verdicts import PUBLIC_CASES
 
@@ -11,7 +11,6 @@ COLLAPSES = 205, 213, 224, 257, 309
 MOST_BYTES = 6e6
 
 
-@open_bug("collapses-flood-the-links-of-a-small-network")
 def test_a_collapse_behind_series_capacitors_sends_a_few_megabytes_at_most(program, tmp_path):
     shutil.copy(PUBLIC_CASES / "case300.m", tmp_path / "case.m")
     rows = "".join(f"branch-{row},branch,{row}\n" for row in COLLAPSES)

@@ -6,14 +6,12 @@ The network is that of `solve_study --random 81001530 1 --more-buses 250 --write
 import lzma
 
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from steps import publish
 from verdicts import NETWORKS
 
 
-@open_bug("solvable-outage-left-undetermined", is_race=True)
 def test_the_loss_of_a_unit_behind_series_capacitors_is_solved(program, tmp_path):
-    """Not strict, since the processor's rounding may decide where the search ends. Alone, it is solved."""
     (tmp_path / "case.m").write_bytes(lzma.decompress((NETWORKS / "81001530.m.xz").read_bytes()))
     rows = "".join(f"generator-{row},generator,{row}\n" for row in range(1, 144))
     (tmp_path / "contingencies.csv").write_text(f"id,kind,element\n{rows}")

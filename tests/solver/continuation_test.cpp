@@ -159,7 +159,7 @@ TEST(HardOutages, ThatCollapseWithinALargeOwnerTakeOneExchange) {
 }
 
 TEST(HardOutages, ShareTheirExchangesInGroupsAndEndAsTheyWouldAlone) {
-  const Feeders grid;
+  const Feeders grid(2, continuation::cheaply_factored_buses);
   const auto alone = Federation(grid, grid.outages).solve();
   const auto grouped = Federation(grid, grid.outages, {.groups = true}).solve();
   expect_same_outages(*alone, *grouped, grid.outages);
@@ -186,7 +186,7 @@ TEST(HardOutages, EndTheSameWhenSpareThreadsTakeAGroupsMembers) {
       spare.serve_this_thread();
     }
   };
-  const Feeders grid;
+  const Feeders grid(2, continuation::cheaply_factored_buses);
   std::unique_ptr<Solve> shared;
   std::jthread([&] { shared = Federation(grid, grid.outages, {.groups = true, .tap = &tap}).solve(); }).join();
   EXPECT_FALSE(spare.threads.empty());
@@ -207,6 +207,13 @@ void expect_solved(int seed, const std::string& id, int added_buses) {
   const auto run = Federation(study.grid, study.outages, study.conditions).solve();
   EXPECT_EQ(run->outage(id).no_solution(), peer::REASON_NONE) << seed;
   EXPECT_THAT(audit(*run, study.grid, study.outages, study.conditions).faults, ::testing::IsEmpty()) << seed;
+}
+
+void expect_margin(int seed, const std::string& id, int added_buses, double margin) {
+  const RandomStudy study = one_outage_of(seed, id, added_buses);
+  const auto run = Federation(study.grid, study.outages, study.conditions).solve();
+  EXPECT_NEAR(run->outage(id).margin(), margin, continuation::margin_accuracy) << seed;
+  EXPECT_LT(run->last_share(id), margin) << seed;
 }
 
 TEST(HardOutages, OfALargeNetworkAreSolvedThoughAPlantSwitchesBesideAStiffTie) {
@@ -249,6 +256,42 @@ TEST(HardOutages, AreNoCollapseAtANoseWithAStateJustBeyondIt) {
   const RandomStudy study = one_outage_of(84'000'273, "busbar-163", 0);
   EXPECT_NEAR(Federation(study.grid, study.outages, study.conditions).solve()->outage("busbar-163").margin(), 0.729,
               0.05);
+}
+
+// Long steps end each of these at a switchback that is steep, or that the next one hides.
+TEST(HardOutages, OfAModestNetworkCollapseOnlyWhereLockstepDoes) {
+  for (const int added_buses : {0, continuation::cheaply_factored_buses}) {
+    expect_solved(84'000'056, "generator-41", added_buses);
+    expect_solved(84'000'248, "busbar-325", added_buses);
+    expect_margin(84'000'273, "busbar-156", added_buses, 0.593);
+    expect_margin(84'000'273, "branch-79", added_buses, 0.779);
+  }
+}
+
+TEST(HardOutages, OfAModestNetworkKeepALastStateThatLiesBeforeTheNose) {
+  expect_margin(92'000'021, "busbar-46", 0, 0.407);
+}
+
+// A root lies beyond the nose of `generator-10`, and only the last stage of its search finds that.
+TEST(HardOutages, ThatTheSnapshotsBoundCutsShortAreUndetermined) {
+  RandomStudy study =
+      read_kept_case(TIELINE_SOURCE_DIR "/tests/solver/cases/base-solution-past-a-fold/5016510.m").study;
+  study.conditions.lanes = false;
+  const auto whole = Federation(study.grid, study.outages, study.conditions).solve();
+  int cut_short = 0;
+  for (const grid::Outage& outage : study.outages) {
+    for (std::int64_t cpu_us = 1000; cpu_us < 300'000; cpu_us *= 4) {
+      const Work most{.cpu_us = cpu_us, .bytes = continuation::snapshot_work.bytes};
+      SnapshotBudget budget(most, most);
+      study.conditions.budget = &budget;
+      const auto run = Federation(study.grid, {&outage, 1}, study.conditions).solve();
+      const peer::Reason reason = run->outage(outage.id).no_solution();
+      const peer::Reason right = whole->outage(outage.id).no_solution();
+      EXPECT_THAT(reason, ::testing::AnyOf(right, peer::REASON_UNDETERMINED)) << outage.id << " within " << cpu_us;
+      cut_short += reason != right ? 1 : 0;
+    }
+  }
+  EXPECT_GT(cut_short, 10);
 }
 
 TEST(HardOutages, InLongStepsAreNoCollapseAtTheWholeOutage) {

@@ -98,10 +98,11 @@ TEST(Effort, APlantThatLeavesItsLimitBesideATieKeepsTheOutageInTheLanes) {
   }
 }
 
-TEST(Effort, AnOutagePastCollapseIsMostlyJudgedByItsOwner) {
+TEST(Effort, AnOutagePastCollapseOfALargeNetworkIsMostlyJudgedByItsOwner) {
   synth::Options options = small_study();
   options.collapse_share = 0.1;
-  const synth::Study study = synth::make_study(options);
+  synth::Study study = synth::make_study(options);
+  enlarge(study.grid, 0);
   const auto run = Federation(study.grid, study.outages).solve();
   EXPECT_THAT(audit(*run, study.grid, study.outages, {}).faults, ::testing::IsEmpty());
   int collapses = 0;

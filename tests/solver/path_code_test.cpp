@@ -108,14 +108,15 @@ TEST(PathCode, AnExchangeTakesHalfTheBytesOfItsVoltagesAndFlowsAsDoubles) {
 std::int64_t bytes_until_spent(std::int64_t most_bytes) {
   Parties::Party party{.x_nodes = std::vector<int>(rows / 2)};
   std::iota(party.x_nodes.begin(), party.x_nodes.end(), 0);
-  Parties parties{.others = {party, party}, .x_count = rows / 2, .most_bytes = most_bytes};
+  Parties parties{.others = {party, party}, .x_count = rows / 2};
   parties.others[1].center = CenterId{1};
   const auto shared = std::make_shared<const Parties>(parties);
   const auto unknown = std::make_shared<const Equivalent>();
   const Position start{.boundary = std::vector<double>(rows + 2, 1),
                        .condition = std::make_shared<const Equivalents>(shared, EquivalentList(2, unknown), nullptr)};
   Script<bool> script;
-  Coordinator coordinator(script.channel, shared, OutageKey{1});
+  const Work most{.cpu_us = std::numeric_limits<std::int64_t>::max(), .bytes = most_bytes};
+  Coordinator coordinator(script.channel, shared, OutageKey{1}, std::make_shared<SnapshotBudget>(most, most));
   coordinator.set_budget(1000);
   const auto ask_on = [&]() -> Task<bool> {
     CheckedPoint last = co_await coordinator.check(start);
@@ -124,7 +125,7 @@ std::int64_t bytes_until_spent(std::int64_t most_bytes) {
     }
     const CheckedPoint refused = co_await coordinator.check(last->at);
     const CheckedPoint concluded = co_await coordinator.conclude(last);
-    co_return !refused && concluded;
+    co_return !refused && concluded && coordinator.was_cut_short();
   };
   std::int64_t bytes = 0;
   PerCenter<peer::Answer> answers;
@@ -146,8 +147,8 @@ std::int64_t bytes_until_spent(std::int64_t most_bytes) {
   return bytes;
 }
 
-TEST(Budget, ACoordinatorStopsShortOfItsBytesWithRoomToConclude) {
-  EXPECT_THAT(bytes_until_spent(1'000'000), ::testing::AllOf(::testing::Gt(950'000), ::testing::Le(1'000'000)));
+TEST(Budget, ACoordinatorStopsAtTheSnapshotsBytesAndStillConcludes) {
+  EXPECT_THAT(bytes_until_spent(1'000'000), ::testing::AllOf(::testing::Gt(1'000'000), ::testing::Le(1'050'000)));
 }
 
 }  // namespace

@@ -192,8 +192,8 @@ Curve stored_curve(const Solve& run, const Case& each, const Reported& base, Ste
 }
 
 /// The curve can turn back and then forward again, as when a plant comes off QMIN after its neighbour has reached QMAX.
-/// A margin may name a later nose, if short jumps lead there and the stored state shows that the network carries as
-/// much.
+/// Ordinary steps may miss such a way on. A later nose counts only if jumps as short as theirs lead there, and the
+/// stored state shows that the network carries as much.
 void judge_collapse(const Solve& run, const Case& each, const Reported& base, const Curve& curve, Steps steps,
                     Audit& audit) {
   const double margin = run.outage(each.name).margin();
@@ -205,7 +205,7 @@ void judge_collapse(const Solve& run, const Case& each, const Reported& base, co
             "a collapse at {:.3f}, but the headroom ends at {:.3f}", margin, std::max(to_nose.last_with_headroom, 0.0));
   };
   require_headroom(curve);
-  Steps wide = with_wide_jumps;
+  Steps wide = with_every_jump;
   wide.far_enough = margin - margin_tolerance;
   require(is_later ? follow_outage(each.grid, each.physics, base.state, base.outputs, wide).share >= wide.far_enough
                    : margin >= curve.share - margin_tolerance,
@@ -331,7 +331,8 @@ Audit judge_outage(const Solve& run, const std::string& id, const Reported& base
     judge_collapse(run, each, base, curve, steps, audit);
   } else if (result.no_solution() == peer::REASON_SHORTFALL) {
     // An outage that would also use up the headroom is a collapse if the curve turns back before it has.
-    require(curve.lacks_headroom || follow(with_wide_jumps).lacks_headroom,
+    const bool is_vertical = curve.share < share_tolerance && !is_regulated(grid, physics, curve.state);
+    require(curve.lacks_headroom || follow(is_vertical ? from_a_vertical_start : with_every_jump).lacks_headroom,
             "a shortfall, but the curve turns back at {:.3f} with headroom to spare", curve.share);
   }
   return audit;

@@ -25,9 +25,13 @@ struct Steps {
 constexpr Steps fewest_steps{.share = 1};
 /// An ordinary step can land on a branch that passes close by, and takes a steep stretch of the curve for a nose.
 constexpr Steps finest_steps{.share = 0.002, .move_pu = 0.002, .shortest_share = 1e-8};
-/// How small a jump is no collapse is a matter of definition. The product's bound lies between this and the above.
-constexpr Steps with_wide_jumps{
-    .share = 0.01, .move_pu = 0.005, .jump_pu = 0.06, .jump_share = 0.2, .limit_states = 30000};
+/// Ordinary steps try only a few limit states at a turn. These look for every jump that the product may take, which
+/// measures it from a point a little before the nose.
+constexpr Steps with_every_jump{
+    .share = 0.01, .move_pu = 0.005, .jump_pu = 0.022, .jump_share = 0.003, .limit_states = 3000};
+/// Where no plant holds a voltage the curve can be vertical, and no step in the share follows it to the setpoints.
+constexpr Steps from_a_vertical_start{
+    .share = 0.01, .move_pu = 0.005, .jump_pu = 0.06, .jump_share = 0.2, .limit_states = 3000};
 
 /// Past the end of their headroom the units all move on, so that a nose can be told from a shortfall.
 struct Curve {

@@ -9,6 +9,7 @@
 #include "base/check.hpp"
 #include "grid/split.hpp"
 #include "solver/islands/area_owner.hpp"
+#include "solver/islands/outage_conductor.hpp"
 #include "solver/side_by_side.hpp"
 #include "solver_support/parallel.hpp"
 
@@ -171,6 +172,7 @@ std::vector<std::shared_ptr<Conductor>> Solve::first_conductors() {
     }
     for (int outage = 0; !conditions_.lanes && outage < std::ssize(center.solver->keys()); ++outage) {
       conductors.push_back(dynamic_cast<const AreaOwner&>(*owner).conduct_alone(outage));
+      dynamic_cast<OutageConductor&>(*conductors.back()).set_handover({.budget = {owner, conditions_.budget}});
     }
   }
   return conductors;

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "solver/continuation/work_budget.hpp"
 #include "solver/report.hpp"
 #include "solver/results.hpp"
 
@@ -25,6 +26,7 @@ struct Conditions {
   bool groups = false;  ///< Hard outages share their exchanges as in a node, so their costs count as the batches'.
   /// Sees every question and its answer, from the thread that asks.
   const Tap* tap = nullptr;
+  SnapshotBudget* budget = nullptr;  ///< Bounds the outages that skip the lanes, which have no other.
 };
 
 /// What one conductor took.

@@ -401,7 +401,7 @@ void Interior::refactor(bool divided) {
 }
 
 void Interior::refactor_moved(double oldest, std::vector<Node> changed) {
-  if (!tangent_.factors || oldest == 0 || is_modest(*network_)) {
+  if (!tangent_.factors || oldest == 0 || has_cheap_factors(*network_)) {
     refactor();
     return;
   }

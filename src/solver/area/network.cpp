@@ -265,6 +265,10 @@ bool is_modest(const Network& network) {
   return network.bus_count() <= continuation::modest_area_buses;
 }
 
+bool has_cheap_factors(const Network& network) {
+  return network.bus_count() <= continuation::cheaply_factored_buses;
+}
+
 bool is_small(const Network& network) {
   return network.bus_count() <= continuation::small_area_buses;
 }

@@ -145,8 +145,10 @@ struct State {
 
 /// Too small for its work to matter.
 bool is_small(const Network& network);
-/// It can afford lockstep at a few noses.
+/// It can afford lockstep at every nose.
 bool is_modest(const Network& network);
+/// Keeping a part of them would save too little.
+bool has_cheap_factors(const Network& network);
 bool has_series_capacitor(const Network& network);
 
 }  // namespace tieline::solver

@@ -252,7 +252,7 @@ PathPoint Settled::start(const Change& change, const peer::Scope& scope) const {
   point.area.set_ramp(0);
   point.area.evaluate();
   // An anchor's spring is in the factors, and may have moved.
-  if (!is_modest(base_->network) && !problem->anchor && !equivalent_.scope().has_whole_island()) {
+  if (!has_cheap_factors(base_->network) && !problem->anchor && !equivalent_.scope().has_whole_island()) {
     point.area.refactor_from(area);
   }
   return point;

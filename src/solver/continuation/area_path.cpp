@@ -67,7 +67,7 @@ void set_slack_range(Interior& area, const peer::Move& move) {
 /// cost exchanges, so it is for areas whose factors are dear.
 void renew_factors(Interior& area, const peer::Move& move) {
   const Tangent& tangent = area.tangent();
-  if (is_modest(area.network()) || move.has_curve() || move.newton().droops() || !tangent.factors ||
+  if (has_cheap_factors(area.network()) || move.has_curve() || move.newton().droops() || !tangent.factors ||
       !(area.distance_from(*tangent.state) < continuation::conductor_refactor_distance)) {
     area.refactor(!move.newton().undivided());
   }
@@ -357,7 +357,7 @@ PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
   if (!next.area.problem().relief.empty() || next.area.problem().ramped) {
     assign(next.answer.mutable_by_share(), reduced.flows(ReducedArea::by_share));
   }
-  const Precision precision = is_small(area.network()) && !move.wants_updates()
+  const Precision precision = (is_small(area.network()) || !is_base_case) && !move.wants_updates()
                                   ? Precision::exact
                                   : (is_base_case ? Precision::close : Precision::rough);
   next.history.note_step(area.boundary(), next.area.boundary());

@@ -6,6 +6,7 @@
 
 #include "base/spare_threads.hpp"
 #include "solver/area/jacobian.hpp"
+#include "solver/constants.hpp"
 #include "solver/continuation/area_path.hpp"
 #include "solver/continuation/path_code.hpp"
 #include "solver/continuation/tracer.hpp"
@@ -115,11 +116,39 @@ void describe_nose(const Linearisation& point, std::span<const int> x_nodes, pee
   question.set_fastest(std::exp2(std::floor(std::log2(static_cast<float>(point.top_speed())))));
 }
 
-// It keeps room for the exchanges under way, the next, the one that concludes, and one more in case those are longer.
 bool Coordinator::has_budget() const {
-  const std::int64_t reserve = (traffic_->under_way + 3) * traffic_->last_bytes;
-  return !parties_->slack_ends.must_restart() && exchanges_ < budget_ &&
-         traffic_->bytes + reserve <= parties_->most_bytes;
+  if (parties_->slack_ends.must_restart() || exchanges_ >= budget_ ||
+      (extent_ && (traffic_->buses > extent_->buses || traffic_->work.bytes > extent_->bytes))) {
+    return false;
+  }
+  const bool is_over_bound = (outage_ != OutageKey{} && !traffic_->work.is_within(continuation::outage_work)) ||
+                             (snapshot_budget_ && !snapshot_budget_->allows(is_searching()));
+  traffic_->was_cut_short = traffic_->was_cut_short || is_over_bound;
+  return !is_over_bound;
+}
+
+bool Coordinator::is_searching() const {
+  return traffic_->questions > continuation::ordinary_questions;
+}
+
+void Coordinator::spend(Work work) {
+  traffic_->work = traffic_->work + work;
+  if (snapshot_budget_) {
+    snapshot_budget_->spend(work, is_searching());
+  }
+}
+
+void Coordinator::charge_question(const Position& position, const EquivalentList& asked) {
+  int areas = 1;
+  int buses = position.area ? position.area->network().bus_count() : 0;
+  for (std::size_t party = 0; party < asked.size(); ++party) {
+    areas += asked[party] ? 1 : 0;
+    buses += asked[party] ? parties_->others[party].guessed_buses : 0;
+  }
+  ++traffic_->questions;
+  traffic_->buses += buses;
+  spend({.cpu_us = std::llround(areas * continuation::area_cpu_us + buses * continuation::bus_cpu_us +
+                                continuation::x_node_pair_cpu_us * parties_->x_count * parties_->x_count)});
 }
 
 Coordinator Coordinator::on(Channel& channel) const {
@@ -131,7 +160,7 @@ Coordinator Coordinator::on(Channel& channel) const {
 peer::Move Coordinator::plain_move() const {
   peer::Move move;
   move.set_stops_at_set_points(stops_at_set_points_);
-  move.set_wants_updates(parties_->send_updates);
+  move.set_wants_updates(parties_->send_updates && !wants_whole_jacobians_);
   if (slack_range_) {
     move.mutable_slack_range()->set_least(slack_range_->least);
     move.mutable_slack_range()->set_most(slack_range_->most);
@@ -378,21 +407,16 @@ Task<PerCenter<peer::Answer>> Coordinator::exchange(const EquivalentList& areas,
       bytes += whole_path ? 0 : static_cast<std::int64_t>(question.ByteSizeLong());
     }
     if (!channel_->questions.empty()) {
-      ++traffic_->under_way;
       co_await channel_->exchange();
-      --traffic_->under_way;
       for (const auto& [center, answer] : *channel_->answers) {
         answers[center] = answer;
       }
     }
   }
   for (const auto& [center, answer] : answers) {
-    const auto jacobian = static_cast<std::int64_t>(answer.path().jacobian().ByteSizeLong());
-    bytes += static_cast<std::int64_t>(answer.ByteSizeLong()) - jacobian;
-    traffic_->bytes += jacobian;
+    bytes += static_cast<std::int64_t>(answer.ByteSizeLong());
   }
-  traffic_->bytes += bytes;
-  traffic_->last_bytes = bytes;
+  spend({.bytes = bytes});
   co_return answers;
 }
 
@@ -417,6 +441,7 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
   const bool asks_any = !request.only_unknown || std::ranges::count(moved, nullptr) < std::ssize(moved);
   exchanges_ += asks_any ? 1 : 0;
   const EquivalentList asked(moved.begin(), moved.end());
+  charge_question(position, asked);
   const PerCenter<peer::Answer> answers = co_await exchange(asked, request);
   for_each_index(
       static_cast<int>(areas.size()),

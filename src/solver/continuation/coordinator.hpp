@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "solver/continuation/equivalents.hpp"
+#include "solver/continuation/work_budget.hpp"
 #include "solver/task.hpp"
 
 namespace tieline::solver {
@@ -53,8 +54,12 @@ struct PlantSwitch {
 class Coordinator {
  public:
   /// The key is 0 in a base case. It cannot ask until it is given a budget.
-  Coordinator(Channel& channel, std::shared_ptr<const Parties> parties, OutageKey outage)
-      : channel_(&channel), parties_(std::move(parties)), outage_(outage) {}
+  Coordinator(Channel& channel, std::shared_ptr<const Parties> parties, OutageKey outage,
+              std::shared_ptr<SnapshotBudget> snapshot_budget = {})
+      : channel_(&channel),
+        parties_(std::move(parties)),
+        outage_(outage),
+        snapshot_budget_(std::move(snapshot_budget)) {}
   /// Another of the same island and budget.
   [[nodiscard]] Coordinator on(Channel& channel) const;
 
@@ -63,17 +68,28 @@ class Coordinator {
   [[nodiscard]] int exchanges() const { return exchanges_; }
   /// The count of exchanges at which it stops.
   [[nodiscard]] int budget() const { return budget_; }
-  void set_budget(int exchanges) { budget_ = exchanges; }
+  void set_budget(int exchanges) {
+    budget_ = exchanges;
+    extent_.reset();
+  }
+  /// Until the next budget is set, it also stops after this much more.
+  void limit_search(Extent more) { extent_ = {traffic_->buses + more.buses, traffic_->work.bytes + more.bytes}; }
   /// Counts the exchanges of others that ran beside each other on its channel.
   void catch_up(int exchanges) { exchanges_ = exchanges; }
-  /// Of exchanges, and of the bytes that the parties allow. A solve that must restart, by their `slack_ends`, has none.
+  /// Of exchanges and work. A solve that must restart, by the parties' `slack_ends`, has none.
   [[nodiscard]] bool has_budget() const;
+  /// The bound on the outage's whole work, or on the snapshot's, has denied a question that its budget allowed.
+  [[nodiscard]] bool was_cut_short() const { return traffic_->was_cut_short; }
 
   /// This coordinator, or one beside it, has met a point at which no plant holds a voltage.
   [[nodiscard]] bool has_lost_voltage_control() const { return *has_lost_voltage_control_; }
 
   /// From now on, the other areas' plants switch by one state in each exchange at most.
   void stop_at_set_points() { stops_at_set_points_ = true; }
+
+  /// From now on, they send whole Jacobians. An update is true only along the last few steps, which is too little to
+  /// locate a limit.
+  void ask_for_whole_jacobians() { wants_whole_jacobians_ = true; }
 
   /// Asks the areas of which nothing is known yet, and learns the island's range of slack. `restarts` takes all areas
   /// to the start of a path to their true equations, in drawn limit states unless `draw` is 0.
@@ -113,9 +129,10 @@ class Coordinator {
 
   /// Of all coordinators that run beside each other. A question that is repeated for a replica does not count.
   struct Traffic {
-    std::int64_t bytes = 0;
-    std::int64_t last_bytes = 0;  ///< Of one exchange, without its whole Jacobians, which seldom come twice.
-    int under_way = 0;
+    Work work;
+    std::int64_t buses = 0;  ///< Of the areas that have moved.
+    int questions = 0;       ///< Those to several areas at once count as one.
+    bool was_cut_short = false;
   };
 
   Task<CheckedPoint> ask(Position position, Request request, peer::PathAnswer own);
@@ -125,6 +142,10 @@ class Coordinator {
   Task<PerCenter<peer::Answer>> exchange(const EquivalentList& areas, const Request& request);
   [[nodiscard]] peer::PathQuestion question_for(std::size_t party, const Equivalent& area, const Request& request,
                                                 bool whole_path) const;
+  [[nodiscard]] bool is_searching() const;
+  void spend(Work work);
+  /// A null area is not asked.
+  void charge_question(const Position& position, const EquivalentList& asked);
   [[nodiscard]] peer::Move plain_move() const;
   /// Only an area that may have the island's end is asked for it closely.
   Task<SlackRange> learn_slack_range(const CheckedPoint& first);
@@ -133,10 +154,13 @@ class Coordinator {
   Channel* channel_;
   std::shared_ptr<const Parties> parties_;
   OutageKey outage_;
+  std::shared_ptr<SnapshotBudget> snapshot_budget_;
   std::optional<SlackRange> slack_range_;
   bool stops_at_set_points_ = false;
+  bool wants_whole_jacobians_ = false;
   int exchanges_ = 0;
   int budget_ = 0;
+  std::optional<Extent> extent_;
   std::shared_ptr<Traffic> traffic_ = std::make_shared<Traffic>();
   std::shared_ptr<bool> has_lost_voltage_control_ = std::make_shared<bool>();
 };

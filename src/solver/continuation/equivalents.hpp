@@ -26,14 +26,14 @@ struct Parties {
     peer::Scope scope;
     std::vector<int> x_nodes;
     std::optional<int> voltage_exponent;  ///< Set if its questions and answers travel rounded.
+    int guessed_buses = 0;
   };
 
   std::vector<Party> others;
   std::vector<int> own_x_nodes;
   int x_count = 0;
-  bool send_updates = false;  ///< A whole Jacobian would have all of a large island reduced again.
-  std::int64_t most_bytes = std::numeric_limits<std::int64_t>::max();  ///< Of all questions and answers of a solve.
-  mutable SlackEnds slack_ends;                                        ///< One thread at a time runs a conductor.
+  bool send_updates = false;     ///< A whole Jacobian would have all of a large island reduced again.
+  mutable SlackEnds slack_ends;  ///< One thread at a time runs a conductor.
 };
 
 /// The moves that an area has made, from the last one back.

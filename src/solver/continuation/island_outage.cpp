@@ -50,15 +50,13 @@ double stiffness_of(const BoundaryPart& part, const Interconnection& whole) {
   return stiffness_pu;
 }
 
-/// A large island's questions and answers are rounded, and counted against a budget.
-void ration_bytes(Parties& parties, const Interconnection& whole) {
-  std::int64_t entries = 0;
-  for (Parties::Party& party : parties.others) {
-    const BoundaryPart& part = whole.parts.at(party.center);
-    party.voltage_exponent = voltage_exponent(stiffness_of(part, whole));
-    entries += std::int64_t{part.jacobian.rows()} * part.jacobian.columns();
+/// An area tells only the class of its size. Within that, it is taken to be like the owner's.
+int guessed_buses(const peer::Outline& outline, int own_buses) {
+  if (outline.is_modest()) {
+    return outline.is_small() ? std::min(own_buses, continuation::small_area_buses)
+                              : std::clamp(own_buses, continuation::small_area_buses, continuation::modest_area_buses);
   }
-  parties.most_bytes = std::max(continuation::outage_bytes, continuation::outage_bytes_per_entry * entries);
+  return std::max(own_buses, continuation::modest_area_buses);
 }
 
 std::shared_ptr<const Parties> parties_of(const OwnerView& view, const Island& main) {
@@ -71,11 +69,11 @@ std::shared_ptr<const Parties> parties_of(const OwnerView& view, const Island& m
     if (center == view.area->base()->solver->center()) {
       parties->own_x_nodes = std::move(x_nodes);
     } else {
-      parties->others.push_back({center, main.scopes.at(center), std::move(x_nodes)});
+      parties->others.push_back(
+          {center, main.scopes.at(center), std::move(x_nodes),
+           parties->send_updates ? std::optional(voltage_exponent(stiffness_of(part, whole))) : std::nullopt,
+           guessed_buses(view.equivalents.at(center).outline(), view.area->base()->network.bus_count())});
     }
-  }
-  if (parties->send_updates) {
-    ration_bytes(*parties, whole);
   }
   return parties;
 }
@@ -189,8 +187,9 @@ Task<IslandOutcome> solve_island_outage(Channel& channel, const OwnerView& view,
   };
   const bool has_capacitor = std::ranges::any_of(
       view.equivalents, [](const auto& each) { return each.second.outline().has_series_capacitor(); });
-  const IslandProblem problem{parties,  is_small(view), start,
-                              handover, has_capacitor,  all_areas_are(view, &peer::Outline::is_modest)};
+  const IslandProblem problem{parties,       is_small(view),
+                              start,         std::move(handover),
+                              has_capacitor, all_areas_are(view, &peer::Outline::is_modest)};
   Verdict verdict = co_await solve_outage(channel, problem, key);
   while (parties->slack_ends.restart()) {
     verdict = co_await solve_outage(channel, problem, key);

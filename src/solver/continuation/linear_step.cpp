@@ -122,7 +122,7 @@ std::optional<LinearStep> step_from(const CurvePoint& from, Aim aim, const StepB
   StepBounds near = bounds;
   near.least_step = std::min(from->nearest_step, 0.0) - continuation::past_a_corner;
   if (aim == Aim::onward && step && turn.point && step->point->sign != bounds.sign &&
-      step->parameter < near.least_step - continuation::past_a_corner && !is_modest(from->at.area->network())) {
+      step->parameter < near.least_step - continuation::past_a_corner && !has_cheap_factors(from->at.area->network())) {
     if (std::optional<LinearStep> shorter = settled_step(turn, aim, near, turn)) {
       return shorter;
     }

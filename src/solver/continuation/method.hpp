@@ -12,8 +12,8 @@ namespace tieline::solver {
 
 /// What went before an outage's continuation: in its batch, and in surveys and other islands.
 struct Handover {
-  int hard_outages = 1;
   int exchanges = 0;
+  std::shared_ptr<SnapshotBudget> budget;  ///< Of the owner. Null where another area solves the outage for it.
 };
 
 /// One island's equations, as their conductor sees them.
@@ -24,7 +24,7 @@ struct IslandProblem {
   std::function<Position(peer::PathStart::Kind)> start;
   Handover handover;
   bool has_series_capacitor = true;  ///< Or may have.
-  bool is_modest = false;            ///< It can afford lockstep at a few noses.
+  bool is_modest = false;            ///< It can afford lockstep at every nose.
   bool has_last_solution = false;    ///< Of a base case: that start is not just the model's.
 };
 

@@ -16,8 +16,8 @@ class OutageInLockstep {
  public:
   OutageInLockstep(Coordinator& coordinator, const IslandProblem& problem, CheckedPoint start)
       : problem_(problem),
-        searches_(problem.has_series_capacitor || problem.handover.hard_outages <= continuation::most_searched_outages),
         coordinator_(coordinator),
+        more_exchanges_(problem.is_small ? 0 : coordinator.exchanges() + continuation::more_lockstep_exchanges),
         start_(std::move(start)) {}
 
   Task<Verdict> solve() {
@@ -26,21 +26,27 @@ class OutageInLockstep {
     verdict = co_await pass_switchbacks(std::move(verdict));
     verdict = co_await with_standing(coordinator_, std::move(verdict));
     if (verdict.reason == peer::REASON_COLLAPSE) {
-      coordinator_.set_budget(continuation::lockstep_exchanges - 1);
+      coordinator_.set_budget(last_exchange());
       const CheckedPoint last = co_await last_state(verdict);
       verdict.set_last_state(last);
     }
-    if ((verdict.reason == peer::REASON_NONE && !has_left_curve_) ||
-        (verdict.reason == peer::REASON_COLLAPSE && !problem_.is_small)) {
+    if (verdict.reason == peer::REASON_NONE && !has_left_curve_) {
       co_return verdict;
     }
-    const Verdict found = co_await search_beyond(verdict);
+    Verdict found;
+    if (problem_.is_small || verdict.reason != peer::REASON_COLLAPSE) {
+      found = co_await search_beyond(verdict);
+    }
     co_return better_of(verdict, found);
   }
 
  private:
+  void allow_curve() { coordinator_.set_budget(continuation::lockstep_curve_exchanges + more_exchanges_); }
+  /// But for the one that concludes.
+  [[nodiscard]] int last_exchange() const { return continuation::lockstep_exchanges + more_exchanges_ - 1; }
+
   Task<Verdict> follow_from(CheckedPoint point) {
-    coordinator_.set_budget(continuation::lockstep_curve_exchanges);
+    allow_curve();
     return follow_in_lockstep(coordinator_, std::move(point), outage_tolerance);
   }
 
@@ -51,7 +57,7 @@ class OutageInLockstep {
     if (start_->top_speed() * continuation::doubtful_share < 1 || start_.any(&Answer::holds_voltage)) {
       co_return CheckedPoint{};
     }
-    coordinator_.set_budget(continuation::lockstep_curve_exchanges);
+    allow_curve();
     peer::NewtonStep step;
     step.set_releases(true);
     const CheckedPoint holding = co_await coordinator_.step_in_lockstep(start_.point, 0, step);
@@ -69,27 +75,29 @@ class OutageInLockstep {
     co_return held.furthest&& outage_tolerance.is_met_at(held.furthest, share) ? held.point : CheckedPoint{};
   }
 
+  /// A wide jump leaves the curve. It may lead to a solution, but the noses beyond it are another curve's.
   Task<Verdict> pass_switchbacks(Verdict verdict) {
+    std::optional<Verdict> end_of_curve;
     for (double share = 0; share < 1 && !verdict.is_root() && verdict.furthest && !has_run_away(verdict);) {
       if (verdict.furthest->at.parameter < share - continuation::margin_resolution / 4) {
         break;  // The last jump has led back to where it began.
       }
-      coordinator_.set_budget(continuation::lockstep_curve_exchanges);
+      allow_curve();
       const CheckedPoint past = co_await pass_in_lockstep(coordinator_, verdict, problem_.has_series_capacitor);
       if (!past) {
-        // A flat nose is a collapse only if the search for a way past it was not cut short.
-        coordinator_.set_budget(continuation::lockstep_curve_exchanges);
-        if (!coordinator_.has_budget() && verdict.furthest->top_speed() < continuation::steep_tangent) {
-          verdict.reason = peer::REASON_UNDETERMINED;
-        }
+        // A nose counts only if the search for a way past it was not cut short.
+        allow_curve();
+        verdict.reason = coordinator_.has_budget() ? verdict.reason : peer::REASON_UNDETERMINED;
         break;
       }
       share = past->at.parameter;
       has_passed_nose_ = true;
-      has_left_curve_ = has_left_curve_ || past.any(&Answer::has_shifted);
+      if (past.any(&Answer::has_shifted) && !std::exchange(has_left_curve_, true)) {
+        end_of_curve = verdict;
+      }
       verdict = co_await follow_from(past);
     }
-    co_return verdict;
+    co_return end_of_curve&& verdict.reason != peer::REASON_NONE ? *end_of_curve : verdict;
   }
 
   /// No search near that end of the curve is worth its exchanges.
@@ -121,26 +129,13 @@ class OutageInLockstep {
     Search search{.starts = {start_},
                   .tolerance = outage_tolerance,
                   .rank = [this](const Verdict& each) { return rank(each); },
-                  .effort = Search::brief,
                   .drawing_exchanges = continuation::brief_drawing_exchanges};
-    Verdict found;
-    if (!searches_ && !is_in_doubt(verdict)) {
-      if (problem_.handover.hard_outages > continuation::most_briefly_searched_outages &&
-          verdict.reason == peer::REASON_COLLAPSE) {
-        co_return found;
-      }
-      coordinator_.set_budget(std::min(coordinator_.exchanges() + continuation::brief_search_exchanges,
-                                       continuation::lockstep_exchanges - 1));
-      found = co_await switch_between_solves(coordinator_, search);
-      // A brief attempt may have found the lower of two roots.
-      if (found.reason != peer::REASON_NONE || rank(found) >= 1) {
-        co_return found;
-      }
+    if (is_in_doubt(verdict)) {
+      coordinator_.set_budget(last_exchange());
+    } else {
+      coordinator_.set_budget(std::min(coordinator_.exchanges() + continuation::search_exchanges, last_exchange()));
+      coordinator_.limit_search(continuation::search_extent);
     }
-    const int enough = is_in_doubt(verdict) ? continuation::lockstep_exchanges
-                                            : coordinator_.exchanges() + continuation::search_exchanges;
-    coordinator_.set_budget(std::min(enough, continuation::lockstep_exchanges - 1));
-    search.effort = Search::usual;
     search.tries_flat_start = is_in_doubt(verdict);
     const bool is_plain_shortfall = verdict.is_root() && !has_passed_nose_ && !is_in_doubt(verdict);
     search.attempts =
@@ -151,8 +146,7 @@ class OutageInLockstep {
     if (verdict.furthest && !verdict.is_root() && !has_run_away(verdict)) {
       search.starts.insert(search.starts.begin(), verdict.latest);
     }
-    const Verdict other = co_await switch_between_solves(coordinator_, search);
-    co_return other.is_root() && (!found.is_root() || rank(other) > rank(found)) ? other : found;
+    co_return co_await switch_between_solves(coordinator_, search);
   }
 
   /// Of the curve's verdict and the search's root, if it has one.
@@ -176,8 +170,8 @@ class OutageInLockstep {
   }
 
   const IslandProblem& problem_;
-  bool searches_;
   Coordinator& coordinator_;
+  int more_exchanges_;  ///< Than the budgets of a small network.
   CheckedPoint start_;
   bool has_passed_nose_ = false;
   bool has_left_curve_ = false;  ///< By a jump so wide that the end is only one root among others.

@@ -130,6 +130,7 @@ Task<CheckedPoint> pass_in_lockstep(Coordinator& coordinator, Verdict verdict, b
   // A curve that runs far back in the share can pass by a nearer state.
   if (searches && (!is_connected(past) || round.least_share < verdict.margin - continuation::margin_resolution / 4)) {
     allow_one_stage();
+    coordinator.limit_search(continuation::switchback_extent);
     Switchback switchback(coordinator, verdict.furthest, share);
     Verdict nearest = co_await switchback.run();
     past = is_connected(nearest) || !past.point ? std::move(nearest) : std::move(past);

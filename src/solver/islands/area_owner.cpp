@@ -54,22 +54,20 @@ class WholeBatch final : public Conductor {
 /// Lets the hard outages that a conductor hands on share their exchanges, in a few groups that each take one thread.
 class Grouping final : public Conductor {
  public:
-  Grouping(std::shared_ptr<Conductor> batch, std::size_t window, int exchanges = 0)
-      : batch_(std::move(batch)), window_(window), so_far_{0, exchanges} {}
+  Grouping(std::shared_ptr<Conductor> batch, std::size_t window, Handover so_far)
+      : batch_(std::move(batch)), window_(window), so_far_(std::move(so_far)) {}
 
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override {
     Step step = batch_->advance(answers, own_id);
     std::vector<std::vector<std::shared_ptr<Conductor>>> groups(continuation::hard_outage_groups);
-    const auto is_hard = [](const auto& each) { return dynamic_cast<OutageConductor*>(each.get()) != nullptr; };
     so_far_.exchanges += answers.empty() ? 0 : 1;
-    so_far_.hard_outages += static_cast<int>(std::ranges::count_if(step.offshoots, is_hard));
     std::size_t hard = 0;
     for (std::shared_ptr<Conductor>& offshoot : std::exchange(step.offshoots, {})) {
       if (auto* outage = dynamic_cast<OutageConductor*>(offshoot.get())) {
         outage->set_handover(so_far_);
         groups[hard++ % groups.size()].push_back(std::move(offshoot));
       } else {
-        step.offshoots.push_back(std::make_shared<Grouping>(std::move(offshoot), window_, so_far_.exchanges));
+        step.offshoots.push_back(std::make_shared<Grouping>(std::move(offshoot), window_, so_far_));
       }
     }
     for (std::size_t group = 0; group < std::min(hard, groups.size()); ++group) {
@@ -87,7 +85,9 @@ class Grouping final : public Conductor {
 
 }  // namespace
 
-AreaOwner::AreaOwner(std::shared_ptr<const IslandMap> map) : map_(std::move(map)) {
+AreaOwner::AreaOwner(std::shared_ptr<const IslandMap> map)
+    : map_(std::move(map)),
+      budget_(std::make_shared<SnapshotBudget>(continuation::snapshot_work, continuation::snapshot_search_work)) {
   const SettledArea& area = map_->area();
   std::map<std::uint32_t, std::vector<std::vector<int>>> by_island;
   for (const std::vector<int>& outages : area.whole().solver->batches()) {
@@ -168,7 +168,8 @@ std::shared_ptr<Conductor> AreaOwner::conduct(std::size_t batch) const {
   }
   const bool is_small = solver::is_small(*map_->area().whole().network);
   return std::make_shared<Grouping>(std::move(whole),
-                                    is_small ? continuation::small_group_window : continuation::group_window);
+                                    is_small ? continuation::small_group_window : continuation::group_window,
+                                    Handover{.budget = budget_});
 }
 
 }  // namespace tieline::solver

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "solver/continuation/work_budget.hpp"
 #include "solver/islands/island_map.hpp"
 
 namespace tieline::solver {
@@ -30,6 +31,7 @@ class AreaOwner final : public OutageOwner {
                                                             std::vector<std::vector<int>> batches) const;
 
   std::shared_ptr<const IslandMap> map_;
+  std::shared_ptr<SnapshotBudget> budget_;
   std::vector<Batch> batches_;
   std::map<std::uint32_t, std::shared_ptr<const OutageOwner>> lanes_;
 };

@@ -13,7 +13,7 @@ class OutageConductor final : public Conductor {
   OutageConductor(std::shared_ptr<const IslandMap> map, int outage);
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override;
   /// Before the first step.
-  void set_handover(Handover handover) { handover_ = handover; }
+  void set_handover(Handover handover) { handover_ = std::move(handover); }
 
  private:
   std::shared_ptr<const IslandMap> map_;

@@ -1,0 +1,151 @@
+#include "solver/continuation/outage_in_long_steps.hpp"
+
+#include "solver/continuation/last_state.hpp"
+#include "solver/continuation/outage_in_lockstep.hpp"
+#include "solver/continuation/relaxation.hpp"
+#include "solver/continuation/upper_branch.hpp"
+
+namespace tieline::solver {
+namespace {
+
+using Answer = peer::PathAnswer;
+
+/// Most noses are bracketed in one to four exchanges. One that took more than this is contested.
+constexpr int clean_nose_exchanges = 8;
+
+/// From past a fold, Newton's method can come back onto another branch.
+bool may_have_left_curve(const Verdict& verdict) {
+  return verdict.is_root() && verdict.has_strayed;
+}
+
+/// An area's own fold, or a search that has stumbled, can show a nose that the island's curve does not have.
+bool is_contested(const Verdict& nose) {
+  return !nose.folded.empty() || nose.exchanges > clean_nose_exchanges;
+}
+
+/// If no voltage moves at all, a nose is more likely a switchback that was missed. One at the whole outage may as well
+/// lie just past it.
+bool shows_nothing(const Verdict& nose) {
+  return (nose.furthest->top_speed() < continuation::least_believed_tangent && nose.folded.empty()) ||
+         nose.margin > 1 - continuation::doubtful_share;
+}
+
+class OutageInLongSteps {
+ public:
+  OutageInLongSteps(Coordinator& coordinator, const IslandProblem& problem, CheckedPoint start)
+      : coordinator_(coordinator), problem_(problem), start_(std::move(start)) {}
+
+  Task<Verdict> solve() {
+    coordinator_.set_budget(continuation::outage_exchanges - problem_.handover.exchanges);
+    Verdict verdict = co_await follow_from(start_);
+    if (verdict.is_root() && !verdict.has_strayed) {
+      co_return verdict;
+    }
+    if (problem_.is_modest) {
+      coordinator_.ask_for_whole_jacobians();
+      verdict = co_await solve_in_lockstep(coordinator_, problem_, start_);
+    } else if (verdict.is_root()) {
+      verdict = co_await keep_to_curve(std::move(verdict), start_);
+    } else if (verdict.reason != peer::REASON_UNDETERMINED) {
+      verdict = co_await test_nose(std::move(verdict));
+    }
+    if (verdict.reason == peer::REASON_UNDETERMINED) {
+      coordinator_.set_budget(coordinator_.exchanges() + continuation::brief_search_exchanges);
+      verdict = co_await fall_back(coordinator_);
+    }
+    co_return verdict;
+  }
+
+ private:
+  Task<Verdict> follow_from(CheckedPoint point, double widest_share = 1) {
+    return follow_curve(
+        coordinator_, std::move(point), outage_tolerance, [this](Coordinator& each) { return fall_back(each); },
+        widest_share);
+  }
+
+  /// A root that was reached by way of a fold counts only if shorter steps from the same point pass none.
+  Task<Verdict> keep_to_curve(Verdict verdict, CheckedPoint from) {
+    if (!may_have_left_curve(verdict)) {
+      co_return verdict;
+    }
+    verdict = co_await follow_from(std::move(from), continuation::careful_share);
+    co_return verdict.is_root() && !verdict.has_strayed ? std::move(verdict) : Verdict{};
+  }
+
+  /// Past a fold the root may be the lower one, unless its voltages are much as they were.
+  [[nodiscard]] bool is_on_same_side(const Verdict& found) const {
+    return found.point && (found.point->sign == start_->sign || !found.point.any(&Answer::has_jumped));
+  }
+
+  Task<Verdict> fall_back(Coordinator& coordinator) const {
+    const Verdict found = co_await relax(coordinator, start_, outage_tolerance);
+    co_return is_on_same_side(found) ? found : Verdict{};
+  }
+
+  /// A nose stands if it is steep and uncontested, or if a probe beyond it gives up by itself. A state beyond it may
+  /// lead to a root. Anything else is undetermined.
+  Task<Verdict> test_nose(Verdict nose) {
+    const bool is_flat = nose.furthest->top_speed() < continuation::steep_tangent;
+    const double share =
+        std::min(1.0, is_flat ? std::max(nose.furthest->nearest_parameter(), 0.0) + 2 * continuation::margin_accuracy
+                              : nose.margin + continuation::margin_accuracy);
+    // The areas may drop the factors of a path that waits, and the last state should not depend on that.
+    const Verdict held = co_await with_last_state(nose);
+    if (is_flat || is_contested(nose)) {
+      coordinator_.set_budget(coordinator_.exchanges() + continuation::brief_search_exchanges);
+      const Verdict past = co_await probe_beyond(nose, share);
+      if (past.reason == peer::REASON_NONE && past.standing != Standing::lower_branch) {
+        co_return co_await root_beyond(past.point);
+      }
+      if (past.reason == peer::REASON_NONE || !coordinator_.has_budget()) {
+        co_return Verdict{};
+      }
+    }
+    co_return shows_nothing(nose) ? Verdict{} : held;
+  }
+
+  /// All areas step together to a share just past the margin, so that no border plays a part.
+  Task<Verdict> probe_beyond(Verdict nose, double share) {
+    const Tolerance tolerance = share == 1 ? outage_tolerance : rough_tolerance;
+    const CheckedPoint from = nose.furthest->at.parameter > 0 ? nose.furthest : start_;
+    if (!is_contested(nose)) {
+      co_return co_await relax_nearby(coordinator_, from, share, tolerance);
+    }
+    Verdict found = co_await relax_to_any_root(coordinator_, from, share, tolerance);
+    if (found.standing == Standing::lower_branch) {
+      const Verdict twin = co_await upper_twin_of(coordinator_, found, tolerance);
+      co_return twin.is_sound() ? twin : found;
+    }
+    co_return is_on_same_side(found) ? found : Verdict{};
+  }
+
+  /// Where long steps have taken one turn for a nose, they cannot be trusted with the next.
+  Task<Verdict> root_beyond(CheckedPoint past) {
+    coordinator_.set_budget(coordinator_.exchanges() + continuation::outage_exchanges);
+    Verdict verdict = co_await follow_from(past);
+    verdict = co_await keep_to_curve(std::move(verdict), past);
+    co_return verdict.reason == peer::REASON_NONE ? verdict : Verdict{};
+  }
+
+  Task<Verdict> with_last_state(Verdict verdict) {
+    if (verdict.reason == peer::REASON_COLLAPSE) {
+      coordinator_.set_budget(coordinator_.exchanges() + continuation::brief_search_exchanges);
+      const CheckedPoint last = co_await last_state_that_holds(coordinator_, start_, verdict);
+      verdict.set_last_state(last);
+    }
+    co_return verdict;
+  }
+
+  Coordinator& coordinator_;
+  const IslandProblem& problem_;
+  CheckedPoint start_;
+};
+
+}  // namespace
+
+Task<Verdict> solve_in_long_steps(Coordinator& coordinator, const IslandProblem& problem, CheckedPoint start) {
+  OutageInLongSteps outage(coordinator, problem, std::move(start));
+  co_return co_await outage.solve();
+}
+
+}  // namespace tieline::solver
