@@ -435,7 +435,9 @@ inline constexpr int small_area_buses = 100;
 inline constexpr int small_network_ties = 100;
 /// Up to this many buses in each area, it can still afford lockstep at every nose.
 inline constexpr int modest_area_buses = 1500;
-/// An area with up to this many makes all its factors anew whenever it needs any.
+/// With more ties their Jacobians are too large for that, and up to this many they do for a few outages.
+inline constexpr int most_lockstep_ties = 300;
+/// An area with up to this many buses makes all its factors anew whenever it needs any.
 inline constexpr int cheaply_factored_buses = 500;
 
 }  // namespace tieline::solver::continuation

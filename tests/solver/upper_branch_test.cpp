@@ -199,6 +199,23 @@ TEST_P(NetworkOfAnySize, ForgetsASoundRootThatOneSnapshotLedTo) {
   EXPECT_NEAR(bus_of(federation.solve()->report(), 3).vm_pu, first_pu, 1e-6);
 }
 
+// As a fixed injection, the plant's output puts its bus on the lower branch, and the curve runs down to 0 pu.
+TEST_P(NetworkOfAnySize, SolvesTheTripOfARemotePlant) {
+  SmallGrid grid(3);
+  grid.set_areas({1, 2, 2});
+  grid.load(1, 1500, 100);
+  grid.unit(1, 740, 3000).vg_pu = 1.03;
+  grid.unit(3, 800, 800).vg_pu = 1.04;
+  grid.bus(2).va_deg = 55;
+  grid.bus(3).va_deg = 64;
+  grid.line(1, 2) = {.r_pu = 0.014, .x_pu = 0.21, .b_pu = 0.1};
+  grid.line(1, 2) = {.r_pu = 0.014, .x_pu = 0.21, .b_pu = 0.1};
+  grid.line(2, 3, 0.019);
+  const auto run = Federation(enlarged(grid, 2), std::vector{unit_outage(2)}).solve();
+  ASSERT_EQ(run->outage("unit-2").no_solution(), peer::REASON_NONE);
+  EXPECT_NEAR(bus_of(run->report("unit-2"), 3).vm_pu, 1.041, 0.002);
+}
+
 INSTANTIATE_TEST_SUITE_P(SmallModestAndLarge, NetworkOfAnySize,
                          ::testing::Values(0, continuation::small_area_buses, continuation::modest_area_buses));
 

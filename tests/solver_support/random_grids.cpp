@@ -213,7 +213,9 @@ grid::Grid random_grid(int bus_count, std::uint64_t seed) {
 
 void enlarge(grid::Grid& grid, int bus, int added) {
   for (int count = 0; count < added; ++count) {
-    grid.buses.push_back({.number = 100000 + count, .area = grid.buses[bus].area, .base_kv = grid.buses[bus].base_kv});
+    grid.buses.push_back({.number = 100000 + static_cast<int>(grid.buses.size()),
+                          .area = grid.buses[bus].area,
+                          .base_kv = grid.buses[bus].base_kv});
     const int element = static_cast<int>(grid.branches.size()) + 1;
     grid.branches.push_back({element, bus, static_cast<int>(grid.buses.size()) - 1, {.x_pu = 0.1}});
   }

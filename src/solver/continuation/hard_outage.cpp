@@ -11,13 +11,33 @@ namespace {
 
 using Answer = peer::PathAnswer;
 
-/// The curve has led to a root that is not sound, or has ended where no plant holds a voltage.
+/// The curve has led to a root that is not sound, or has ended where no plant holds a voltage or no grid could run.
 bool has_left_upper_branch(const Verdict& verdict) {
   if (verdict.is_root()) {
     return !verdict.is_sound();
   }
   const CheckedPoint& last = verdict.point ? verdict.point : verdict.furthest;
-  return !last || !last.any(&Answer::holds_voltage);
+  return !last || !last.any(&Answer::holds_voltage) || last.any(&Answer::implausible);
+}
+
+/// Of the X-nodes and the conductor's own buses, the voltage that moves fastest along the curve rises.
+bool is_rising(const Linearisation& point) {
+  std::vector<double> speeds{0};
+  std::ranges::transform(point.tangent.nodes, std::back_inserter(speeds), &Pair::q);
+  for (std::size_t row = 1; row + 2 < point.tangent.boundary.size(); row += 2) {
+    speeds.push_back(point.tangent.boundary[row]);
+  }
+  const auto [lowest, highest] = std::ranges::minmax(speeds);
+  return highest > -lowest;
+}
+
+/// A nose may end a curve that never was the upper branch, as when a remote plant is replaced by its fixed output, or
+/// one on which the voltages run upward. A modest network can afford to look beyond every nose, and a small one has.
+bool may_hide_sound_root(const IslandProblem& problem, const CheckedPoint& start, const Verdict& verdict) {
+  if (verdict.is_root() || verdict.reason == peer::REASON_UNDETERMINED || problem.is_small) {
+    return false;
+  }
+  return problem.is_modest || falls_with_support(start->at) || (verdict.point && is_rising(*verdict.point.point));
 }
 
 /// Lets the plants move toward their setpoints and then, if it is `thorough`, starts as a central solver would.
@@ -32,13 +52,14 @@ Task<Verdict> seek_sound_root(Coordinator& coordinator, CheckedPoint start, bool
 }
 
 /// The upper branch comes before the state that is connected to the base case.
-Task<Verdict> on_upper_branch(Coordinator& coordinator, CheckedPoint start, Verdict verdict, bool is_small) {
+Task<Verdict> on_upper_branch(Coordinator& coordinator, CheckedPoint start, Verdict verdict,
+                              const IslandProblem& problem) {
   verdict = co_await with_standing(coordinator, std::move(verdict));
   if (verdict.is_sound()) {
     co_return verdict;
   }
   Verdict found;
-  if (has_left_upper_branch(verdict)) {
+  if (has_left_upper_branch(verdict) || may_hide_sound_root(problem, start, verdict)) {
     found = co_await upper_twin_of(coordinator, verdict, outage_tolerance);
     const bool is_twinless = found.standing == Standing::twinless;
     if (is_twinless) {
@@ -50,7 +71,7 @@ Task<Verdict> on_upper_branch(Coordinator& coordinator, CheckedPoint start, Verd
   }
   // Long steps check no point just where the last plant reaches its limit.
   const bool may_lose_control =
-      !is_small && !verdict.is_root() && rests_on_few_plants(verdict.furthest ? verdict.furthest : start);
+      !problem.is_small && !verdict.is_root() && rests_on_few_plants(verdict.furthest ? verdict.furthest : start);
   if (!found.is_sound() && (coordinator.has_lost_voltage_control() || may_lose_control)) {
     found = co_await regain_voltage_control(coordinator, start, outage_tolerance);
   }
@@ -79,7 +100,7 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
   if (!problem.is_modest && is_twinless_pocket(verdict)) {
     verdict.standing = Standing::twinless;
   } else {
-    verdict = co_await on_upper_branch(coordinator, start, std::move(verdict), problem.is_small);
+    verdict = co_await on_upper_branch(coordinator, start, std::move(verdict), problem);
   }
   if (coordinator.was_cut_short() && (verdict.reason != peer::REASON_NONE || !verdict.is_sound())) {
     co_return Verdict{};

@@ -41,13 +41,14 @@ class OutageInLongSteps {
     if (verdict.is_root() && !verdict.has_strayed) {
       co_return verdict;
     }
-    if (problem_.is_modest) {
+    if (!problem_.is_modest && verdict.is_root()) {
+      verdict = co_await keep_to_curve(std::move(verdict), start_);
+    } else if (!problem_.is_modest && verdict.reason != peer::REASON_UNDETERMINED) {
+      verdict = co_await test_nose(std::move(verdict));
+    }
+    if (problem_.is_modest || (problem_.affords_rare_lockstep && verdict.reason == peer::REASON_UNDETERMINED)) {
       coordinator_.ask_for_whole_jacobians();
       verdict = co_await solve_in_lockstep(coordinator_, problem_, start_);
-    } else if (verdict.is_root()) {
-      verdict = co_await keep_to_curve(std::move(verdict), start_);
-    } else if (verdict.reason != peer::REASON_UNDETERMINED) {
-      verdict = co_await test_nose(std::move(verdict));
     }
     if (verdict.reason == peer::REASON_UNDETERMINED) {
       coordinator_.set_budget(coordinator_.exchanges() + continuation::brief_search_exchanges);

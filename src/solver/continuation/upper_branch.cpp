@@ -121,6 +121,10 @@ void lift(Interior& area, const peer::NewtonStep& step) {
   area.drop_tangent();
 }
 
+bool falls_with_support(const Position& position) {
+  return position.area && lift_for(*position.area, response_at(position, true).own_nodes).has_value();
+}
+
 Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict) {
   if (!verdict.is_root() || verdict.standing != Standing::untested) {
     co_return verdict;

@@ -24,6 +24,10 @@ double lift_of(const peer::NewtonStep& step, double rise);
 /// The area's buses take that step.
 void lift(Interior& area, const peer::NewtonStep& step);
 
+/// Whether a bus of the conductor's own area falls if reactive power is fed to all of them. That takes no exchange, so
+/// the other areas' setpoints stay, and it is only a sign of the lower branch.
+bool falls_with_support(const Position& position);
+
 /// Gives a root its `standing`, and leaves any other verdict as it is. That takes one exchange beyond the budget.
 Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict);
 
