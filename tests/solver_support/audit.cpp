@@ -331,7 +331,8 @@ Audit judge_outage(const Solve& run, const std::string& id, const Reported& base
     judge_collapse(run, each, base, curve, steps, audit);
   } else if (result.no_solution() == peer::REASON_SHORTFALL) {
     // An outage that would also use up the headroom is a collapse if the curve turns back before it has.
-    const bool is_vertical = curve.share < share_tolerance && !is_regulated(grid, physics, curve.state);
+    const bool is_vertical =
+        !curve.lacks_headroom && curve.share < share_tolerance && !is_regulated(grid, physics, curve.state);
     require(curve.lacks_headroom || follow(is_vertical ? from_a_vertical_start : with_every_jump).lacks_headroom,
             "a shortfall, but the curve turns back at {:.3f} with headroom to spare", curve.share);
   }
