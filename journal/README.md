@@ -197,6 +197,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [leaver-goes-on-serving](leaver-goes-on-serving.md) | A center that had left went on serving |
 | [leaver-that-was-down-goes-on-serving](leaver-that-was-down-goes-on-serving.md) | A center that was down when it left went on serving |
 | [ledger-fetches-flood-a-slow-link](ledger-fetches-flood-a-slow-link.md) | Fetches of the ledger flooded a slow link |
+| [light-load-outage-called-a-collapse](light-load-outage-called-a-collapse.md) | At light load, an outage that raises the voltages was called a collapse |
 | [long-full-minority-refuses-snapshots](long-full-minority-refuses-snapshots.md) | Disks that stayed full got snapshots refused |
 | [losses-listed-under-a-collapse](losses-listed-under-a-collapse.md) | A collapse listed part of its dark load |
 | [lost-archive-still-counted-as-held](lost-archive-still-counted-as-held.md) | A lost archive still counted as held |
@@ -207,6 +208,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [machines-never-learn-of-a-moved-replica](machines-never-learn-of-a-moved-replica.md) | Commands on a replica's machine went to old addresses |
 | [many-violations-hide-the-whole-area](many-violations-hide-the-whole-area.md) | Too many violations hid the whole area |
 | [margin-depends-on-the-last-snapshot](margin-depends-on-the-last-snapshot.md) | A margin of 0 for 0.41 |
+| [margin-out-without-a-series-capacitor](margin-out-without-a-series-capacitor.md) | An update of a Jacobian gave the determinant the wrong sign |
 | [metrics-scrape-crashes-replica](metrics-scrape-crashes-replica.md) | A scrape of /metrics crashed the replica |
 | [metrics-scrape-gives-torn-solution](metrics-scrape-gives-torn-solution.md) | A scrape of /metrics tore a solution |
 | [minor-island-published-on-the-lower-branch](minor-island-published-on-the-lower-branch.md) | A minor island on the lower branch |
@@ -245,6 +247,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [refusal-names-nobody-after-restarts](refusal-names-nobody-after-restarts.md) | A refusal named nobody after restarts |
 | [refusals-starve-new-snapshots](refusals-starve-new-snapshots.md) | Old refusals starved new snapshots |
 | [refused-model-keeps-full-replicas-from-starting](refused-model-keeps-full-replicas-from-starting.md) | A model that got 507 kept full replicas from starting |
+| [remote-plants-trip-called-a-collapse](remote-plants-trip-called-a-collapse.md) | The trip of a remote plant was called a collapse |
 | [repeat-refused-under-new-settings](repeat-refused-under-new-settings.md) | A repeat was refused under new settings |
 | [replaced-machine-returns](replaced-machine-returns.md) | A replaced machine came back, and voted beside its replacement |
 | [replaced-machine-serves-an-old-latest](replaced-machine-serves-an-old-latest.md) | A machine that was replaced while cut off gives an old `latest` |
@@ -284,6 +287,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [stray-disk-poisons-its-siblings](stray-disk-poisons-its-siblings.md) | A stray disk erased its siblings' solutions |
 | [submissions-wait-behind-too-much-work](submissions-wait-behind-too-much-work.md) | Submissions waited behind a snapshot that was too much work |
 | [suspected-losses-in-the-store](suspected-losses-in-the-store.md) | Suspected losses in the store |
+| [switchback-in-a-large-area-is-a-collapse](switchback-in-a-large-area-is-a-collapse.md) | In a large network, a switchback can still pass for a nose |
 | [tests-side-by-side](tests-side-by-side.md) | Running the Python tests side by side, and keeping open bugs in them |
 | [thousands-separator-read-as-comment](thousands-separator-read-as-comment.md) | 1,104.00 MW was read as 1 MW |
 | [tied-rival-is-confirmed-afterwards](tied-rival-is-confirmed-afterwards.md) | A rival that was told "tied" was confirmed afterwards |

@@ -5,19 +5,34 @@ Bug `wrong-verdicts-on-random-networks`, found by the project's own audit, which
 Networks of about 300 buses, rich in series capacitors, had false collapses and margins that were out by up to 0.36. Long steps took a
 switchback for a nose. Only flat noses were probed, and these are steep: their tangents move a voltage by 0.26 to 0.5 pu over the outage.
 
-[Probing every nose](false-collapse-depends-on-earlier-snapshots.md) of a modest network has these results, on the outages that were wrong:
+[Probing every nose](false-collapse-depends-on-earlier-snapshots.md) by a relaxation cured some, but left false collapses in 84000056 and 84000248, and a last
+state past its nose in 92000021. A probe that used up its exchanges left the `collapse` standing.
 
-| Seed | Now |
-|---|---|
-| 84000056, 84000534, 84000830 | Solved |
-| 84000273 | Its three margins are within 0.01 |
-| 84000457 | `undetermined`. Its nose is at 0.99998 |
-| 84000462 | Of eight, four are solved, one margin is right, and two are `undetermined`. `branch-325` has 0.897, where the oracle's curve ends at 0.541 |
+## The cure for outages
 
-What is left:
+Long steps now decide only a root that they reach without passing a fold. In a modest network everything else is decided in lockstep from the base
+solution, with whole Jacobians, and the limit on a modest area went from 500 buses to 1,500. In a large network a probe that uses up its exchanges shows nothing.
 
-- After a probe, long steps can pass over a second nose, as in `branch-325`. Lockstep from there would see it.
-- A large network does not tell whether it has a series capacitor, so a steep switchback that is bracketed cleanly is not probed.
+A margin could also name a nose that lay beyond a jump of up to 0.04 pu (K18). The nose before a jump of over 0.02 pu now gives the verdict, unless a solution
+follows. The audit had allowed jumps of 0.06 pu and 0.2 of the share, and now allows 0.022 and 0.003. It also faults a state that is further than that from the connected one.
+
+| On 112 networks of about 300 buses, the outages without a solution | False collapses or last states | Solvable, but `undetermined` | CPU-s | MB |
+|---|--:|--:|--:|--:|
+| Before | 2 | 17 | 151 | 9,400 |
+| Lockstep at every nose | 0 | 0 | 222 | 11,800 |
+| That, with [an extent for the search of limit states](collapses-flood-the-links-of-a-small-network.md) of 2.5 MB | 0 | 0 | 94 | 4,100 |
+
+The 202 collapses of case1951rte in six areas, at 1.12 times its load, took 73 CPU-s and 1.1 GB with that extent, where they had taken 30 CPU-s. None changed its verdict.
+In a drawn study of case_ACTIVSg2000, calling exhausted probes `undetermined` took their number from 3 to 9. Lockstep as the last resort took it to 0.
+
+I had expected `branch-325` of 84000462 to come out at the oracle's 0.541. Lockstep gives 0.896, as the probes did, and the audit still faults that.
+
+Tests: `HardOutages.OfAModestNetworkCollapseOnlyWhereLockstepDoes`, `HardOutages.OfAModestNetworkKeepALastStateThatLiesBeforeTheNose` and
+`HardOutages.OfALargeNetworkWithFewTiesAreSolvedInLockstepIfNothingElseDecides`.
+
+## What is left
+
+- [A steep switchback in a large network](switchback-in-a-large-area-is-a-collapse.md).
 - The base case of 65100904 is still refused, and `generator-1` of 80685945 still ends in another state than plain Newton's.
 
 `tests/bugs/test_wrong_verdicts_on_random_networks.py` stays marked as expected to fail.

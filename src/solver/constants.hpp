@@ -411,7 +411,7 @@ inline constexpr double area_cpu_us = 100;
 inline constexpr double bus_cpu_us = 1;
 inline constexpr double x_node_pair_cpu_us = 0.03;
 /// Past this, an outage is undetermined. Its areas work side by side, so that takes under half of a cycle.
-inline constexpr Work outage_work{.cpu_us = 60'000'000, .bytes = 100'000'000};
+inline constexpr Work outage_work{.cpu_us = 40'000'000, .bytes = 100'000'000};
 /// So are those that would take one replica's hard outages of a snapshot past this,
 inline constexpr Work snapshot_work{.cpu_us = 300'000'000, .bytes = 1'500'000'000};
 /// or take past this what they spend after their first questions. That fits the cycle on 4 cores and 100 Mbit/s.
@@ -435,7 +435,7 @@ inline constexpr int small_area_buses = 100;
 inline constexpr int small_network_ties = 100;
 /// Up to this many buses in each area, it can still afford lockstep at every nose.
 inline constexpr int modest_area_buses = 1500;
-/// With more ties their Jacobians are too large for that, and up to this many they do for a few outages.
+/// Up to this many ties, a large network can afford it for the few outages that nothing else decides.
 inline constexpr int most_lockstep_ties = 300;
 /// An area with up to this many buses makes all its factors anew whenever it needs any.
 inline constexpr int cheaply_factored_buses = 500;

@@ -230,6 +230,11 @@ TEST(HardOutages, OfALargeNetworkPassASwitchbackByRelaxation) {
   expect_solved(71'001'270, "generator-113", continuation::modest_area_buses);
 }
 
+TEST(HardOutages, OfALargeNetworkWithFewTiesAreSolvedInLockstepIfNothingElseDecides) {
+  expect_solved(81'001'530, "generator-77", continuation::modest_area_buses);
+  expect_solved(84'000'056, "branch-159", continuation::modest_area_buses);
+}
+
 TEST(HardOutages, OfALargeNetworkAreNoCollapseAtASwitchbackThatIsNotPassed) {
   const RandomStudy study = one_outage_of(71'000'103, "branch-408", continuation::modest_area_buses);
   const auto run = Federation(study.grid, study.outages, study.conditions).solve();

@@ -100,14 +100,17 @@ struct Case {
 };
 
 /// Of two legal limit states either may be reported, unless ours is the one on which a voltage has collapsed, or
-/// they are far apart and ours is not on the curve.
+/// ours is further from the end of the curve than a jump.
 void judge_other_state(const CentralState& ours, const Case& each, Audit& audit) {
   const CentralState& central = *each.central;
   double below_pu = 0;
+  double apart_pu = 0;
   bool is_sunk = false;
   bool is_abnormal = false;
   for (std::size_t bus = 0; bus < ours.vm.size(); ++bus) {
-    if (const double gap_pu = central.vm[bus] - ours.vm[bus]; ours.energised[bus] && std::abs(gap_pu) >= same_root_pu) {
+    const double gap_pu = ours.energised[bus] ? central.vm[bus] - ours.vm[bus] : 0;
+    apart_pu = std::max(apart_pu, std::abs(gap_pu));
+    if (std::abs(gap_pu) >= same_root_pu) {
       const auto [low, high] = std::minmax(ours.vm[bus], central.vm[bus]);
       below_pu = std::max(below_pu, gap_pu);
       is_sunk = is_sunk || (gap_pu > 0 && low < lowest_normal_pu);
@@ -116,7 +119,7 @@ void judge_other_state(const CentralState& ours, const Case& each, Audit& audit)
   }
   const bool same_limits = ours.limit == central.limit;
   const double difference_pu = distance_pu(ours, central);
-  require(!each.is_connected || (!same_limits && !is_abnormal),
+  require(!each.is_connected || (!same_limits && !is_abnormal && apart_pu <= with_every_jump.jump_pu),
           "it is {:.1e} pu from the connected state, in {} limit states, between {:.3f} and {:.3f} pu; {}",
           difference_pu, same_limits ? "the same" : "other", lowest_pu(ours), std::ranges::max(ours.vm),
           each.solution());

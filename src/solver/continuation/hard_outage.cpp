@@ -31,13 +31,11 @@ bool is_rising(const Linearisation& point) {
   return highest > -lowest;
 }
 
-/// A nose may end a curve that never was the upper branch, as when a remote plant is replaced by its fixed output, or
-/// one on which the voltages run upward. A modest network can afford to look beyond every nose, and a small one has.
+/// A nose may end a curve that never was the upper branch, as when a remote plant is replaced by its fixed output. A
+/// modest network can afford to look beyond every nose, and a small one has.
 bool may_hide_sound_root(const IslandProblem& problem, const CheckedPoint& start, const Verdict& verdict) {
-  if (verdict.is_root() || verdict.reason == peer::REASON_UNDETERMINED || problem.is_small) {
-    return false;
-  }
-  return problem.is_modest || falls_with_support(start->at) || (verdict.point && is_rising(*verdict.point.point));
+  return !verdict.is_root() && verdict.reason != peer::REASON_UNDETERMINED && !problem.is_small &&
+         (problem.is_modest || falls_with_support(start->at));
 }
 
 /// Lets the plants move toward their setpoints and then, if it is `thorough`, starts as a central solver would.
@@ -68,6 +66,9 @@ Task<Verdict> on_upper_branch(Coordinator& coordinator, CheckedPoint start, Verd
     if (!found.is_sound()) {
       found = co_await seek_sound_root(coordinator, start, !is_twinless);
     }
+  } else if (verdict.reason == peer::REASON_COLLAPSE && !problem.is_small && is_rising(*verdict.point.point)) {
+    // Where the voltages run upward, the plants may find a state further down.
+    found = co_await seek_sound_root(coordinator, start, false);
   }
   // Long steps check no point just where the last plant reaches its limit.
   const bool may_lose_control =

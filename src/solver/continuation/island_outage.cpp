@@ -29,9 +29,8 @@ std::shared_ptr<const Equivalent> at_base_solution(const OwnerView& view, const 
   return std::make_shared<const Equivalent>(std::move(area));
 }
 
-bool all_areas_are(const OwnerView& view, bool (peer::Outline::*size)() const,
-                   int most_ties = continuation::small_network_ties) {
-  return std::ssize(view.interconnection->x_nodes) <= most_ties &&
+bool all_areas_are(const OwnerView& view, bool (peer::Outline::*size)() const) {
+  return std::ssize(view.interconnection->x_nodes) <= continuation::small_network_ties &&
          std::ranges::all_of(view.equivalents, [&](const auto& each) { return (each.second.outline().*size)(); });
 }
 
@@ -186,15 +185,12 @@ Task<IslandOutcome> solve_island_outage(Channel& channel, const OwnerView& view,
                                    : std::make_shared<const Equivalents>(parties, std::move(others), nullptr);
     return position;
   };
-  const bool has_capacitor = std::ranges::any_of(
-      view.equivalents, [](const auto& each) { return each.second.outline().has_series_capacitor(); });
-  const IslandProblem problem{parties,
-                              is_small(view),
-                              start,
-                              std::move(handover),
-                              has_capacitor,
-                              all_areas_are(view, &peer::Outline::is_modest),
-                              all_areas_are(view, &peer::Outline::is_modest, continuation::most_lockstep_ties)};
+  const bool has_capacitor = std::ranges::any_of(view.equivalents, [](const auto& each) {
+    return each.second.outline().has_series_capacitor() || !each.second.outline().is_modest();
+  });
+  const IslandProblem problem{parties,       is_small(view),
+                              start,         std::move(handover),
+                              has_capacitor, all_areas_are(view, &peer::Outline::is_modest)};
   Verdict verdict = co_await solve_outage(channel, problem, key);
   while (parties->slack_ends.restart()) {
     verdict = co_await solve_outage(channel, problem, key);

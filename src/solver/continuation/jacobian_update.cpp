@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numeric>
 #include <random>
+#include <ranges>
 
 #include "solver/area/jacobian.hpp"
 #include "solver/constants.hpp"
@@ -69,12 +70,14 @@ class Directions {
 
   [[nodiscard]] int count() const { return static_cast<int>(found_.size()) - 1; }
 
-  [[nodiscard]] double largest_change() const {
-    double largest = 0;
-    for (int row = 0; row < size_; ++row) {
-      largest = std::max(largest, std::abs(change_[row][row]));
+  [[nodiscard]] double largest_change() const { return std::abs(change_[stiffest_row()][stiffest_row()]); }
+
+  /// A plant that switches changes one direction by far more than the weak surroundings of a nose could hide. The
+  /// subspace does not hold that direction, and an update without it can give the determinant the wrong sign.
+  void add_largest_change() {
+    if (largest_change() > continuation::weak_surroundings_pu) {
+      add({change_[stiffest_row()], change_[stiffest_row()] + size_});
     }
-    return largest;
   }
 
   [[nodiscard]] Vectors found() const { return {found_.begin() + 1, found_.end()}; }
@@ -148,6 +151,10 @@ class Directions {
   }
 
  private:
+  [[nodiscard]] int stiffest_row() const {
+    return std::ranges::max(std::views::iota(0, size_), {}, [this](int row) { return std::abs(change_[row][row]); });
+  }
+
   /// Gram and Schmidt's method. It leaves out the vectors of which no more than `least` is left.
   static void extend(Vectors& basis, Vectors vectors, double least) {
     for (std::vector<double>& vector : vectors) {
@@ -202,6 +209,7 @@ bool find_update(const ReducedArea& area, const KnownJacobian& known, UpdateHist
     for (const auto& step : history.steps) {
       directions.add(*step);
     }
+    directions.add_largest_change();
     while (directions.add_block()) {
       if (directions.count() > std::max(continuation::affordable_rank, known.exact.rows() / 6)) {
         return false;

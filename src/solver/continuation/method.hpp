@@ -23,10 +23,9 @@ struct IslandProblem {
   /// At a share of 0. An outage has only the first kind of start.
   std::function<Position(peer::PathStart::Kind)> start;
   Handover handover;
-  bool has_series_capacitor = true;    ///< Or may have.
-  bool is_modest = false;              ///< It can afford lockstep at every nose.
-  bool affords_rare_lockstep = false;  ///< Though it is not modest, it can where long steps have shown nothing.
-  bool has_last_solution = false;      ///< Of a base case: that start is not just the model's.
+  bool has_series_capacitor = true;  ///< Or may have.
+  bool is_modest = false;            ///< It can afford lockstep at every nose.
+  bool has_last_solution = false;    ///< Of a base case: that start is not just the model's.
 };
 
 inline constexpr Tolerance outage_tolerance{continuation::outage_tie_tolerance_pu, continuation::last_boundary_step};

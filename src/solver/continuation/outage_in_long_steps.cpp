@@ -46,18 +46,27 @@ class OutageInLongSteps {
     } else if (!problem_.is_modest && verdict.reason != peer::REASON_UNDETERMINED) {
       verdict = co_await test_nose(std::move(verdict));
     }
-    if (problem_.is_modest || (problem_.affords_rare_lockstep && verdict.reason == peer::REASON_UNDETERMINED)) {
-      coordinator_.ask_for_whole_jacobians();
-      verdict = co_await solve_in_lockstep(coordinator_, problem_, start_);
+    if (problem_.is_modest) {
+      verdict = co_await in_lockstep();
     }
     if (verdict.reason == peer::REASON_UNDETERMINED) {
       coordinator_.set_budget(coordinator_.exchanges() + continuation::brief_search_exchanges);
       verdict = co_await fall_back(coordinator_);
     }
+    // It comes last in a large network, where it may use up all that the outage may spend.
+    if (verdict.reason == peer::REASON_UNDETERMINED && !problem_.is_modest &&
+        problem_.parties->x_count <= continuation::most_lockstep_ties) {
+      verdict = co_await in_lockstep();
+    }
     co_return verdict;
   }
 
  private:
+  Task<Verdict> in_lockstep() {
+    coordinator_.ask_for_whole_jacobians();
+    return solve_in_lockstep(coordinator_, problem_, start_);
+  }
+
   Task<Verdict> follow_from(CheckedPoint point, double widest_share = 1) {
     return follow_curve(
         coordinator_, std::move(point), outage_tolerance, [this](Coordinator& each) { return fall_back(each); },
