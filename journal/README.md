@@ -194,6 +194,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [last-state-misreports-reactive-output](last-state-misreports-reactive-output.md) | A last state showed reserve that a plant lacked |
 | [last-state-share-null-at-a-dark-owner](last-state-share-null-at-a-dark-owner.md) | A last state had no share at its dark owner |
 | [late-refusal-forgets-its-stage](late-refusal-forgets-its-stage.md) | A refusal after a blackout blamed the submissions, and named nobody |
+| [leads-on-rounds-and-links](leads-on-rounds-and-links.md) | Three leads on rounds and links that were ruled out |
 | [leaver-goes-on-serving](leaver-goes-on-serving.md) | A center that had left went on serving |
 | [leaver-that-was-down-goes-on-serving](leaver-that-was-down-goes-on-serving.md) | A center that was down when it left went on serving |
 | [ledger-fetches-flood-a-slow-link](ledger-fetches-flood-a-slow-link.md) | Fetches of the ledger flooded a slow link |
@@ -223,9 +224,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [old-charter-file-makes-latest-go-back](old-charter-file-makes-latest-go-back.md) | A folder from before a center grew made `latest` go back |
 | [old-solution-changes-when-a-center-joins](old-solution-changes-when-a-center-joins.md) | A solution read differently once a center joined |
 | [one-cut-link-stalls-every-exchange](one-cut-link-stalls-every-exchange.md) | One cut link stalled every exchange |
+| [one-overdue-replica-refuses-for-its-center](one-overdue-replica-refuses-for-its-center.md) | One replica with a fast clock refused a snapshot for its center |
 | [one-read-exhausts-memory](one-read-exhausts-memory.md) | One read exhausted the memory |
 | [one-regulating-unit-base-case-refused](one-regulating-unit-base-case-refused.md) | Few units with little reactive range got solvable cases refused |
-| [one-replica-refuses-for-its-center](one-replica-refuses-for-its-center.md) | One replica with a fast clock refused a snapshot for its center |
 | [one-slow-clock-refuses-a-snapshot](one-slow-clock-refuses-a-snapshot.md) | One slow clock refused a snapshot |
 | [operators-folder-never-gets-the-charter](operators-folder-never-gets-the-charter.md) | The operator's folder never learned an adopted charter |
 | [outage-angles-out-by-four-tolerances](outage-angles-out-by-four-tolerances.md) | Solved outages were four tolerances out at the far end of a long area |

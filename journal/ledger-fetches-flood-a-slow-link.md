@@ -27,5 +27,16 @@ now begin with 16 entries and grow fourfold only while the asker is soon back, a
 the test in `tests/bugs`.
 `SlowLink.AnEmptyDiskGetsEachPageOfTheLogOnce` is for the pages.
 
-**Still open.** The test in `tests/bugs` failed in one of three runs of the whole suite: on 0.27 Mbit/s the replica needed 332 kB,
-and had received 1,003. The cause was not found. The test keeps its limits, and is marked as an open bug again.
+## The rest of it
+
+The test in `tests/bugs` still failed now and then: on 0.27 Mbit/s the replica needed 332 kB, and had received 1,003. The
+ledger was the suspect, and was innocent. Of 150 such starts, with each connection's bytes on record, all had the ledger after
+11 to 15 s, and most were healthy after 500 to 700 kB. About one in twenty was not, for one of two causes.
+
+- **A sibling was silent for 2 s**, as its TCP stream recovered on the full link, just when the survey of blobs began. Every
+  blob then had one holder, and so was copied before the replica would be healthy. That went on for all 512 of the survey
+  although the sibling was back, and the start then began again anyway. Now it begins again before the next eight.
+  Test: `SlowLink.AnEmptyDiskStopsCopyingForASiblingThatWasOnlySilent`, in which 500 blobs were copied before.
+- **The survey never left**, since [dropped packets stayed in flight](dropped-packets-stay-in-flight.md).
+
+With both cured, 96 of 96 such starts were healthy within 28 s and 790 kB.

@@ -182,6 +182,11 @@ void CatchUp::copy(Wants wants, const std::string& survey_after) {
     survey(survey_after);
     return;
   }
+  // All that a silent sibling holds has looked scarce, and on a slow link a sibling is often silent for a while.
+  if (const Present now = present(); !std::ranges::includes(std::views::keys(present_), std::views::keys(now))) {
+    begin_again(watch_interval);
+    return;
+  }
   const std::size_t count = std::min(wants.size(), copies_at_once);
   const Wants batch(wants.end() - count, wants.end());
   wants.resize(wants.size() - count);

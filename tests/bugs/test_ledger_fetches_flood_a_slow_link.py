@@ -2,13 +2,12 @@
 
 from deployment import synth
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 from wide_area import WideArea
 
 SNAPSHOTS, CROSSING_S, MOST_COPIES = 300, 10, 3
 
 
-@open_bug("ledger-fetches-flood-a-slow-link", is_race=True)
 @in_namespaces
 def test_an_empty_replica_receives_little_more_on_a_slow_link_than_on_a_fast_one(program, tmp_path):
     study = synth(program, tmp_path, "--areas 3 --buses 90 --ties 30 --contingencies 3")

@@ -47,6 +47,39 @@ TEST(SlowLink, AnEmptyDiskGetsEachPageOfTheLogOnce) {
   EXPECT_LT(records, 3 * snapshots / 2);
 }
 
+TEST(SlowLink, AnEmptyDiskStopsCopyingForASiblingThatWasOnlySilent) {
+  SimulatedCenter center({});
+  ASSERT_TRUE(center.start_all());
+  constexpr int snapshots = 100;
+  for (int snapshot = 1; snapshot <= snapshots; ++snapshot) {
+    center.publish(snapshot);
+  }
+  center.world.run_for(5s);
+  center.machine(1).pause();
+  center.restart_with(2, {});
+  const auto copied = [&] { return center.world.counted("blob_copied_before_healthy"); };
+  center.world.conditions().within_center = {50ms, 51ms};
+  ASSERT_TRUE(center.world.run_until([&] { return copied() > 0; }, 20s));
+  center.machine(1).resume();
+  EXPECT_TRUE(center.await_healthy(2, 20s));
+  EXPECT_LT(copied(), snapshots / 2);
+}
+
+TEST(SlowLink, ALongReplyThatIsLostIsSentAgain) {
+  SimulatedCenter center({});
+  ASSERT_TRUE(center.start_all());
+  ASSERT_EQ(center.submit(0, 1, crossing_in(2s, 'a')), Saved::yes);
+  center.world.run_for(1s);
+  center.machine(1).crash();
+  center.world.run_for(1s);
+  int copies = 0;
+  center.network.drop_if(
+      [&](ReplicaId, ReplicaId, const auto& sent) { return !sent.reply().content().empty() && ++copies == 1; });
+  center.restart_with(2, {});
+  EXPECT_TRUE(center.await_healthy(2, 30s));
+  EXPECT_EQ(copies, 2);
+}
+
 TEST(SlowLink, AModelIsSaved) {
   SimulatedCenter center({});
   ASSERT_TRUE(center.start_all());
