@@ -139,8 +139,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [backup-of-a-parted-replica-is-called-whole](backup-of-a-parted-replica-is-called-whole.md) | A backup of a parted replica was called whole |
 | [backup-of-a-replica-that-cannot-write](backup-of-a-replica-that-cannot-write.md) | A backup of a read-only disk was called whole |
 | [backup-takes-a-running-replica-for-stopped](backup-takes-a-running-replica-for-stopped.md) | `backup` took a replica that gave no answer for a stopped one |
+| [backups-before-an-amendment-never-start](backups-before-an-amendment-never-start.md) | Backups from before an amendment never started |
 | [branch-into-itself-corrupts-the-heap](branch-into-itself-corrupts-the-heap.md) | A branch into itself wrote past a heap block |
 | [branch-into-itself-kills-a-center](branch-into-itself-kills-a-center.md) | A branch into itself killed every replica of a center |
+| [browsers-trust-a-retired-key](browsers-trust-a-retired-key.md) | Browsers trust a retired key |
 | [catch-up-never-ends-on-a-slow-link](catch-up-never-ends-on-a-slow-link.md) | Catching up never ended on a slow link |
 | [closed-tie-published-past-a-right-angle](closed-tie-published-past-a-right-angle.md) | A closed tie was published past a right angle |
 | [collapse-that-no-center-names](collapse-that-no-center-names.md) | A collapse that no center names |
@@ -174,6 +176,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [file-cut-inside-its-last-number-is-taken](file-cut-inside-its-last-number-is-taken.md) | A file cut inside its last number was taken |
 | [first-of-two-joined-files-dropped](first-of-two-joined-files-dropped.md) | The first of two joined files was dropped |
 | [flipped-log-bit-after-a-checkpoint-gives-404](flipped-log-bit-after-a-checkpoint-gives-404.md) | A flipped bit in the log left a mixture of pages |
+| [founders-with-other-settings-look-healthy](founders-with-other-settings-look-healthy.md) | Founders with different charters looked healthy |
 | [full-disks-take-latest-away](full-disks-take-latest-away.md) | Full disks took `latest` away |
 | [full-disks-that-differ-never-restart](full-disks-that-differ-never-restart.md) | Disks that filled a snapshot apart never became healthy again |
 | [growth-waits-for-one-dead-replica](growth-waits-for-one-dead-replica.md) | A growth waited for one dead replica |
@@ -194,6 +197,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [last-state-misreports-reactive-output](last-state-misreports-reactive-output.md) | A last state showed reserve that a plant lacked |
 | [last-state-share-null-at-a-dark-owner](last-state-share-null-at-a-dark-owner.md) | A last state had no share at its dark owner |
 | [late-refusal-forgets-its-stage](late-refusal-forgets-its-stage.md) | A refusal after a blackout blamed the submissions, and named nobody |
+| [leads-in-the-operators-commands](leads-in-the-operators-commands.md) | Leads in the operator's commands |
 | [leads-on-rounds-and-links](leads-on-rounds-and-links.md) | Three leads on rounds and links that were ruled out |
 | [leaver-goes-on-serving](leaver-goes-on-serving.md) | A center that had left went on serving |
 | [leaver-that-was-down-goes-on-serving](leaver-that-was-down-goes-on-serving.md) | A center that was down when it left went on serving |
@@ -223,6 +227,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [octave-blocks-misread](octave-blocks-misread.md) | Octave's blocks were misread |
 | [old-charter-file-makes-latest-go-back](old-charter-file-makes-latest-go-back.md) | A folder from before a center grew made `latest` go back |
 | [old-solution-changes-when-a-center-joins](old-solution-changes-when-a-center-joins.md) | A solution read differently once a center joined |
+| [old-tokens-work-until-a-restart](old-tokens-work-until-a-restart.md) | Old tokens worked until a restart |
 | [one-cut-link-stalls-every-exchange](one-cut-link-stalls-every-exchange.md) | One cut link stalled every exchange |
 | [one-overdue-replica-refuses-for-its-center](one-overdue-replica-refuses-for-its-center.md) | One replica with a fast clock refused a snapshot for its center |
 | [one-read-exhausts-memory](one-read-exhausts-memory.md) | One read exhausted the memory |
@@ -264,6 +269,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [retention-erases-solutions-that-fit](retention-erases-solutions-that-fit.md) | Two retention limits erased solutions that fitted both |
 | [retired-key-gets-the-new-token](retired-key-gets-the-new-token.md) | The commands sent the new token to a retired key |
 | [retired-key-let-in-by-a-returning-replica](retired-key-let-in-by-a-returning-replica.md) | A replica that had missed a retirement let the old key in |
+| [retired-key-taken-until-the-news-arrives](retired-key-taken-until-the-news-arrives.md) | A returning replica took a retired key until it heard better |
 | [reused-roster-gives-false-410](reused-roster-gives-false-410.md) | A reused roster gave a false 410 |
 | [rows-above-the-header-dropped](rows-above-the-header-dropped.md) | Rows above the header were dropped |
 | [sanitizers](sanitizers.md) | Runs under the sanitizers |

@@ -14,3 +14,5 @@ learns more. They go 16 at a time, each lot after the answer to the last, since 
 before anyone who knows still takes it for that moment.
 
 **Test.** `tests/bugs/test_retired_key_let_in_by_a_returning_replica.py`.
+
+That moment was [closed later](retired-key-taken-until-the-news-arrives.md).

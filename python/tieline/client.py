@@ -75,19 +75,28 @@ def _read_token(file: Path) -> str:
     return file.read_text()
 
 
-def _http_addresses(folder: Path, settings: list[dict[str, Any]]) -> list[str]:
+def _url(settings: dict[str, Any]) -> str:
+    """A replica that listens at all addresses has a certificate only for its own host."""
+    host, _, port = settings["http"].rpartition(":")
+    if host in ("0.0.0.0", "[::]") and "address" in settings:
+        return f"https://{settings['address'].rpartition(':')[0]}:{port}"
+    return f"{'http' if is_loopback(f'http://{host}') else 'https'}://{host}:{port}"
+
+
+def _urls(folder: Path, settings: list[dict[str, Any]]) -> list[str]:
     """Where `place` is run, the settings are ahead of the charter. On a replica's machine they fall behind it."""
     charter = folder / settings[0]["federation"]
     if (folder / "card.toml").exists() or not charter.exists():
-        return [each["http"] for each in settings]
+        return [_url(each) for each in settings]
     cards = {card["name"]: card for card in tomllib.loads(charter.read_text("utf-8-sig"))["centers"]}
     by_index = {each["replica"]: each for each in settings}
-    addresses = []
+    urls = []
     for index, address in enumerate(cards.get(settings[0]["center"], {}).get("replicas", [])):
         host, _, port = address.rpartition(":")
         is_current = index in by_index and by_index[index].get("address", address) == address
-        addresses.append(by_index[index]["http"] if is_current else f"{host}:{int(port) + 1}")
-    return addresses
+        http = by_index[index]["http"] if is_current else f"{host}:{int(port) + 1}"
+        urls.append(_url({"http": http, "address": address}))
+    return urls
 
 
 class Client:
@@ -112,8 +121,7 @@ class Client:
         settings = [tomllib.loads(file.read_text("utf-8-sig")) for file in sorted(folder.glob("replica-*.toml"))]
         if not settings:
             raise ValueError(f"{folder} is not a center's folder: it has no replica-I.toml")
-        addresses = _http_addresses(folder, settings)
-        urls = [f"{'http' if is_loopback(f'http://{address}') else 'https'}://{address}" for address in addresses]
+        urls = _urls(folder, settings)
         token = _read_token(folder / settings[0]["tokens"][role])
         return cls(urls, token, authority=folder / "keys/authority.pem", patience_s=patience_s)
 

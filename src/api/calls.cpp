@@ -82,6 +82,7 @@ Calls::Calls(const Server::Context& context, const Queues& queues)
       certificates_(context.certificates),
       machine_warnings_(context.machine_warnings),
       disk_(context.disk),
+      disputes_(context.disputes),
       identity_(identity_of(context.config)),
       federation_(context.config.federation),
       reader_tasks_(queues.reader_tasks),
@@ -114,8 +115,14 @@ void Calls::in_turn(node::Wanted wanted, node::Answered<Text> done, std::functio
 }
 
 void Calls::health(Request& /*request*/, const Respond& respond) {
-  desk_.check_health([self = shared_from_this(), respond](const std::optional<node::Hindrance>& hindrance) {
-    Response response = hindrance ? failure(node::not_caught_up()) : Response();
+  desk_.check_health([self = shared_from_this(), respond](std::optional<node::Hindrance> hindrance) {
+    Response response;
+    if (hindrance) {
+      response = failure(node::not_caught_up());
+      for (const std::string& dispute : self->disputes_()) {
+        hindrance->message = fmt::format("{}; {}", dispute, hindrance->message);
+      }
+    }
     response.start = render_health(hindrance, self->desk_.position(), self->identity_.membership);
     respond(std::move(response));
   });
@@ -125,10 +132,11 @@ void Calls::recover(Request& request, const Respond& respond) {
   const bool accepted = request.query.flag("accept_loss").value_or(false);
   or_refuse<node::Override>(respond, [&](const node::Override& result) {
     if (accepted) {
+      certificates_.vouch_for_all();
       spdlog::warn("event=override passed_over={}", node::names_of(result.passed_over, identity_.membership));
     }
     respond({.start = render_override(result, accepted, identity_)});
-  })(desk_.override_wait(!accepted));
+  })(desk_.override_wait(!accepted, certificates_.kept_waiting()));
 }
 
 void Calls::metrics(Request& /*request*/, const Respond& respond) {
@@ -144,9 +152,10 @@ void Calls::metrics(Request& /*request*/, const Respond& respond) {
 
 void Calls::status(Request& /*request*/, const Respond& respond) {
   desk_.overview([self = shared_from_this(), respond](const node::Overview& overview) {
+    std::vector<std::string> warnings = self->disputes_();
+    std::ranges::move(self->machine_warnings_(), std::back_inserter(warnings));
     respond({.status = overview.healthy ? 200U : 503U,
-             .start = render_status(overview, self->identity_, self->runtime_.wall_time(), self->machine_warnings_(),
-                                    self->disk_())});
+             .start = render_status(overview, self->identity_, self->runtime_.wall_time(), warnings, self->disk_())});
   });
 }
 

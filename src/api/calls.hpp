@@ -61,6 +61,7 @@ class Calls : public std::enable_shared_from_this<Calls> {
   node::KnownCertificates& certificates_;
   std::function<std::vector<std::string>()> machine_warnings_;
   std::function<std::optional<node::DiskOutlook>()> disk_;
+  std::function<std::vector<std::string>()> disputes_;
   Identity identity_;
   node::FederationConfig federation_;
   std::weak_ptr<ReadQueue> reader_tasks_;

@@ -1,7 +1,6 @@
 #include "api/router.hpp"
 
 #include <fmt/format.h>
-#include <openssl/crypto.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
@@ -38,16 +37,36 @@ Response with_header(Response response, std::string_view name, std::string value
   return response;
 }
 
+std::string bearer_token(std::string_view authorization) {
+  constexpr std::string_view scheme = "Bearer ";
+  return std::string(boost::istarts_with(authorization, scheme) ? authorization.substr(scheme.size()) : "");
+}
+
+Response unauthorized(std::string_view cause) {
+  return with_header(failure(401, "unauthorized", cause), "WWW-Authenticate", "Bearer");
+}
+
+/// A stream outlasts its admission, and must end with its token.
+Respond while_allowed(std::function<bool()> allowed, Respond respond) {
+  return [allowed = std::move(allowed), respond = std::move(respond)](Response response) {
+    if (response.more && !allowed()) {
+      response = unauthorized("the bearer token has been replaced");
+    } else if (response.more) {
+      response.more = [allowed, more = std::move(response.more)](Respond next) {
+        more(while_allowed(allowed, std::move(next)));
+      };
+    }
+    respond(std::move(response));
+  };
+}
+
 class Router final : public Service {
  public:
   explicit Router(const Server::Context& context)
-      : post_(context.post), queues_(context), calls_(std::make_shared<Calls>(context, queues_)) {
-    for (const auto& [role, token] : context.config.tokens) {
-      if (!token.empty()) {
-        tokens_.emplace(role, Digest::of(token));
-      }
-    }
-  }
+      : post_(context.post),
+        queues_(context),
+        calls_(std::make_shared<Calls>(context, queues_)),
+        tokens_(context.tokens) {}
 
   std::variant<Admitted, Response> admit(const Head& head) override {
     const std::size_t mark = std::min(head.target.find('?'), head.target.size());
@@ -76,12 +95,13 @@ class Router final : public Service {
  private:
   std::variant<Admitted, Response> admit(const Route& route, const Head& head, std::string_view id,
                                          std::string_view query) {
+    const std::string token = bearer_token(head.authorization);
     if (route.role) {
-      const std::optional<Role> role = role_of(head.authorization);
+      const std::optional<Role> role = tokens_->role_of(token);
       if (!role) {
         const char* cause = head.authorization.empty() ? "this call needs the header \"Authorization: Bearer TOKEN\""
                                                        : "the bearer token is not one of this center's";
-        return with_header(failure(401, "unauthorized", cause), "WWW-Authenticate", "Bearer");
+        return unauthorized(cause);
       }
       if (*role < *route.role) {
         return failure(403, "forbidden",
@@ -95,10 +115,11 @@ class Router final : public Service {
       return failure({node::Obstacle::bad_input, error.what()});
     }
     return Admitted{route.most_body_bytes, request->query.text("wait") ? CallKind::waiting_read : route.kind,
-                    [this, &route, request](std::string body, node::Wanted wanted, Respond respond) {
+                    [this, &route, request, token](std::string body, node::Wanted wanted, Respond respond) {
                       request->wanted = std::move(wanted);
                       request->body = std::move(body);
-                      dispatch(route, request, std::move(respond));
+                      auto allowed = [tokens = tokens_, token] { return tokens->role_of(token).has_value(); };
+                      dispatch(route, request, while_allowed(std::move(allowed), std::move(respond)));
                     }};
   }
 
@@ -118,26 +139,10 @@ class Router final : public Service {
     }
   }
 
-  /// Digests are compared, all of them and in full, so the time tells nothing of a token's length or letters.
-  [[nodiscard]] std::optional<Role> role_of(std::string_view authorization) const {
-    constexpr std::string_view scheme = "Bearer ";
-    if (!boost::istarts_with(authorization, scheme)) {
-      return std::nullopt;
-    }
-    const Digest offered = Digest::of(authorization.substr(scheme.size()));
-    std::optional<Role> highest;
-    for (const auto& [role, token] : tokens_) {
-      if (CRYPTO_memcmp(offered.value.data(), token.value.data(), token.value.size()) == 0) {
-        highest = role;
-      }
-    }
-    return highest;
-  }
-
   std::function<void(Task)> post_;
   Calls::Queues queues_;
   std::shared_ptr<Calls> calls_;
-  std::map<Role, Digest> tokens_;
+  std::shared_ptr<const node::Tokens> tokens_;
 };
 
 }  // namespace

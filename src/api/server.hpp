@@ -14,6 +14,7 @@
 #include "node/desk/desk.hpp"
 #include "node/disk_forecast.hpp"
 #include "node/known_certificates.hpp"
+#include "node/tokens.hpp"
 
 namespace tieline::api {
 
@@ -22,6 +23,7 @@ class Server {
  public:
   struct Context {
     const node::NodeConfig& config;
+    std::shared_ptr<const node::Tokens> tokens;
     node::Desk& desk;  ///< Used on the protocol thread only, as is `runtime`.
     Runtime& runtime;
     /// Runs a task on the protocol thread. It is called from the server's thread.
@@ -33,6 +35,8 @@ class Server {
     node::KnownCertificates& certificates;
     std::function<std::vector<std::string>()> machine_warnings;
     std::function<std::optional<node::DiskOutlook>()> disk = [] { return std::nullopt; };
+    /// Why peers that answer are not connected. Health tells that to anyone, so it holds nothing private.
+    std::function<std::vector<std::string>()> disputes = [] { return std::vector<std::string>(); };
   };
 
   /// Listens before it returns. Throws std::runtime_error if the address cannot be used.

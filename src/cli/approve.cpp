@@ -22,8 +22,12 @@ void run_approve(const ApproveOptions& options) {
   node::parse_federation(text, options.file);
   Contact contact = options.where.contact(node::Role::admin, Whereabouts::Default::only_center);
   const std::string path = fmt::format("/v1/approvals?dry_run={}", options.dry_run);
-  const Json answer = expect(contact.insist(
-      [&](Client& client) { return client.send("POST", path, "application/toml", text); }, for_seconds(patience_s)));
+  // An approval may rightly take long, so a quick call finds out first whether the replica answers at all.
+  const auto post = [&](Client& client) {
+    const Response health = client.get("/v1/health", std::chrono::seconds(3));
+    return health.status == 0 ? health : client.send("POST", path, "application/toml", text);
+  };
+  const Json answer = expect(contact.insist(post, for_seconds(patience_s)));
   for (const Json& change : answer.at("changes")) {
     fmt::print("  {}\n", text_of(change));
   }

@@ -35,15 +35,10 @@ void report(const store::Copied& copied, const std::filesystem::path& to) {
   fmt::print("Copied the records of {} solutions and {} blobs to {}\n", copied.solutions, copied.blobs, to.string());
 }
 
-/// One that listens at all addresses has a certificate only for its host in the charter.
 std::string url_of(const std::filesystem::path& file, const node::DataConfig& config) {
   const node::TomlTable settings = node::read_replica_settings(file);
-  node::Address address = node::parse_address(settings, "http", settings.text("http"));
-  if (address.host != "0.0.0.0" && address.host != "::") {
-    return address.url();
-  }
-  address.host = config.card().replicas.at(config.self.index).host;
-  return "https://" + address.text();
+  return node::parse_address(settings, "http", settings.text("http"))
+      .url_for(config.card().replicas.at(config.self.index));
 }
 
 /// Silence does not show that a replica has stopped: it may be starting, paused or out of reach.
@@ -108,6 +103,23 @@ void back_up(const BackupOptions& options) {
   }
 }
 
+void restore(const BackupOptions& options) {
+  const node::DataConfig config = node::read_data_config(options.config);
+  require_owner(std::filesystem::absolute(options.config).parent_path());
+  clean_up_on_signals();
+  report(node::restore(config, options.folder), config.data_dir);
+  const std::uint64_t filed = config.federation.membership.revision;
+  if (const std::uint64_t stored = node::stored_revision(config); stored < filed) {
+    const std::filesystem::path kept = options.folder / std::filesystem::path(store::charter_copy);
+    fmt::print(stderr,
+               "This backup is from revision {} of the federation, and {} is revision {}. That is well if any replica "
+               "of any center has kept the later records. If none has, put {} in that file's place on every machine "
+               "before the start, and amend again.\n",
+               stored, config.federation_file.string(), filed,
+               exists(kept) ? kept.string() : "the earlier federation.toml");
+  }
+}
+
 CLI::App& declare(CLI::App& command, BackupOptions& options, const std::string& folder_help) {
   command.add_option("--config", options.config, "The replica's settings, replica-I.toml")->required();
   command.add_option("backup", options.folder, folder_help)->required();
@@ -126,12 +138,7 @@ void add_backup(CLI::App& app) {
   backup.callback([options] { back_up(*options); });
   declare(*app.add_subcommand("restore", "Fill a replica's empty data folder from its backup"), *options,
           "A folder that backup made")
-      .callback([options] {
-        const node::DataConfig config = node::read_data_config(options->config);
-        require_owner(std::filesystem::absolute(options->config).parent_path());
-        clean_up_on_signals();
-        report(node::restore(config, options->folder), config.data_dir);
-      });
+      .callback([options] { restore(*options); });
 }
 
 }  // namespace tieline::cli

@@ -25,7 +25,7 @@ struct Response {
   [[nodiscard]] bool ok() const { return status >= 200 && status < 300; }
   /// Whether the same call may succeed later or at another replica.
   [[nodiscard]] bool transient() const { return status == 0 || status == 503 || status == 507; }
-  /// Whether a sibling may not share this refusal. New tokens reach the replicas one restart at a time, and a clock may
+  /// Whether a sibling may not share this refusal. New tokens reach the replicas one at a time, and a clock may
   /// be wrong.
   [[nodiscard]] bool is_one_replicas_word() const;
   /// The cause of a failure, for people.

@@ -28,6 +28,7 @@ struct KeyOptions {
   std::uint32_t index = 0;
   fs::path out;
   bool tokens = false;
+  bool drop_old_tokens = false;
   bool authority = false;
   bool drop_old_authority = false;
 };
@@ -54,17 +55,25 @@ void renew_certificates(const fs::path& folder) {
   fmt::print("A replica reads its own when it starts, which retires its older ones. Restart one at a time.\n");
 }
 
-void renew_tokens(const fs::path& folder) {
-  own_card(folder);
-  // A replica reads its certificate when it reads its tokens, so none with an older one has any use for these.
-  for (std::uint32_t index = 0; fs::exists(node::certificate_file(node::keys_folder(folder), index)); ++index) {
-    node::note_retirement(folder, index);
+void renew_tokens(const KeyOptions& options) {
+  const fs::path keys = node::keys_folder(options.folder);
+  own_card(options.folder);
+  if (options.tokens) {
+    // A new token must never go to a key that was replaced before it was made.
+    for (std::uint32_t index = 0; fs::exists(node::certificate_file(keys, index)); ++index) {
+      node::note_retirement(options.folder, index);
+    }
+    node::renew_tokens(options.folder);
+    fmt::print("Wrote three new tokens in {}. Hand out retirements.pem with them.\n", keys.string());
   }
-  node::renew_tokens(folder);
-  fmt::print(
-      "Wrote three new tokens in {}. Hand out retirements.pem with them.\n"
-      "A replica reads them when it starts. Restart one at a time.\n",
-      node::keys_folder(folder).string());
+  if (options.drop_old_tokens) {
+    node::drop_old_tokens(options.folder);
+  }
+  fmt::print("Copy {} to each machine. {}\n", (keys / "*.token").string(),
+             options.drop_old_tokens
+                 ? "Its replica then refuses the old tokens within a second."
+                 : "Its replica then takes the new tokens beside the old.\nOnce all programs have them, end the old "
+                   "ones with --drop-old-tokens. A restart ends them too.");
 }
 
 void add_authority(const fs::path& folder) {
@@ -96,8 +105,8 @@ void drop_old_authority(const fs::path& folder) {
 
 void run_renew(const KeyOptions& options) {
   require_owner(options.folder);
-  if (options.tokens) {
-    renew_tokens(options.folder);
+  if (options.tokens || options.drop_old_tokens) {
+    renew_tokens(options);
   } else if (options.authority) {
     add_authority(options.folder);
   } else if (options.drop_old_authority) {
@@ -158,8 +167,10 @@ void run_pack(const fs::path& folder, std::uint32_t index, const fs::path& out) 
   if (const std::optional<fs::path> list = grid::outages_file(folder)) {
     others.push_back(list->filename());
   }
-  if (fs::exists(node::retirements_file(folder / keys))) {
-    others.push_back(node::retirements_file(keys));
+  for (const fs::path& file : {node::retirements_file(keys), node::outgoing_tokens_file(keys)}) {
+    if (fs::exists(folder / file)) {
+      others.push_back(file);
+    }
   }
   for (std::uint32_t each = 0; each < card.center.replicas; ++each) {
     others.insert(others.end(), {node::replica_file("", each), node::certificate_file(keys, each)});
@@ -187,11 +198,13 @@ void add_renew(CLI::App& app) {
   CLI::App& command =
       add_center_command(app, "renew", "Make new certificates for a center's replicas", options->folder);
   CLI::Option* tokens = command.add_flag("--tokens", options->tokens, "Make new tokens instead");
+  CLI::Option* drop = command.add_flag("--drop-old-tokens", options->drop_old_tokens,
+                                       "End the tokens that were replaced; with --tokens, the present ones too");
   CLI::Option* authority =
       command.add_flag("--authority", options->authority, "Instead, put a new authority on the card, beside the old")
-          ->excludes(tokens);
+          ->excludes(tokens, drop);
   command.add_flag("--drop-old-authority", options->drop_old_authority, "Instead, take the old one off the card")
-      ->excludes(tokens, authority);
+      ->excludes(tokens, drop, authority);
   command.callback([options] { run_renew(*options); });
 }
 

@@ -57,13 +57,14 @@ struct Run {
 };
 
 /// Runs until a signal, or until the ledger adopts a charter. It then gives the next run.
-std::optional<Run> serve(Run run) {
+std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tokens) {
   // Time for the news, and the answer to the last approval, to go out.
   constexpr auto parting = std::chrono::milliseconds(250);
   node::require_own_place(run.config);
   node::Node node(run.config);
   if (run.stored_before) {
     node.replica().vault().carry_on_from(*run.stored_before);
+    node.certificates().vouch_for_all();
   }
   if (run.inherits_seat) {
     node.replica().ledger().inherit_seat();
@@ -95,16 +96,23 @@ std::optional<Run> serve(Run run) {
     }
     return node.metrics().render();
   };
+  const auto warnings = [&] {
+    std::vector<std::string> found = node.warnings();
+    std::ranges::move(tokens->warnings(), std::back_inserter(found));
+    return found;
+  };
   const auto server = api::Server::start({.config = node.config(),
+                                          .tokens = tokens,
                                           .desk = *desk,
                                           .runtime = node.runtime(),
                                           .post = node.runtime().poster(),
                                           .metrics = metrics,
                                           .failed_handshakes = node.metrics().failed_client_handshakes,
                                           .certificates = node.certificates(),
-                                          .machine_warnings = [&] { return node.warnings(); },
-                                          .disk = [&] { return node.disk_outlook(); }});
-  spdlog::info("event=started pid={} url={} threads={} revision={}", getpid(), node.config().http.url(),
+                                          .machine_warnings = warnings,
+                                          .disk = [&] { return node.disk_outlook(); },
+                                          .disputes = [&] { return node.disputes(); }});
+  spdlog::info("event=started pid={} url={} threads={} revision={}", getpid(), node.config().url(),
                node.config().threads, node.config().federation.membership.revision);
   bool displaced = false;
   node.replica().subscribe({.displaced = [&] {
@@ -130,8 +138,9 @@ void run_node(const std::filesystem::path& config_file) {
   allow_all_descriptors();
   node::schedule_for_messages();
   std::signal(SIGPIPE, SIG_IGN);
+  const auto tokens = std::make_shared<const node::Tokens>(config);
   for (std::optional<Run> run = Run{.config = std::move(config)}; run;) {
-    run = serve(std::move(*run));
+    run = serve(std::move(*run), tokens);
   }
   spdlog::info("event=stopping");
 }

@@ -41,7 +41,7 @@ struct Local {
   [[nodiscard]] fs::path log() const { return folder() / "logs" / (node::replica_name(config.self.index) + ".log"); }
   [[nodiscard]] std::vector<std::string> command() const { return own_command({"node", "--config", config_file}); }
   [[nodiscard]] Endpoint endpoint(node::Role role) const {
-    return {config.http.url(), config.tokens.at(role), config.card().authority_pem};
+    return {config.url(), config.tokens.at(role), config.card().authority_pem};
   }
 };
 
@@ -111,7 +111,7 @@ void list_nodes(const UpOptions& options, const std::vector<Local>& locals, cons
     nodes.push_back({.center = center,
                      .replica = local.config.self.index,
                      .pid = local.process.pid,
-                     .url = local.config.http.url(),
+                     .url = local.config.url(),
                      .token = local.config.tokens.at(node::Role::submit),
                      .data_dir = local.config.data_dir,
                      .command = local.command(),

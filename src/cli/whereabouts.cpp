@@ -64,7 +64,8 @@ std::vector<Endpoint> center_endpoints(const fs::path& center, node::Role role,
         (is_operators || !settings.has("address") || settings.text("address") == card.replicas[index].text())) {
       http = node::parse_address(settings, "http", settings.text("http"));
     }
-    endpoints.push_back({http.url(), node::read_token(settings, role), authority, node::keys_folder(center)});
+    endpoints.push_back(
+        {http.url_for(card.replicas[index]), node::read_token(settings, role), authority, node::keys_folder(center)});
   }
   return endpoints;
 }

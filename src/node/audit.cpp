@@ -55,24 +55,40 @@ class Audit {
       : config_(config), request_(request), passed_(passed) {}
 
   void run() {
-    follow_chain();
-    read_inputs();
-    check_base();
-    check_outages();
+    if (follow_chain()) {
+      read_inputs();
+      check_base();
+      check_outages();
+    }
     check_rest_of_backup();
   }
 
  private:
-  void follow_chain() {
+  /// With no ID, it is the newest of this center's that the folder is meant to hold. An archive lacks the last ones.
+  [[nodiscard]] bool is_candidate(const peer::Published& published, bool is_archive) const {
+    if (request_.snapshot) {
+      return raw(*request_.snapshot) == published.snapshot();
+    }
+    const auto own = std::ranges::find(published.areas(), raw(config_.self.center), &peer::SealedArea::center);
+    return own != published.areas().end() && (!is_archive || exists(path_of(own->seal())));
+  }
+
+  /// False for a backup from before this center's first solution.
+  bool follow_chain() {
+    const bool is_archive = exists(config_.data_dir / store::archive_owner_file);
     std::optional<Digest> at_solution;
     const ledger::Slot records =
         read_ledger(*store::read_rows(config_.data_dir), [&](const peer::Record& record, const Digest& chain) {
           const peer::Published& published = record.published();
-          if (record.has_published() && (!request_.snapshot || raw(*request_.snapshot) == published.snapshot())) {
+          if (record.has_published() && is_candidate(published, is_archive)) {
             record_ = published;
             at_solution = chain;
           }
         });
+    if (!at_solution && !request_.snapshot && !request_.digest && store::is_backup(config_.data_dir)) {
+      passed_(fmt::format("The ledger's chain holds over {} records; none is a solution of this center", records));
+      return false;
+    }
     if (!at_solution) {
       throw InputError(fmt::format("the ledger in {} has no such solution", config_.data_dir.string()));
     }
@@ -81,6 +97,7 @@ class Audit {
         fmt::format("solution {} has the digest {} here, not the one given", record_.snapshot(), at_solution->hex()));
     passed_(fmt::format("The ledger's chain holds over {} records; solution {} has the digest {}", records,
                         record_.snapshot(), at_solution->hex()));
+    return true;
   }
 
   [[nodiscard]] std::filesystem::path path_of(const std::string& digest) const {

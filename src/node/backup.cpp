@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/files.hpp"
 #include "ledger/ledger.hpp"
 #include "ledger/rows.hpp"
 #include "node/folder_owner.hpp"
@@ -73,6 +74,14 @@ std::uint64_t stored_position(const DataConfig& config) {
   return head_in(*store::read_rows(config.data_dir)).position();
 }
 
+std::uint64_t stored_revision(const DataConfig& config) {
+  const std::unique_ptr<store::Database> rows = store::read_rows(config.data_dir);
+  ledger::rows::Entry entry;
+  return ledger::decode_row(rows->get(ledger::entry_key(head_in(*rows).amended_slot())).value_or(""), entry)
+             ? entry.record().approval().amendment().revision()
+             : 0;
+}
+
 store::Copied check_backup(const DataConfig& config, const std::filesystem::path& backup) {
   return store::check_whole(backup, parts_published_by(config.self.center));
 }
@@ -80,7 +89,7 @@ store::Copied check_backup(const DataConfig& config, const std::filesystem::path
 store::Copied back_up(const DataConfig& config, const std::filesystem::path& backup, std::size_t allowed_incomplete) {
   require_own_folder(config);
   return store::back_up(folders_of(config), backup, owner_of(config), parts_published_by(config.self.center),
-                        allowed_incomplete);
+                        allowed_incomplete, read_file(config.federation_file));
 }
 
 store::Copied restore(const DataConfig& config, const std::filesystem::path& backup) {

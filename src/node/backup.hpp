@@ -23,5 +23,7 @@ store::Archived move_to_archive(const DataConfig& config, const std::filesystem:
 
 /// How many records of the ledger the data folder has. A running replica may know of more.
 std::uint64_t stored_position(const DataConfig& config);
+/// That of the charter which those records put in force.
+std::uint64_t stored_revision(const DataConfig& config);
 
 }  // namespace tieline::node

@@ -139,6 +139,18 @@ std::string charter_text(const FederationConfig& federation) {
   return text;
 }
 
+std::vector<std::string> terms_of(const FederationConfig& federation) {
+  const Membership& membership = federation.membership;
+  std::string members;
+  for (const Center& center : membership.centers) {
+    members += fmt::format("{} {} {}\n", raw(center.id), center.name, center.replicas);
+  }
+  std::vector<std::string> terms = settings_lines(federation.settings);
+  terms.push_back(fmt::format("{} centers with {} replicas, list {:.16}", membership.centers.size(),
+                              membership.replicas().size(), Digest::of(members).hex()));
+  return terms;
+}
+
 Motion move_to(const FederationConfig& present, const FederationConfig& next) {
   const Membership& before = present.membership;
   const Membership& after = next.membership;

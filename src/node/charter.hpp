@@ -13,6 +13,9 @@ namespace tieline::node {
 /// The text of `federation.toml`. Files that mean the same give the same text.
 std::string charter_text(const FederationConfig& federation);
 
+/// What all replicas must agree on, a line each: the settings and the members. A route to a peer may differ.
+std::vector<std::string> terms_of(const FederationConfig& federation);
+
 struct Motion {
   peer::Amendment amendment;
   std::vector<std::string> changes;  ///< For people.

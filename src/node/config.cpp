@@ -21,6 +21,8 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t shortest_secret = 16;
 
+constexpr std::array<std::string_view, 3> role_names = {"read", "submit", "admin"};
+
 std::string read_secret(const TomlTable& table, std::string_view key) {
   std::string secret = boost::trim_copy(read_private_file(table.path(key)));
   if (secret.size() < shortest_secret) {
@@ -106,7 +108,8 @@ DataConfig data_config(const fs::path& file, const TomlTable& table, std::option
   const Center& center = center_named_in(table, config.federation.membership);
   config.self = {center.id, static_cast<std::uint32_t>(table.integer("replica", 0, center.replicas - 1))};
   config.data_dir = table.path("data_dir");
-  config.archive_link = fs::canonical(file).replace_extension(".archive");
+  config.settings_file = fs::canonical(file);
+  config.archive_link = fs::path(config.settings_file).replace_extension(".archive");
   config.center_key = read_secret(table, "center_key");
   config.threads = table.has("threads") ? table.integer("threads", 1, 1024) : default_threads(config);
   // What is given back must be faulted in again, which pays only where many replicas would each keep it.
@@ -132,10 +135,17 @@ const Center& center_named_in(const TomlTable& settings, const Membership& membe
 }
 
 std::string read_token(const TomlTable& settings, Role role) {
-  constexpr std::array<std::string_view, 3> keys = {"read", "submit", "admin"};
   const TomlTable tokens = settings.table("tokens");
-  tokens.allow_only({keys[0], keys[1], keys[2]});
-  return read_secret(tokens, keys.at(raw(role)));
+  tokens.allow_only({role_names[0], role_names[1], role_names[2]});
+  return read_secret(tokens, role_names.at(raw(role)));
+}
+
+std::string read_secret_file(const fs::path& file) {
+  std::string secret = boost::trim_copy(read_private_file(file));
+  if (secret.size() < shortest_secret) {
+    throw InputError(fmt::format("{} has fewer than {} characters", file.string(), shortest_secret));
+  }
+  return secret;
 }
 
 std::vector<fs::path> misplaced_keys(const NodeConfig& config) {
@@ -167,7 +177,15 @@ NodeConfig under_charter(NodeConfig config, FederationConfig charter) {
 }
 
 DataConfig read_data_config(const fs::path& file) {
-  return data_config(file, read_replica_settings(file), std::nullopt);
+  DataConfig config = data_config(file, read_replica_settings(file), std::nullopt);
+  // Given a copy of the settings, a command must still use the link where the replica looks.
+  std::error_code absent;
+  const fs::path in_use = read_file_if_there(started_with_file(config.data_dir));
+  if (fs::exists(in_use, absent) && in_use != config.settings_file &&
+      fs::equivalent(TomlTable::read(in_use).path("data_dir"), config.data_dir, absent)) {
+    config.archive_link = fs::path(in_use).replace_extension(".archive");
+  }
+  return config;
 }
 
 NodeConfig read_node_config(const fs::path& file, std::optional<FederationConfig> charter) {
@@ -187,6 +205,7 @@ NodeConfig read_node_config(const fs::path& file, std::optional<FederationConfig
   }
   for (const Role role : {Role::read, Role::submit, Role::admin}) {
     config.tokens[role] = read_token(table, role);
+    config.token_files[role] = table.table("tokens").path(role_names.at(raw(role)));
   }
   if (table.has("grace_s")) {
     config.grace = read_seconds(table, "grace_s");

@@ -20,6 +20,7 @@ enum class Role { read, submit, admin };  ///< Each may do what the ones before 
 struct DataConfig {
   FederationConfig federation;
   std::filesystem::path federation_file;
+  std::filesystem::path settings_file;
   ReplicaId self;
   std::filesystem::path data_dir;
   /// Beside the settings file, so that it outlasts the data folder. `tieline archive` makes it.
@@ -42,9 +43,12 @@ struct NodeConfig : DataConfig {
   std::filesystem::path keys_dir;                            ///< The certificate's folder.
   std::map<std::uint32_t, std::string> center_certificates;  ///< Those that lay in it at the start, by replica.
   std::string authority_pem;                                 ///< Likewise.
-  std::map<Role, std::string> tokens;
+  std::map<Role, std::string> tokens;                        ///< As they were at the start. See Tokens.
+  std::map<Role, std::filesystem::path> token_files;
   std::chrono::milliseconds grace = std::chrono::seconds(10);
   store::Retention retention;
+
+  [[nodiscard]] std::string url() const { return http.url_for(card().replicas.at(self.index)); }
 };
 
 /// `charter`, if given, stands in for the `federation.toml` that the file names.
@@ -62,5 +66,6 @@ std::vector<std::filesystem::path> misplaced_keys(const NodeConfig& config);
 TomlTable read_replica_settings(const std::filesystem::path& file);
 const Center& center_named_in(const TomlTable& settings, const Membership& membership);
 std::string read_token(const TomlTable& settings, Role role);
+std::string read_secret_file(const std::filesystem::path& file);
 
 }  // namespace tieline::node

@@ -97,6 +97,11 @@ bool Address::is_loopback() const {
   return address ? address->is_loopback() : host == "localhost";
 }
 
+std::string Address::url_for(const Address& chartered) const {
+  const auto address = numeric(host);
+  return address && address->is_unspecified() ? "https://" + Address{chartered.host, port}.text() : url();
+}
+
 std::string Card::fingerprint() const {
   constexpr std::size_t digits = 32;
   std::string letters = chartered_pem.value_or(authority_pem);

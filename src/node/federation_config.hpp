@@ -28,6 +28,9 @@ struct Address {
   [[nodiscard]] bool is_loopback() const;
   /// Where clients reach a replica that serves HTTP here: plain on loopback, HTTPS elsewhere.
   [[nodiscard]] std::string url() const { return (is_loopback() ? "http://" : "https://") + text(); }
+  /// Where clients call a replica that listens here. One that listens at all addresses has a certificate only for its
+  /// host in the charter.
+  [[nodiscard]] std::string url_for(const Address& chartered) const;
 };
 
 /// True for a host name or a numeric address, with no port.

@@ -11,6 +11,7 @@
 #include "base/check.hpp"
 #include "base/files.hpp"
 #include "ledger/rows.hpp"
+#include "node/layout.hpp"
 #include "node/replace_file.hpp"
 #include "proto/stored.pb.h"
 #include "round/salt.hpp"
@@ -111,6 +112,17 @@ std::optional<bool> holds_own_content(const DataConfig& config, const Disk& disk
   return own;
 }
 
+void note_settings(const DataConfig& config) {
+  const std::filesystem::path note = started_with_file(config.data_dir);
+  try {
+    if (read_file_if_there(note) != config.settings_file.string()) {
+      replace_file(note, config.settings_file.string(), FileMode::owner_only);
+    }
+  } catch (const std::exception& error) {
+    spdlog::warn("event=settings_not_noted cause={:?}", error.what());
+  }
+}
+
 }  // namespace
 
 void require_own_folder(const DataConfig& config) {
@@ -139,6 +151,7 @@ ledger::Provenance take_ownership(const DataConfig& config, const Disk& disk) {
   if (own == false) {
     refuse(config, "what it holds was stored under another center's key than that in the `center_key` file");
   }
+  note_settings(config);
   if (named_owner(config)) {
     return ledger::Provenance::own;
   }

@@ -74,6 +74,28 @@ void KnownCertificates::retire_absent(const std::function<bool(ReplicaId)>& conn
   }
 }
 
+void KnownCertificates::hear(ReplicaId peer, const std::vector<std::string>& certificates) {
+  std::ranges::for_each(certificates, [this](const std::string& pem) { note(pem); });
+  last_heard_[peer] = std::chrono::steady_clock::now();
+}
+
+bool KnownCertificates::is_vouched_for(ReplicaId peer) const {
+  // `retire` fails unless it reaches a sibling, so one that has no other cannot have missed it.
+  return all_vouched_for_ || peer.center != config_.self.center || config_.center().replicas <= 2 ||
+         last_heard_.size() > last_heard_.count(peer);
+}
+
+std::vector<ReplicaId> KnownCertificates::kept_waiting() const {
+  constexpr auto lately = std::chrono::seconds(3);
+  std::vector<ReplicaId> waiting;
+  for (const auto& [peer, heard] : last_heard_) {
+    if (!is_vouched_for(peer) && std::chrono::steady_clock::now() - heard < lately) {
+      waiting.push_back(peer);
+    }
+  }
+  return waiting;
+}
+
 void KnownCertificates::save() {
   if (!unsaved_) {
     return;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <map>
 #include <optional>
@@ -34,6 +35,15 @@ class KnownCertificates {
   /// Notes the siblings' certificates in the keys folder, for those that are not `connected`, once a majority of the
   /// center has taken up its own. So a renewal also retires the key of a replica that never starts again.
   void retire_absent(const std::function<bool(ReplicaId)>& connected);
+  /// Notes a peer's word on this center's certificates.
+  void hear(ReplicaId peer, const std::vector<std::string>& certificates);
+  /// A sibling's key may have been retired while this replica was down, and its holder would not say so. It counts
+  /// only once another replica has been heard. A start needs such a one anyway, to show that nothing is lost.
+  [[nodiscard]] bool is_vouched_for(ReplicaId peer) const;
+  /// The siblings that have been heard just now, and are not vouched for.
+  [[nodiscard]] std::vector<ReplicaId> kept_waiting() const;
+  /// For a run that follows another in the same process, or whose operator has overridden the wait.
+  void vouch_for_all() { all_vouched_for_ = true; }
   /// A retirement is saved at once. This saves the certificates that were merely seen for the first time.
   void save();
 
@@ -52,6 +62,8 @@ class KnownCertificates {
   std::vector<FederationConfig> approved_;
   std::map<ReplicaId, Known> newest_;
   std::vector<std::function<void(ReplicaId)>> subscribers_;
+  std::map<ReplicaId, std::chrono::steady_clock::time_point> last_heard_;
+  bool all_vouched_for_ = false;
   bool loading_ = true;
   bool unsaved_ = false;
   std::string save_failure_;

@@ -21,6 +21,10 @@ inline std::string replica_name(std::uint32_t index) {
 inline std::filesystem::path replica_file(const std::filesystem::path& center, std::uint32_t index) {
   return center / (replica_name(index) + ".toml");
 }
+/// Has the path of the settings with which a replica last started on the folder.
+inline std::filesystem::path started_with_file(const std::filesystem::path& data) {
+  return data / "started-with";
+}
 inline std::filesystem::path keys_folder(const std::filesystem::path& center) {
   return center / "keys";
 }
@@ -39,6 +43,10 @@ inline std::filesystem::path private_key_file(const std::filesystem::path& keys,
 /// Clients refuse any certificate that is older than its replica's in this file.
 inline std::filesystem::path retirements_file(const std::filesystem::path& keys) {
   return keys / "retirements.pem";
+}
+/// The digests of replaced tokens that running replicas still take. It is copied along with `*.token`.
+inline std::filesystem::path outgoing_tokens_file(const std::filesystem::path& keys) {
+  return keys / "outgoing.token";
 }
 /// The most recent certificates that this replica has seen.
 inline std::filesystem::path peers_file(const std::filesystem::path& keys, std::uint32_t index) {

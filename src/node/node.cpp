@@ -89,6 +89,17 @@ std::vector<std::string> Node::warnings() {
   return found;
 }
 
+std::vector<std::string> Node::disputes() {
+  std::vector<std::string> found = transport_->disputes();
+  for (const ReplicaId sibling : certificates_.kept_waiting()) {
+    found.push_back(
+        fmt::format("{} answers, but counts only once another replica has said that its key is not retired, or after "
+                    "`tieline recover`",
+                    config_.federation.name_of(sibling)));
+  }
+  return found;
+}
+
 std::optional<DiskOutlook> Node::disk_outlook() const {
   const auto room = room_at(config_.data_dir);
   if (!room) {

@@ -29,6 +29,8 @@ class Node {
   [[nodiscard]] CharterFile& charter_file() { return charter_file_; }
   /// What is amiss with this machine's clock, keys and charter.
   [[nodiscard]] std::vector<std::string> warnings();
+  /// Why peers that answer are not connected.
+  [[nodiscard]] std::vector<std::string> disputes();
   /// Any thread may ask. Nothing if the file system does not say.
   [[nodiscard]] std::optional<DiskOutlook> disk_outlook() const;
 

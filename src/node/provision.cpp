@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -219,9 +220,26 @@ void note_retirement(const fs::path& folder, std::uint32_t index) {
 }
 
 void renew_tokens(const fs::path& folder) {
-  for (const char* name : {"read.token", "submit.token", "admin.token"}) {
-    replace_file(keys_folder(folder) / name, make_secret() + "\n", FileMode::owner_only);
+  const fs::path keys = keys_folder(folder);
+  const std::array files{keys / "read.token", keys / "submit.token", keys / "admin.token"};
+  // Programs may still have the tokens of any renewal since the last drop.
+  std::string outgoing = read_file_if_there(outgoing_tokens_file(keys));
+  for (const fs::path& file : files) {
+    if (const std::string token = boost::trim_copy(read_file_if_there(file)); !token.empty()) {
+      outgoing += Digest::of(token).hex() + "\n";
+    }
   }
+  if (!outgoing.empty()) {
+    replace_file(outgoing_tokens_file(keys), outgoing, FileMode::owner_only);
+  }
+  for (const fs::path& file : files) {
+    replace_file(file, make_secret() + "\n", FileMode::owner_only);
+  }
+}
+
+void drop_old_tokens(const fs::path& folder) {
+  // Emptied, since a copy of the folder would not pass on a removal.
+  replace_file(outgoing_tokens_file(keys_folder(folder)), "", FileMode::owner_only);
 }
 
 void write_federation(const fs::path& file, const FederationConfig& federation) {

@@ -62,6 +62,8 @@ void renew_certificate(const std::filesystem::path& folder, ReplicaId replica, c
 /// Tells the folder's clients to refuse all but this replica's present certificate and later ones.
 void note_retirement(const std::filesystem::path& folder, std::uint32_t index);
 void renew_tokens(const std::filesystem::path& folder);
+/// Until this, running replicas also take the tokens that renewals have replaced.
+void drop_old_tokens(const std::filesystem::path& folder);
 /// Makes the authority that signs from now on, and gives the card's text: the new one, and then `trusted_pem`.
 std::string add_authority(const std::filesystem::path& folder, CenterId center, const std::string& trusted_pem);
 /// Gives the card's text: the newest authority alone.

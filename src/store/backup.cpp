@@ -46,7 +46,7 @@ Copied copy_whole(const CopyPlan& plan, const fs::path& destination,
     require(File(draft, O_RDONLY).sync_everything(), draft);
     if (in_place) {
       // Without `format` it is no backup, and without rows it is an empty disk.
-      move_up(draft, {"blobs", owner_file, "rows.db", "format"});
+      move_up(draft, {"blobs", charter_copy, owner_file, "rows.db", "format"});
     } else {
       fs::rename(draft, to);
       require(sync_path(to.parent_path()), to);
@@ -65,7 +65,7 @@ bool is_backup(const fs::path& folder) {
 }
 
 Copied back_up(const Folders& folders, const fs::path& backup, std::string_view owner, const ReadLedger& read_ledger,
-               std::size_t allowed_incomplete) {
+               std::size_t allowed_incomplete, std::string_view charter) {
   const CopyPlan plan{.from = folders, .read_ledger = read_ledger, .patience = patience};
   return copy_whole(plan, backup, [&](const fs::path& copy, const Copied& copied) {
     if (copied.incomplete.size() > allowed_incomplete) {
@@ -74,6 +74,7 @@ Copied back_up(const Folders& folders, const fs::path& backup, std::string_view 
           "archive, if any, is in reach. If no replica has them, pass --allow-incomplete {}",
           describe_incomplete(copied), copied.incomplete.size()));
     }
+    write_file(copy / charter_copy, charter, FileMode::owner_only);
     write_file(copy / owner_file, owner, FileMode::owner_only);
   });
 }

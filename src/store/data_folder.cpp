@@ -4,8 +4,10 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <chrono>
 #include <regex>
 #include <system_error>
+#include <thread>
 #include <tuple>
 
 #include "base/check.hpp"
@@ -111,8 +113,13 @@ std::unique_ptr<Database> recover_rows(const fs::path& folder) {
 std::unique_ptr<File> lock_folder(const fs::path& folder) {
   auto lock = std::make_unique<File>(folder / "lock", O_RDWR | O_CREAT);
   require(lock->is_open(), folder / "lock");
-  if (!lock->lock()) {
-    throw std::runtime_error("another process is using it");
+  // `is_in_use` holds it for a moment.
+  const auto give_up = std::chrono::steady_clock::now() + std::chrono::milliseconds(500);
+  while (!lock->lock()) {
+    if (std::chrono::steady_clock::now() > give_up) {
+      throw std::runtime_error("another process is using it");
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
   return lock;
 }

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <spdlog/spdlog.h>
 #include <sqlite3.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <boost/crc.hpp>
@@ -51,6 +52,13 @@ std::string uri_of(const std::filesystem::path& file) {
          absl::StrReplaceAll(std::filesystem::absolute(file).string(), {{"%", "%25"}, {"?", "%3f"}, {"#", "%23"}});
 }
 
+/// On a read-only mount SQLite cannot create the log and its index, which a clean stop has removed.
+bool is_frozen(const std::filesystem::path& file) {
+  struct statvfs mount{};
+  return statvfs(file.c_str(), &mount) == 0 && (mount.f_flag & ST_RDONLY) != 0 &&
+         !std::filesystem::exists(file.string() + "-wal");
+}
+
 int note_log_pages(void* log_pages, sqlite3* /*connection*/, const char* /*name*/, int pages) {
   *static_cast<int*>(log_pages) = pages;
   return SQLITE_OK;
@@ -70,8 +78,9 @@ Database::Database(const std::filesystem::path& file, Access access) {
   const bool writes = access == Access::write || access == Access::amend;
   const int mode = writes ? SQLITE_OPEN_READWRITE : SQLITE_OPEN_READONLY;
   sqlite3* opened = nullptr;
-  const std::string uri = fmt::format("{}?{}={:d}{}", uri_of(file), checks_pages, access == Access::write,
-                                      access == Access::read_without_room ? "&readonly_shm=1" : "");
+  const std::string uri =
+      fmt::format("{}?{}={:d}&immutable={:d}{}", uri_of(file), checks_pages, access == Access::write,
+                  !writes && is_frozen(file), access == Access::read_without_room ? "&readonly_shm=1" : "");
   const int code =
       sqlite3_open_v2(uri.c_str(), &opened, mode | SQLITE_OPEN_NOMUTEX | SQLITE_OPEN_URI, checked_file_system());
   connection_.reset(opened);

@@ -76,7 +76,8 @@ class ServerTest : public testing::Test {
   }
 
   void start() {
-    server = Server::start({config, desk, runtime, [this](Task task) { runtime.post(std::move(task)); },
+    server = Server::start({config, std::make_shared<node::Tokens>(config), desk, runtime,
+                            [this](Task task) { runtime.post(std::move(task)); },
                             [](bool healthy) { return healthy ? "up 1\n" : "up 0\n"; },
                             metrics.failed_client_handshakes, certificates, [] { return std::vector<std::string>(); }});
   }

@@ -1,4 +1,4 @@
-"""An amendment changes the charter alone. What else has changed on the disk waits for each replica's restart."""
+"""An amendment changes the charter alone. Settings on the disk wait for a restart, and old tokens stay good."""
 
 from amendments import approve, await_adoption, draft_command, write_cards
 from deployment import Deployment

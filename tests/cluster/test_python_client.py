@@ -15,6 +15,7 @@ import pytest
 
 import tieline
 from harness.federation import split
+from harness.replica import wait_until
 
 ROOT = Path(__file__).parents[2]
 
@@ -177,9 +178,11 @@ def test_old_and_new_tokens_both_work_while_replicas_restart_in_turn(program, st
         program.succeed("renew", center, "--tokens")
         federation.kill(last)
         federation.up()
+        bearer = {"Authorization": f"Bearer {(center / 'keys/read.token').read_text().strip()}"}
+        wait_until(lambda: first.call("GET", "/v1/status", headers=bearer).status == 200, "it takes the new token")
         with tieline.Client([last.url, second.url], last.token) as old, tieline.Client.from_folder(center) as new:
-            assert (old.status()["replica"], new.status()["replica"]) == (1, 2)
-        assert "area-1/2, healthy" in program.succeed("status", center)
+            assert (old.status()["replica"], new.status()["replica"]) == (1, 0)
+        assert "area-1/0, healthy" in program.succeed("status", center)
         with tieline.Client([first.url, last.url], "guess") as stranger, pytest.raises(tieline.Refused, match="token"):
             stranger.status()
 

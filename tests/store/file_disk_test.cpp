@@ -1,5 +1,6 @@
 #include "store/file_disk.hpp"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
@@ -10,6 +11,7 @@
 #include <tuple>
 
 #include "base/check.hpp"
+#include "store/file.hpp"
 #include "store/real_disk.hpp"
 #include "store/reserve.hpp"
 
@@ -39,6 +41,17 @@ class FileSizeLimit {
   void (*handler_)(int);
   rlimit before_{};
 };
+
+TEST_F(RealDisk, AStartOutwaitsAProbeOfItsLock) {
+  disk.reset();
+  auto probe = std::make_unique<File>(folder / "lock", O_RDONLY);
+  ASSERT_TRUE(probe->share_lock());
+  const std::jthread prober([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    probe.reset();
+  });
+  EXPECT_NO_THROW(open());
+}
 
 TEST_F(RealDisk, RowsLastAndScanInByteOrder) {
   ASSERT_TRUE(commit({{"a\xff", "high"}, {"a\0b"s, "zero\0"s}, {"a", ""}, {"b", "outside"}, {"ab", "gone"}}));

@@ -83,7 +83,9 @@ class ReplicaDesk final : public Desk {
     });
   }
 
-  Answer<Override> override_wait(bool dry_run) override { return node::override_wait(context_, dry_run); }
+  Answer<Override> override_wait(bool dry_run, const std::vector<ReplicaId>& unvouched) override {
+    return node::override_wait(context_, dry_run, unvouched);
+  }
 
   void overview(std::function<void(Overview)> done) override {
     const auto hindered = [this, done](Hindrance hindrance) {

@@ -215,7 +215,8 @@ class Desk {
   /// Gives nothing if it is healthy and, with a majority of its center, sure of the latest solution.
   virtual void check_health(std::function<void(std::optional<Hindrance>)> done) = 0;
   /// Lets this start go on without the absent siblings, at the risk of what only they hold.
-  virtual Answer<Override> override_wait(bool dry_run) = 0;
+  /// The `unvouched` siblings answer, and will be let in.
+  virtual Answer<Override> override_wait(bool dry_run, const std::vector<ReplicaId>& unvouched) = 0;
   virtual void overview(std::function<void(Overview)> done) = 0;
 
   /// Both give the model's version, once a majority of the center has synced the write.

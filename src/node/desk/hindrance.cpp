@@ -25,6 +25,18 @@ std::vector<ReplicaId> absent_siblings(const Desk::Context& context) {
   return {absent.begin(), absent.end()};
 }
 
+/// A further sentence, or nothing. One replica cannot tell an adoption that is to come from one that all have lost.
+std::string charter_ahead(const Desk::Context& context) {
+  const std::uint64_t adopted = context.ledger.amendment().value_or(peer::Amendment()).revision();
+  if (adopted >= context.membership.revision) {
+    return "";
+  }
+  return fmt::format(
+      ". Its federation.toml is revision {}, and its ledger has reached only revision {}. If that amendment is not "
+      "about to be adopted, and no replica has its adoption, put the earlier file back, as from a backup, and restart",
+      context.membership.revision, adopted);
+}
+
 }  // namespace
 
 std::string names_of(const std::vector<ReplicaId>& replicas, const Membership& membership) {
@@ -57,6 +69,7 @@ Hindrance hindrance_of(const Desk::Context& context) {
                          [&](ReplicaId replica) { return replica.center != context.self.center; });
   }
   if (hindrance.awaited.empty()) {
+    hindrance.message += charter_ahead(context);
     return hindrance;
   }
   hindrance.message = "this replica has not caught up since it started, and waits for " +
@@ -72,6 +85,7 @@ Hindrance hindrance_of(const Desk::Context& context) {
   if (std::holds_alternative<Override>(override_wait(context, true))) {
     hindrance.message += ". If this center's absent replicas are gone for good, run `tieline recover`";
   }
+  hindrance.message += charter_ahead(context);
   return hindrance;
 }
 
@@ -81,11 +95,17 @@ Hindrance without_majority(const Desk::Context& context, std::string message) {
   return hindrance;
 }
 
-Answer<Override> override_wait(const Desk::Context& context, bool dry_run) {
+Answer<Override> override_wait(const Desk::Context& context, bool dry_run, const std::vector<ReplicaId>& unvouched) {
   if (context.ledger.forked()) {
     return Refusal{Obstacle::conflict, "this replica has a different history, which no override can mend"};
   }
   Override result{.passed_over = absent_siblings(context)};
+  if (!unvouched.empty()) {
+    std::erase_if(result.passed_over, [&](ReplicaId sibling) { return std::ranges::count(unvouched, sibling) > 0; });
+    result.risks.push_back(
+        fmt::format("{} would be let in, although no other replica has said that its key is not retired.",
+                    names_of(unvouched, context.membership)));
+  }
   if (result.passed_over.empty()) {
     return Refusal{Obstacle::conflict, "this replica waits for no replica of its own center"};
   }

@@ -12,7 +12,8 @@ Hindrance hindrance_of(const Desk::Context& context);
 Hindrance without_majority(const Desk::Context& context, std::string message);
 
 /// A refusal if an override could not help.
-Answer<Override> override_wait(const Desk::Context& context, bool dry_run);
+Answer<Override> override_wait(const Desk::Context& context, bool dry_run,
+                               const std::vector<ReplicaId>& unvouched = {});
 
 /// Such as "area-1/0, area-2/1".
 std::string names_of(const std::vector<ReplicaId>& replicas, const Membership& membership);

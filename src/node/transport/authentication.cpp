@@ -9,12 +9,28 @@ Authentication::Authentication(const NodeConfig& config, KnownCertificates& cert
       certificates_(certificates),
       refused_peers_(metrics.refused_peers),
       tls_(peer_tls(config)),
-      log_(metrics.failed_peer_handshakes) {
+      log_(metrics.failed_peer_handshakes),
+      founding_(config.federation) {
   // A center that has left gets as far as its refusal. Only `peer_of` admits, and that checks the signature itself.
   tls_.set_verify_callback([this](bool verified, boost::asio::ssl::verify_context& chain) {
     return verified || claims_former_center(config_.federation.membership,
                                             to_pem(*X509_STORE_CTX_get0_cert(chain.native_handle())));
   });
+}
+
+wire::Frame Authentication::greet(ReplicaId peer, wire::Service service, bool knocks) const {
+  wire::Frame frame = greeting(service);
+  wire::Greeting& own = *frame.mutable_greeting();
+  founding_.declare(own);
+  own.set_knocks(knocks || !certificates_.is_vouched_for(peer));
+  for (std::string& pem : certificates_.of([&](ReplicaId replica) { return replica.center == peer.center; })) {
+    own.add_certificates(std::move(pem));
+  }
+  return frame;
+}
+
+void Authentication::hear(ReplicaId peer, const wire::Greeting& greeting) {
+  certificates_.hear(peer, {greeting.certificates().begin(), greeting.certificates().end()});
 }
 
 void Authentication::trust(const FederationConfig& approved) {
@@ -47,7 +63,9 @@ void Authentication::failed(const std::string& other_end, const Connection& conn
 void Authentication::refuse(const std::string& other_end, Connection& connection, const std::string& cause) {
   refused_peers_.Increment();
   log_.report(other_end, "refused here: " + cause);
-  connection.write(greeting(wire::SERVICE_PEER, cause), [](bool) {});
+  wire::Frame refusal = greeting(wire::SERVICE_PEER, cause);
+  founding_.declare(*refusal.mutable_greeting());
+  connection.write(refusal, [](bool) {});
 }
 
 bool Authentication::dismiss(const std::string& other_end, Connection& connection) {

@@ -10,6 +10,7 @@
 #include "node/known_certificates.hpp"
 #include "node/metrics.hpp"
 #include "node/transport/connection.hpp"
+#include "node/transport/founding.hpp"
 
 namespace tieline::node {
 
@@ -19,6 +20,11 @@ class Authentication {
   Authentication(const NodeConfig& config, KnownCertificates& certificates, Metrics& metrics);
 
   [[nodiscard]] boost::asio::ssl::context& tls() { return tls_; }
+  [[nodiscard]] Founding& founding() { return founding_; }
+  /// This replica's first frame to a peer. It only knocks at a sibling that nobody has vouched for.
+  [[nodiscard]] wire::Frame greet(ReplicaId peer, wire::Service service, bool knocks) const;
+  /// Takes the certificates in a greeting that is no refusal.
+  void hear(ReplicaId peer, const wire::Greeting& greeting);
   /// See KnownCertificates::trust.
   void trust(const FederationConfig& approved);
   /// The other replica, or why its certificate is refused.
@@ -38,6 +44,7 @@ class Authentication {
   prometheus::Counter& refused_peers_;
   boost::asio::ssl::context tls_;
   HandshakeLog log_;
+  Founding founding_;
 };
 
 }  // namespace tieline::node

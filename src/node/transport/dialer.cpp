@@ -114,17 +114,17 @@ void Dialer::greet(const std::shared_ptr<Connection>& connection) {
   } else if (std::get<ReplicaId>(found) != peer_) {
     refuse(*connection, "its address answers with another's certificate");
   } else {
-    wire::Frame call = greeting(service_);
-    call.mutable_greeting()->set_knocks(only_knocks_);
-    connection->write(call, [this, connection](bool) {
-      connection->read([this, connection](const auto& frame) {
-        frame ? take_reply(connection, frame->greeting()) : give_up(*connection);
+    const wire::Frame call = authentication_.greet(peer_, service_, only_knocks_);
+    connection->write(call, [this, connection, knocked = call.greeting().knocks()](bool) {
+      connection->read([this, connection, knocked](const auto& frame) {
+        frame ? take_reply(connection, frame->greeting(), knocked) : give_up(*connection);
       });
     });
   }
 }
 
-void Dialer::take_reply(const std::shared_ptr<Connection>& connection, const wire::Greeting& reply) {
+void Dialer::take_reply(const std::shared_ptr<Connection>& connection, const wire::Greeting& reply, bool knocked) {
+  authentication_.founding().compare(peer_, reply);  // The listener is the one that refuses.
   if (!reply.refusal().empty()) {
     authentication_.refused_by(log_field_, reply);
     if (reply.has_left()) {
@@ -134,9 +134,12 @@ void Dialer::take_reply(const std::shared_ptr<Connection>& connection, const wir
   } else if (reply.protocol() != protocol_version) {
     refuse(*connection, fmt::format("it speaks protocol version {}, and this replica version {}", reply.protocol(),
                                     protocol_version));
-  } else if (only_knocks_) {
-    try_again();
   } else {
+    authentication_.hear(peer_, reply);
+    if (knocked || reply.knocks()) {
+      try_again();
+      return;
+    }
     timer_.cancel();
     conduit_.open(connection, [this] { dial_after(redial_gap / 10); });
   }

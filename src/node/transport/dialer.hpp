@@ -31,7 +31,7 @@ class Dialer {
   void limit(const std::shared_ptr<Connection>& connection, Duration time);
   void shake_hands(const std::shared_ptr<Connection>& connection);
   void greet(const std::shared_ptr<Connection>& connection);
-  void take_reply(const std::shared_ptr<Connection>& connection, const wire::Greeting& reply);
+  void take_reply(const std::shared_ptr<Connection>& connection, const wire::Greeting& reply, bool knocked);
   void refuse(Connection& connection, const std::string& cause);
   void give_up(const Connection& connection);
   void try_again();

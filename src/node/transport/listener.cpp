@@ -116,13 +116,15 @@ void Listener::examine(const std::shared_ptr<Connection>& connection, const wire
   } else if (caller.protocol() != protocol_version) {
     refuse(fmt::format("the caller speaks protocol version {}, and this replica version {}", caller.protocol(),
                        protocol_version));
+  } else if (const auto difference = authentication_.founding().compare(*peer, caller)) {
+    refuse(*difference);
   } else if (service != wire::SERVICE_PEER && peer->center != config_.self.center) {
     refuse("this service is for the center's own replicas");
-  } else if (caller.knocks()) {
-    connection->write(greeting(service), [](bool) {});
   } else {
-    connection->write(greeting(service), [this, from = *peer, service, connection](bool ok) {
-      if (ok) {
+    authentication_.hear(*peer, caller);
+    const wire::Frame reply = authentication_.greet(*peer, service, caller.knocks());
+    connection->write(reply, [this, from = *peer, service, connection, knocks = reply.greeting().knocks()](bool ok) {
+      if (ok && !knocks) {
         admitted_(from, service, connection);
       }
     });

@@ -243,6 +243,7 @@ class TlsTransport final : public Transport {
   Link<wire::PeerEnvelope>& peers() override { return peers_; }
   Link<wire::CenterEnvelope>& siblings() override { return siblings_; }
   void trust(const FederationConfig& approved) override { authentication_.trust(approved); }
+  std::vector<std::string> disputes() override { return authentication_.founding().disputes(); }
 
  private:
   static constexpr std::array services{wire::SERVICE_PEER, wire::SERVICE_CENTER};

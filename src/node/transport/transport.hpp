@@ -5,6 +5,8 @@
 #include <boost/asio/io_context.hpp>
 #include <functional>
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "base/ports.hpp"
 #include "node/agreed_clock.hpp"
@@ -40,6 +42,8 @@ class Transport {
   [[nodiscard]] virtual Link<wire::CenterEnvelope>& siblings() = 0;
   /// See KnownCertificates::trust.
   virtual void trust(const FederationConfig& approved) = 0;
+  /// See Founding::disputes.
+  [[nodiscard]] virtual std::vector<std::string> disputes() = 0;
 };
 
 }  // namespace tieline::node

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "node/federation_config.hpp"
+#include "proto/frame.pb.h"
+
+namespace tieline::node {
+
+/// The ledger has every charter but the first, so replicas compare that one as they greet. With other settings they
+/// could solve nothing together, and with other members they would count quorums that need not meet.
+class Founding {
+ public:
+  /// `federation` must outlive it.
+  explicit Founding(const FederationConfig& federation);
+
+  void declare(wire::Greeting& greeting) const;
+  /// Why the peer is refused, if both are at revision 0 and differ. It is remembered until that peer's next greeting.
+  std::optional<std::string> compare(ReplicaId peer, const wire::Greeting& greeting);
+  /// One sentence for each way in which peers differ.
+  [[nodiscard]] std::vector<std::string> disputes() const;
+
+ private:
+  const FederationConfig& federation_;
+  std::vector<std::string> terms_;
+  std::map<ReplicaId, std::string> differences_;
+};
+
+}  // namespace tieline::node
