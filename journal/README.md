@@ -213,6 +213,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [machines-never-learn-of-a-moved-replica](machines-never-learn-of-a-moved-replica.md) | Commands on a replica's machine went to old addresses |
 | [many-violations-hide-the-whole-area](many-violations-hide-the-whole-area.md) | Too many violations hid the whole area |
 | [margin-depends-on-the-last-snapshot](margin-depends-on-the-last-snapshot.md) | A margin of 0 for 0.41 |
+| [margin-of-a-large-network-passes-a-turn](margin-of-a-large-network-passes-a-turn.md) | A large network's long steps can pass over a turn |
 | [margin-out-without-a-series-capacitor](margin-out-without-a-series-capacitor.md) | An update of a Jacobian gave the determinant the wrong sign |
 | [metrics-scrape-crashes-replica](metrics-scrape-crashes-replica.md) | A scrape of /metrics crashed the replica |
 | [metrics-scrape-gives-torn-solution](metrics-scrape-gives-torn-solution.md) | A scrape of /metrics tore a solution |
@@ -294,7 +295,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [stray-disk-poisons-its-siblings](stray-disk-poisons-its-siblings.md) | A stray disk erased its siblings' solutions |
 | [submissions-wait-behind-too-much-work](submissions-wait-behind-too-much-work.md) | Submissions waited behind a snapshot that was too much work |
 | [suspected-losses-in-the-store](suspected-losses-in-the-store.md) | Suspected losses in the store |
-| [switchback-in-a-large-area-is-a-collapse](switchback-in-a-large-area-is-a-collapse.md) | In a large network, a switchback can still pass for a nose |
+| [switchback-in-a-large-area-is-a-collapse](switchback-in-a-large-area-is-a-collapse.md) | In a large area, limits that switched together passed for a nose |
 | [tests-side-by-side](tests-side-by-side.md) | Running the Python tests side by side, and keeping open bugs in them |
 | [thousands-separator-read-as-comment](thousands-separator-read-as-comment.md) | 1,104.00 MW was read as 1 MW |
 | [tied-rival-is-confirmed-afterwards](tied-rival-is-confirmed-afterwards.md) | A rival that was told "tied" was confirmed afterwards |

@@ -25,14 +25,15 @@ follows. The audit had allowed jumps of 0.06 pu and 0.2 of the share, and now al
 The 202 collapses of case1951rte in six areas, at 1.12 times its load, took 73 CPU-s and 1.1 GB with that extent, where they had taken 30 CPU-s. None changed its verdict.
 In a drawn study of case_ACTIVSg2000, calling exhausted probes `undetermined` took their number from 3 to 9. Lockstep as the last resort took it to 0.
 
-I had expected `branch-325` of 84000462 to come out at the oracle's 0.541. Lockstep gives 0.896, as the probes did, and the audit still faults that.
+I had expected `branch-325` of 84000462 to come out at the oracle's 0.541. Lockstep gives 0.896, as the probes did, by one jump of 0.016 pu at 0.541.
+By the oracle's own rule that is a switchback, but its search does not find it in 3,000 limit states, so the audit still faults it.
 
 Tests: `HardOutages.OfAModestNetworkCollapseOnlyWhereLockstepDoes`, `HardOutages.OfAModestNetworkKeepALastStateThatLiesBeforeTheNose` and
 `HardOutages.OfALargeNetworkWithFewTiesAreSolvedInLockstepIfNothingElseDecides`.
 
 ## What is left
 
-- [A steep switchback in a large network](switchback-in-a-large-area-is-a-collapse.md).
+- [A large network can pass over a turn](margin-of-a-large-network-passes-a-turn.md).
 - The base case of 65100904 is still refused, and `generator-1` of 80685945 still ends in another state than plain Newton's.
 
 `tests/bugs/test_wrong_verdicts_on_random_networks.py` stays marked as expected to fail.

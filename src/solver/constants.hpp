@@ -291,6 +291,9 @@ inline constexpr double longest_switchback = 0.03;
 inline constexpr int switchback_regimes = 12;
 inline constexpr int small_areas_switchback_regimes = 60;
 inline constexpr double flat_tangent = 0.1;
+/// An area with a series capacitor doubts a nose up to this, and follows it through this many limits, one at a time.
+inline constexpr double steepest_switchback_tangent = 1;
+inline constexpr int most_single_limits = 16;
 /// In long steps, a nose with a flatter tangent is probed for a switchback.
 inline constexpr double steep_tangent = 0.25;
 /// A tangent that moves no voltage by this much over the whole outage shows no collapse by itself.
@@ -436,7 +439,7 @@ inline constexpr int small_network_ties = 100;
 /// Up to this many buses in each area, it can still afford lockstep at every nose.
 inline constexpr int modest_area_buses = 1500;
 /// Up to this many ties, a large network can afford it for the few outages that nothing else decides.
-inline constexpr int most_lockstep_ties = 300;
+inline constexpr int most_lockstep_ties = 600;
 /// An area with up to this many buses makes all its factors anew whenever it needs any.
 inline constexpr int cheaply_factored_buses = 500;
 

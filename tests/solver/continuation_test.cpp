@@ -230,6 +230,12 @@ TEST(HardOutages, OfALargeNetworkPassASwitchbackByRelaxation) {
   expect_solved(71'001'270, "generator-113", continuation::modest_area_buses);
 }
 
+TEST(HardOutages, OfALargeNetworkPassASteepSwitchbackLimitByLimit) {
+  expect_margin(84'000'273, "branch-79", continuation::modest_area_buses, 0.779);
+  expect_margin(84'000'273, "busbar-163", continuation::modest_area_buses, 0.729);
+  expect_solved(84'000'462, "branch-326", continuation::modest_area_buses);
+}
+
 TEST(HardOutages, OfALargeNetworkWithFewTiesAreSolvedInLockstepIfNothingElseDecides) {
   expect_solved(81'001'530, "generator-77", continuation::modest_area_buses);
   expect_solved(84'000'056, "branch-159", continuation::modest_area_buses);

@@ -174,7 +174,9 @@ void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
 
 /// Held at its X-nodes, an area can have a fold that the whole network lacks, as behind a series capacitor. So it stops
 /// just past a fold, and the conductor tells by the whole determinant which kind it was.
-void follow_own_curve(Interior& area, std::span<const double> boundary, bool closely, Answer& answer) {
+void follow_own_curve(Interior& area, const peer::Move& move, Answer& answer) {
+  const std::span<const double> boundary = boundary_of(move);
+  const bool closely = move.stops_at_set_points() || move.wants_updates();
   const auto line = std::make_shared<const GivenBoundary>(area.boundary(), boundary);
   const auto start = std::make_shared<const Linearisation>(Position{area, area.boundary(), 0, line});
   const Leg leg = trace(
@@ -182,7 +184,8 @@ void follow_own_curve(Interior& area, std::span<const double> boundary, bool clo
               .longest_step = is_small(area.network()) ? continuation::small_networks_step : continuation::longest_step,
               .refactor_distance = is_small(area.network()) ? 0
                                                             : (closely ? continuation::conductor_refactor_distance
-                                                                       : continuation::answerer_refactor_distance)});
+                                                                       : continuation::answerer_refactor_distance),
+              .doubts_noses = move.wants_updates()});
   if (leg.end == Leg::arrived) {
     area = leg.last->at.area.value();
   } else if (leg.end == Leg::nose) {
@@ -334,7 +337,7 @@ PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
     set_slack_range(next.area, move);
     next.area.stop_at_set_points(move.stops_at_set_points());
     if (!move.wants_updates() || !take_short_move(next.area, move)) {
-      follow_own_curve(next.area, boundary_of(move), move.stops_at_set_points() || move.wants_updates(), next.answer);
+      follow_own_curve(next.area, move, next.answer);
     }
     next.area.stop_at_set_points(false);
   }

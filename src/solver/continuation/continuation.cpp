@@ -156,7 +156,8 @@ class Continuation {
   }
 
   [[nodiscard]] Leg trace_from(const CurvePoint& point, int sign, double share) const {
-    return trace(point, {sign, share, radius_, radius_, continuation::conductor_refactor_distance});
+    return trace(point, {sign, share, radius_, radius_, continuation::conductor_refactor_distance,
+                         coordinator_->parties()->send_updates});
   }
 
   /// If a point beyond a nose was `paired` with the newest one, both are corrected where they stand.

@@ -1,6 +1,7 @@
 #include "solver/continuation/tracer.hpp"
 
 #include <cmath>
+#include <functional>
 #include <numeric>
 
 #include "solver/constants.hpp"
@@ -43,7 +44,7 @@ class Tracer {
       }
       const Bracket nose = beyond_ ? bracket_between(*before, *beyond_) : Bracket{};
       const bool is_at_nose = nose.is_conclusive(0.5);
-      if ((is_at_nose || is_stuck()) && pass_switchback(*before, nose)) {
+      if (pass_turn(before, nose)) {
         has_moved = true;
         continue;
       }
@@ -173,6 +174,13 @@ class Tracer {
     bounds_.distance /= 2;
   }
 
+  /// Whether it has found a way on, where the curve seems to end.
+  bool pass_turn(const CurvePoint& before, const Bracket& nose) {
+    const bool is_at_nose = nose.is_conclusive(0.5);
+    return ((is_at_nose || is_stuck()) && pass_switchback(*before, nose)) ||
+           (course_.doubts_noses && is_at_nose && is_bracket_narrow() && pass_limit_by_limit(before, nose.upper));
+  }
+
   bool pass_switchback(const Linearisation& before, const Bracket& bracket) {
     const double nose = is_stuck() ? before.at.parameter : bracket.upper;
     if (!before.at.area || (beyond_ && beyond_->at.area->state().modes == before.at.area->state().modes)) {
@@ -182,17 +190,56 @@ class Tracer {
     if (!is_cheap && before.length_of(1) > continuation::flat_tangent) {
       return false;
     }
-    const double target = std::min(course_.until, nose + continuation::margin_resolution / 4);
-    const std::optional<LinearStep> step = step_past_switchback(
-        before, target - before.at.parameter,
-        is_cheap ? continuation::small_areas_switchback_regimes : continuation::switchback_regimes);
+    return jump_past(before, nose,
+                     is_cheap ? continuation::small_areas_switchback_regimes : continuation::switchback_regimes);
+  }
+
+  /// Behind a series capacitor, plants that switch together can end in a regime that leads backward, although the curve
+  /// goes on through the same limits one at a time. Where it does turn, a switchback is sought from close by.
+  bool pass_limit_by_limit(CurvePoint point, double nose) {
+    const std::optional<Interior>& area = point->at.area;
+    if (!area || beyond_->at.area->state().modes == area->state().modes ||
+        point->length_of(1) > continuation::steepest_switchback_tangent || !has_series_capacitor(area->network())) {
+      return false;
+    }
+    const StepBounds bounds{course_.sign, continuation::lockstep_step, just_past(nose)};
+    for (int limits = 0; limits < continuation::most_single_limits; ++limits) {
+      std::optional<Position> position = at_first_limit(point, bounds);
+      if (!position || !position->area->is_sane()) {
+        break;
+      }
+      CurvePoint next = linearise(std::move(*position), 0);
+      if (!leads_forward(*next)) {
+        return jump_past(*point, next->at.parameter, continuation::small_areas_switchback_regimes);
+      }
+      point = std::move(next);
+      if (point->at.parameter > bounds.until - continuation::same_place) {
+        return go_on_from([&](Tracer& /*further*/) { return point; }, nose);
+      }
+    }
+    return false;
+  }
+
+  [[nodiscard]] double just_past(double nose) const {
+    return std::min(course_.until, nose + continuation::margin_resolution / 4);
+  }
+
+  /// To one of the nearest other limit states.
+  bool jump_past(const Linearisation& before, double nose, int most_regimes) {
+    const double target = just_past(nose);
+    const std::optional<LinearStep> step = step_past_switchback(before, target - before.at.parameter, most_regimes);
+    return go_on_from([&](Tracer& further) { return step ? further.take(*step, 0) : nullptr; }, (nose + target) / 2);
+  }
+
+  /// Forgets the nose, if what `reach` gives with fresh bounds is as far as `share` once it has been corrected.
+  bool go_on_from(const std::function<CurvePoint(Tracer&)>& reach, double share) {
     ++steps_;
     Tracer further = *this;
     further.bounds_.distance = course_.longest_step;
     further.passed_.clear();
     further.beyond_.reset();
-    further.note(step ? further.take(*step, 0) : nullptr, true);
-    if (further.passed_.empty() || further.passed_.back()->at.parameter < (nose + target) / 2 - 1e-9) {
+    further.note(reach(further), true);
+    if (further.passed_.empty() || further.passed_.back()->at.parameter < share - 1e-9) {
       return false;
     }
     *this = std::move(further);

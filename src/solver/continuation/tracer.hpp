@@ -36,6 +36,7 @@ struct Course {
   /// How far an X-node's magnitude may move before the leg must end.
   double radius = std::numeric_limits<double>::infinity();
   double refactor_distance = 0;
+  bool doubts_noses = false;  ///< Of an outage in long steps, where a false one would be a verdict.
 };
 
 struct Leg {
