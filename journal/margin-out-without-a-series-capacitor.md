@@ -17,7 +17,7 @@ just past the bracket, at noses four times as steep. That cured neither this nor
 
 ## The fix
 
-If a diagonal entry has changed by over 2 pu, its row is one of the update's directions. A modest network also
+If a diagonal entry has changed by over 2 pu, its row is one of the update's directions. A modest network with a series capacitor also
 [confirms every nose](wrong-verdicts-on-random-networks.md) with whole Jacobians.
 
 ## Cost

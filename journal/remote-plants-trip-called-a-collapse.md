@@ -17,15 +17,15 @@ down to 0 pu. A sound root was sought after a collapse only if no plant held a v
 | Network | A sound root is sought, by relaxation and as a central solver would |
 |---|---|
 | Small | Beyond every nose, [whatever the list](collapse-though-a-solution-lies-beyond.md) |
-| Modest | Beyond every nose |
-| Large | If the last state is one that no grid could run at, or if at the start a bus of the owner falls when reactive power is fed in. That test needs no exchange |
+| Modest, with a series capacitor | Beyond every nose |
+| Any other | If the last state is one that no grid could run at, or if at the start a bus of the owner falls when reactive power is fed in. That test needs no exchange |
 
 One relaxation before every collapse of a large network was not built. It takes 11 exchanges in which every area is factored, where the 37 collapses
 of `strained-62k` take 57 in all.
 
 ## Cost
 
-A collapse of a modest network takes up to 80 more exchanges. One collapse of `continent-250k` meets the test, runs into the bound on an outage's work, and is now `undetermined`.
+A collapse of a modest network with a series capacitor takes up to 80 more exchanges. One collapse of `continent-250k` meets the test, runs into the bound on an outage's work, and is now `undetermined`.
 
 ## Test
 

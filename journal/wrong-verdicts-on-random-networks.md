@@ -10,7 +10,7 @@ state past its nose in 92000021. A probe that used up its exchanges left the `co
 
 ## The cure for outages
 
-Long steps now decide only a root that they reach without passing a fold. In a modest network everything else is decided in lockstep from the base
+Long steps now decide only a root that they reach without passing a fold. In a modest network with a series capacitor everything else is decided in lockstep from the base
 solution, with whole Jacobians, and the limit on a modest area went from 500 buses to 1,500. In a large network a probe that uses up its exchanges shows nothing.
 
 A margin could also name a nose that lay beyond a jump of up to 0.04 pu (K18). The nose before a jump of over 0.02 pu now gives the verdict, unless a solution
@@ -24,6 +24,10 @@ follows. The audit had allowed jumps of 0.06 pu and 0.2 of the share, and now al
 
 The 202 collapses of case1951rte in six areas, at 1.12 times its load, took 73 CPU-s and 1.1 GB with that extent, where they had taken 30 CPU-s. None changed its verdict.
 In a drawn study of case_ACTIVSg2000, calling exhausted probes `undetermined` took their number from 3 to 9. Lockstep as the last resort took it to 0.
+
+I first gave it to modest networks without a series capacitor too. Each collapse of a synthetic study of 800 buses then took 65 exchanges and 6 MB, where it had taken
+2 and 8 kB, for the same verdict, and snapshots took twice as long between distant replicas. `Effort.AnOutagePastCollapseIsMostlyJudgedByItsOwner` had failed for just that
+reason, and I had taken it for an old budget.
 
 I had expected `branch-325` of 84000462 to come out at the oracle's 0.541. Lockstep gives 0.896, as the probes did, by one jump of 0.016 pu at 0.541.
 By the oracle's own rule that is a switchback, but its search does not find it in 3,000 limit states, so the audit still faults it.

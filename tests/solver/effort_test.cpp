@@ -98,11 +98,10 @@ TEST(Effort, APlantThatLeavesItsLimitBesideATieKeepsTheOutageInTheLanes) {
   }
 }
 
-TEST(Effort, AnOutagePastCollapseOfALargeNetworkIsMostlyJudgedByItsOwner) {
+TEST(Effort, AnOutagePastCollapseIsMostlyJudgedByItsOwner) {
   synth::Options options = small_study();
   options.collapse_share = 0.1;
-  synth::Study study = synth::make_study(options);
-  enlarge(study.grid, 0);
+  const synth::Study study = synth::make_study(options);
   const auto run = Federation(study.grid, study.outages).solve();
   EXPECT_THAT(audit(*run, study.grid, study.outages, {}).faults, ::testing::IsEmpty());
   int collapses = 0;

@@ -32,10 +32,10 @@ bool is_rising(const Linearisation& point) {
 }
 
 /// A nose may end a curve that never was the upper branch, as when a remote plant is replaced by its fixed output. A
-/// modest network can afford to look beyond every nose, and a small one has.
+/// small network has looked beyond every nose already.
 bool may_hide_sound_root(const IslandProblem& problem, const CheckedPoint& start, const Verdict& verdict) {
   return !verdict.is_root() && verdict.reason != peer::REASON_UNDETERMINED && !problem.is_small &&
-         (problem.is_modest || falls_with_support(start->at));
+         (problem.confirms_every_nose() || falls_with_support(start->at));
 }
 
 /// Lets the plants move toward their setpoints and then, if it is `thorough`, starts as a central solver would.

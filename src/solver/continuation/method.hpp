@@ -26,6 +26,9 @@ struct IslandProblem {
   bool has_series_capacitor = true;  ///< Or may have.
   bool is_modest = false;            ///< It can afford lockstep at every nose.
   bool has_last_solution = false;    ///< Of a base case: that start is not just the model's.
+
+  /// That takes tens of exchanges and some megabytes. Without a series capacitor a curve hardly ever doubles back.
+  [[nodiscard]] bool confirms_every_nose() const { return is_modest && has_series_capacitor; }
 };
 
 inline constexpr Tolerance outage_tolerance{continuation::outage_tie_tolerance_pu, continuation::last_boundary_step};

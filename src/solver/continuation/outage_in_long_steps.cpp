@@ -41,20 +41,20 @@ class OutageInLongSteps {
     if (verdict.is_root() && !verdict.has_strayed) {
       co_return verdict;
     }
-    if (!problem_.is_modest && verdict.is_root()) {
+    if (!problem_.confirms_every_nose() && verdict.is_root()) {
       verdict = co_await keep_to_curve(std::move(verdict), start_);
-    } else if (!problem_.is_modest && verdict.reason != peer::REASON_UNDETERMINED) {
+    } else if (!problem_.confirms_every_nose() && verdict.reason != peer::REASON_UNDETERMINED) {
       verdict = co_await test_nose(std::move(verdict));
     }
-    if (problem_.is_modest) {
+    if (problem_.confirms_every_nose()) {
       verdict = co_await in_lockstep();
     }
     if (verdict.reason == peer::REASON_UNDETERMINED) {
       coordinator_.set_budget(coordinator_.exchanges() + continuation::brief_search_exchanges);
       verdict = co_await fall_back(coordinator_);
     }
-    // It comes last in a large network, where it may use up all that the outage may spend.
-    if (verdict.reason == peer::REASON_UNDETERMINED && !problem_.is_modest &&
+    // Otherwise it comes last, since in a large network it may use up all that the outage may spend.
+    if (verdict.reason == peer::REASON_UNDETERMINED && !problem_.confirms_every_nose() &&
         problem_.parties->x_count <= continuation::most_lockstep_ties) {
       verdict = co_await in_lockstep();
     }

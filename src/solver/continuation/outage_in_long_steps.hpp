@@ -1,8 +1,8 @@
 #pragma once
 
-// An outage of a network that cannot afford to stop at every limit on every curve. Long steps decide a root that
-// they reach without passing a fold. For all else a modest network follows the curve again in lockstep, and a large one
-// tests what they have proposed.
+// An outage of a network that cannot afford to stop at every limit on every curve. Long steps decide a root that they
+// reach without passing a fold. For all else a modest network with a series capacitor follows the curve again in
+// lockstep, and any other tests what they have proposed.
 
 #include "solver/continuation/method.hpp"
 
