@@ -87,6 +87,10 @@ class Node:
     def is_healthy(self, timeout_s: float = 2) -> bool:
         return self._exchange("GET", "/v1/health", None, timeout_s)[0] == 200
 
+    def status_of(self, path: str) -> int:
+        """Of a read that is not recorded."""
+        return self._exchange("GET", path, None, EVENT_SILENCE_S)[0]
+
     def call(
         self,
         recorder: Recorder,

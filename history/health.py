@@ -34,9 +34,11 @@ def check_health(record: Record) -> Iterator[Violation]:
 
 
 def check_one_history(record: Record) -> Iterator[Violation]:
-    """No fault goes beyond P6, so no replica has another history to find."""
+    """No fault goes beyond P6, so no replica has another history to find, but for a stray disk's own."""
     for call in record.calls:
         if call.answer.get("other_histories") or "different history" in call.answer.get("message", ""):
+            if any(call.node in fault.strays for fault in record.faults_during(call.start_s, call.end_s)):
+                continue
             yield Violation("one history", call.end_s, str(call))
 
 

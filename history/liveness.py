@@ -169,6 +169,8 @@ def check_recovery(record: Record) -> Iterator[Violation]:
     for fault in record.faults:
         for complaint in fault.complaints:
             yield Violation("recovers", fault.end_s, complaint)
+        for complaint in fault.unread:
+            yield Violation("reads back", fault.end_s, complaint)
 
 
 def check_read_back(record: Record) -> Iterator[Violation]:

@@ -82,15 +82,15 @@ class Machine:
         """A disk that can fill is held in memory."""
         self.program, self.federation, self.node, self.can_fill = program, federation, node, can_fill
         folder = federation / "centers" / node.center
-        settings = self._settings = folder / f"replica-{node.replica}.toml"
+        settings = self.settings = folder / f"replica-{node.replica}.toml"
         self.index = int(re.findall(rf"{SUBNET}\.(\d+)\.2", settings.read_text())[0])
-        self._disk = folder / f"disk-{node.replica}"
-        self._data, self._backup = self._disk / "data", self._disk / "backup"
-        self._disk.mkdir()
+        self.disk = folder / f"disk-{node.replica}"
+        self.data, self.backup = self.disk / "data", self.disk / "backup"
+        self.disk.mkdir()
         if can_fill:
-            _run("mount", "-t", "tmpfs", "-o", ROOMY, "tmpfs", self._disk)
+            _run("mount", "-t", "tmpfs", "-o", ROOMY, "tmpfs", self.disk)
         # Each replica takes the machine for its own, and would start a thread for every core.
-        own = f'data_dir = "{self._data}"\nthreads = {max(2, len(os.sched_getaffinity(0)) // 6)}'
+        own = f'data_dir = "{self.data}"\nthreads = {max(2, len(os.sched_getaffinity(0)) // 6)}'
         settings.write_text(re.sub(r"(?m)^data_dir = .*", own, settings.read_text()))
         self._log = folder / f"replica-{node.replica}.log"
         self._process: subprocess.Popen[bytes] | None = None
@@ -101,21 +101,35 @@ class Machine:
         """Runs a replica on this machine."""
         return ["nsenter", f"--net=/run/netns/m{self.index}", str(self.program), "node", "--config", str(settings)]
 
-    def start(self, clock_offset_s: int = 0) -> None:
+    def start(self, clock_offset_s: int = 0, environment: dict[str, str] | None = None) -> None:
         """Does nothing to a replica that runs."""
         self._notice_exit()
         if self._process:
             return
         self.has_restarted = self._log.exists()
-        environment = wrong_clock(clock_offset_s, Path("/run")) if clock_offset_s else None
+        environment = wrong_clock(clock_offset_s, Path("/run")) if clock_offset_s else environment
         with self._log.open("ab") as log:
-            self._process = subprocess.Popen(self.command(self._settings), stdout=log, stderr=log, env=environment)
+            self._process = subprocess.Popen(self.command(self.settings), stdout=log, stderr=log, env=environment)
 
     def _notice_exit(self) -> None:
         if self._process and (code := self._process.poll()) is not None:
-            last_line = self._log.read_text(errors="replace").splitlines()[-1:]
+            last_line = self.log().splitlines()[-1:]
             self._complaints.append(f"{self.node.name} ended by itself with code {code}: {last_line}")
             self._process = None
+
+    def await_exit(self, limit_s: float) -> int | None:
+        """Of a start that should fail. Gives the exit code, or kills a replica that still runs by then."""
+        assert self._process
+        try:
+            return self._process.wait(limit_s)
+        except subprocess.TimeoutExpired:
+            self.kill()
+            return None
+        finally:
+            self._process = None
+
+    def log(self) -> str:
+        return self._log.read_text(errors="replace")
 
     def take_complaints(self) -> list[str]:
         self._notice_exit()
@@ -149,11 +163,11 @@ class Machine:
             self._process.send_signal(signal.SIGCONT)
 
     def has_backup(self) -> bool:
-        return self._backup.exists()
+        return self.backup.exists()
 
     def back_up(self) -> None:
-        shutil.rmtree(self._backup, ignore_errors=True)
-        _copy(self._data, self._backup)
+        shutil.rmtree(self.backup, ignore_errors=True)
+        _copy(self.data, self.backup)
 
     def copy_disk(self) -> None:
         """As a snapshot of a virtual machine would, at any moment. A paused replica wakes."""
@@ -165,12 +179,12 @@ class Machine:
         self.resume()
 
     def empty_disk(self) -> None:
-        if self._data.exists():
-            shutil.rmtree(self._data)
+        if self.data.exists():
+            shutil.rmtree(self.data)
 
     def flip_bit_in_log(self, draw: random.Random) -> None:
         """In what the log has gained since the copy, if it has grown. SQLite silently drops every commit after that."""
-        log, copied = self._data / "rows.db-wal", self._backup / "rows.db-wal"
+        log, copied = self.data / "rows.db-wal", self.backup / "rows.db-wal"
         if content := bytearray(log.read_bytes() if log.exists() else b""):
             start = copied.stat().st_size if copied.exists() else 0
             at = min(start + draw.randrange(4096), len(content) - 1)
@@ -179,34 +193,42 @@ class Machine:
 
     def limit_retention(self, key: str = "") -> None:
         """To next to nothing, from its next start. With no key, to the defaults again."""
-        usual = self._settings.read_text().split("[retention]")[0]
-        self._settings.write_text(usual + f"[retention]\n{key} = 0.0001\n" * bool(key))
+        usual = self.settings.read_text().split("[retention]")[0]
+        self.settings.write_text(usual + f"[retention]\n{key} = 0.0001\n" * bool(key))
 
     def set_grace(self, grace_s: float) -> None:
-        self._settings.write_text(f"grace_s = {grace_s}\n{self._settings.read_text()}")
+        self.settings.write_text(f"grace_s = {grace_s}\n{self.settings.read_text()}")
 
     def restore_backup(self) -> None:
         self.empty_disk()
-        _copy(self._backup, self._data)
+        _copy(self.backup, self.data)
+
+    def lay_disk(self, source: Path) -> None:
+        """A copy, since it may come from another file system."""
+        self.empty_disk()
+        shutil.copytree(source, self.data)
 
     def run_backup(self) -> None:
         """As an operator does, while the replica runs."""
         self._operate("backup")
 
     def run_restore(self) -> None:
-        if (saved := self._disk / "saved").exists():
+        if (saved := self.disk / "saved").exists():
             self.empty_disk()
             self._operate("restore")
             shutil.rmtree(saved)
 
+    def operate(self, verb: str, *words: str | Path) -> subprocess.CompletedProcess[str]:
+        command: list[str | Path] = [self.program, verb, "--config", self.settings, *words]
+        return subprocess.run(command, capture_output=True, text=True, check=False)
+
     def _operate(self, verb: str) -> None:
-        words: list[str | Path] = [self.program, verb, "--config", self._settings, self._disk / "saved"]
-        if (result := subprocess.run(words, capture_output=True, text=True, check=False)).returncode:
+        if (result := self.operate(verb, self.disk / "saved")).returncode:
             self._complaints.append(f"{verb} of {self.node.name} failed: {result.stderr}")
 
     def damage(self, pattern: str, draw: random.Random) -> None:
         """Overwrites bytes in, cuts short or removes each matching file, but for a third of the blobs."""
-        for path in sorted(path for path in self._data.glob(pattern) if path.is_file()):
+        for path in sorted(path for path in self.data.glob(pattern) if path.is_file()):
             if "blobs" in path.parts and draw.random() < 1 / 3:
                 continue
             content, harm = bytearray(path.read_bytes()), draw.choice(("overwrite", "overwrite", "cut", "remove"))
@@ -218,15 +240,15 @@ class Machine:
                 path.write_bytes(content[: int(draw.random() * len(content))] if harm == "cut" else content)
 
     def fill_disk(self) -> None:
-        _run("mount", "-o", f"remount,size={shutil.disk_usage(self._disk).used + 2**26}", self._disk)
-        with suppress(OSError), (self._disk / "ballast").open("wb", buffering=0) as ballast:
+        _run("mount", "-o", f"remount,size={shutil.disk_usage(self.disk).used + 2**26}", self.disk)
+        with suppress(OSError), (self.disk / "ballast").open("wb", buffering=0) as ballast:
             for _ in range(2**12):
                 ballast.write(bytes(2**16))
 
     def make_room(self) -> None:
-        if (self._disk / "ballast").exists():
-            _run("mount", "-o", f"remount,{ROOMY}", self._disk)
-            (self._disk / "ballast").unlink()
+        if (self.disk / "ballast").exists():
+            _run("mount", "-o", f"remount,{ROOMY}", self.disk)
+            (self.disk / "ballast").unlink()
 
 
 def _copy(source: Path, target: Path) -> None:

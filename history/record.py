@@ -125,6 +125,10 @@ class Fault:
     """When it struck, if it aimed at a snapshot under way."""
     intrusions: list[str] = field(default_factory=list)
     """What an impostor got."""
+    strays: list[str] = field(default_factory=list)
+    """Replicas that ran on a disk of another history for a while."""
+    unread: list[str] = field(default_factory=list)
+    """What was published, and did not read back after it."""
     complaints: list[str] = field(default_factory=list)
     """Replicas that ended by themselves, or did not become healthy."""
 

@@ -8,14 +8,21 @@ import time
 from collections.abc import Iterator
 
 from history.client import Node
+from history.episode import Episode
 from history.faults import Faults
 from history.lost_disks import LostDisks
 from history.machines import Machine
+from history.mishaps import Mishaps
 from history.record import Recorder, clock, now_s
 from history.workload import Workload
 
-EPISODES = {name: kind for kind in (Faults, LostDisks) for name in vars(kind) if not name.startswith("_")}
+EPISODES: dict[str, type[Episode]] = {
+    name: kind for kind in (Faults, LostDisks) for name in vars(kind) if not name.startswith("_")
+}
 NAMES = list(EPISODES)
+MISHAPS = [name for name in vars(Mishaps) if not name.startswith("_")]
+"""These strike only when they are named."""
+EPISODES |= dict.fromkeys(MISHAPS, Mishaps)
 
 
 def _shuffled(names: list[str], draw: random.Random, seconds: float | None) -> Iterator[str]:

@@ -19,6 +19,7 @@ CORES_PER_WORKER = 2
 """What one test needs to keep its deadlines."""
 LONGEST_FIRST = (
     "test_history.py",
+    "test_mishaps.py",
     "test_catch_up_never_ends_on_a_slow_link.py",
     "test_ledger_fetches_flood_a_slow_link.py",
     "test_refusals_starve_new_snapshots.py",

@@ -122,7 +122,7 @@ BUGS = (
         "src/node/history_check.cpp",
         'events_.counted("sibling_message_refused");',
         "events_.deliver(from, message);",
-        (STRAY_STORM,),
+        (STRAY_STORM, history("passed_over_disks")),
     ),
     Bug(
         "store-trusts-a-longer-history",
@@ -143,7 +143,7 @@ BUGS = (
         "src/node/folder_owner.cpp",
         "if (own == false)",
         "if (false)",
-        (STRAY_FOLDERS,),
+        (STRAY_FOLDERS, history("foreign_disks")),
     ),
     Bug(
         "expiry-without-a-majority",
@@ -192,7 +192,7 @@ BUGS = (
         "src/store/database.cpp",
         "which_file); cause != 0)",
         "which_file); cause < 0)",
-        (gtest("real disk", "store", "RealFaults.*"),),
+        (gtest("real disk", "store", "RealFaults.*"), history("read_errors")),
     ),
     Bug(
         "failed-read-of-a-blob-taken-for-damage",
@@ -206,7 +206,7 @@ BUGS = (
         "src/store/data_folder.cpp",
         "database->keep_tally();",
         "",
-        (gtest("real disk", "store", "RealFaults.*"),),
+        (gtest("real disk", "store", "RealFaults.*"), history("damage_after_a_checkpoint")),
     ),
     Bug(
         "damaged-key-taken-for-an-absent-row",
@@ -224,6 +224,20 @@ BUGS = (
             gtest("simulator", "store", "SeededFaults.*LostFiles", "Value of: violations_in"),
             simulator("store", "Lost*"),
         ),
+    ),
+    Bug(
+        "healthy-without-its-archive",
+        "src/store/vault.cpp",
+        "repair_.note_loss();",
+        "",
+        (simulator("store", "Lost*"), history("lost_archives")),
+    ),
+    Bug(
+        "backup-leaves-out-what-its-replica-lacks",
+        "src/store/whole_copy.cpp",
+        "return packed.has_value();",
+        "return true;",
+        (history("backups_at_any_moment"),),
     ),
     Bug(
         "vouching-without-reading",
