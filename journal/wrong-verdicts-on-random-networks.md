@@ -37,6 +37,7 @@ Tests: `HardOutages.OfAModestNetworkCollapseOnlyWhereLockstepDoes`, `HardOutages
 
 ## What is left
 
+- A few faults of small networks that only the stricter audit shows, which [validation](../docs/validation.md#known-misses) lists. None was traced, or tried.
 - [A large network can pass over a turn](margin-of-a-large-network-passes-a-turn.md).
 - The base case of 65100904 is still refused, and `generator-1` of 80685945 still ends in another state than plain Newton's.
 
