@@ -144,6 +144,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [branch-into-itself-kills-a-center](branch-into-itself-kills-a-center.md) | A branch into itself killed every replica of a center |
 | [browsers-trust-a-retired-key](browsers-trust-a-retired-key.md) | Browsers trust a retired key |
 | [catch-up-never-ends-on-a-slow-link](catch-up-never-ends-on-a-slow-link.md) | Catching up never ended on a slow link |
+| [client-leads](client-leads.md) | Leads on the clients |
 | [closed-tie-published-past-a-right-angle](closed-tie-published-past-a-right-angle.md) | A closed tie was published past a right angle |
 | [collapse-that-no-center-names](collapse-that-no-center-names.md) | A collapse that no center names |
 | [collapse-though-a-solution-lies-beyond](collapse-though-a-solution-lies-beyond.md) | A verdict depended on the other outages in the list |
@@ -159,6 +160,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [damaged-blob-header-takes-two-gigabytes](damaged-blob-header-takes-two-gigabytes.md) | A damaged header took two gigabytes |
 | [damaged-center-key-goes-unnoticed](damaged-center-key-goes-unnoticed.md) | A replica with a damaged center key was healthy |
 | [damaged-mat-file-takes-much-memory](damaged-mat-file-takes-much-memory.md) | A damaged MAT file took much memory |
+| [dataframe-end-row-not-as-documented](dataframe-end-row-not-as-documented.md) | A DataFrame's end row was not judged as documented |
 | [dataframe-rows-after-end](dataframe-rows-after-end.md) | A DataFrame with rows after its end was taken |
 | [dataframe-skips-file-rules](dataframe-skips-file-rules.md) | A DataFrame's text was not judged as a file's |
 | [debug-switch-turns-the-tolerances-off](debug-switch-turns-the-tolerances-off.md) | A stray switch turned the narrow tolerances off |
@@ -171,6 +173,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [event-stream-opens-without-an-id](event-stream-opens-without-an-id.md) | A stream that broke before its first event lost outcomes |
 | [events-stall-at-parted-replica](events-stall-at-parted-replica.md) | The event stream went silent at a parted replica |
 | [export-exit-codes](export-exit-codes.md) | export gave the wrong exit codes |
+| [export-hides-age-and-unsolved-island](export-hides-age-and-unsolved-island.md) | export hid a solution's age, and an island with no solution |
 | [export-with-zero-impedance-unsolvable](export-with-zero-impedance-unsolvable.md) | An export with a zero impedance could not be solved |
 | [false-collapse-depends-on-earlier-snapshots](false-collapse-depends-on-earlier-snapshots.md) | A nose is probed before it counts |
 | [file-cut-inside-its-last-number-is-taken](file-cut-inside-its-last-number-is-taken.md) | A file cut inside its last number was taken |
@@ -259,8 +262,11 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [repeat-refused-under-new-settings](repeat-refused-under-new-settings.md) | A repeat was refused under new settings |
 | [replaced-machine-returns](replaced-machine-returns.md) | A replaced machine came back, and voted beside its replacement |
 | [replaced-machine-serves-an-old-latest](replaced-machine-serves-an-old-latest.md) | A machine that was replaced while cut off gives an old `latest` |
+| [replay-blames-the-healthy-centers](replay-blames-the-healthy-centers.md) | The commands blamed the healthy centers |
 | [replay-keeps-the-old-model](replay-keeps-the-old-model.md) | A running replay kept a replaced model |
 | [replay-loses-its-model-at-a-parted-replica](replay-loses-its-model-at-a-parted-replica.md) | replay lost its model at a parted replica |
+| [replay-passes-over-a-reloaded-model](replay-passes-over-a-reloaded-model.md) | replay passed over a model that was loaded again |
+| [replay-solves-a-withdrawn-model](replay-solves-a-withdrawn-model.md) | replay solved a model that had been taken back |
 | [resealed-solution-dropped-as-duplicate](resealed-solution-dropped-as-duplicate.md) | A solution that was sealed again was dropped as a duplicate |
 | [reserve-feed-escapes-the-narrow-tolerance](reserve-feed-escapes-the-narrow-tolerance.md) | A board on its reserve cable was 50 tolerances out |
 | [reserve-tie-escapes-the-narrow-tolerance](reserve-tie-escapes-the-narrow-tolerance.md) | A feeder left on a neighbour's cable was solved 0.005 pu from exact |

@@ -14,3 +14,5 @@ The store cannot tell "put back" from "a newer one came from elsewhere", but `up
 in `nodes.json` the version that it loaded and those that it has replaced, and `replay` passes over a newest model only
 if it is one of those. What remains: a replaced model that is loaded again with `submit --model` is passed over too,
 until `up` loads it. `replay` says so whenever it passes one over.
+
+The first option [has since replaced this](replay-solves-a-withdrawn-model.md).

@@ -42,7 +42,8 @@ def _snapshot_text(readings: pd.DataFrame, complete: bool) -> bytes:
     words = named[SNAPSHOT_COLUMNS].astype("string").fillna("").apply(lambda column: column.str.strip().str.lower())
     is_end = (words == ["end", "", "", ""]).all(axis="columns")
     # Sorting keeps each row's number in the file as its label.
-    in_order = is_end.sort_index() if is_end.index.is_unique else is_end
+    has_row_numbers = is_end.index.is_unique and pd.api.types.is_numeric_dtype(is_end.index)
+    in_order = is_end.sort_index() if has_row_numbers else is_end
     if not (complete or is_end.iloc[-1:].any() or in_order.iloc[-1:].any()):
         raise ValueError(
             "the DataFrame's last row is not 'end,,,', so the file that it was read from may be cut off; "
@@ -193,9 +194,11 @@ class Client:
         return Solution.of(self._replicas.get(f"/v1/solutions/{snapshot}"))
 
     def contingencies(self, snapshot: SolutionId = "latest") -> pd.DataFrame:
-        """Every center's outages, by key."""
+        """Every center's outages, by key. Its `attrs` have the solution's `snapshot` and `age_s`."""
         answer = self._replicas.get(f"/v1/solutions/{snapshot}/contingencies")
-        return table("outages", answer["contingencies"]).set_index("key")
+        outages = table("outages", answer["contingencies"]).set_index("key")
+        outages.attrs.update(snapshot=answer["snapshot"], age_s=answer["age_s"])
+        return outages
 
     def area(self, snapshot: SolutionId = "latest", contingency: str | None = None) -> Area:
         """This center's base case, or its state after an outage: one of its own by name, or any by key."""

@@ -117,9 +117,12 @@ class Replicas:
                 except httpx.TransportError as error:
                     causes.append(f"{url}: {error}")
                 self._demote(url)
-            if refusals and all(refusal.status not in TRANSIENT for refusal in refusals):
+            is_late = time.monotonic() >= deadline
+            # Siblings that are restarting may yet serve what a minority refuses.
+            is_final = is_late or 2 * len(refusals) > len(self._urls)
+            if refusals and is_final and all(refusal.status not in TRANSIENT for refusal in refusals):
                 raise refusals[0]
-            if time.monotonic() >= deadline:
+            if is_late:
                 raise Unavailable("; ".join(causes))
             time.sleep(PAUSE_S)
 

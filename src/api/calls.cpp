@@ -19,6 +19,8 @@ using SharedSolution = std::shared_ptr<const node::Solution>;
 
 constexpr std::chrono::seconds longest_wait(600);
 constexpr Duration heartbeat_period = std::chrono::seconds(5);
+/// For an event that a sibling has already sent.
+constexpr Duration catching_up_wait = std::chrono::seconds(2);
 /// Reads under way beyond one for each thread, since some wait for the disk or a sibling.
 constexpr std::size_t spare_reads = 2;
 
@@ -336,9 +338,24 @@ void Calls::events(Request& request, const Respond& respond) {
       request.last_event_id ? parse_count(*request.last_event_id, "Last-Event-ID") : desk_.position();
   // An id with no data fires no event, but a standard client resumes from it if the stream breaks before the first.
   const std::string opening = request.last_event_id ? "" : fmt::format("id: {}\n\n", last);
-  desk_.check_health([=, self = shared_from_this(), wanted = request.wanted](const auto& hindrance) {
-    respond(hindrance ? failure({node::Obstacle::unavailable, hindrance->message})
-                      : self->event_piece(opening, last, wanted));
+  const auto open = [=, self = shared_from_this(), wanted = request.wanted](const auto& /*outcomes*/) {
+    // A stream from beyond the ledger would pass over every outcome up to there.
+    const ledger::Slot position = self->desk_.position();
+    respond(last > position
+                ? failure({node::Obstacle::unavailable,
+                           fmt::format("Last-Event-ID is {}, but this replica's ledger ends at {}; ask a sibling, or "
+                                       "check that it is an event's id from this federation",
+                                       last, position)})
+                : self->event_piece(opening, last, wanted));
+  };
+  desk_.check_health([=, self = shared_from_this()](const auto& hindrance) {
+    if (hindrance) {
+      respond(failure({node::Obstacle::unavailable, hindrance->message}));
+    } else if (last > self->desk_.position()) {
+      self->desk_.outcomes(last - 1, catching_up_wait, or_refuse<std::vector<node::SnapshotState>>(respond, open));
+    } else {
+      open(nullptr);
+    }
   });
 }
 

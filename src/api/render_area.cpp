@@ -61,8 +61,18 @@ class AreaWriter {
     }
   }
 
-  void power(std::string_view p_name, std::string_view q_name, std::complex<double> mva) {
-    json_.field(p_name, mva.real()).field(q_name, mva.imag());
+  /// Nothing is known of a power at buses whose island has no solution.
+  void power(std::string_view p_name, std::string_view q_name, std::complex<double> mva,
+             std::initializer_list<grid::BusIndex> buses) {
+    const bool is_known = !std::ranges::all_of(buses, [&](auto bus) { return report_.buses.at(bus).unsolved; });
+    const auto if_known = [&](double value) { return is_known ? std::optional(value) : std::nullopt; };
+    json_.field(p_name, if_known(mva.real())).field(q_name, if_known(mva.imag()));
+  }
+
+  /// Lists a table of the report, each row beside the model's.
+  void list_beside(std::string_view name, const auto& reported, const auto& modelled, const auto& fields) {
+    list(name, std::views::iota(std::size_t{0}, reported.size()),
+         [&](std::size_t row) { fields(reported[row], modelled.at(row)); });
   }
 
   void write_state() {
@@ -70,22 +80,23 @@ class AreaWriter {
       const auto if_energised = [&](double value) { return bus.energised ? std::optional(value) : std::nullopt; };
       json_.field("bus", bus.bus).field("vm_pu", if_energised(bus.vm_pu)).field("va_deg", if_energised(bus.va_deg));
     });
-    list("generators", report_.generators, [&](const solver::GeneratorReport& generator) {
+    const grid::Grid& model = solver_.model().grid;
+    list_beside("generators", report_.generators, model.generators, [&](const auto& generator, const auto& row) {
       json_.field("element", generator.element);
-      power("p_mw", "q_mvar", generator.power_mva);
+      power("p_mw", "q_mvar", generator.power_mva, {row.bus});
     });
-    list("branches", report_.branches, [&](const solver::BranchReport& branch) {
+    list_beside("branches", report_.branches, model.branches, [&](const auto& branch, const auto& row) {
       json_.field("element", branch.element);
-      power("p_from_mw", "q_from_mvar", branch.from_mva);
-      power("p_to_mw", "q_to_mvar", branch.to_mva);
+      power("p_from_mw", "q_from_mvar", branch.from_mva, {row.from, row.to});
+      power("p_to_mw", "q_to_mvar", branch.to_mva, {row.from, row.to});
     });
-    list("ties", report_.ties, [&](const solver::TieReport& tie) {
+    list_beside("ties", report_.ties, model.ties, [&](const auto& tie, const auto& row) {
       json_.field("id", raw(tie.id));
-      power("p_mw", "q_mvar", tie.power_mva);
+      power("p_mw", "q_mvar", tie.power_mva, {row.bus});
     });
-    list("dc_terminals", report_.dc_terminals, [&](const solver::DcTerminalReport& terminal) {
+    list_beside("dc_terminals", report_.dc_terminals, model.dc_terminals, [&](const auto& terminal, const auto& row) {
       json_.field("line", terminal.line).field("bus", terminal.bus).field("running", terminal.running);
-      power("p_mw", "q_mvar", terminal.power_mva);
+      power("p_mw", "q_mvar", terminal.power_mva, {row.bus});
     });
     list("unsolved_buses", report_.buses | std::views::filter(&solver::BusReport::unsolved),
          [&](const solver::BusReport& bus) { json_.field("bus", bus.bus); });
@@ -204,6 +215,9 @@ AreaChoice read_area_choice(const Query& query) {
         throw InputError(fmt::format("there is no list \"{}\"; choose from {}", name, fmt::join(list_names, ", ")));
       }
     }
+    if (choice.outage && choice.has("base_violations")) {
+      throw InputError("base_violations is a list of the base case; with contingency, ask for violations");
+    }
   }
   return choice;
 }
@@ -217,6 +231,11 @@ std::string render_case(const node::Solution& solution, const node::AreaRead& ar
                         std::optional<solver::OutageKey> outage, const Membership& membership) {
   std::string title = fmt::format("{} in solution {}{}.", membership.name_of(area.solver->center()),
                                   solution.record.snapshot(), outage ? ", after outage " + key_name(raw(*outage)) : "");
+  title += fmt::format("\nMeasured at {}.", format_time(node::oldest_measurement(solution.record)));
+  if (const auto unsolved = std::ranges::count_if(area.report->buses, &solver::BusReport::unsolved); unsolved > 0) {
+    title += fmt::format("\nNOT ASSESSED: {} buses are in an island that has no solution, and stand here as isolated.",
+                         unsolved);
+  }
   JsonWriter json;
   json.field("snapshot", solution.record.snapshot())
       .field("case", node::standalone_case(area, outage, std::move(title)));

@@ -36,8 +36,14 @@ void write_area(JsonWriter& json, const peer::SealedArea& area, const Membership
       .field("partial", area.partial());
 }
 
-void write_tie(JsonWriter& json, const peer::TieFlow& tie, const peer::Published& record,
+void write_tie(JsonWriter& json, const peer::TieFlow& tie, const node::Solution& solution,
                const Membership& membership) {
+  const peer::Published& record = solution.record;
+  const bool is_unsolved = std::ranges::any_of(solution.assessment.islands(), [&](const peer::Island& island) {
+    return !island.de_energised() && island.no_solution() != peer::REASON_NONE &&
+           std::ranges::count(island.ties(), tie.id()) > 0;
+  });
+  const auto if_solved = [&](double value) { return is_unsolved ? std::nullopt : std::optional(value); };
   // An open tie may lead to a center that had no part in the solution, and whose name comes with a later charter.
   const auto name = [&](std::uint32_t center) {
     const bool took_part = std::ranges::count(record.areas(), center, &peer::SealedArea::center) > 0;
@@ -47,10 +53,10 @@ void write_tie(JsonWriter& json, const peer::TieFlow& tie, const peer::Published
   json.field("id", tie.id())
       .field("from_center", name(tie.from_center()))
       .field("to_center", name(tie.to_center()))
-      .field("p_from_mw", tie.p_from_mw())
-      .field("q_from_mvar", tie.q_from_mvar())
-      .field("p_to_mw", tie.p_to_mw())
-      .field("q_to_mvar", tie.q_to_mvar())
+      .field("p_from_mw", if_solved(tie.p_from_mw()))
+      .field("q_from_mvar", if_solved(tie.q_from_mvar()))
+      .field("p_to_mw", if_solved(tie.p_to_mw()))
+      .field("q_to_mvar", if_solved(tie.q_to_mvar()))
       .field("mismatch_pu", tie.mismatch_pu())
       .field("from_closed", tie.from_closed())
       .field("to_closed", tie.to_closed())
@@ -154,13 +160,17 @@ std::string render_solution(const node::Solution& solution, const Membership& me
     json.objects("islands", solution.assessment.islands(),
                  [&](const auto& island) { write_island(json, island, membership); });
     json.objects("ties", solution.assessment.ties(),
-                 [&](const auto& tie) { write_tie(json, tie, solution.record, membership); });
+                 [&](const auto& tie) { write_tie(json, tie, solution, membership); });
   });
   return json.take() + '}';
 }
 
 std::string render_contingencies(const node::Solution& solution, const OutageFilter& filter,
                                  const Membership& membership) {
+  // An empty list would read as secure.
+  if (filter.tie && std::ranges::count(solution.assessment.ties(), *filter.tie, &peer::TieFlow::id) == 0) {
+    throw InputError(fmt::format("solution {} has no tie {}", solution.record.snapshot(), *filter.tie));
+  }
   std::vector<const peer::OutageResult*> matching;
   for (const peer::OutageResult& outage : solution.assessment.outages()) {
     if (passes(filter, outage)) {

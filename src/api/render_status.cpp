@@ -35,7 +35,7 @@ void write_state(JsonWriter& json, const node::SnapshotState& state, const Membe
       .array(state.disputed_ties, [&](TieId tie) { json.value(raw(tie)); })
       .key("disputed_dc_lines")
       .array(state.disputed_dc_lines, [&](std::uint32_t line) { json.value(line); })
-      .field("overdue", state.overdue)
+      .field("overdue", state.overdue || (state.stage == node::SnapshotState::Stage::incomplete && !state.slot))
       .field("age_s", state.age_s);
   write_combiner(json, membership, state.combiner);
   json.key("unfinished");

@@ -78,6 +78,24 @@ Response Contact::await_outcome(std::uint64_t snapshot, const std::function<bool
   return response;
 }
 
+Json as_decided(Contact& contact, Json state) {
+  if (is_own_verdict(state)) {
+    // The others reach their deadline at about the same time, and decide a moment after it.
+    const std::string path = fmt::format("/v1/snapshots/{}?wait=2", text_of(state.at("snapshot")));
+    const auto is_patient = for_seconds(2);
+    do {
+      for (const auto& [url, response] : contact.ask_others(path, 3s)) {
+        if (Json other = response.ok() ? expect(response) : state;
+            other.at("state") != "pending" && !is_own_verdict(other)) {
+          return other;
+        }
+      }
+      std::this_thread::sleep_for(100ms);
+    } while (is_patient());
+  }
+  return state;
+}
+
 std::string solution_path(std::uint64_t snapshot) {
   return "/v1/solutions/" + (snapshot == 0 ? "latest" : std::to_string(snapshot));
 }

@@ -37,6 +37,9 @@ class Contact {
   std::size_t current_ = 0;
 };
 
+/// `state`, unless that is one center's own verdict and another replica has the ledger's.
+Json as_decided(Contact& contact, Json state);
+
 /// For 0, that of the latest.
 std::string solution_path(std::uint64_t snapshot);
 

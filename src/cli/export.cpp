@@ -29,6 +29,10 @@ using Columns = std::vector<std::string>;
 
 const std::map<std::string, Columns>& tables() {
   static const std::map<std::string, Columns> all = {
+      {"solution",
+       {"snapshot", "center", "contingency", "name", "measured_at", "age_s", "partial", "lost_load_mw",
+        "lost_generation_mw", "unsolved_load_mw", "slack_mw", "unrated_branches"}},
+      {"unsolved_buses", {"bus"}},
       {"buses", {"bus", "vm_pu", "va_deg"}},
       {"generators", {"element", "p_mw", "q_mvar"}},
       {"branches", {"element", "p_from_mw", "q_from_mvar", "p_to_mw", "q_to_mvar"}},
@@ -60,8 +64,18 @@ std::string cell(const Json& value) {
   return written == marked && marked.find_first_of(";\t|") != std::string::npos ? '"' + marked + '"' : written;
 }
 
-void write_tables(Json area, const fs::path& folder) {
+void write_tables(Json area, const Json& solution, const fs::path& folder) {
   const Names names = names_in(area);
+  const Json& areas = solution.at("areas");
+  Json figures{{"measured_at", solution.at("measured_at")},
+               {"partial",
+                std::any_of(areas.begin(), areas.end(), [](const Json& each) { return each.at("partial") == true; })}};
+  for (const auto& [name, value] : area.items()) {
+    if (!value.is_array()) {
+      figures[name] = value;
+    }
+  }
+  area["solution"] = Json::array({std::move(figures)});
   Json& gave_way = area["gave_way"] = Json::array();
   for (const Json& outage : area.at("no_solution")) {
     for (const Json& bus : outage.at("gave_way")) {
@@ -74,7 +88,7 @@ void write_tables(Json area, const fs::path& folder) {
   if (fs::create_directories(folder)) {
     fs::permissions(folder, fs::perms::owner_all);
   }
-  // No table names its solution, so a failure part of the way must not leave those of two.
+  // Only one table names its solution, so a failure part of the way must not leave those of two.
   const auto draft_of = [&](const std::string& table) { return folder / (table + ".csv.new"); };
   const absl::Cleanup remove_drafts = [&] {
     for (std::error_code ignored; const auto& [table, columns] : tables()) {
@@ -103,15 +117,19 @@ void write_tables(Json area, const fs::path& folder) {
 void export_solution(const ExportOptions& options) {
   const node::Role role = options.case_file.empty() ? node::Role::read : node::Role::admin;
   Contact contact = options.where.contact(role, Whereabouts::Default::only_center);
-  const Json outline = read_solution(contact, options.snapshot, "/area?lists=contingencies", Client::usual_timeout);
+  const Json outline =
+      read_solution(contact, options.snapshot, "/area?lists=contingencies,unsolved_buses", Client::usual_timeout);
   const std::string id = text_of(outline.at("snapshot"));
+  const Json solution =
+      expect(contact.get(solution_path(outline.at("snapshot")), Client::usual_timeout)).at("solution");
+  fmt::print(stderr, "{}{}", unsolved_line(outline), partial_lines(solution));
   const std::string query =
       options.contingency.empty() ? "?" : "?contingency=" + key_of(options.contingency, names_in(outline));
   const auto path_of = [&](std::string_view part) { return fmt::format("/v1/solutions/{}/{}{}", id, part, query); };
   if (options.case_file.empty()) {
-    const Json area =
-        read_area(contact, path_of("area"), "contingencies,buses,generators,branches,ties,losses,no_solution");
-    write_tables(area, options.csv_folder);
+    const Json area = read_area(contact, path_of("area"),
+                                "contingencies,buses,generators,branches,ties,losses,no_solution,unsolved_buses");
+    write_tables(area, solution, options.csv_folder);
     if (area.contains("unlisted")) {
       throw std::runtime_error("the tables are written, but violations.csv has the base case's alone: " +
                                text_of(area.at("unlisted")));
@@ -120,8 +138,8 @@ void export_solution(const ExportOptions& options) {
     const Json answer = expect(contact.get(path_of("case"), Client::usual_timeout));
     write_file(options.case_file, answer.at("case").get<std::string>(), FileMode::owner_only);
   }
-  fmt::print("Wrote {}'s part of solution {} to {}{}\n", text_of(outline.at("center")), id, options.csv_folder,
-             options.case_file);
+  fmt::print("Wrote {}'s part of solution {} to {}{}\nIt was measured {} ago\n", text_of(outline.at("center")), id,
+             options.csv_folder, options.case_file, age_text(outline.at("age_s")));
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/check.hpp"
@@ -12,7 +11,7 @@
 namespace tieline::cli {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeEntry, center, replica, pid, url, token, data_dir, command,
-                                                authority, log, model_version, replaced_models)
+                                                authority, log, model_version)
 
 std::filesystem::path nodes_file(const std::filesystem::path& federation) {
   return federation / "nodes.json";
@@ -32,11 +31,6 @@ std::vector<NodeEntry> read_nodes(const std::filesystem::path& federation) {
 
 void write_nodes(const std::filesystem::path& federation, const std::vector<NodeEntry>& nodes) {
   node::replace_file(nodes_file(federation), nlohmann::json(nodes).dump(2) + "\n", FileMode::owner_only);
-}
-
-const NodeEntry* last_started(const std::vector<NodeEntry>& nodes, const std::string& center) {
-  const auto last = std::ranges::find(nodes.rbegin(), nodes.rend(), center, &NodeEntry::center);
-  return last == nodes.rend() || last->model_version.empty() ? nullptr : &*last;
 }
 
 }  // namespace tieline::cli

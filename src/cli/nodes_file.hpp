@@ -4,7 +4,6 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -21,8 +20,7 @@ struct NodeEntry {
   std::vector<std::string> command;  ///< Starts the replica again, in the foreground.
   std::string authority;             ///< The certificate file to trust when the URL is HTTPS.
   std::string log;
-  std::string model_version;              ///< Of the files that `up` loaded from the center's folder.
-  std::set<std::string> replaced_models;  ///< The other versions that it has loaded from there before.
+  std::string model_version;  ///< Of the files that `up` loaded from the center's folder.
 };
 
 std::filesystem::path nodes_file(const std::filesystem::path& federation);
@@ -30,8 +28,5 @@ std::filesystem::path nodes_file(const std::filesystem::path& federation);
 /// Empty if `up` has not run in this folder. Throws InputError if the file is damaged.
 std::vector<NodeEntry> read_nodes(const std::filesystem::path& federation);
 void write_nodes(const std::filesystem::path& federation, const std::vector<NodeEntry>& nodes);
-
-/// The entry of `center` that was written last, if it names a model.
-const NodeEntry* last_started(const std::vector<NodeEntry>& nodes, const std::string& center);
 
 }  // namespace tieline::cli

@@ -11,7 +11,6 @@
 #include "base/check.hpp"
 #include "base/files.hpp"
 #include "cli/commands.hpp"
-#include "cli/nodes_file.hpp"
 #include "cli/options.hpp"
 #include "cli/submission.hpp"
 #include "cli/whereabouts.hpp"
@@ -40,8 +39,6 @@ struct Member {
   std::string name;
   std::map<SnapshotId, fs::path> snapshots;
   Contact contact;
-  const NodeEntry* started = nullptr;
-  std::optional<std::string> model_version;  ///< Of the last snapshot.
 };
 
 /// What one center saw of one snapshot.
@@ -81,22 +78,6 @@ std::uint64_t next_id(Contact& anyone, std::uint64_t last) {
   throw std::runtime_error(fmt::format("the {} IDs from {} on are all taken", most_skipped_ids, first));
 }
 
-/// The newest. But files that were edited and then put back load as their old version, which is not the newest.
-std::optional<std::string> choose_model(const Member& member, const Json& versions) {
-  if (versions.empty()) {
-    return std::nullopt;
-  }
-  std::string newest = text_of(versions.back());
-  if (member.started == nullptr || !member.started->replaced_models.contains(newest)) {
-    return newest;
-  }
-  if (member.model_version != member.started->model_version) {
-    fmt::print(stderr, "{} uses model {}, which `up` has loaded in place of {}\n", member.name,
-               member.started->model_version, newest);
-  }
-  return member.started->model_version;
-}
-
 Witness take_part(Member& member, Submission submission, const std::function<bool()>& keep_trying) {
   Witness witness{.center = member.name, .began = Clock::now()};
   const auto get = [&](const std::string& path) {
@@ -104,9 +85,10 @@ Witness take_part(Member& member, Submission submission, const std::function<boo
                                  keep_trying);
   };
   try {
-    member.model_version = choose_model(member, expect(get("/v1/status")).at("model_versions"));
+    if (const Json versions = expect(get("/v1/status")).at("model_versions"); !versions.empty()) {
+      submission.model_version = text_of(versions.back());
+    }
     witness.began = Clock::now();
-    submission.model_version = member.model_version;
     expect(submit(member.contact, submission, keep_trying));
     witness.state = expect(member.contact.await_outcome(submission.snapshot, keep_trying));
     if (witness.state.at("state") == "published") {
@@ -156,11 +138,14 @@ std::vector<Witness> play(std::vector<Member>& members, std::uint64_t id, Snapsh
 
 /// The snapshot's state, and for a published one its figures. The latency is null unless every center has read it.
 /// `where_to_look` is by center.
-Json summarise(std::uint64_t id, const std::vector<Witness>& witnesses) {
+Json summarise(std::uint64_t id, const std::vector<Witness>& witnesses, Contact& anyone) {
+  const auto weight = [](const Json& state) {
+    return state.is_null() ? 0 : state.at("state") == "pending" ? 1 : is_own_verdict(state) ? 2 : 3;
+  };
   Json summary;
   Json solution;
   for (const Witness& witness : witnesses) {
-    if (!witness.state.is_null() && (summary.is_null() || summary.at("state") == "pending")) {
+    if (weight(witness.state) > weight(summary)) {
       summary = witness.state;
     }
     if (!witness.solution.empty()) {
@@ -174,6 +159,7 @@ Json summarise(std::uint64_t id, const std::vector<Witness>& witnesses) {
   if (summary.is_null()) {
     throw std::runtime_error(fmt::format("no center took snapshot {} and told its outcome", id));
   }
+  summary = as_decided(anyone, std::move(summary));
   summary["where_to_look"] = Json::object();
   for (const Witness& witness : witnesses) {
     if (!witness.state.is_null() && !witness.state.at("where_to_look").is_null()) {
@@ -217,13 +203,12 @@ void print_summary(const Json& summary) {
 /// True if all were published, and read alike at every center.
 bool replay(const ReplayOptions& options) {
   const node::FederationConfig federation = node::read_federation(node::federation_file(options.federation));
-  const std::vector<NodeEntry> nodes = read_nodes(options.federation);
   std::vector<Member> members;
   std::vector<Endpoint> everyone;
   for (const Center& center : federation.membership.centers) {
     const fs::path folder = node::center_folder(options.federation, center.name);
     const std::vector<Endpoint> replicas = center_endpoints(folder, node::Role::submit, federation);
-    members.push_back({center.name, grid::snapshot_files(folder), Contact(replicas), last_started(nodes, center.name)});
+    members.push_back({center.name, grid::snapshot_files(folder), Contact(replicas)});
     everyone.insert(everyone.end(), replicas.begin(), replicas.end());
   }
   const std::set<SnapshotId> numbers = file_numbers(members);
@@ -241,7 +226,7 @@ bool replay(const ReplayOptions& options) {
     if (turn == 0 && !options.json) {
       print_row("snapshot", "outcome", "combiner", "latency", "tie mismatch", "outages solved");
     }
-    const Json summary = summarise(id, play(members, id, files[turn % files.size()], patience_s));
+    const Json summary = summarise(id, play(members, id, files[turn % files.size()], patience_s), anyone);
     options.json ? fmt::print("{}\n", summary.dump()) : print_summary(summary);
     all_published = all_published && !summary.at("latency_s").is_null();
     due = std::max(due + period, Clock::now());

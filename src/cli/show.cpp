@@ -107,11 +107,7 @@ void print_heading(const Json& read) {
              text_of(counts.at("islanding")), text_of(counts.at("overloading")));
   print_verdicts(solution);
   print_islands(solution.at("islands"));
-  for (const Json& area : solution.at("areas")) {
-    if (area.at("partial") == true) {
-      fmt::print("{} submitted a PARTIAL snapshot: some of its values are its model's\n", text_of(area.at("center")));
-    }
-  }
+  fmt::print("{}", partial_lines(solution));
 }
 
 void print_violations(const Json& area, const Names& names, std::size_t rows) {
@@ -157,10 +153,7 @@ void print_findings(const Json& area, std::size_t rows) {
   fmt::print("\n{}, {}: slack {} MW, lost load {} MW, {} unrated branches\n", text_of(area.at("center")),
              outage.is_null() ? "base case" : "after outage " + outage_text(outage, "another center", names),
              fixed(area.at("slack_mw"), 1), fixed(area.at("lost_load_mw"), 1), text_of(area.at("unrated_branches")));
-  if (const std::size_t unsolved = area.at("unsolved_buses").size(); unsolved > 0) {
-    fmt::print("NOT ASSESSED: {} buses with {} MW of load are in an island that has no solution\n", unsolved,
-               fixed(area.at("unsolved_load_mw"), 1));
-  }
+  fmt::print("{}", unsolved_line(area));
   if (outage.is_null()) {
     print_unsolved(area, names, rows);
     Table losses({"outage", ">lost MW", ">dark buses", ">lost generation MW"});
@@ -215,7 +208,7 @@ void print_ties(const Json& solution, std::size_t rows) {
       return std::hypot(tie.at(p).get<double>(), tie.at(q).get<double>());
     };
     const Json& limit = tie.at("base_limit_mva");
-    return limit.is_null()
+    return limit.is_null() || tie.at("p_from_mw").is_null()
                ? -1
                : 100 * std::max(mva("p_from_mw", "q_from_mvar"), mva("p_to_mw", "q_to_mvar")) / limit.get<double>();
   };
@@ -224,7 +217,9 @@ void print_ties(const Json& solution, std::size_t rows) {
     const int closed = (tie->at("from_closed") == true ? 1 : 0) + (tie->at("to_closed") == true ? 1 : 0);
     table.add({text_of(tie->at("id")), text_of(tie->at("from_center")), text_of(tie->at("to_center")),
                fixed(tie->at("p_from_mw"), 1), fixed(tie->at("q_from_mvar"), 1),
-               loading(*tie) < 0 ? "unrated" : fmt::format("{:.0f}%", loading(*tie)),
+               tie->at("p_from_mw").is_null() ? "unsolved"
+               : loading(*tie) < 0            ? "unrated"
+                                              : fmt::format("{:.0f}%", loading(*tie)),
                std::array{"open", "OPEN AT ONE END", "closed"}.at(closed)});
   }
   table.print("Ties, most loaded first", rows);

@@ -161,8 +161,9 @@ void status_of_replica(Contact& contact, const StatusOptions& options) {
 }
 
 void status_of_snapshot(Contact& contact, const StatusOptions& options) {
-  const Json state = expect(options.wait_s > 0 ? contact.await_outcome(options.snapshot, for_seconds(options.wait_s))
-                                               : contact.get(fmt::format("/v1/snapshots/{}", options.snapshot)));
+  const Response response = options.wait_s > 0 ? contact.await_outcome(options.snapshot, for_seconds(options.wait_s))
+                                               : contact.get(fmt::format("/v1/snapshots/{}", options.snapshot));
+  const Json state = as_decided(contact, expect(response));
   fmt::print("{}\n", options.json ? state.dump() : state_line(state));
   if (state.at("state") != "published") {
     throw Exit{ExitCode::incomplete};

@@ -102,12 +102,6 @@ void list_nodes(const UpOptions& options, const std::vector<Local>& locals, cons
     const std::string& center = local.config.center().name;
     std::erase_if(nodes,
                   [&](const NodeEntry& old) { return old.center == center && old.replica == local.config.self.index; });
-    std::set<std::string> replaced;
-    if (const NodeEntry* last = last_started(earlier, center)) {
-      replaced = last->replaced_models;
-      replaced.insert(last->model_version);
-    }
-    replaced.erase(local.model_version);
     nodes.push_back({.center = center,
                      .replica = local.config.self.index,
                      .pid = local.process.pid,
@@ -117,8 +111,7 @@ void list_nodes(const UpOptions& options, const std::vector<Local>& locals, cons
                      .command = local.command(),
                      .authority = node::authority_file(local.folder()),
                      .log = local.log(),
-                     .model_version = local.model_version,
-                     .replaced_models = std::move(replaced)});
+                     .model_version = local.model_version});
   }
   write_nodes(options.federation, nodes);
 }

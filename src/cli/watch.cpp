@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <thread>
 
@@ -17,6 +18,17 @@ struct WatchOptions {
   bool json = false;
 };
 
+/// A center that reaches no majority of the centers hears of no outcome, while the others may decide on.
+void leave_a_cut_off_center(Contact& contact) {
+  contact.ask([](Client& client) {
+    Response response = client.get("/v1/status", std::chrono::seconds(3));
+    const Json centers = response.ok() ? expect(response).at("centers") : Json::array();
+    const auto in_reach = std::count_if(centers.begin(), centers.end(),
+                                        [](const Json& center) { return center.at("reachable") == true; });
+    return 2 * in_reach > std::ssize(centers) ? response : Response{};
+  });
+}
+
 /// Prints a stream's events, and remembers where to resume at another replica.
 class Watcher {
  public:
@@ -24,9 +36,17 @@ class Watcher {
 
   void run(Contact& contact) {
     const auto follow = [&](Client& client) {
+      heartbeats_ = 0;
       return client.follow("/v1/events", last_id_, [&](std::string_view line) { return take(line); });
     };
-    for (Response response = contact.ask(follow); !response.ok(); response = contact.ask(follow)) {
+    while (options_.count == 0 || printed_ < options_.count) {
+      const Response response = contact.ask(follow);
+      if (response.ok()) {
+        if (heartbeats_ > 1) {
+          leave_a_cut_off_center(contact);
+        }
+        continue;
+      }
       if (!response.transient()) {
         expect(response);
       }
@@ -42,6 +62,8 @@ class Watcher {
     cut_off_ = false;
     if (line.starts_with("id: ")) {
       coming_id_ = line.substr(4);
+    } else if (line.starts_with(':')) {
+      return ++heartbeats_ < 2;  // The first opens the stream.
     } else if (line.starts_with("data: ")) {
       const Json state = Json::parse(line.substr(6), nullptr, false);
       fmt::print("{}\n", options_.json || !state.is_object() ? printable(line.substr(6)) : state_line(state));
@@ -55,6 +77,7 @@ class Watcher {
   std::string last_id_;
   std::string coming_id_;
   std::size_t printed_ = 0;
+  std::size_t heartbeats_ = 0;  ///< In this stream.
   bool cut_off_ = false;
 };
 

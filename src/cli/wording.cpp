@@ -47,6 +47,10 @@ std::string combiner_text(const Json& combiner) {
   return combiner.is_null() ? "-" : text_of(combiner.at("center")) + "/" + text_of(combiner.at("replica"));
 }
 
+bool is_own_verdict(const Json& state) {
+  return state.at("state") == "incomplete" && state.at("overdue") == true;
+}
+
 std::string explain(const Json& state) {
   const std::string missing = text_of(state.at("missing_areas"));
   if (state.at("state") == "published") {
@@ -58,6 +62,10 @@ std::string explain(const Json& state) {
                        missing.empty() ? "being solved" : "waiting for " + missing);
   }
   const std::string reason = text_of(state.at("reason"));
+  if (is_own_verdict(state)) {
+    return fmt::format("{}: so says this center alone, which may be the one cut off{}", reason,
+                       missing.empty() ? "" : "; it lacks " + missing);
+  }
   std::string cause;
   if (reason == "unreachable") {
     cause = "a center did not answer";
@@ -93,6 +101,24 @@ std::string state_line(const Json& state) {
   const std::string places = where_to_look(state);
   return fmt::format("snapshot {} is {} ({}){}", text_of(state.at("snapshot")), text_of(state.at("state")),
                      explain(state), places.empty() ? "" : "\nwhere to look: " + places);
+}
+
+std::string unsolved_line(const Json& area) {
+  const std::size_t unsolved = area.at("unsolved_buses").size();
+  return unsolved == 0
+             ? ""
+             : fmt::format("NOT ASSESSED: {} buses with {:.1f} MW of load are in an island that has no solution\n",
+                           unsolved, area.at("unsolved_load_mw").get<double>());
+}
+
+std::string partial_lines(const Json& solution) {
+  std::string lines;
+  for (const Json& area : solution.at("areas")) {
+    if (area.at("partial") == true) {
+      lines += text_of(area.at("center")) + " submitted a PARTIAL snapshot: some of its values are its model's\n";
+    }
+  }
+  return lines;
 }
 
 }  // namespace tieline::cli

@@ -25,4 +25,12 @@ std::string where_to_look(const Json& state);
 /// One line with the snapshot, its state and why. A second says where to look, if the answer does.
 std::string state_line(const Json& state);
 
+/// Whether one center has refused the snapshot at its deadline, with no word from the ledger. One that is cut off
+/// misses all the others.
+bool is_own_verdict(const Json& state);
+
+/// Each ends its lines, and is empty if there is nothing to warn of.
+std::string unsolved_line(const Json& area);
+std::string partial_lines(const Json& solution);
+
 }  // namespace tieline::cli

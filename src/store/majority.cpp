@@ -155,7 +155,7 @@ void Majority::list_models(std::function<void(std::optional<std::vector<Digest>>
   Request request;
   request.set_list_models(true);
   ask(std::move(request), [done = std::move(done)](const Replies& replies) {
-    std::set<std::pair<std::uint64_t, Digest>> by_rank;
+    std::set<std::pair<std::uint64_t, Digest>, std::greater<>> by_rank;
     for (const auto& [replica, reply] : replies) {
       for (const Record& model : reply.records()) {
         by_rank.emplace(model.rank(), to_digest(model.content().confirmed()));
@@ -165,6 +165,7 @@ void Majority::list_models(std::function<void(std::optional<std::vector<Digest>>
     std::set<Digest> listed;
     std::ranges::copy_if(std::views::values(by_rank), std::back_inserter(models),
                          [&](const Digest& model) { return listed.insert(model).second; });
+    std::ranges::reverse(models);
     done(replies.empty() ? std::nullopt : std::optional(std::move(models)));
   });
 }

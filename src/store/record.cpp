@@ -74,9 +74,7 @@ void merge(Record& record, const Record& facts, std::uint64_t voting_boot) {
     merge_value(*record.mutable_mark(), facts.mark(), voting_boot);
   }
   record.set_content_bytes(std::max(record.content_bytes(), facts.content_bytes()));
-  if (facts.rank() != 0 && (record.rank() == 0 || facts.rank() < record.rank())) {
-    record.set_rank(facts.rank());
-  }
+  record.set_rank(std::max(record.rank(), facts.rank()));
   for (const auto& attempt : facts.attempts()) {
     if (find_attempt(record, attempt.seal()) == nullptr) {
       *record.add_attempts() = attempt;

@@ -112,7 +112,7 @@ class Vault {
   virtual void carry_on_from(const center::LogCursor& end) = 0;
 
   virtual void add_model(Blob model, Done done) = 0;
-  /// Every model that a majority has confirmed, oldest first. Nothing without a majority.
+  /// Every model that a majority has confirmed, in the order in which each was last added. Nothing without a majority.
   virtual void list_models(std::function<void(std::optional<std::vector<Digest>>)> done) = 0;
 
   virtual void submit(SnapshotId snapshot, Blob submission, Done done) = 0;

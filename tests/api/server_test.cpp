@@ -103,6 +103,7 @@ class ServerTest : public testing::Test {
     solution->record.set_snapshot(7);
     solution->record.add_areas()->set_center(1);
     solution->assessment.add_ties()->set_p_from_mw(0.1 + 0.2);
+    solution->assessment.mutable_ties(0)->set_id(9);
     solution->assessment.mutable_ties(0)->set_mismatch_pu(std::nan(""));
     for (std::uint32_t key = 0; key < 4; ++key) {
       peer::OutageResult& outage = *solution->assessment.add_outages();
@@ -397,6 +398,7 @@ TEST_F(ServerTest, EventsResumeKeepAliveAndBreakOffWhenTheDeskRefuses) {
                                     .slot = 12,
                                     .reason = peer::REASON_LATE,
                                     .missing = {CenterId{2}}};
+  ON_CALL(desk, position).WillByDefault(Return(10));
   EXPECT_CALL(desk, outcomes(10, _, _))
       .WillOnce(InvokeArgument<2>(States{}))
       .WillOnce(InvokeArgument<2>(States{refused}));

@@ -1,12 +1,11 @@
 """`replay` solves the model that was loaded last."""
 
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from tiny import Line, Network
 
 from harness.federation import split
 
 
-@open_bug("replay-passes-over-a-reloaded-model")
 def test_a_model_that_up_replaced_can_be_loaded_again(program, tmp_path):
     study = Network(lines=[Line()] * 2, outages=["branch-1"]).write(tmp_path / "study")
     with split(program, study, tmp_path / "federation", "--replicas", 1).running() as federation:
@@ -22,3 +21,16 @@ def test_a_model_that_up_replaced_can_be_loaded_again(program, tmp_path):
         program.succeed("replay", federation.folder, "--period", 0)
         counts = federation.replicas[0].get("/v1/solutions/latest")["solution"]["contingencies"]
         promised(counts["total"] == 2, counts)
+
+
+def test_a_model_that_is_registered_again_is_the_newest_until_another_is(program, tmp_path):
+    study = Network(lines=[Line()] * 2, outages=["branch-1"]).write(tmp_path / "study")
+    with split(program, study, tmp_path / "federation").running() as federation:
+        center, longer = federation.folder / "centers/area-1", tmp_path / "longer.csv"
+        longer.write_text("id,kind,element\nbranch-1,branch,1\nbranch-2,branch,2\n")
+        for outages, total in ((longer, 2), (center / "contingencies.csv", 1), (longer, 2)):
+            program.succeed("submit", center, "--model", center / "model.m", "--contingencies", outages)
+            federation.up()  # Its files have not changed, so it must not put them back.
+            program.succeed("replay", federation.folder, "--period", 0)
+            counts = federation.replicas[0].get("/v1/solutions/latest")["solution"]["contingencies"]
+            promised(counts["total"] == total, counts)

@@ -5,15 +5,19 @@ from __future__ import annotations
 from collections.abc import Iterator
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from itertools import count
 from threading import Thread
 
 
 @contextmanager
-def replica_answering(status: int, body: bytes) -> Iterator[str]:
-    """Gives its URL."""
+def replica_answering(status: int, body: bytes, hang_ups: int = 0) -> Iterator[str]:
+    """Gives its URL. It leaves the first `hang_ups` calls without an answer."""
+    calls = count()
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
+            if next(calls) < hang_ups:
+                return
             self.send_response(status)
             self.end_headers()
             self.wfile.write(body)

@@ -3,6 +3,7 @@
 import re
 import signal
 
+import pandas as pd
 import pytest
 import test_faults_mid_solve
 from pytest import approx
@@ -83,6 +84,39 @@ def test_an_island_with_no_solution_is_shown_to_everyone(start, program):
         browser.get(f"{first.url}/#token={first.token}")
         alarm = "NOT ASSESSED: an island of area-3 has no solution"
         WebDriverWait(browser, PATIENCE_S).until(lambda _: alarm in browser.find_element(By.ID, "alarms").text)
+
+
+def test_an_island_with_no_solution_has_no_powers_and_an_export_says_so(start, program, tmp_path):
+    """Areas 2 and 3 are parted from area 1, and their unit is too small."""
+    buses = [Bus(1, REFERENCE), Bus(1, pd=200), Bus(2, REFERENCE), Bus(3, pd=100), Bus(3, pd=30)]
+    lines = [Line(), Line(2, 3, status=0), Line(3, 4), Line(4, 5)]
+    units = [Unit(1, 200), Unit(3, 50, pmax=60)]
+    federation = start(Network(buses, units, lines))
+    assert publish_with(federation, 1, {})["state"] == "published"
+    first, second, third = federation.one_per_center()
+    areas = [replica.get("/v1/solutions/1/area") for replica in (first, second, third)]
+    assert areas[0]["generators"][0]["p_mw"] == approx(200, abs=1e-3)
+    assert areas[1]["generators"] == [{"element": 2, "p_mw": None, "q_mvar": None}]
+    assert [row["p_from_mw"] for row in areas[2]["branches"]] == [row["p_mw"] for row in areas[2]["ties"]] == [None]
+    assert [tie["p_from_mw"] for tie in first.get("/v1/solutions/1")["solution"]["ties"]] == [0, None]
+    assert re.search(r"area-3 +- +- +unsolved", program.succeed("show", federation.folder, "--ties"))
+
+    for option in ("--csv", "--matpower"):
+        result = program.run("export", federation.folder / "centers/area-3", option, tmp_path / option[2:])
+        assert "NOT ASSESSED: 2 buses with 130.0 MW" in result.stderr
+        assert re.search("measured .* ago", result.stdout)
+    assert "NOT ASSESSED" in (tmp_path / "matpower").read_text()
+    assert list(pd.read_csv(tmp_path / "csv/unsolved_buses.csv")["bus"]) == [4, 5]
+    figures = pd.read_csv(tmp_path / "csv/solution.csv").iloc[0]
+    assert (figures["snapshot"], figures["unsolved_load_mw"], figures["age_s"] > 0) == (1, 130, True)
+    with tieline.Client(third.url, third.token) as client:
+        told = client.contingencies().attrs
+    assert (told["snapshot"], told["age_s"] > 0) == (1, True)
+
+    with chromium() as browser:
+        browser.get(f"{first.url}/#token={first.token}")
+        WebDriverWait(browser, PATIENCE_S).until(lambda _: "unsolved" in browser.find_element(By.ID, "ties").text)
+        assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
 
 
 def test_a_collapse_in_one_island_is_read_at_the_same_share_in_the_other(start):

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pandas as pd
 import pytest
+from canned import replica_answering
 
 import tieline
 from harness.federation import split
@@ -116,6 +117,23 @@ def test_a_dataframe_from_a_file_that_was_cut_off_is_refused(clients):
     measured_at = publish(clients, snapshot)
     built = pd.read_csv(io.StringIO(text), float_precision="round_trip").dropna()
     client.submit(snapshot, built, measured_at=measured_at, complete=True)
+    built.loc["end"] = ["end", None, None, None]
+    client.submit(snapshot, built, measured_at=measured_at)
+
+
+def test_one_replicas_old_tokens_are_not_the_centers_word():
+    """Its two siblings are restarting, and one is back in a moment."""
+    refusal = b'{"error": "unauthorized", "message": "an unknown token"}'
+    with (
+        replica_answering(401, refusal) as old,
+        replica_answering(200, b'{"center": "area-1"}', hang_ups=2) as back,
+        replica_answering(200, b"", hang_ups=10**9) as away,
+        tieline.Client([old, back, away], "new") as client,
+        tieline.Client([old, away], "wrong", patience_s=0.3) as mistaken,
+    ):
+        assert client.status() == {"center": "area-1"}
+        with pytest.raises(tieline.Refused, match="unknown token"):
+            mistaken.status()
 
 
 def test_mistakes_are_named(federation, clients, tmp_path):

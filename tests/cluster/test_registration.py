@@ -55,8 +55,9 @@ def test_a_list_that_was_cut_off_is_refused_until_it_is_closed(program, center, 
     assert saved.tables.loc["outages"].to_dict() == {"rows": 2, "added": 0, "removed": 1, "changed": 0}
     assert saved.tables["rows"].tolist() == [1, 1, 0, 2, 0, 2]
     again = "submit", center, "--model", center / "model.m", "--contingencies", center / "contingencies.csv"
-    assert json.loads(program.succeed(*again, "--json"))["new"] is False
     assert ["outages", "3", "1", "0", "0"] in [line.split() for line in program.succeed(*again).splitlines()]
+    repeated = json.loads(program.succeed(*again, "--json"))
+    assert (repeated["new"], repeated["compared_with"]) == (False, first)
 
 
 def test_the_list_of_the_latest_solution_is_in_force_too(federation, center, admin, tmp_path):

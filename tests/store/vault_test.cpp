@@ -58,13 +58,15 @@ TEST_P(VaultOfAnySize, UndecidedSubmissionsAreConfirmedAgainAfterARestart) {
   }
 }
 
-TEST_P(VaultOfAnySize, ModelsAreListedOldestFirst) {
+TEST_P(VaultOfAnySize, ModelsAreListedAsTheyWereLastAdded) {
   std::vector<Digest> added;
   for (std::uint32_t model = 0; model < 6; ++model) {
     added.push_back(blob_of("model", model).digest);
     ASSERT_EQ(center.add_model(model % center.size(), blob_of("model", model)), Saved::yes);
   }
   ASSERT_EQ(center.add_model(last, blob_of("model", 0)), Saved::yes);
+  std::ranges::rotate(added, added.begin() + 1);
+  EXPECT_THAT(center.list_models(0), Optional(added));
   restart_all();
   EXPECT_THAT(center.list_models(last), Optional(added));
   EXPECT_EQ(center.replica(last).models, std::set(added.begin(), added.end()));

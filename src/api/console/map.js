@@ -10,10 +10,10 @@ const margin = { x: 50, y: 26 };
 const box = { width: 82, height: 36 };
 const room = { width: 150, height: 105 }; // Enough for a flow's arrow and label between two boxes.
 
-/** Percent of the base-case limit at the worse end, or -1 for an unrated tie. */
+/** Percent of the base-case limit at the worse end, or -1 for an unrated or unsolved tie. */
 function loading(tie) {
   const mva = Math.max(Math.hypot(tie.p_from_mw, tie.q_from_mvar), Math.hypot(tie.p_to_mw, tie.q_to_mvar));
-  return tie.base_limit_mva === null ? -1 : (100 * mva) / tie.base_limit_mva;
+  return tie.base_limit_mva === null || tie.p_from_mw === null ? -1 : (100 * mva) / tie.base_limit_mva;
 }
 
 const levelOf = (percent) => (percent > 100 ? "alarm" : percent >= 90 ? "caution" : "");
@@ -25,7 +25,7 @@ const table = new Table(byId("ties"), {
     {
       title: "Loading", number: true, value: loading,
       cell: (tie) => html("span", { class: `${levelOf(loading(tie))}-text` },
-        loading(tie) < 0 ? "unrated" : `${fixed(loading(tie), 1)}%`),
+        tie.p_from_mw === null ? "unsolved" : loading(tie) < 0 ? "unrated" : `${fixed(loading(tie), 1)}%`),
     },
     { title: "Tie", value: (tie) => `${tie.id}` },
     { title: "From", value: (tie) => tie.from_center },
@@ -43,7 +43,7 @@ function corridorsOf(ties, names) {
   const corridors = new Map();
   for (const tie of ties) {
     const [from, to] = [names.indexOf(tie.from_center), names.indexOf(tie.to_center)];
-    if (from >= 0 && to >= 0) {
+    if (from >= 0 && to >= 0 && tie.p_from_mw !== null) {
       const ends = from < to ? [from, to] : [to, from];
       const corridor = corridors.get(`${ends}`) ?? { ends, mw: 0, loading: -1, ties: 0 };
       corridor.mw += ((from < to ? 1 : -1) * (tie.p_from_mw - tie.p_to_mw)) / 2;

@@ -21,6 +21,10 @@ export function presentFailure(status) {
 }
 
 export function explain(state) {
+  if (state.state === "incomplete" && state.overdue) {
+    const lacked = state.missing_areas.length ? `; it lacks ${state.missing_areas.join(", ")}` : "";
+    return `${reasons[state.reason]}; so says this center alone, which may be the one cut off${lacked}`;
+  }
   const parts = [];
   if (state.reason) {
     parts.push(reasons[state.reason] ?? words(state.reason));

@@ -33,8 +33,8 @@ Answer<Digest> pick_model(const std::vector<Digest>& models, const std::optional
       return models.front();
     }
     return Refusal{Obstacle::bad_input,
-                   "model_version is required, since this center has several models (oldest "
-                   "first): " +
+                   "model_version is required, since this center has several models (the last "
+                   "registered last): " +
                        versions_of(models)};
   }
   const auto named = std::ranges::find(models, *version, round::model_version);

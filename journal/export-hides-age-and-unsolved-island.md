@@ -1,0 +1,16 @@
+# export hid a solution's age, and an island with no solution
+
+`export-hides-age-and-unsolved-island`. A model tester of the clients and connectors found it.
+
+**How it showed.** An area with no solution was exported with 0 MW everywhere and no violations, and nothing said so or that the
+solution was three hours old. `Client.contingencies()` had no age either.
+
+**Cause.** The API wrote `null` only for voltages. `export` and the client dropped the fields that tell.
+
+**Fix.** Every power at an unsolved bus is `null`, in an area and among the public ties, and `show` and the console call such a tie
+unsolved. `export` prints the age and `show`'s warnings, writes `solution.csv` and `unsolved_buses.csv`, and heads a case with both. The
+client's frame has `attrs`.
+
+**Cost.** Programs must allow for `null` powers.
+
+**Test.** `test_an_island_with_no_solution_has_no_powers_and_an_export_says_so`.
