@@ -11,6 +11,7 @@ from history.liveness import DOOMS, lives
 from history.record import Call, Record, Violation
 
 VERDICTS = ("collapse", "shortfall", "undetermined")
+MARGIN_GOOD_TO = 0.05
 REASONS_WITH_SUSPECTS = ("diverged", "shortfall", "tie_disagreement", "measurements_apart")
 
 
@@ -58,6 +59,8 @@ def check_verdicts(record: Record) -> Iterator[Violation]:
             shares = {record.body(call.body)["share"] for call in calls}
             if len(shares) > 1 or not all(share is not None and 0 <= share < 1 for share in shares):
                 yield Violation("verdicts", calls[-1].end_s, f"the last states of {unsolved.get(key)} have {shares}")
+            elif (margin := unsolved.get(key, {}).get("margin")) is not None and max(shares) > margin + MARGIN_GOOD_TO:
+                yield Violation("verdicts", calls[-1].end_s, f"a state holds at {shares}, past {unsolved[key]}")
 
 
 def _check_counts(read: Call, solution: Any, unsolved: dict[str, Any]) -> Iterator[Violation]:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <exception>
 #include <latch>
 #include <memory>
 
@@ -18,7 +19,13 @@ struct Loop {
 
   void help() {
     for (int index = next++; index < count; index = next++) {
-      run_while_wanted(wanted, [&] { (*work)(index); });
+      try {
+        run_while_wanted(wanted, [&] { (*work)(index); });
+      } catch (...) {
+        if (!has_failed.exchange(true)) {
+          failure = std::current_exception();
+        }
+      }
       unfinished.count_down();
     }
   }
@@ -28,6 +35,8 @@ struct Loop {
   const std::atomic<bool>* wanted = wanted_here();
   std::atomic<int> next = 0;
   std::latch unfinished;
+  std::atomic<bool> has_failed = false;
+  std::exception_ptr failure;  ///< The first, which the loop's own thread throws once all have left `work`.
 };
 
 }  // namespace
@@ -49,6 +58,9 @@ void for_each_index(int count, const std::function<void(int)>& work, bool worth_
   loop->help();
   loop->unfinished.wait();
   stop_if_abandoned();  // Indices may have been left out.
+  if (loop->failure) {
+    std::rethrow_exception(loop->failure);
+  }
 }
 
 void for_each_block(int count, int size, const std::function<void(int first, int size)>& work) {

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <limits>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "grid/dc_lines.hpp"
 #include "grid/unit_limits.hpp"
 
@@ -66,7 +66,7 @@ bool has_dc_end(const Grid& grid, Field field, std::int32_t index) {
 Grid with_snapshot(Grid grid, const Snapshot& snapshot) {
   for (const auto& [field, index, value] : snapshot.readings) {
     const Table table = info(field).table;
-    check(index >= 0 && index < table_size(grid, table), "a snapshot is applied to the model it was read against");
+    require(index >= 0 && index < table_size(grid, table), "a snapshot is applied to the model it was read against");
     if (table == Table::bus) {
       put(grid.buses[index], field, value);
     } else if (table == Table::gen) {

@@ -1,8 +1,12 @@
 #include "node/replica.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "base/malformed.hpp"
+#include "node/screening.hpp"
 
 namespace tieline::node {
 
@@ -40,7 +44,20 @@ Replica::Replica(Setup setup, Ports ports)
                                      .library = *library_},
                                     round_events())) {}
 
+template <typename Envelope>
+bool Replica::refuses(ReplicaId from, const Envelope& envelope) const {
+  const std::optional<std::string> flaw = flaw_in([&] { screen(envelope, setup_.membership); });
+  if (flaw) {
+    report_malformed(fmt::format("a message from {}/{}", setup_.membership.name_of(from.center), from.index), *flaw);
+    tell(&Observer::counted, malformed_event);
+  }
+  return flaw.has_value();
+}
+
 void Replica::receive(ReplicaId from, wire::PeerEnvelope envelope) {
+  if (refuses(from, envelope)) {
+    return;
+  }
   if (envelope.has_ledger()) {
     ledger_->receive(from, envelope.ledger());
   } else if (envelope.has_round() && !ledger_->forked() && !is_stray(from)) {
@@ -50,7 +67,7 @@ void Replica::receive(ReplicaId from, wire::PeerEnvelope envelope) {
 
 void Replica::receive(ReplicaId from, wire::CenterEnvelope envelope) {
   check(from.center == setup_.self.center, "a center's own traffic comes from a sibling");
-  if (!hears_siblings()) {
+  if (!hears_siblings() || refuses(from, envelope)) {
     return;
   }
   if (envelope.has_vault()) {

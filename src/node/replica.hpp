@@ -107,6 +107,8 @@ class Replica {
   [[nodiscard]] store::Vault::Events vault_events();
   [[nodiscard]] round::Rounds::Events round_events();
   void start_when_caught_up();
+  template <typename Envelope>
+  [[nodiscard]] bool refuses(ReplicaId from, const Envelope& envelope) const;
   [[nodiscard]] bool hears_siblings() const;
   [[nodiscard]] bool is_stray(ReplicaId replica) const;
 

@@ -1,6 +1,6 @@
 #include "round/area.hpp"
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "grid/encoding.hpp"
 
 namespace tieline::round {
@@ -27,10 +27,12 @@ void Area::read() {
         Urgency::critical,
         [content = fetched.blob->content] {
           center::Submission submission;
-          check(submission.ParseFromString(*content), "a stored submission can be read");
+          require(submission.ParseFromString(*content), "a stored submission can be read");
+          require(Digest::from_bytes(submission.model()).has_value(), "a stored submission names its model");
           return share(std::move(submission));
         },
-        [this](auto submission) { submission_.set(std::move(submission)); });
+        [this](auto submission) { submission_.set(std::move(submission)); },
+        site_.refusing("a stored submission", [] {}));
   }));
 }
 
@@ -54,20 +56,20 @@ void Area::open(Later<Open>::Waiter waiter) {
 }
 
 void Area::load() {
-  const auto model = Digest::from_bytes(submission_.get()->model());
-  check(model.has_value(), "a stored submission names its model");
-  site_.library.load(*model, scope_.guard([this](std::shared_ptr<const solver::AreaSolver> solver) {
-    if (!solver) {
-      scope_.after(retry_after, [this] { load(); });
-      return;
-    }
-    scope_.compute(
-        Urgency::critical,
-        [solver = std::move(solver), submission = submission_.get()] {
-          return share(Open{solver, solver->open(grid::decode_snapshot(submission->readings()))});
-        },
-        [this](auto open) { open_.set(std::move(open)); });
-  }));
+  site_.library.load(Digest::from_bytes(submission_.get()->model()).value(),
+                     scope_.guard([this](std::shared_ptr<const solver::AreaSolver> solver) {
+                       if (!solver) {
+                         scope_.after(retry_after, [this] { load(); });
+                         return;
+                       }
+                       scope_.compute(
+                           Urgency::critical,
+                           [solver = std::move(solver), submission = submission_.get()] {
+                             return share(Open{solver, solver->open(grid::decode_snapshot(submission->readings()))});
+                           },
+                           [this](auto open) { open_.set(std::move(open)); },
+                           site_.refusing("a stored submission", [] {}));
+                     }));
 }
 
 }  // namespace tieline::round

@@ -44,7 +44,8 @@ void Attempt::settle(std::shared_ptr<const solver::AreaCase> area_case) {
         [this](auto settled) {
           solve_.reached("settled");
           settled_.set(std::move(settled));
-        });
+        },
+        solve_.refusing("a base case"));
   };
   solve_.details.gather(solve_.scope, pin_stamp(solve_.stamp()), solve_.base_answers(), std::move(compute),
                         [lost = solve_.lost](const auto&) { lost(); });
@@ -72,7 +73,8 @@ void Attempt::own(std::shared_ptr<const solver::AreaBase> settled, std::shared_p
         solve_.reached("owned");
         solve_.site.post.count("reduced");
         owner_.set(std::move(owner));
-      });
+      },
+      solve_.refusing("the equivalents"));
 }
 
 void Attempt::serve(const Duty& duty) {

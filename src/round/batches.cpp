@@ -34,7 +34,8 @@ void Batches::serve(const Duty& duty) {
             batches_[batch].own_conductor = conductor;
             batches_[batch].conductors = 1;
             conduct(batch, std::move(conductor), false);
-          });
+          },
+          solve_.refusing("a request for a batch"));
     }));
   }
   batches_[batch].manifest.when([this, duty](const auto& manifest) {
@@ -127,7 +128,7 @@ void Batches::stepped(std::uint32_t batch, bool is_offshoot, solver::Step& step)
   if (step.questions.empty() && --running.conductors == 0) {
     running.scope->compute(
         Urgency::critical, [parts = std::move(running.parts)] { return share(merged(parts)); },
-        [this, batch](auto manifest) { finish(batch, std::move(manifest)); });
+        [this, batch](auto manifest) { finish(batch, std::move(manifest)); }, solve_.refusing("an outage's result"));
   }
 }
 

@@ -1,5 +1,6 @@
 #include "round/bundle.hpp"
 
+#include "round/brief.hpp"
 #include "round/salt.hpp"
 #include "solver/packed_results.hpp"
 #include "solver/results.hpp"
@@ -17,6 +18,7 @@ Bundled bundle_of(CenterId center, std::string_view center_key, Physics physics,
                   const peer::BaseResult& base, std::span<const peer::Manifest* const> manifests,
                   const Details::Held& details) {
   const SnapshotId snapshot{stamp.snapshot()};
+  require(digest_of(base) == stamp.base(), "the base case is the one that the stamp names");
   const auto find = [&](solver::AnswerId answer) -> std::string_view { return *details.at(answer); };
   if (std::vector<solver::AnswerId> misread = solver::misread_answers(center, manifests, find); !misread.empty()) {
     return {.misread = std::move(misread)};
@@ -64,7 +66,8 @@ void make_bundle(const Solve& solve, Manifests manifests, std::function<void(sto
             solve.site.post.count("answer_misread");
             lost(std::move(bundled.misread));
           }
-        });
+        },
+        solve.refusing("a manifest or a detail"));
   };
   solve.details.gather(solve.scope, pin_stamp(solve.stamp()), std::move(answers), std::move(pack), std::move(lost));
 }

@@ -103,7 +103,8 @@ void Combiner::conduct() {
       [this, exchange = std::move(exchange)](auto conductor) mutable {
         exchange.conductor = std::move(conductor);
         run(site_, *scope_, details_, std::move(exchange));
-      });
+      },
+      site_.refusing("an outline", [this] { start_over(); }));
 }
 
 void Combiner::conclude(peer::BaseResult result, const Delegates& answerers) {

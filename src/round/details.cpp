@@ -74,6 +74,11 @@ void Details::publish(const peer::Stamp& stamp, solver::AnswerId answer, std::op
   }
 }
 
+// The asker turns to a sibling, and in time to this replica again.
+Scope::Refused Details::declining(const Duty& duty) {
+  return site_.refusing("a question", [this, duty] { site_.post.decline(duty.received(), peer::EXCUSE_BUSY); });
+}
+
 void Details::give(const Duty& duty, const peer::Question& question, solver::AnswerId id,
                    std::pair<peer::Answer, std::optional<std::string>> reply) {
   auto& [answer, detail] = reply;
@@ -135,17 +140,20 @@ void Details::restore(const Scope& scope, const Duty& duty,
     }
     return found;
   };
-  scope.compute(Urgency::critical, find_again, [this, duty](Found found) {
-    for (auto& [id, detail] : found) {
-      if (!holds(id)) {
-        site_.post.count(detail ? "detail_restored" : "detail_not_restored");
-        publish(duty->common().stamp(), id, std::move(detail));
-      }
-    }
-    center::Response response;
-    response.mutable_common()->mutable_answer();
-    site_.post.respond(duty, std::move(response));
-  });
+  scope.compute(
+      Urgency::critical, find_again,
+      [this, duty](Found found) {
+        for (auto& [id, detail] : found) {
+          if (!holds(id)) {
+            site_.post.count(detail ? "detail_restored" : "detail_not_restored");
+            publish(duty->common().stamp(), id, std::move(detail));
+          }
+        }
+        center::Response response;
+        response.mutable_common()->mutable_answer();
+        site_.post.respond(duty, std::move(response));
+      },
+      declining(duty));
 }
 
 void Details::follow(const peer::Base& base) {
@@ -289,7 +297,12 @@ void Details::give_up(const std::shared_ptr<Gathering>& gathering) {
 void Details::finish(const Gathering& gathering) const {
   Held gathered;
   for (const solver::AnswerId answer : gathering.answers) {
-    gathered.emplace(answer, held_.at(answer));
+    const auto found = held_.find(answer);
+    if (found == held_.end()) {  // Its asker has called it unused meanwhile.
+      gathering.scope.after({}, [lost = gathering.lost, answer] { lost({answer}); });
+      return;
+    }
+    gathered.insert(*found);
   }
   gathering.done(std::move(gathered));
 }

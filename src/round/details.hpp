@@ -79,7 +79,7 @@ class Details {
           solver::Reply reply = area->answer(*question, id);
           return std::pair(std::move(reply.answer), pack(reply.detail));
         },
-        [this, duty, question, id](auto reply) { give(duty, *question, id, std::move(reply)); });
+        [this, duty, question, id](auto reply) { give(duty, *question, id, std::move(reply)); }, declining(duty));
   }
 
  private:
@@ -94,6 +94,7 @@ class Details {
   };
 
   static Urgency urgency_of(const peer::Request& request);
+  [[nodiscard]] Scope::Refused declining(const Duty& duty);
   void give(const Duty& duty, const peer::Question& question, solver::AnswerId id,
             std::pair<peer::Answer, std::optional<std::string>> reply);
   void restore(const Scope& scope, const Duty& duty,

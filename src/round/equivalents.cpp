@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "round/relay_tree.hpp"
 #include "solver/area/jacobian.hpp"
 
@@ -69,7 +69,8 @@ void Equivalents::offer(peer::Equivalent own) {
         *change.mutable_jacobian() = solver::change_from(last->jacobian(), whole->jacobian(), x_count_of(change));
         return change.ByteSizeLong() < whole->ByteSizeLong() ? share(std::move(change)) : nullptr;
       },
-      [this, self, whole](auto change) { keep(self, {whole, std::move(change)}); });
+      [this, self, whole](auto change) { keep(self, {whole, std::move(change)}); },
+      solve_.refusing("an earlier equivalent"));
 }
 
 void Equivalents::take(CenterId author, std::shared_ptr<const peer::Equivalent> given) {
@@ -77,16 +78,16 @@ void Equivalents::take(CenterId author, std::shared_ptr<const peer::Equivalent> 
     keep(author, {std::move(given)});
     return;
   }
-  check(earlier(author) != nullptr, "a change goes only to a replica that has named what it holds");
   solve_.site.post.count("equivalent_as_change");
   solve_.scope.compute(
       Urgency::critical,
       [given, last = earlier(author)] {
+        require(last != nullptr, "a change goes only to a replica that has named what it holds");
         peer::Equivalent whole = *given;
         *whole.mutable_jacobian() = solver::with_change(last->jacobian(), given->jacobian(), x_count_of(whole));
         return share(std::move(whole));
       },
-      [this, author, given](auto whole) { keep(author, {std::move(whole), given}); });
+      [this, author, given](auto whole) { keep(author, {std::move(whole), given}); }, solve_.refusing("an equivalent"));
 }
 
 void Equivalents::serve(const Duty& duty) {

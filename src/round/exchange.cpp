@@ -35,7 +35,8 @@ class Driver : public std::enable_shared_from_this<Driver> {
           }
           return advanced;
         },
-        [self = shared_from_this(), id](Advanced advanced) { self->take(id, std::move(advanced)); });
+        [self = shared_from_this(), id](Advanced advanced) { self->take(id, std::move(advanced)); },
+        site_.refusing("an answer", exchange_.lost));
   }
 
  private:

@@ -4,7 +4,7 @@
 #include <deque>
 #include <ranges>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 
 namespace tieline::round {
 
@@ -116,7 +116,8 @@ void Lead::finish() {
         solve_.reached("outages");
         solve_.outages_finished();
         joined_.set(std::move(joined));
-      });
+      },
+      solve_.refusing("a batch's manifest"));
 }
 
 Lead::Joined Lead::join(const std::vector<std::shared_ptr<const peer::Manifest>>& parts,
@@ -125,12 +126,12 @@ Lead::Joined Lead::join(const std::vector<std::shared_ptr<const peer::Manifest>>
   std::vector<solver::OutageKey> listed(solver.keys().begin(), solver.keys().end());
   std::vector<solver::OutageKey> covered;
   for (const peer::OutageResult& outage : whole.outages()) {
-    check(CenterId{outage.center()} == solver.center(), "a manifest lists its owner's outages");
+    require(CenterId{outage.center()} == solver.center(), "a manifest lists its owner's outages");
     covered.push_back(solver::OutageKey{outage.key()});
   }
   std::ranges::sort(listed);
   std::ranges::sort(covered);
-  check(listed == covered, "the batches cover every outage exactly once");
+  require(listed == covered, "the batches cover every outage exactly once");
 
   return {Digest::of(whole.SerializeAsString()).bytes(), std::move(whole)};
 }

@@ -58,7 +58,11 @@ class RecentModels final : public Library {
           [center = center_, key = center_key_, physics = physics_, blob = fetched.blob] {
             return blob ? prepare_model(center, key, physics, *blob) : nullptr;
           },
-          [this, model](const Solver& solver) { finish(model, solver); });
+          [this, model](const Solver& solver) { finish(model, solver); },
+          [this, model](const std::string& flaw) {
+            report_malformed("a stored model", flaw);
+            finish(model, nullptr);
+          });
     }));
   }
 

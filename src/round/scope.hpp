@@ -4,11 +4,13 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
 #include <type_traits>
 #include <utility>
 #include <vector>
 
 #include "base/abandonment.hpp"
+#include "base/malformed.hpp"
 #include "base/ports.hpp"
 
 namespace tieline::round {
@@ -18,6 +20,9 @@ namespace tieline::round {
 class Scope {
  public:
   using Alive = std::shared_ptr<const std::atomic<bool>>;
+
+  /// Hears why a computation could not use what it was given.
+  using Refused = std::function<void(const std::string& flaw)>;
 
   explicit Scope(Runtime& runtime) : runtime_(runtime) {}
   Scope(const Scope&) = delete;
@@ -37,16 +42,23 @@ class Scope {
 
   void after(Duration delay, Task task) const { runtime_.after(delay, guard(std::move(task))); }
 
-  /// Hands the result of `work` to `done`. `work` may outlive the scope, so it must own all that it uses.
+  /// Hands the result of `work` to `done`. `work` may outlive the scope, so it must own all that it uses. If it finds
+  /// a message or a blob malformed, `refused` is called instead.
   template <typename Work, typename Done>
-  void compute(Urgency urgency, Work work, Done done) const {
-    auto result = std::make_shared<std::optional<std::invoke_result_t<Work>>>();
+  void compute(Urgency urgency, Work work, Done done, Refused refused) const {
+    struct Outcome {
+      std::optional<std::invoke_result_t<Work>> result;
+      std::optional<std::string> flaw;
+    };
+    auto outcome = std::make_shared<Outcome>();
     runtime_.compute(
         urgency,
-        [alive = alive(), result, work = std::move(work)]() mutable {
-          run_while_wanted(alive.get(), [&] { result->emplace(work()); });
+        [alive = alive(), outcome, work = std::move(work)]() mutable {
+          run_while_wanted(alive.get(), [&] { outcome->flaw = flaw_in([&] { outcome->result.emplace(work()); }); });
         },
-        guard([result, done = std::move(done)]() mutable { done(std::move(**result)); }));
+        guard([outcome, done = std::move(done), refused = std::move(refused)]() mutable {
+          outcome->flaw ? refused(*outcome->flaw) : done(std::move(*outcome->result));
+        }));
   }
 
  private:

@@ -32,6 +32,16 @@ struct Site : Rounds::Context {
     }
   }
 
+  /// For `Scope::compute`: says that `what` was malformed, and goes on with `then`.
+  [[nodiscard]] Scope::Refused refusing(std::string_view what, Task then) {
+    return [this, what, then = std::move(then)](const std::string& flaw) {
+      report_malformed(what, flaw);
+      post.count(malformed_event);
+      last_equivalents.clear();  // The flaw may lie in one, and would pass to all that are changes from it.
+      then();
+    };
+  }
+
   [[nodiscard]] const Center& center() const { return membership.at(self.center); }
 
   Rounds::Events events;

@@ -38,6 +38,9 @@ struct Solve {
     return solver::base_answers(site.self.center, base->result());
   }
 
+  /// For `Scope::compute`. The attempt is then left to this replica's siblings, or begun anew.
+  [[nodiscard]] Scope::Refused refusing(std::string_view what) const { return site.refusing(what, lost); }
+
   void call(Calls::Call call) const {
     call.lost = lost;
     site.calls.start(scope, stamp(), std::move(call));

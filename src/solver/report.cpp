@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "solver/islands/island_report.hpp"
 
 namespace tieline::solver {
@@ -10,7 +10,7 @@ namespace {
 
 peer::BaseResult base_result_of(const center::AreaResults& results) {
   peer::BaseResult base;
-  check(base.ParseFromString(results.base_result()), "stored results hold a base result");
+  require(base.ParseFromString(results.base_result()), "stored results hold a base result");
   return base;
 }
 

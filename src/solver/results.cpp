@@ -8,7 +8,7 @@
 #include <deque>
 #include <tuple>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "solver/island.hpp"
 #include "solver/sort_unique.hpp"
 
@@ -49,7 +49,7 @@ bool for_each_item(std::string_view message, Visit visit) {
 template <typename Message>
 Message parse(std::string_view bytes) {
   Message message;
-  check(message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())), "a detail can be read");
+  require(message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())), "a detail can be read");
   return message;
 }
 
@@ -73,7 +73,7 @@ void pick_bare(const center::BareStates& bare, const std::vector<std::uint64_t>&
   state.set_island(bare.island());
   state.mutable_batch()->set_shared_exponents(position);
   std::size_t start = 0;
-  for (int index = 0; index < bare.keys_size(); start += bare.sizes(index++)) {
+  for (int index = 0; index < bare.keys_size(); start += bare.sizes().at(index++)) {
     if (std::ranges::binary_search(keys, bare.keys(index))) {
       state.set_key(bare.keys(index));
       state.mutable_batch()->mutable_boundary()->assign(bare.boundaries(), start, bare.sizes().at(index));
@@ -95,11 +95,11 @@ void pick(std::string_view detail, const std::vector<std::uint64_t>& keys, Share
       (field == center::Detail::kStatesFieldNumber ? states : findings).push_back(item);
     }
   });
-  check(is_whole, "a detail can be read");
+  require(is_whole, "a detail can be read");
   std::vector<std::uint64_t> found(states.size() - earlier);
   std::transform(states.begin() + earlier, states.end(), found.begin(), std::mem_fn(&SerialisedItem::key));
   sort_unique(found);
-  check(found == keys, "an answer has a state for every outage that rests on it");
+  require(found == keys, "an answer has a state for every outage that rests on it");
 }
 
 bool has_flows(std::string_view detail, std::uint64_t digest) {
@@ -220,6 +220,10 @@ center::Detail base_detail(CenterId center, const peer::BaseResult& base, const 
     }
   }
   auto& islands = *joined.mutable_islands();
+  for (const auto& [island, answer] : named) {
+    require(island == first_untied_island || std::ranges::count(islands, island, &center::IslandState::island) == 1,
+            "the answer that a base case names for an island has that island's state");
+  }
   std::sort(islands.pointer_begin(), islands.pointer_end(),
             [](const auto* a, const auto* b) { return a->island() < b->island(); });
   return joined;

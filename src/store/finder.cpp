@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/malformed.hpp"
+
 namespace tieline::store {
 namespace {
 
@@ -147,6 +149,11 @@ void Finder::unless_finished(const std::shared_ptr<Search>& search, Duration del
 
 void Finder::take(Search& search, std::uint32_t sibling, Reply& reply) {
   Found& found = search.found;
+  if (reply.verdict() == Reply::YES && Digest::of(reply.content()) != search.digest) {
+    report_malformed("a sibling's copy of a blob", "it does not match its digest");
+    context_.count(malformed_event);
+    reply.set_verdict(Reply::OUT_OF_REACH);  // Its file may be sound.
+  }
   if (reply.verdict() == Reply::YES) {
     context_.count("blob_from_sibling");
     std::iter_swap(order_.begin(), std::ranges::find(order_, sibling));

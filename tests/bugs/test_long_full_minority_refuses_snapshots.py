@@ -13,8 +13,20 @@ from harness.replica import at_once
 DEADLINE_S = 100
 STALL_S = DEADLINE_S // 4
 """After which the next combiner steps in."""
-RECORDS = 2200
+MOST_RECORDS = 3000
 """More than the ledger keeps in memory while it cannot write."""
+BEHIND = 100
+"""Far more than one step's records."""
+
+
+def fill(disk):
+    """Also takes the room that the replica has kept in reserve, once it gives that up."""
+    with pytest.raises(OSError, match="No space left"), (disk / "ballast").open("ab") as ballast:
+        ballast.write(bytes(shutil.disk_usage(disk).total))
+
+
+def position_at(replica):
+    return replica.call("GET", "/v1/health").json()["position"]
 
 
 @in_namespaces
@@ -26,11 +38,14 @@ def test_a_snapshot_whose_first_combiner_has_a_full_disk_is_published_at_once(pr
     disk = mount_disk(Path(full.data_dir), "size=8m")
     with federation.running():
         federation.must_publish(latest := 100_000)
-        with pytest.raises(OSError, match="No space left"):
-            (disk / "ballast").write_bytes(bytes(shutil.disk_usage(disk).total))
         # An ID below the latest is the quickest way to a record.
-        for first in range(1, RECORDS, 20):
+        for first in range(1, MOST_RECORDS, 20):
+            fill(disk)
             at_once(range(first, first + 20), federation.decide)
+            if position_at(sound) - position_at(full) > BEHIND:
+                break
+        else:
+            pytest.fail("the full replica's ledger never stopped")
 
         snapshot = next(each for each in range(latest + 1, 2 * latest) if federation.in_order(each)[0] is full)
         federation.submit(snapshot, federation.one_per_center())

@@ -148,6 +148,14 @@ def gives_last_states_of_two_shares(record):
         record.forge([call], lambda body, share=share: body.update(share=share))
 
 
+def gives_a_last_state_past_the_margin(record):
+    _collapse(record, [0.5], [0.5])
+    snapshot = record.published[-1]
+    key = record.body(record.reads(snapshot, "contingencies")[0].body)["contingencies"][0]["key"]
+    record.calls.append(call := replace(record.reads(snapshot, "area")[0], what="last state", sent={"contingency": key}))
+    record.forge([call], lambda body: body.update(share=0.6))
+
+
 FORGED_CLAIMS = {
     "true health": [is_healthy_alone, is_unhealthy_for_nothing, awaits_the_wrong_sibling, still_awaits_in_the_end],
     "catches up": [is_healthy_on_an_old_disk, confirms_on_an_old_disk],
@@ -168,5 +176,6 @@ FORGED_CLAIMS = {
         one_center_has_another_margin,
         lists_a_wider_margin_first,
         gives_last_states_of_two_shares,
+        gives_a_last_state_past_the_margin,
     ],
 }

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "proto/stored.pb.h"
 
 namespace tieline::round::testing {
@@ -77,7 +78,11 @@ void Federation::install(ReplicaId id) {
                EXPECT_FALSE(outcomes_.contains(snapshot) && outcomes_.at(snapshot).has_published())
                    << "P4: a center refused a published snapshot";
              },
-         .counted = [this](std::string_view what) { world_.count(what); },
+         .counted =
+             [this](std::string_view what) {
+               world_.count(what);
+               EXPECT_TRUE(allows_malformed_ || what != malformed_event) << "a sound message was refused";
+             },
          .superseded = [this, id] { take_new_charter(id); }});
     replicas_[id] = replica;
     return replica;
@@ -164,6 +169,7 @@ void Federation::decided(const ledger::Entry& entry, SnapshotId& latest) {
 void Federation::expect_saved(const peer::Published& published, const Membership& membership) {
   const auto began = first_submitted_at_.find(SnapshotId{published.snapshot()});
   for (const peer::SealedArea& area : published.areas()) {
+    ASSERT_NE(membership.find(CenterId{area.center()}), nullptr) << "P1: an area of no member";
     const Center& center = membership.at(CenterId{area.center()});
     const auto holders = std::ranges::count_if(membership.replicas_of(center.id), [&](ReplicaId id) {
       return machine(id).disk().holds(*Digest::from_bytes(area.seal())) ||

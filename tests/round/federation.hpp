@@ -61,6 +61,8 @@ class Federation {
   /// From the loss of its disk until it is ready again.
   [[nodiscard]] bool has_amnesia(ReplicaId id) const { return amnesiacs_.contains(id); }
   [[nodiscard]] bool serves(ReplicaId id);
+  /// Otherwise a refusal of a message as malformed fails the test: it would hide a slip in the program's own logic.
+  void allow_malformed() { allows_malformed_ = true; }
   void cut_off(CenterId center);
   /// Runs `action` just after the first message between centers that `match` accepts has been sent.
   void on_first(Match match, std::function<void(ReplicaId from, ReplicaId to, const peer::RoundMessage&)> action);
@@ -118,6 +120,7 @@ class Federation {
   std::map<ReplicaId, Duration> disk_lost_at_;
   std::set<ReplicaId> amnesiacs_;
   Task at_outcome_;
+  bool allows_malformed_ = false;
   std::uint64_t messages_sent_ = 0;
   simulation::World world_;
   simulation::Network<wire::PeerEnvelope> peers_{world_};

@@ -87,6 +87,25 @@ TEST_P(MisreadAnswer, IsNeverPublished) {
   EXPECT_TRUE(federation.outcome(1).has_incomplete());
 }
 
+// Two manifests may have the same public results and rest on other answers, so equal assessments do not show this.
+TEST(Seals, ThatRestOnAnotherManifestThanItsOwnersAreNeverPublished) {
+  Federation federation(1, {.replicas = 1, .deadline = 2s});
+  federation.peers().drop_if([&](ReplicaId from, ReplicaId to, wire::PeerEnvelope sent) {
+    if (!sent.round().response().has_sealed()) {
+      return false;
+    }
+    const auto& centers = federation.membership().centers;
+    const auto owner = std::ranges::find(centers, to.center, &Center::id) - centers.begin();
+    sent.mutable_round()->mutable_response()->mutable_sealed()->set_manifests(static_cast<int>(owner),
+                                                                              Digest::of("another").bytes());
+    federation.world().after(5ms, [=, &federation] { federation.peers().inject(from, to, sent); });
+    return true;
+  });
+  federation.submit_everywhere(1);
+  EXPECT_TRUE(federation.outcome(1).has_incomplete());
+  EXPECT_GT(federation.counted("sealed_again"), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Codes, MisreadAnswer, ::testing::Values(slip_in_a_batch, slip_on_a_path),
                          [](const auto& each) { return each.index == 0 ? "Batch" : "Path"; });
 

@@ -35,11 +35,30 @@ TEST(Scope, ItsEndStopsAComputationThatHasBegunAndFreesTheThread) {
           }
           return 0;
         },
-        [](int) { ADD_FAILURE() << "it has no result"; });
+        [](int) { ADD_FAILURE() << "it has no result"; }, [](const std::string& flaw) { ADD_FAILURE() << flaw; });
     queued.count_down();
     runtime.run();
     EXPECT_EQ(finished, 3);
   }
+}
+
+TEST(Scope, AFlawThatAnyThreadOfAComputationFindsIsReported) {
+  node::ThreadedRuntime runtime(3, [] { return node::CoreUse{.cores = 8}; });
+  const Scope scope(runtime);
+  std::string reported;
+  scope.compute(
+      Urgency::critical,
+      [] {
+        for_each_index(1000, [](int index) { require(index % 2 == 0, "it is even"); });
+        return 0;
+      },
+      [&](int) { runtime.stop(); },
+      [&](const std::string& flaw) {
+        reported = flaw;
+        runtime.stop();
+      });
+  runtime.run();
+  EXPECT_EQ(reported, "it does not hold that it is even");
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "grid/split.hpp"
 #include "solver/islands/area_owner.hpp"
 #include "solver/islands/outage_conductor.hpp"
@@ -67,6 +68,14 @@ Cost& Cost::operator+=(const Cost& more) {
   return *this;
 }
 
+template <typename Message>
+Message Solve::carried(Message message) const {
+  if (conditions_.tamper != nullptr) {
+    (*conditions_.tamper)(message);
+  }
+  return message;
+}
+
 Solve::Solve(const PerCenter<std::vector<std::shared_ptr<const AreaSolver>>>& solvers,
              PerCenter<grid::Snapshot> snapshots, const Conditions& conditions)
     : conditions_(conditions) {
@@ -76,7 +85,7 @@ Solve::Solve(const PerCenter<std::vector<std::shared_ptr<const AreaSolver>>>& so
     for (const auto& solver : replicas) {
       add_beside(opening, [&] { center.cases.push_back(solver->open(center.snapshot)); });
     }
-    outlines[id] = center.cases.front()->outline();
+    outlines[id] = carried(center.cases.front()->outline());
     for (std::size_t outage = 0; outage < center.solver->keys().size(); ++outage) {
       const std::string& name = center.solver->model().outages[outage].id;
       ids_[keys_[name] = center.solver->keys()[outage]] = name;
@@ -93,7 +102,7 @@ Solve::Solve(const PerCenter<std::vector<std::shared_ptr<const AreaSolver>>>& so
 void Solve::keep(AnswerId id, std::optional<center::Detail> detail) {
   if (detail) {
     const std::scoped_lock lock(mutex_);
-    details_[id] = std::move(*detail);
+    details_[id] = carried(std::move(*detail));
   }
 }
 
@@ -104,17 +113,18 @@ PerCenter<peer::Answer> Solve::ask(const PerCenter<peer::Question>& questions, C
     const Center& center = centers_.at(each.first);
     const int replica = cost.exchanges % conditions_.replicas;
     const AnswerId id{++last_id_};
+    const peer::Question question = carried(each.second);
     Reply reply;
     add_beside(exchange, [&] {
-      reply = center.bases.empty() ? center.cases[replica]->answer(each.second, id)
-                                   : center.bases[replica]->answer(each.second, id);
+      reply = center.bases.empty() ? center.cases[replica]->answer(question, id)
+                                   : center.bases[replica]->answer(question, id);
     });
     exchange.bytes += each.second.ByteSizeLong() + reply.answer.ByteSizeLong();
     if (conditions_.tap != nullptr) {
       (*conditions_.tap)(each.first, each.second, reply.answer);
     }
     keep(id, std::move(reply.detail));
-    answers[each.first] = std::move(reply.answer);
+    answers[each.first] = carried(std::move(reply.answer));
   }
   cost += exchange;
   return answers;
@@ -131,7 +141,7 @@ Step Solve::drive(Conductor& conductor, Cost& cost, std::vector<std::shared_ptr<
     keep(own_id, std::move(step.detail));
     {
       const std::scoped_lock lock(mutex_);
-      merge(manifest_, step.finished);
+      merge(manifest_, carried(step.finished));
       offshoots.insert(offshoots.end(), step.offshoots.begin(), step.offshoots.end());
     }
     if (step.questions.empty()) {
@@ -148,7 +158,7 @@ void Solve::settle() {
     std::deque<std::string> serialised;
     const center::Detail detail = base_detail(id, base_, finder(details_, serialised));
     for (const auto& open : center.cases) {
-      add_beside(settling, [&] { center.bases.push_back(open->settle(base_, detail)); });
+      add_beside(settling, [&] { center.bases.push_back(open->settle(carried(base_), detail)); });
     }
     settling.bytes += center.bases.front()->equivalent().ByteSizeLong() * (centers_.size() - 1);
   }
@@ -160,7 +170,7 @@ std::vector<std::shared_ptr<Conductor>> Solve::first_conductors() {
     PerCenter<peer::Equivalent> others;
     for (const auto& [other_id, other] : centers_) {
       if (other_id != id) {
-        others[other_id] = other.bases.front()->equivalent();
+        others[other_id] = carried(other.bases.front()->equivalent());
       }
     }
     for (const auto& base : center.bases) {
@@ -199,7 +209,7 @@ void Solve::solve_outages() {
     }
   }
   owners_.clear();
-  check(manifest_.outages_size() == std::ssize(keys_), "every outage ends, once");
+  require(manifest_.outages_size() == std::ssize(keys_), "every outage ends, once");
   for (const peer::OutageResult& result : manifest_.outages()) {
     results_[OutageKey{result.key()}] = result;
   }
@@ -210,7 +220,8 @@ void Solve::seal() {
   for (auto& [id, center] : centers_) {
     std::deque<std::string> details;
     const std::array<const peer::Manifest*, 1> manifests{&manifest_};
-    check(misread_answers(id, manifests, finder(details_, details)).empty(), "owners use the flows that were computed");
+    require(misread_answers(id, manifests, finder(details_, details)).empty(),
+            "owners use the flows that were computed");
     details.clear();
     center.record = collect(id, base_, manifests, finder(details_, details));
     center.states.emplace(std::make_shared<const std::string>(std::exchange(center.record.states, {})));

@@ -17,6 +17,7 @@
 namespace tieline::solver::testing {
 
 using Tap = std::function<void(CenterId, const peer::Question&, const peer::Answer&)>;
+using Tamper = std::function<void(google::protobuf::Message&)>;
 
 struct Conditions {
   Physics physics;
@@ -27,6 +28,8 @@ struct Conditions {
   /// Sees every question and its answer, from the thread that asks.
   const Tap* tap = nullptr;
   SnapshotBudget* budget = nullptr;  ///< Bounds the outages that skip the lanes, which have no other.
+  /// May change each message on its way.
+  const Tamper* tamper = nullptr;
 };
 
 /// What one conductor took.
@@ -82,6 +85,8 @@ class Solve {
   PerCenter<peer::Answer> ask(const PerCenter<peer::Question>& questions, Cost& cost);
   Step drive(Conductor& conductor, Cost& cost, std::vector<std::shared_ptr<Conductor>>& offshoots);
   void keep(AnswerId id, std::optional<center::Detail> detail);
+  template <typename Message>
+  [[nodiscard]] Message carried(Message message) const;
   void settle();
   std::vector<std::shared_ptr<Conductor>> first_conductors();
   void seal();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/malformed.hpp"
 #include "grid/encoding.hpp"
 #include "proto/stored.pb.h"
 
@@ -86,7 +87,7 @@ void Diagnoses::load(const peer::SealedArea& area, const Answered<Input>& done) 
       }
       auto decode = [solver, content = fetched.blob->content] {
         center::Submission stored;
-        check(stored.ParseFromString(*content), "a stored submission can be read");
+        require(stored.ParseFromString(*content), "a stored submission can be read");
         const grid::Grid& grid = solver->model().grid;
         return Input{{solver, &grid},
                      std::make_shared<const grid::Grid>(with_snapshot(grid, grid::decode_snapshot(stored.readings())))};

@@ -5,7 +5,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "base/spare_threads.hpp"
 #include "solver/algebra/elimination_tree.hpp"
 
@@ -73,7 +73,7 @@ std::vector<int> nonzero_columns(const Matrix& matrix) {
 
 int first_x_node(std::span<const BoundaryPart* const> parts) {
   const auto found = std::ranges::find_if(parts, [](const auto* part) { return !part->x_nodes.empty(); });
-  check(found != parts.end(), "the boundary system has an X-node");
+  require(found != parts.end(), "the boundary system has an X-node");
   return (*found)->x_nodes.front();
 }
 

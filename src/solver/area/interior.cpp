@@ -3,7 +3,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "solver/area/drawn_start.hpp"
 #include "solver/constants.hpp"
 
@@ -82,7 +82,7 @@ std::vector<double> Interior::boundary() const {
 }
 
 void Interior::place(std::span<const double> boundary) {
-  check(boundary.size() == 2 * ties_.size() + 2, "a boundary covers the area's live halves");
+  require(boundary.size() == 2 * ties_.size() + 2, "a boundary covers the area's live halves");
   for (std::size_t place = 0; place < ties_.size(); ++place) {
     state_.va[network_->bus_count() + ties_[place]] = boundary[2 * place];
     state_.vm[network_->bus_count() + ties_[place]] = boundary[2 * place + 1];
@@ -102,7 +102,7 @@ double Interior::follow(std::span<const double> boundary, double length) {
     refactor();
   }
   std::vector<double> from = this->boundary();
-  check(boundary.size() == from.size(), "a boundary covers the area's live halves");
+  require(boundary.size() == from.size(), "a boundary covers the area's live halves");
   std::vector<Pair> step = newton_side(length);
   const double slack_step = boundary[2 * ties_.size()] - state_.slack;
   for (const Unit& unit : packed_->sharing_units) {

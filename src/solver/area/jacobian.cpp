@@ -8,7 +8,7 @@
 #include <cmath>
 #include <functional>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "solver/lanes/bit_stream.hpp"
 
 namespace tieline::solver {
@@ -87,7 +87,7 @@ peer::Jacobian shifted(const peer::Jacobian& given, int sign, const peer::Jacobi
       get_float(earlier_reader);
     }
   }
-  check(reader.at_end() && earlier_reader.at_end(), "a change is between rounded Jacobians of one size");
+  require(reader.at_end() && earlier_reader.at_end(), "a change is between rounded Jacobians of one size");
   peer::Jacobian result;
   result.set_id(given.id());
   result.set_rounded(writer.finish());
@@ -176,16 +176,16 @@ peer::Jacobian change_from(const peer::Jacobian& earlier, const peer::Jacobian& 
 }
 
 peer::Jacobian with_change(const peer::Jacobian& earlier, const peer::Jacobian& change, int x_count) {
-  check(change.changed_from() == earlier.id(), "a change is from the Jacobian that its receiver named");
+  require(change.changed_from() == earlier.id(), "a change is from the Jacobian that its receiver named");
   return shifted(change, 1, earlier, x_count);
 }
 
 Matrix unpack(const peer::Jacobian& packed, int x_count) {
   const int size = 2 * x_count;
   const bool is_rounded = !packed.rounded().empty();
-  check((is_rounded || packed.values_size() == size * (size + 1)) &&
-            (packed.remainders().empty() || packed.remainders_size() == size * (size + 1)),
-        "a Jacobian covers its area's live halves");
+  require((is_rounded || packed.values_size() == size * (size + 1)) &&
+              (packed.remainders().empty() || packed.remainders_size() == size * (size + 1)),
+          "a Jacobian covers its area's live halves");
   Matrix jacobian(size, size + 1);
   BitReader reader(packed.rounded());
   std::vector<std::int64_t> counts(x_count);
@@ -210,7 +210,7 @@ Matrix unpack(const peer::Jacobian& packed, int x_count) {
     target[own] -= others.p;
     target[own + 1] -= others.q;
   }
-  check(reader.at_end(), "a rounded Jacobian covers its area's live halves");
+  require(reader.at_end(), "a rounded Jacobian covers its area's live halves");
   return jacobian;
 }
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "solver/area/flow_sketch.hpp"
 #include "solver/area/pieces.hpp"
 #include "solver/lanes/boundary_code.hpp"
@@ -23,8 +23,8 @@ StoredOutage load_common(const Saved& saved, const BaseSolution& base) {
   for (const std::uint32_t code : saved.switches()) {
     stored.state.modes.at(code / mode_count) = static_cast<Mode>(code % mode_count);
   }
-  check(saved.va_size() == saved.vm_size() && saved.vm_size() <= base.network.node_count(),
-        "a saved state fits its model");
+  require(saved.va_size() == saved.vm_size() && saved.vm_size() <= base.network.node_count(),
+          "a saved state fits its model");
   return stored;
 }
 
@@ -68,9 +68,9 @@ center::SavedState save_base(const Interior& interior) {
 }
 
 State load_base(const center::SavedState& saved, const Network& network) {
-  check(saved.vm_size() == network.node_count() && saved.va_size() == network.node_count() &&
-            std::ssize(saved.modes()) == network.bus_count(),
-        "a saved state fits its model");
+  require(saved.vm_size() == network.node_count() && saved.va_size() == network.node_count() &&
+              std::ssize(saved.modes()) == network.bus_count(),
+          "a saved state fits its model");
   State state{{saved.vm().begin(), saved.vm().end()}, {saved.va().begin(), saved.va().end()}, {}, saved.slack()};
   state.modes.reserve(saved.modes().size());
   for (const char mode : saved.modes()) {

@@ -5,8 +5,8 @@
 #include <numbers>
 #include <numeric>
 
-#include "base/check.hpp"
 #include "base/digest.hpp"
+#include "base/malformed.hpp"
 #include "solver/constants.hpp"
 #include "solver/continuation/linear_step.hpp"
 #include "solver/continuation/lockstep.hpp"
@@ -25,7 +25,7 @@ class GivenBoundary final : public BoundaryCondition {
  public:
   GivenBoundary(std::vector<double> from, std::span<const double> to)
       : from_(std::move(from)), to_(to.begin(), to.end()), x_nodes_(from_.size() / 2 - 1) {
-    check(from_.size() == to_.size(), "a move covers the area's live halves");
+    require(from_.size() == to_.size(), "a move covers the area's live halves");
     std::iota(x_nodes_.begin(), x_nodes_.end(), 0);
   }
 
@@ -134,8 +134,8 @@ void switch_by_rank(Interior& area, const peer::CurveStep& step, std::vector<Bre
 void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
   const peer::CurveStep& step = move.curve();
   std::vector<double> from = area.boundary();
-  check(step.corrector_size() == std::ssize(from) && step.tangent_size() == std::ssize(from),
-        "a step covers the area's live halves");
+  require(step.corrector_size() == std::ssize(from) && step.tangent_size() == std::ssize(from),
+          "a step covers the area's live halves");
   std::ranges::transform(from, step.corrector(), from.begin(), std::plus{});
   std::vector<double> to(from.size());
   std::ranges::transform(from, step.tangent(), to.begin(), std::plus{});
@@ -370,7 +370,7 @@ PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
 
 std::vector<Node> buses_giving_way(const Interior& area, const peer::PathQuestion& question) {
   const std::vector<double> tangent(question.tangent().begin(), question.tangent().end());
-  check(tangent.size() == area.boundary().size(), "a tangent covers the area's live halves");
+  require(tangent.size() == area.boundary().size(), "a tangent covers the area's live halves");
   const State& now = area.state();
   const State& start = area.problem().start;
   // Before the most severe collapses, no bus has had room to move. Nor has one where a limit ends a flat curve.

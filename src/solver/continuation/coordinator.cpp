@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/malformed.hpp"
 #include "base/spare_threads.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/constants.hpp"
@@ -56,7 +57,7 @@ void record(const peer::Answer& given, std::span<const int> x_nodes, Equivalent&
   restore(area.answer, 2 * x_nodes.size(), before);
   area.answer_id = AnswerId{given.id()};
   const auto& boundary = area.answer.boundary().empty() ? area.path->move.boundary() : area.answer.boundary();
-  check(boundary.size() == 2 * std::ssize(x_nodes) + 2, "an answer covers its area's live halves");
+  require(boundary.size() == 2 * std::ssize(x_nodes) + 2, "an answer covers its area's live halves");
   area.boundary.assign(boundary.begin(), boundary.end());
   if (area.answer.has_jacobian()) {
     area.part = std::make_shared<const BoundaryPart>(BoundaryPart{

@@ -4,7 +4,7 @@
 #include <limits>
 #include <numeric>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "base/spare_threads.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/continuation/jacobian_update.hpp"
@@ -15,7 +15,7 @@ namespace {
 /// `values` may be empty, or has an entry for each row of `x_nodes`.
 template <typename Values>
 void add_column(const Values& values, double scale, std::span<const int> x_nodes, int column, Matrix& sides) {
-  check(values.empty() || values.size() == 2 * x_nodes.size(), "an answer covers its area's live halves");
+  require(values.empty() || values.size() == 2 * x_nodes.size(), "an answer covers its area's live halves");
   for (int place = 0; place < std::ssize(values); ++place) {
     sides[row_of(x_nodes, place)][column] += scale * values[place];
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/malformed.hpp"
 #include "base/spare_threads.hpp"
 #include "solver/area/jacobian.hpp"
 
@@ -28,6 +29,9 @@ std::shared_ptr<const OwnerView> view_interconnection(std::shared_ptr<const Sett
   auto whole = std::make_shared<Interconnection>();
   std::map<TieId, Interconnection::XNode> x_nodes;
   for (const auto& [center, equivalent] : all) {
+    const int size = 2 * equivalent->outline().halves_size();
+    require(equivalent->voltages_size() == size && equivalent->flows_size() == size,
+            "an equivalent covers its area's live halves");
     for (int place = 0; place < equivalent->outline().halves_size(); ++place) {
       const TieId id{equivalent->outline().halves(place).id()};
       const double admittance_pu = std::max<double>(x_nodes[id].admittance_pu, equivalent->admittances_pu().at(place));

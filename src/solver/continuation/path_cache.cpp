@@ -1,12 +1,12 @@
 #include "solver/continuation/path_cache.hpp"
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "solver/continuation/path_code.hpp"
 
 namespace tieline::solver {
 
 std::optional<PathPoint> PathCache::reach(const peer::PathQuestion& question, const std::function<PathPoint()>& start) {
-  check(question.moves_size() > 0, "a question has a move");
+  require(question.moves_size() > 0, "a question has a move");
   int done = question.moves_size();
   std::optional<PathPoint> point;
   for (; done > 0 && !(point = find(question.moves(done - 1).id())); --done) {

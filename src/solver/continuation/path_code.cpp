@@ -5,7 +5,7 @@
 #include <functional>
 #include <string_view>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "solver/constants.hpp"
 #include "solver/flow_digest.hpp"
 #include "solver/lanes/bit_stream.hpp"
@@ -128,7 +128,7 @@ peer::Rounded round_to(int exponent, std::span<const double> values, std::span<c
 }
 
 Values restore(const peer::Rounded& rounded, std::size_t size, std::span<const double> known) {
-  check(rounded.size() == size, "a rounded list covers its area's live halves");
+  require(rounded.size() == size, "a rounded list covers its area's live halves");
   const Counts counts = counts_of(known, rounded.exponent(), size);
   const double unit = std::ldexp(1, rounded.exponent());
   Values values(size);

@@ -1,5 +1,6 @@
 #include "solver/continuation/path_server.hpp"
 
+#include "base/malformed.hpp"
 #include "solver/constants.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/path_code.hpp"
@@ -18,7 +19,7 @@ Reply PathServer::answer(const peer::PathQuestion& question, AnswerId id) const 
     reply = solve_alone(question);
   } else if (question.moves().empty()) {
     Interior dark = start_(question.scope(), question.start()).area;
-    check(dark.ties().empty(), "a question to an area in the island has a move");
+    require(dark.ties().empty(), "a question to an area in the island has a move");
     dark.set_ramp(1);
     dark.evaluate();
     reply.detail = conclude_(dark, question, *reply.answer.mutable_path());

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "solver/constants.hpp"
 #include "solver/continuation/switching.hpp"
 #include "solver/continuation/tracer.hpp"
@@ -29,7 +29,7 @@ ReducedArea with_support(const Interior& area, bool injects) {
 }
 
 std::vector<Pair> node_rises(const Interior& area, std::span<const double> boundary_rises) {
-  check(boundary_rises.size() == 2 * area.ties().size() + 2, "the rises cover the area's live halves");
+  require(boundary_rises.size() == 2 * area.ties().size() + 2, "the rises cover the area's live halves");
   return with_support(area, false).expand(boundary_rises, false);
 }
 

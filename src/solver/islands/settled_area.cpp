@@ -1,5 +1,6 @@
 #include "solver/islands/settled_area.hpp"
 
+#include "base/malformed.hpp"
 #include "solver/islands/area_owner.hpp"
 #include "solver/islands/outage_conductor.hpp"
 #include "solver/islands/survey.hpp"
@@ -124,7 +125,7 @@ Reply SettledArea::answer_one(const peer::Question& question, AnswerId id) const
     return answer_untied_outage(shared_from_this(), question.untied(), id);
   }
   const OwnIsland* island = find(question.island());
-  check(island != nullptr && island->base, "an area is asked only about its solved islands");
+  require(island != nullptr && island->base, "an area is asked only about its solved islands");
   if (question.has_survey()) {
     Reply reply;
     reply.answer.set_id(raw(id));

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "solver/lanes/batches.hpp"
 #include "solver/lanes/group.hpp"
 #include "solver/lanes/proposal.hpp"
@@ -44,7 +44,7 @@ class BatchAnswerer {
         opened_(count_),
         is_loose_(count_),
         has_failed_(count_) {
-    check(boundaries_.columns() == count_, "each outage has a boundary");
+    require(boundaries_.columns() == count_, "each outage has a boundary");
     if (earlier) {
       add_voltages(boundaries_, 1, grid_.unpack_each(earlier->boundaries.bytes, earlier->boundaries.sizes));
       earlier_corrections_ = std::move(earlier->corrections);
@@ -273,7 +273,7 @@ class BatchAnswerer {
 }  // namespace
 
 Reply answer_batch(const LaneArea& area, const peer::BatchQuestion& question, AnswerId id) {
-  check(question.exponents().size() == area.live_ties.size(), "the question covers the area's X-nodes");
+  require(question.exponents().size() == area.live_ties.size(), "the question covers the area's X-nodes");
   auto earlier = question.has_after() ? area.answered.take(question) : std::nullopt;
   if (question.has_after() && !earlier) {
     Reply reply;

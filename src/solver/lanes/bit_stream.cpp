@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -198,7 +198,7 @@ std::string add_runs(std::string_view runs, int sign, std::string_view others, s
                            [sign](std::int64_t value, std::int64_t other) { return value + sign * other; });
     writer.put_run(values);
   }
-  check(reader.at_end() && other_reader.at_end(), "both strings have as many runs");
+  require(reader.at_end() && other_reader.at_end(), "both strings have as many runs");
   return writer.finish();
 }
 

@@ -5,7 +5,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "solver/algebra/wide_loops.hpp"
 #include "solver/constants.hpp"
 
@@ -38,7 +38,7 @@ double nearest(double value) {
 
 BoundaryGrid::BoundaryGrid(std::string exponents, std::string flow_bits)
     : exponents_(std::move(exponents)), flow_bits_(std::move(flow_bits)) {
-  check(flow_bits_.size() == exponents_.size(), "each X-node has a weight");
+  require(flow_bits_.size() == exponents_.size(), "each X-node has a weight");
   for (const char exponent : exponents_) {
     per_unit_.push_back(std::ldexp(1, exponent));
     quanta_.push_back(1 / per_unit_.back());

@@ -7,7 +7,7 @@
 #include <cstring>
 #include <numeric>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "solver/lanes/bit_stream.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -282,7 +282,7 @@ PackedColumns pack_columns(const ColumnCounts& counts) {
 }
 
 ColumnCounts unpack_columns(std::string_view bytes, std::span<const std::uint32_t> sizes, int run_length) {
-  check(std::reduce(sizes.begin(), sizes.end(), std::size_t{0}) == bytes.size(), "the columns fill their bytes");
+  require(std::reduce(sizes.begin(), sizes.end(), std::size_t{0}) == bytes.size(), "the columns fill their bytes");
   std::string padded_bytes(bytes.size() + sizeof(std::uint64_t), 0);
   bytes.copy(padded_bytes.data(), bytes.size());
   ColumnCounts counts(run_length, static_cast<int>(sizes.size()));
@@ -297,7 +297,7 @@ ColumnCounts unpack_columns(std::string_view bytes, std::span<const std::uint32_
   HWY_DYNAMIC_DISPATCH(get_runs)(padded_bytes.data(), bytes.size(), positions.get(), counts);
   for (std::size_t column = 0, end = 0; column < sizes.size(); ++column) {
     end += sizes[column];
-    check((positions[column] + 7) / 8 == end, "a column's string has all its counts and no more");
+    require((positions[column] + 7) / 8 == end, "a column's string has all its counts and no more");
   }
   return counts;
 }

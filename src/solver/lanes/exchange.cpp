@@ -6,7 +6,7 @@
 #include <numeric>
 #include <utility>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "solver/algebra/wide_loops.hpp"
 #include "solver/lanes/questions.hpp"
 #include "solver/lanes/remaining_error.hpp"
@@ -59,7 +59,7 @@ std::uint64_t read_flows(const Owner& owner, const Owner::Party& party, const pe
     }
     attempt->by_area.note(party.first, flows, answer.without_prediction());
   }
-  check(reader.at_end(), "an answer covers its question");
+  require(reader.at_end(), "an answer covers its question");
   if (answer.without_prediction()) {
     Matrix predicted(owner.row_count(), static_cast<int>(attempts.size()));
     add_prediction(party, boundaries, predicted);
@@ -71,7 +71,7 @@ std::uint64_t read_flows(const Owner& owner, const Owner::Party& party, const pe
 
 void read_findings(const peer::BatchAnswer& answer, Attempts attempts) {
   const auto at = [attempts](std::size_t index) -> Attempt& {
-    check(index < attempts.size(), "an answer keeps to its question");
+    require(index < attempts.size(), "an answer keeps to its question");
     return *attempts[index];
   };
   for (const std::uint32_t index : answer.failed()) {

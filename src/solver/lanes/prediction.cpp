@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "solver/area/kink.hpp"
 
 namespace tieline::solver {
@@ -17,7 +17,7 @@ Prediction::Prediction(const BoundaryPart& part, std::span<const float> kink, do
       fingerprint_(XXH3_64bits_withSeed(part.jacobian[0],
                                         sizeof(double) * part.jacobian.rows() * part.jacobian.columns(),
                                         XXH3_64bits(kink.data(), kink.size_bytes()))) {
-  check(kink.empty() || kink_.rows() == part.jacobian.rows(), "a kink covers its area's live halves");
+  require(kink.empty() || kink_.rows() == part.jacobian.rows(), "a kink covers its area's live halves");
   std::ranges::copy(kink, kink_[0]);
 }
 

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "solver/lanes/attempt.hpp"
 #include "solver/lanes/group.hpp"
 #include "solver/lanes/owner.hpp"
@@ -29,7 +29,7 @@ void get(const BoundaryGrid& grid, const peer::Corrections& message, std::span<d
   std::vector<std::int64_t> counts(corrections.size());
   BitReader reader(message.flows());
   reader.get_run(counts);
-  check(reader.at_end(), "corrections cover their area's X-nodes");
+  require(reader.at_end(), "corrections cover their area's X-nodes");
   for (std::size_t row = 0; row < counts.size(); ++row) {
     corrections[row] = static_cast<double>(counts[row]) * lanes::proposal_quantum_pu / grid.weight_of_row(row);
   }
@@ -144,7 +144,7 @@ void propose(const LaneArea& area, const BoundaryGrid& grid, const peer::BatchQu
   std::vector<int> lines;
   for (const peer::Corrections& message : question.assumed()) {
     const std::size_t index = std::ranges::find(held.places, static_cast<int>(message.outage())) - held.places.begin();
-    check(index < held.cases.size(), "an assumption keeps to its question");
+    require(index < held.cases.size(), "an assumption keeps to its question");
     std::vector<double> corrections(rows);
     get(grid, message, corrections);
     if (is_worth_solving(grid, held, index, corrections)) {
@@ -186,7 +186,7 @@ void propose(const LaneArea& area, const BoundaryGrid& grid, const peer::BatchQu
 void read_proposals(const Owner& owner, const PerCenter<peer::Answer>& answers, Attempts attempts) {
   for (const Owner::Party& party : owner.others) {
     for (const peer::Corrections& message : answers.at(party.center).batch().proposed()) {
-      check(message.outage() < attempts.size(), "a proposal keeps to its question");
+      require(message.outage() < attempts.size(), "a proposal keeps to its question");
       if (const std::span<double> answered = attempts[message.outage()]->by_area.answered; !answered.empty()) {
         get(party.grid, message, party.part_of(answered));
       }

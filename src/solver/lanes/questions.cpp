@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "solver/lanes/attempt.hpp"
 #include "solver/lanes/owner.hpp"
 
@@ -134,7 +134,7 @@ PerCenter<peer::Question> Questions::take(const PerCenter<peer::Answer>& answers
   if (answers_.size() == owner_.others.size()) {
     return {};
   }
-  check(std::exchange(sends_changes_, false), "a whole question needs no earlier one");
+  require(std::exchange(sends_changes_, false), "a whole question needs no earlier one");
   PerCenter<peer::Question> questions = outline(attempts);
   for (const Owner::Party& party : owner_.others) {
     if (answers_.contains(party.center)) {

@@ -71,10 +71,10 @@ bool Marks::has_value(double value, double relative_tolerance) const {
          (size < 1e18 && size == std::floor(size) && has_integer(static_cast<std::int64_t>(size)));
 }
 
-MarkedStudy::MarkedStudy(int buses, int numbering) : first_row_(1'919'000'000 + numbering * 1'234'567) {
+MarkedStudy::MarkedStudy(int buses, int numbering, int ties) : first_row_(1'919'000'000 + numbering * 1'234'567) {
   const synth::Options options{.areas = centers,
                                .buses = buses,
-                               .ties = 12,
+                               .ties = ties,
                                .contingencies = 40,
                                .snapshots = snapshots,
                                .collapse_share = 0.1,

@@ -1,0 +1,198 @@
+#include "node/screening.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+#include <set>
+
+#include "base/digest.hpp"
+#include "base/malformed.hpp"
+#include "store/record.hpp"
+
+namespace tieline::node {
+namespace {
+
+class Screen {
+ public:
+  explicit Screen(const Membership& membership) : membership_(membership) {}
+
+  // A chain of another length is no sign of another history. Decided entries are vouched for by their chain.
+  void operator()(const peer::LedgerMessage& message) const {
+    digest(message.chain());
+    if (message.has_accept()) {
+      record(message.accept().record());
+    } else if (message.promised().has_accepted()) {
+      record(message.promised().accepted().record());
+    } else if (message.has_entries()) {
+      digest(message.entries().last_chain());
+    }
+  }
+
+  void operator()(const peer::RoundMessage& message) const {
+    if (message.has_announcement()) {
+      digest(message.announcement().model());
+      digest(message.announcement().submission());
+    } else if (message.has_base()) {
+      base(message.base());
+    } else if (message.has_testimony()) {
+      members(message.testimony().unannounced());
+      members(message.testimony().unreachable());
+      members(message.testimony().awaited());
+    } else if (message.has_probe()) {
+      members(message.probe().centers());
+    } else if (message.has_probe_reply()) {
+      members(message.probe_reply().centers());
+    } else if (message.response().has_sealed()) {
+      sealed(message.response().sealed());
+    } else if (message.response().has_manifest()) {
+      manifest(message.response().manifest().manifest());
+    }
+  }
+
+  void operator()(const center::CrewMessage& message) const {
+    if (message.has_common()) {
+      (*this)(message.common());
+    } else if (message.response().common().has_sealed()) {
+      sealed(message.response().common().sealed());
+    } else if (message.response().common().has_manifest()) {
+      manifest(message.response().common().manifest().manifest());
+    } else if (message.response().has_batch()) {
+      manifest(message.response().batch());
+    } else if (message.has_finished()) {
+      manifest(message.finished().manifest());
+    } else if (message.has_relayed()) {
+      member(message.relayed().owner());
+      manifest(message.relayed().manifest().manifest());
+    }
+  }
+
+  void operator()(const center::VaultMessage& message) const {
+    const center::VaultRequest& request = message.request();
+    if (message.has_accepted()) {
+      vault_record(message.accepted());
+      require(store::snapshot_of(message.accepted()).has_value(), "a submission is for a snapshot");
+      digest(message.accepted().content().confirmed());
+    } else if (request.has_write()) {
+      vault_record(request.write());
+    } else if (request.has_get()) {
+      digest(request.get());
+    }
+    for (const auto& want : request.survey().wants()) {
+      digest(want.digest());
+    }
+    for (const auto& blob : request.blobs()) {
+      require(Digest::of(blob.content()).bytes() == blob.digest(), "a blob has its digest");
+    }
+    std::ranges::for_each(message.reply().records(), vault_record);
+  }
+
+ private:
+  static void digest(const std::string& bytes) {
+    require(Digest::from_bytes(bytes).has_value(), "a digest has 32 bytes");
+  }
+
+  static void reason(peer::Reason reason) { require(peer::Reason_IsValid(reason), "a reason is a known one"); }
+
+  static void digest_if_any(const std::string& bytes) {
+    if (!bytes.empty()) {
+      digest(bytes);
+    }
+  }
+
+  static void vault_record(const center::VaultRecord& record) {
+    const std::string& name = record.name();
+    require(name.starts_with(store::snapshot_letter)
+                ? name.size() == store::name_of(SnapshotId{}).size()
+                : name.starts_with(store::model_letter) && name.size() == store::name_of(Digest()).size(),
+            "a record is of a snapshot or a model");
+    std::ranges::for_each(record.content().seen(), digest);
+    digest_if_any(record.content().confirmed());
+    digest_if_any(record.named_seal());
+    std::ranges::for_each(record.lost_blobs(), digest);
+    for (const center::StoredAttempt& attempt : record.attempts()) {
+      digest(attempt.seal());
+      std::ranges::for_each(attempt.kept(), digest);
+      std::ranges::for_each(attempt.expiring(), digest);
+    }
+    require(center::VaultRecord::Expiry_IsValid(record.expired()), "an expiry is of a known kind");
+  }
+
+  void member(std::uint32_t center) const {
+    require(membership_.find(CenterId{center}) != nullptr, "a center that is named is a member");
+  }
+
+  void members(const auto& centers) const {
+    std::ranges::for_each(centers, [this](std::uint32_t center) { member(center); });
+  }
+
+  /// It may be of a charter that this replica has yet to learn.
+  static void record(const peer::Record& record) {
+    require(record.kind_case() != peer::Record::KIND_NOT_SET, "a record is of a known kind");
+    if (record.has_model_registered()) {
+      digest(record.model_registered().model());
+    } else if (record.has_published()) {
+      require(!record.published().areas().empty(), "a solution has an area");
+      digest(record.published().pin());
+      digest(record.published().assessment());
+      for (const peer::SealedArea& area : record.published().areas()) {
+        digest(area.model());
+        digest(area.submission());
+        digest(area.seal());
+      }
+    } else if (record.has_incomplete()) {
+      reason(record.incomplete().reason());
+    }
+  }
+
+  void base(const peer::Base& base) const {
+    digest(base.stamp().base());
+    member(base.author());
+    std::set<std::uint32_t> listed;
+    for (const peer::Island& island : base.result().islands()) {
+      reason(island.no_solution());
+      require(std::isfinite(island.rotation_rad()), "an island's rotation is a number");
+      std::ranges::transform(island.members(), std::inserter(listed, listed.end()), &peer::Island::Member::center);
+    }
+    members(listed);
+    for (const Center& center : membership_.centers) {
+      require(base.leads().contains(raw(center.id)), "a base names the lead of every center");
+      require(listed.contains(raw(center.id)), "a base lists every center in an island");
+    }
+  }
+
+  void manifest(const peer::Manifest& manifest) const {
+    for (const peer::OutageResult& outage : manifest.outages()) {
+      reason(outage.no_solution());
+      require(peer::OutageResult::Unstudied_IsValid(outage.unstudied()), "an outage is unstudied for a known reason");
+      require(outage.no_solution() != peer::REASON_NONE ||
+                  std::isfinite(outage.max_tie_mismatch_pu() + outage.rotation_rad()),
+              "a solved outage's mismatch and rotation are numbers");
+      require(!std::isnan(outage.margin() + outage.last_share()), "an outage's margin is a number");
+    }
+    for (const peer::UsedAnswer& used : manifest.used()) {
+      member(used.center());
+    }
+  }
+
+  void sealed(const peer::Sealed& sealed) const {
+    digest(sealed.seal());
+    digest(sealed.assessment());
+    require(sealed.manifests_size() == std::ssize(membership_.centers), "a seal rests on every center's manifest");
+  }
+
+  const Membership& membership_;
+};
+
+}  // namespace
+
+void screen(const wire::PeerEnvelope& envelope, const Membership& membership) {
+  const Screen screen(membership);
+  envelope.has_ledger() ? screen(envelope.ledger()) : screen(envelope.round());
+}
+
+void screen(const wire::CenterEnvelope& envelope, const Membership& membership) {
+  const Screen screen(membership);
+  envelope.has_vault() ? screen(envelope.vault()) : screen(envelope.crew());
+}
+
+}  // namespace tieline::node
