@@ -38,10 +38,6 @@ class Screen {
       members(message.testimony().unannounced());
       members(message.testimony().unreachable());
       members(message.testimony().awaited());
-    } else if (message.has_probe()) {
-      members(message.probe().centers());
-    } else if (message.has_probe_reply()) {
-      members(message.probe_reply().centers());
     } else if (message.response().has_sealed()) {
       sealed(message.response().sealed());
     } else if (message.response().has_manifest()) {

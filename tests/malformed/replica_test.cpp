@@ -81,8 +81,10 @@ TEST(MalformedMessage, NeverStopsAReplicaNorIsPublished) {
   int published = 0;
   for (int seed = first; seed < first + count; ++seed) {
     Ambush ambush(seed, false);
-    // An owner may truly rest on no answer of an area, so a shorter list is well formed, and believed.
-    ambush.mutator.spare("tieline.peer.Manifest.used");
+    // These lists may truly have another length: the message is then well formed, and is believed.
+    for (const char* list : {"Manifest.used", "UsedAnswer.outages", "Outline.halves"}) {
+      ambush.mutator.spare(std::string("tieline.peer.") + list);
+    }
     for (int snapshot = first_struck; snapshot <= last_struck; ++snapshot) {
       const peer::Record outcome = ambush.strike_at(snapshot);
       SCOPED_TRACE("seed " + std::to_string(seed) + ", " + ambush.mutator.damage());

@@ -53,6 +53,7 @@ std::shared_ptr<const Path> extended(const Equivalent& area, const Parties::Part
 }
 
 void record(const peer::Answer& given, std::span<const int> x_nodes, Equivalent& area) {
+  require(given.has_path(), "an answer is of its question's kind");
   const Answer before = std::exchange(area.answer, given.path());
   restore(area.answer, 2 * x_nodes.size(), before);
   area.answer_id = AnswerId{given.id()};
@@ -65,6 +66,7 @@ void record(const peer::Answer& given, std::span<const int> x_nodes, Equivalent&
     area.part_id = area.answer.jacobian().id();
     area.answer.clear_jacobian();
   }
+  require(area.part || area.answer.failed(), "an answer has a Jacobian unless its asker knows one");
 }
 
 /// No point, and the least part of the step that a failed area allows.

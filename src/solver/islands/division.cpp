@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "solver/islands/dc_lines.hpp"
+#include "base/malformed.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -97,6 +98,7 @@ Division::Islands Division::islands_in(const peer::BaseResult& base,
   const auto add = [&](const center::IslandState& state) {
     Names& pieces = names.emplace_back();
     for (const std::uint32_t bus : state.buses()) {
+      require(bus < whole_.grid->buses.size(), "a saved island's buses are its model's");
       pieces.push_back(pieces_->piece_of(static_cast<Node>(bus)));
     }
     islands.all.emplace_back(state.island());

@@ -18,7 +18,7 @@ SettledArea::SettledArea(std::shared_ptr<const Division> division, const peer::B
   Division::Islands found = division_->islands_in(base, detail.islands());
   island_of_bus_ = std::move(found.of_bus);
   for (AreaIsland& each : found.all) {
-    positions_[each.number] = static_cast<int>(islands_.size());
+    require(positions_.emplace(each.number, static_cast<int>(islands_.size())).second, "an island is solved or not");
     OwnIsland& island = islands_.emplace_back(each.number, std::move(each.model));
     if (const IslandModel& model = island.model; each.saved != nullptr) {
       island.base = std::make_shared<const IslandBase>(
