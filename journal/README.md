@@ -182,6 +182,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [founders-with-other-settings-look-healthy](founders-with-other-settings-look-healthy.md) | Founders with different charters looked healthy |
 | [full-disks-take-latest-away](full-disks-take-latest-away.md) | Full disks took `latest` away |
 | [full-disks-that-differ-never-restart](full-disks-that-differ-never-restart.md) | Disks that filled a snapshot apart never became healthy again |
+| [gaps-in-the-checks](gaps-in-the-checks.md) | Gaps in the checks, and which are closed |
 | [growth-waits-for-one-dead-replica](growth-waits-for-one-dead-replica.md) | A growth waited for one dead replica |
 | [huge-angle-makes-outages-unreadable](huge-angle-makes-outages-unreadable.md) | A huge reference angle made outages unreadable |
 | [huge-pmax-loses-its-room-down](huge-pmax-loses-its-room-down.md) | A unit with a huge PMAX lost its room to go down |
@@ -214,6 +215,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [low-root-published-and-kept](low-root-published-and-kept.md) | One rule for accepting a root |
 | [low-root-with-every-plant-at-qmax](low-root-with-every-plant-at-qmax.md) | A low root with every plant at QMAX |
 | [machines-never-learn-of-a-moved-replica](machines-never-learn-of-a-moved-replica.md) | Commands on a replica's machine went to old addresses |
+| [malformed-message-stops-replicas](malformed-message-stops-replicas.md) | One malformed message stopped every replica that got it |
 | [many-violations-hide-the-whole-area](many-violations-hide-the-whole-area.md) | Too many violations hid the whole area |
 | [margin-depends-on-the-last-snapshot](margin-depends-on-the-last-snapshot.md) | A margin of 0 for 0.41 |
 | [margin-of-a-large-network-passes-a-turn](margin-of-a-large-network-passes-a-turn.md) | A large network's long steps can pass over a turn |

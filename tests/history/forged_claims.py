@@ -152,7 +152,9 @@ def gives_a_last_state_past_the_margin(record):
     _collapse(record, [0.5], [0.5])
     snapshot = record.published[-1]
     key = record.body(record.reads(snapshot, "contingencies")[0].body)["contingencies"][0]["key"]
-    record.calls.append(call := replace(record.reads(snapshot, "area")[0], what="last state", sent={"contingency": key}))
+    record.calls.append(
+        call := replace(record.reads(snapshot, "area")[0], what="last state", sent={"contingency": key})
+    )
     record.forge([call], lambda body: body.update(share=0.6))
 
 

@@ -81,9 +81,9 @@ TEST(MalformedMessage, NeverStopsAReplicaNorIsPublished) {
   int published = 0;
   for (int seed = first; seed < first + count; ++seed) {
     Ambush ambush(seed, false);
-    // These lists may truly have another length: the message is then well formed, and is believed.
-    for (const char* list : {"Manifest.used", "UsedAnswer.outages", "Outline.halves"}) {
-      ambush.mutator.spare(std::string("tieline.peer.") + list);
+    // These may truly be otherwise, or absent: the message is then well formed, and is believed.
+    for (const char* field : {"Manifest.used", "UsedAnswer.outages", "Outline.halves", "Equivalent.island"}) {
+      ambush.mutator.spare(std::string("tieline.peer.") + field);
     }
     for (int snapshot = first_struck; snapshot <= last_struck; ++snapshot) {
       const peer::Record outcome = ambush.strike_at(snapshot);

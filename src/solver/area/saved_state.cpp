@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cmath>
 
 #include "base/malformed.hpp"
 #include "solver/area/flow_sketch.hpp"
@@ -73,7 +72,8 @@ State load_base(const center::SavedState& saved, const Network& network) {
               std::ssize(saved.modes()) == network.bus_count(),
           "a saved state fits its model");
   State state{{saved.vm().begin(), saved.vm().end()}, {saved.va().begin(), saved.va().end()}, {}, saved.slack()};
-  require(std::ranges::none_of(state.vm, [](double vm_pu) { return std::isnan(vm_pu); }), "a saved voltage is a number");
+  require(std::ranges::none_of(state.vm, [](double vm_pu) { return std::isnan(vm_pu); }),
+          "a saved voltage is a number");
   state.modes.reserve(saved.modes().size());
   for (const char mode : saved.modes()) {
     state.modes.push_back(static_cast<Mode>(mode));

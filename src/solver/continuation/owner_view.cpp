@@ -28,20 +28,17 @@ std::shared_ptr<const OwnerView> view_interconnection(std::shared_ptr<const Sett
 
   auto whole = std::make_shared<Interconnection>();
   std::map<TieId, Interconnection::XNode> x_nodes;
-  std::map<TieId, int> halves;
   for (const auto& [center, equivalent] : all) {
     const int size = 2 * equivalent->outline().halves_size();
     require(equivalent->voltages_size() == size && equivalent->flows_size() == size,
             "an equivalent covers its area's live halves");
     for (int place = 0; place < equivalent->outline().halves_size(); ++place) {
       const TieId id{equivalent->outline().halves(place).id()};
-      ++halves[id];
       const double admittance_pu = std::max<double>(x_nodes[id].admittance_pu, equivalent->admittances_pu().at(place));
       x_nodes[id] = {id, equivalent->voltages().at(2 * place + 1), equivalent->voltages().at(2 * place), admittance_pu};
     }
   }
   for (const auto& [id, x_node] : x_nodes) {
-    require(halves[id] == 2, "each live tie has a half in the equivalents of two areas");
     whole->x_nodes.push_back(x_node);
   }
 
@@ -52,7 +49,8 @@ std::shared_ptr<const OwnerView> view_interconnection(std::shared_ptr<const Sett
       const auto found = std::ranges::lower_bound(whole->x_nodes, TieId{half.id()}, {}, &Interconnection::XNode::id);
       part.x_nodes.push_back(static_cast<int>(found - whole->x_nodes.begin()));
     }
-    require(equivalent->kink().empty() || equivalent->kink_size() == equivalent->flows_size(), "a kink covers its area's live halves");
+    require(equivalent->kink().empty() || equivalent->kink_size() == equivalent->flows_size(),
+            "a kink covers its area's live halves");
     whole->kinks[center].assign(equivalent->kink().begin(), equivalent->kink().end());
     whole->move_by_slack = std::max<double>(whole->move_by_slack, equivalent->move_by_slack());
     view->equivalents[center] = without_values(*equivalent);

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "solver/islands/dc_lines.hpp"
 #include "base/malformed.hpp"
+#include "solver/islands/dc_lines.hpp"
 
 namespace tieline::solver {
 namespace {

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "solver/lanes/batch_conductor.hpp"
+#include "base/malformed.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -115,6 +116,7 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
   std::ranges::transform(interconnection->x_nodes, ids.begin(), &Interconnection::XNode::id);
   ties = std::make_shared<const std::vector<TieId>>(std::move(ids));
   const int x_count = static_cast<int>(halves.size());
+  require(std::ranges::all_of(own.x_nodes, [&](int x_node) { return x_node < x_count; }), "the base case's live ties are those of the equivalents");
   own_rows = rows_with_slack(own, x_count);
   reduced_kink = Matrix(row_count(), 1);
   for (const auto& [other, part] : interconnection->parts) {
