@@ -14,7 +14,7 @@ the solver's audit, and are not judged here.
 | K81 | No fault covers format 1, or expiry among different rosters | Open. |
 | K82 | Nothing caught a combiner that does not compare manifests | `Seals.ThatRestOnAnotherManifestThanItsOwnersAreNeverPublished` demands the comparison. |
 | K82 | Spin's bounds; the storm replaces gone machines | Open. Two centers of three take 6 GB. The storm replaces only those that a start rightly waits for. |
-| K83 | Four fields never crossed the privacy audit | `Traffic.HoldsNoMarkInRoundedJacobiansNorTheirChanges` sends them through it. No mark showed. |
+| K83 | Four fields never crossed the privacy audit | `Traffic.HoldsNoMarkInRoundedJacobiansNorTheirChanges` sends three through it, and no mark showed. `limits_id` still does not cross. |
 | K83 | Hashed, scaled or summed marks pass | Open, but for a unit's headroom and for names. |
 | K85 | `.ci/run` was not run whole | Not judged here. |
 | K86 | Tests skip without cases, namespaces or tools | Left: each skip names what it lacks. |

@@ -126,7 +126,7 @@ void Mutator::spoil_value(Message& message, const FieldDescriptor& field) {
     return;
   }
   const int place = static_cast<int>(random_.below(size));
-  const auto set = [&](auto single, auto repeated, auto value) {
+  const auto set = [&](auto single, auto repeated, const auto& value) {
     field.is_repeated() ? (reflection.*repeated)(&message, &field, place, value)
                         : (reflection.*single)(&message, &field, value);
   };

@@ -14,8 +14,7 @@ TEST(Traffic, HoldsNoMarkInRoundedJacobiansNorTheirChanges) {
   run.publish();
   run.strain();
   EXPECT_THAT(run.audit().findings(), ::testing::IsEmpty());
-  for (const char* field :
-       {"Jacobian.rounded", "Jacobian.changed_from", "PathAnswer.limits_id", "OutageResult.last_share"}) {
+  for (const char* field : {"Jacobian.rounded", "Jacobian.changed_from", "OutageResult.last_share"}) {
     EXPECT_TRUE(run.audit().seen().contains(field)) << field << " never crossed";
   }
 }

@@ -5,8 +5,8 @@
 #include <numeric>
 #include <random>
 
-#include "solver/lanes/batch_conductor.hpp"
 #include "base/malformed.hpp"
+#include "solver/lanes/batch_conductor.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -116,7 +116,8 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
   std::ranges::transform(interconnection->x_nodes, ids.begin(), &Interconnection::XNode::id);
   ties = std::make_shared<const std::vector<TieId>>(std::move(ids));
   const int x_count = static_cast<int>(halves.size());
-  require(std::ranges::all_of(own.x_nodes, [&](int x_node) { return x_node < x_count; }), "the base case's live ties are those of the equivalents");
+  require(std::ranges::all_of(own.x_nodes, [&](int x_node) { return x_node < x_count; }),
+          "the base case's live ties are those of the equivalents");
   own_rows = rows_with_slack(own, x_count);
   reduced_kink = Matrix(row_count(), 1);
   for (const auto& [other, part] : interconnection->parts) {
