@@ -143,6 +143,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [branch-into-itself-corrupts-the-heap](branch-into-itself-corrupts-the-heap.md) | A branch into itself wrote past a heap block |
 | [branch-into-itself-kills-a-center](branch-into-itself-kills-a-center.md) | A branch into itself killed every replica of a center |
 | [browsers-trust-a-retired-key](browsers-trust-a-retired-key.md) | Browsers trust a retired key |
+| [capacitor-across-the-border-refused-again](capacitor-across-the-border-refused-again.md) | A series capacitor across the border got a snapshot refused |
 | [catch-up-never-ends-on-a-slow-link](catch-up-never-ends-on-a-slow-link.md) | Catching up never ended on a slow link |
 | [client-leads](client-leads.md) | Leads on the clients |
 | [closed-tie-published-past-a-right-angle](closed-tie-published-past-a-right-angle.md) | A closed tie was published past a right angle |
@@ -214,6 +215,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [low-id-stays-pending-past-the-deadline](low-id-stays-pending-past-the-deadline.md) | A low ID stayed pending past its deadline |
 | [low-root-published-and-kept](low-root-published-and-kept.md) | One rule for accepting a root |
 | [low-root-with-every-plant-at-qmax](low-root-with-every-plant-at-qmax.md) | A low root with every plant at QMAX |
+| [lower-root-short-of-a-right-angle](lower-root-short-of-a-right-angle.md) | A lower root was published short of a right angle |
 | [machines-never-learn-of-a-moved-replica](machines-never-learn-of-a-moved-replica.md) | Commands on a replica's machine went to old addresses |
 | [malformed-message-stops-replicas](malformed-message-stops-replicas.md) | One malformed message stopped every replica that got it |
 | [many-violations-hide-the-whole-area](many-violations-hide-the-whole-area.md) | Too many violations hid the whole area |
@@ -246,6 +248,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [outage-inexact-with-little-headroom](outage-inexact-with-little-headroom.md) | A solved outage was inexact where one unit had all the headroom |
 | [outage-unreadable-beside-a-dummy-branch](outage-unreadable-beside-a-dummy-branch.md) | Outages could not be read beside a dummy branch |
 | [outage-view-loses-gave-way](outage-view-loses-gave-way.md) | An outage's view lost the buses that gave way |
+| [own-half-of-a-compensated-tie-refused](own-half-of-a-compensated-tie-refused.md) | Unequal halves of a tie got a snapshot refused |
 | [pack-split-and-backup-leads](pack-split-and-backup-leads.md) | Three small faults of pack, split and backup |
 | [parted-replica-refuses-old-solutions](parted-replica-refuses-old-solutions.md) | A parted replica refused its old solutions |
 | [passed-over-disk-wedges-and-aborts-siblings](passed-over-disk-wedges-and-aborts-siblings.md) | A passed-over disk wedged its siblings, and made them abort |
@@ -297,6 +300,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [stale-opinion-erases-solutions](stale-opinion-erases-solutions.md) | Two wrong limits that never met erased a solution |
 | [stalled-peer-is-dropped](stalled-peer-is-dropped.md) | A live peer that stalled for 5 s was dropped |
 | [standby-dc-line-with-swapped-limits](standby-dc-line-with-swapped-limits.md) | A standby DC line with swapped limits was published out of balance |
+| [star-point-hides-the-lower-branch-again](star-point-hides-the-lower-branch-again.md) | Any negative reactance let an idle bus hide the lower branch |
 | [start-waits-for-dead-machines](start-waits-for-dead-machines.md) | A start waits for dead machines |
 | [status-hides-misplaced-keys](status-hides-misplaced-keys.md) | status hid a sibling's warnings |
 | [steering-fields-cross-in-every-snapshot](steering-fields-cross-in-every-snapshot.md) | Some fields that only steer a solve still cross |
@@ -305,6 +309,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [submissions-wait-behind-too-much-work](submissions-wait-behind-too-much-work.md) | Submissions waited behind a snapshot that was too much work |
 | [suspected-losses-in-the-store](suspected-losses-in-the-store.md) | Suspected losses in the store |
 | [switchback-in-a-large-area-is-a-collapse](switchback-in-a-large-area-is-a-collapse.md) | In a large area, limits that switched together passed for a nose |
+| [switchback-in-a-large-area-is-a-collapse](switchback-in-a-large-area-is-a-collapse.md) | In a large network, a switchback can still pass for a nose |
+| [tapped-series-compensated-line-refused](tapped-series-compensated-line-refused.md) | The signs of the lower branch, checked under less load |
 | [tests-side-by-side](tests-side-by-side.md) | Running the Python tests side by side, and keeping open bugs in them |
 | [thousands-separator-read-as-comment](thousands-separator-read-as-comment.md) | 1,104.00 MW was read as 1 MW |
 | [tied-rival-is-confirmed-afterwards](tied-rival-is-confirmed-afterwards.md) | A rival that was told "tied" was confirmed afterwards |

@@ -9,6 +9,6 @@ branch had caused it, and it was never released.
 **Cause.** The test of the branch no longer counts X-nodes, and the test of angles saw only half of a tie.
 
 **Fix.** A half may have 45 degrees. Where the owners declare very unequal halves that is too strict, and such a root
-then needs a curve that leads to it.
+then needed a curve that led to it. [That](own-half-of-a-compensated-tie-refused.md) has been mended since.
 
 **Test.** `tests/bugs/test_closed_tie_published_past_a_right_angle.py`.

@@ -9,6 +9,6 @@ branch had caused it, and it was never released.
 capacitors.
 
 **Fix.** The exemption holds only in an area that has one, and in the oracle only in a network that has one. There the
-old mistake can still be made.
+old mistake [was made again](star-point-hides-the-lower-branch-again.md), and the exemption has gone.
 
 **Test.** `tests/bugs/test_idle_midpoint_hides_the_lower_branch.py`.

@@ -217,8 +217,15 @@ inline constexpr double least_circulating_pu = 5;
 inline constexpr double slight_fall = 0.1;
 inline constexpr double countermove = 0.3;
 inline constexpr double low_vm_pu = 0.7;
-/// Midway between two plants that are a right angle apart, the voltage is 0.71 of theirs.
-inline constexpr double sagging_passive_vm_pu = 0.8;
+/// A bus that falls from below this is taken to be on the lower branch with no further test.
+inline constexpr double sunk_vm_pu = 0.8;
+/// A line that is past its nose shows the lower branch if its angle opens by this part of the setpoints' rise.
+inline constexpr double slight_opening_rad = 0.01;
+/// A line with hardly any reactance has its nose at next to no angle, and is not tested below this one.
+inline constexpr double least_nose_angle_rad = 0.1;
+/// A root that may be on the lower branch has its load halved up to twice. Each takes about six exchanges.
+inline constexpr int most_unloadings = 2;
+inline constexpr int unloading_exchanges = 16;
 /// The upper twin of a lower root is sought from this part of the lift, and then from the whole. That is so many times
 /// the estimated gap, or reaches the highest plausible voltage. Newton's method comes down from anywhere above the
 /// nose.

@@ -153,6 +153,55 @@ TEST_P(NetworkOfAnySize, TakesNoSeriesCompensatedLineForTheLowerBranch) {
   EXPECT_NEAR(bus_of(opened->report(), 3).vm_pu, bus_of(intact->report("branch-3"), 3).vm_pu, 1e-4);
 }
 
+// The same with a load between the capacitor and its line, and with the border on either side of that bus.
+TEST_P(NetworkOfAnySize, TakesNoTappedSeriesCompensatedLineForTheLowerBranch) {
+  SmallGrid grid(4);
+  grid.unit(1, 335).vg_pu = 1.03;
+  grid.unit(4, 1).qmax_mvar = 82;
+  grid.load(2, 0.1, 0);
+  grid.load(3, 335, 46.9);
+  grid.bus(3).bs_mvar = 73.7;
+  grid.line(1, 2, -0.28);
+  grid.line(2, 3) = {.r_pu = 0.02, .x_pu = 0.4, .b_pu = 0.1};
+  grid.line(3, 4, 0.05);
+  for_every_cut(grid, [](const SmallGrid& cut) {
+    const auto run = solve(enlarged(cut, 1));
+    ASSERT_EQ(run->base().refusal(), peer::REASON_NONE);
+    EXPECT_NEAR(bus_of(run->report(), 3).vm_pu, 0.97, 0.01);
+  });
+}
+
+// The line delivers most at 73.3 degrees. Both ends hold their voltages, and the model has the lower root's angle.
+TEST_P(NetworkOfAnySize, LeavesALowerRootThatIsShortOfARightAngle) {
+  SmallGrid grid(2);
+  grid.unit(1, 250).vg_pu = 1.03;
+  grid::Generator& fixed = grid.unit(2, 50, 50);
+  fixed.vg_pu = 1.03;
+  fixed.pmin_mw = 50;
+  grid.load(2, 225, 0);
+  grid.bus(2).va_deg = -85.8;
+  grid.line(1, 2, 0.4).r_pu = 0.12;
+  for_every_cut(
+      grid, [](const SmallGrid& cut) { EXPECT_NEAR(bus_of(solve(enlarged(cut, 1))->report(), 2).va_deg, -60.8, 0.1); });
+}
+
+// Only the idle bus with the capacitor bank falls at the model's root. The spur is a three-winding transformer's leg.
+TEST_P(NetworkOfAnySize, LeavesALowerRootThatOnlyAnIdleBusShowsThoughAReactanceIsNegative) {
+  SmallGrid grid(4);
+  grid.unit(1, 83, 900).vg_pu = 1.03;
+  grid.unit(2, 387, 388).vg_pu = 1.03;
+  grid.load(1, 400, 0);
+  grid.load(2, 50, 0);
+  grid.bus(2).va_deg = 107.9;
+  grid.bus(3).va_deg = 80;
+  grid.bus(3).bs_mvar = 250;
+  grid.line(3, 2, 0.12).r_pu = 0.006;
+  grid.line(1, 3, 0.28).r_pu = 0.014;
+  grid.line(1, 4, -0.001);
+  for_every_cut(
+      grid, [](const SmallGrid& cut) { EXPECT_NEAR(bus_of(solve(enlarged(cut, 1))->report(), 2).va_deg, 76.3, 0.1); });
+}
+
 // There are two sound roots, with different plants at their limits. With less reactive load only the higher is left.
 TEST_P(NetworkOfAnySize, ForgetsASoundRootThatOneSnapshotLedTo) {
   SmallGrid grid(8);

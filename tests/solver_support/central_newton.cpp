@@ -108,7 +108,8 @@ std::vector<std::tuple<double, int, int>> Newton::breaches(const CentralState& s
   return found;
 }
 
-std::vector<double> Newton::rises(const CentralState& state) {
+std::vector<double> Newton::rises(const CentralState& state, std::vector<double>& turns) {
+  turns.assign(count_, 0);
   shortages(state);
   differentiate(state);
   std::vector<double> rises(count_, 1);
@@ -130,6 +131,7 @@ std::vector<double> Newton::rises(const CentralState& state) {
     }
     for (const int bus : buses) {
       rises[bus] = step[2 * bus + 1] / (regulated ? 1 : largest);
+      turns[bus] = is_reference_[bus] ? 0 : step[2 * bus] / (regulated ? 1 : largest);
     }
   }
   return rises;

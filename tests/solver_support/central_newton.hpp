@@ -52,8 +52,8 @@ class Newton {
   /// After a solve: for each bus that breaks the limit rules, by how much, the bus, and its right limit. Worst first.
   [[nodiscard]] std::vector<std::tuple<double, int, int>> breaches(const CentralState& state) const;
   /// By bus: how far its voltage rises at a root if all setpoints rise by 1. In an island where none is held, every
-  /// bus is fed reactive power instead, until one has moved by 1.
-  [[nodiscard]] std::vector<double> rises(const CentralState& state);
+  /// bus is fed reactive power instead, until one has moved by 1. `turns` is given the same for the angles.
+  [[nodiscard]] std::vector<double> rises(const CentralState& state, std::vector<double>& turns);
   /// Whether a plant holds a voltage in that island.
   [[nodiscard]] bool is_regulated(const CentralState& state, int island) const;
 

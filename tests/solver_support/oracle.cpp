@@ -11,7 +11,12 @@ namespace {
 
 /// If the buses that fall are lifted, whether Newton's method leads back to the root, or to a twin above 1.5 pu, and
 /// never to another plausible one.
-bool comes_back(Newton& newton, const CentralState& root, const std::vector<double>& rises) {
+bool comes_back(Newton& newton, const CentralState& root) {
+  std::vector<double> turns;
+  const std::vector<double> rises = newton.rises(root, turns);
+  if (std::ranges::min(rises) >= 0) {
+    return false;
+  }
   const double deepest = 1 - std::ranges::min(rises);
   bool has_come_back = false;
   for (const double lift_pu : {0.05, 0.3, 0.9}) {
@@ -28,6 +33,50 @@ bool comes_back(Newton& newton, const CentralState& root, const std::vector<doub
     has_come_back = is_solved && (is_root || state.vm[std::ranges::min_element(rises) - rises.begin()] > 1.5);
   }
   return has_come_back;
+}
+
+double angle_across(const grid::Branch& branch, const CentralState& state) {
+  const double shift = branch.circuit.shift_deg / 180 * std::numbers::pi;
+  const bool is_live = branch.circuit.in_service && state.energised[branch.from] && state.energised[branch.to];
+  return is_live ? std::remainder(state.va[branch.from] - state.va[branch.to] - shift, 2 * std::numbers::pi) : 0;
+}
+
+/// As the setpoints rise, a voltage falls, or a line opens that is past the angle at which it delivers most.
+bool shows_lower_branch(const grid::Grid& grid, Newton& newton, const CentralState& root, double slight_fall) {
+  std::vector<double> turns;
+  const std::vector<double> rises = newton.rises(root, turns);
+  // Near a nose, a bus beside a series capacitor moves against those that rise far.
+  const double allowed = slight_fall * std::max(1.0, std::ranges::max(rises) - 1);
+  const auto falls = [&](std::size_t bus) { return !(rises[bus] > -(root.vm[bus] < 0.7 ? 1 : 3) * allowed); };
+  const auto opens = [&](const grid::Branch& branch) {
+    const double across = angle_across(branch, root);
+    const double nose = std::atan2(std::abs(branch.circuit.x_pu), std::abs(branch.circuit.r_pu));
+    return std::abs(across) > std::max(nose, 0.1) &&
+           std::copysign(1, across) * (turns[branch.from] - turns[branch.to]) > slight_fall / 10;
+  };
+  return std::ranges::any_of(std::views::iota(std::size_t{0}, rises.size()), falls) ||
+         std::ranges::any_of(grid.branches, opens);
+}
+
+/// Takes the injections away in short steps, which keep to the branch, until nothing shows the lower one any more.
+bool is_upper_with_less_load(const grid::Grid& grid, const WholeNetwork& loaded, CentralState state,
+                             double slight_fall) {
+  const std::vector<Phasor> made = loaded.generation(state.voltages());
+  WholeNetwork network = loaded;
+  Newton newton(network, {});
+  for (const double share : {0.999, 0.99, 0.96, 0.9, 0.8, 0.7, 0.6, 0.5, 0.4, 0.3, 0.25}) {
+    for (std::size_t bus = 0; bus < made.size(); ++bus) {
+      const Phasor load = loaded.sites[bus].load;
+      network.sites[bus].load = state.energised[bus] ? load + (1 - share) * (made[bus] - load) : load;
+    }
+    if (!newton.solve(state) || std::ranges::min(state.vm) < (share <= 0.5 ? 0.8 : 0.25)) {
+      return false;
+    }
+    if (share <= 0.5 && !shows_lower_branch(grid, newton, state, slight_fall)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -67,26 +116,12 @@ Quality quality_of(const grid::Grid& grid, Physics physics, const CentralState& 
   for (std::size_t bus = 0; bus < lit.vm.size(); ++bus) {
     lit.vm[bus] = lit.energised[bus] ? lit.vm[bus] : 1;
   }
-  const std::vector<double> rises = newton.rises(lit);
-  // Near a nose, a bus beside a series capacitor moves against those that rise far.
-  const double allowed = slight_fall * std::max(1.0, std::ranges::max(rises) - 1);
-  const bool has_capacitor = std::ranges::any_of(
-      grid.branches, [](const grid::Branch& branch) { return branch.circuit.in_service && branch.circuit.x_pu < 0; });
-  const auto falls = [&](std::size_t bus) {
-    // A bus that takes and makes nothing has no nose. Between a capacitor and its line it falls with the current.
-    const auto& site = network.sites[bus];
-    const bool only_follows =
-        has_capacitor && site.load == Phasor() && site.scheduled == Phasor() && !site.set_point && lit.vm[bus] >= 0.8;
-    return !only_follows && !(rises[bus] > -(lit.vm[bus] < 0.7 ? 1 : 3) * allowed);
-  };
-  if (std::ranges::any_of(std::views::iota(std::size_t{0}, rises.size()), falls)) {
-    const bool is_only_root = lit.is_plausible() && is_regulated(grid, physics, lit) && comes_back(newton, lit, rises);
+  if (shows_lower_branch(grid, newton, lit, slight_fall) &&
+      !(is_regulated(grid, physics, lit) && is_upper_with_less_load(grid, network, lit, slight_fall))) {
+    const bool is_only_root = lit.is_plausible() && is_regulated(grid, physics, lit) && comes_back(newton, lit);
     return is_only_root ? Quality::twinless : Quality::lower_branch;
   }
-  const auto is_past_right_angle = [&](const grid::Branch& branch) {
-    const double across = lit.va[branch.from] - lit.va[branch.to] - branch.circuit.shift_deg / 180 * std::numbers::pi;
-    return branch.circuit.in_service && lit.energised[branch.from] && lit.energised[branch.to] && std::cos(across) < 0;
-  };
+  const auto is_past_right_angle = [&](const grid::Branch& branch) { return std::cos(angle_across(branch, lit)) < 0; };
   const bool is_plausible = lit.is_plausible() && std::ranges::none_of(grid.branches, is_past_right_angle);
   return is_plausible && is_regulated(grid, physics, lit) ? Quality::ordinary : Quality::unusual;
 }

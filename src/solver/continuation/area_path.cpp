@@ -241,13 +241,7 @@ bool has_line_past_right_angle(const Interior& area) {
     }
     ++line;
   }
-  // An area sees only its half of a tie, and so only half of the angle.
-  const auto half_is_past = [&](const Line& half) {
-    const Complex across = -area.voltages()[half.from] * std::conj(half.y_ft / half.y_tt * area.voltages()[half.to]);
-    return half.live && across.real() < std::abs(across.imag());
-  };
-  return std::ranges::any_of(area.packed().shifting_lines, is_past) ||
-         std::ranges::any_of(std::span(area.network().lines).subspan(area.network().branch_count), half_is_past);
+  return std::ranges::any_of(area.packed().shifting_lines, is_past);
 }
 
 template <typename List>
@@ -276,6 +270,10 @@ void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
     area.end_droops();
     if (step.flattens()) {
       flatten(area);
+    }
+    if (step.unloads()) {
+      area.evaluate();
+      area.unload();
     }
     if (step.lift() != 0) {
       lift(area, step);

@@ -1,7 +1,6 @@
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/outage_in_lockstep.hpp"
 #include "solver/continuation/outage_in_long_steps.hpp"
-#include "solver/continuation/pocket.hpp"
 #include "solver/continuation/relaxation.hpp"
 #include "solver/continuation/switching.hpp"
 #include "solver/continuation/upper_branch.hpp"
@@ -97,10 +96,8 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
   } else {
     verdict = co_await solve_in_long_steps(coordinator, problem, start);
   }
-  verdict = co_await with_standing(coordinator, std::move(verdict));
-  if (!problem.is_modest && is_twinless_pocket(verdict)) {
-    verdict.standing = Standing::twinless;
-  } else {
+  verdict = co_await with_standing(coordinator, std::move(verdict), !problem.is_modest);
+  if (problem.is_modest || verdict.standing != Standing::twinless) {
     verdict = co_await on_upper_branch(coordinator, start, std::move(verdict), problem);
   }
   if (coordinator.was_cut_short() && (verdict.reason != peer::REASON_NONE || !verdict.is_sound())) {

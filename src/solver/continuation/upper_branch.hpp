@@ -29,7 +29,8 @@ void lift(Interior& area, const peer::NewtonStep& step);
 bool falls_with_support(const Position& position);
 
 /// Gives a root its `standing`, and leaves any other verdict as it is. That takes one exchange beyond the budget.
-Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict);
+/// A root with signs of the lower branch is then followed to less load, unless it `trusts_pockets` and is in one.
+Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict, bool trusts_pockets = false);
 
 /// The steps from a lower root with a `lift` to where its twin is sought, the nearer first.
 std::array<peer::NewtonStep, 2> lifts_of(const Verdict& lower);
