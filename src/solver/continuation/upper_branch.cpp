@@ -218,7 +218,11 @@ void lift(Interior& area, const peer::NewtonStep& step) {
 }
 
 bool falls_with_support(const Position& position) {
-  return position.area && lift_for(*position.area, response_at(position, true).own_nodes).has_value();
+  Answer signs;
+  if (position.area) {
+    look_for_falls(*position.area, response_at(position, true).own_nodes, signs);
+  }
+  return signs.has_lift();
 }
 
 Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict, bool trusts_pockets) {
