@@ -264,7 +264,13 @@ class Tour:
         self.federation.kill(first)
         self.federation.kill(gone)
         self.federation.start([first, behind])
-        wait_until(lambda: self.federation.program.run("recover", first.url, *self.admin).returncode == 0, "it waits")
+
+        def waits_for_the_third_alone() -> bool:
+            """The two that have started are not connected until some other replica has greeted them."""
+            asked = self.federation.program.run("recover", first.url, *self.admin)
+            return asked.returncode == 0 and "would be let in" not in asked.stdout
+
+        wait_until(waits_for_the_third_alone, "it waits")
         yield Step("recover", lambda _: self.run("recover", first.url, *self.admin))
         yield Step("POST /v1/recovery", lambda _: self.call("POST", "/v1/recovery"))
 

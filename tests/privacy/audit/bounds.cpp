@@ -22,6 +22,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
   constexpr std::size_t moves = 200;
   constexpr std::size_t side_by_side = 32;
   constexpr std::size_t entries_at_once = 256;
+  constexpr std::size_t refusals_at_once = 256;
   constexpr std::size_t other_requests = 16;
   constexpr std::size_t unused_answers = 400;
   constexpr std::size_t repeats = 64;
@@ -124,6 +125,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"Absence.excused", replicas},
       {"Amendment.approvers", centers},
       {"Entries.records", entries_at_once},
+      {"Refusals.each", refusals_at_once},
   };
 }
 
