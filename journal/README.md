@@ -153,6 +153,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [comma-still-splits-a-number](comma-still-splits-a-number.md) | A comma still split a number |
 | [confirmed-submission-refused-after-amendment](confirmed-submission-refused-after-amendment.md) | An amendment made a confirmed submission invalid |
 | [connection-stuck-when-the-route-becomes-near](connection-stuck-when-the-route-becomes-near.md) | A connection stuck when its route became near |
+| [console-drops-the-refusal-banner](console-drops-the-refusal-banner.md) | The console dropped the banner of a refusal |
 | [console-no-banner-for-dark-island](console-no-banner-for-dark-island.md) | The console had no banner for a dark island |
 | [continent-is-late-after-the-fixes](continent-is-late-after-the-fixes.md) | The fixes made `continent-250k` miss its deadline |
 | [converter-starts-to-hold-voltage](converter-starts-to-hold-voltage.md) | Outages ignored a DC setpoint that only the snapshot gave |

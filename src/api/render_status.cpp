@@ -165,8 +165,12 @@ std::string render_status(const node::Overview& overview, const Identity& identi
       json.field("center", membership.name_of(peer.center)).field("reachable", has_majority(peer, membership));
       json.key("replicas_connected").array(peer.connected, [&](bool connected) { json.value(connected); });
     });
-    json.key("latest");
-    overview.latest ? json.object([&] { write_state(json, *overview.latest, membership); }) : json.value(std::nullopt);
+    const auto write_if_any = [&](std::string_view key, const std::optional<node::SnapshotState>& state) {
+      json.key(key);
+      state ? json.object([&] { write_state(json, *state, membership); }) : json.value(std::nullopt);
+    };
+    write_if_any("latest", overview.latest);
+    write_if_any("refusal", overview.refusal);
     json.objects("pending", overview.pending, [&](const auto& state) { write_state(json, state, membership); });
     json.objects("recent", overview.recent, [&](const node::Overview::Outcome& outcome) {
       write_state(json, outcome.state, membership);

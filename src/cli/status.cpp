@@ -83,10 +83,11 @@ void print_status(const Json& status, const std::string& url, std::size_t rows) 
     fmt::print("Console   {}/\n", url);
     fmt::print("Models    {}\n", text_of(status.at("model_versions")));
     fmt::print("Latest    {}\n", latest.is_null() ? "nothing is published yet" : state_line(latest));
-    for (const Json& state : status.at("recent")) {
-      if (const std::string places = where_to_look(state); !places.empty()) {
-        fmt::print("LOOK AT   snapshot {}, refused as {}: {}\n", text_of(state.at("snapshot")),
-                   text_of(state.at("reason")), places);
+    if (const Json refusal = status.value("refusal", Json()); !refusal.is_null()) {
+      const std::string id = text_of(refusal.at("snapshot"));
+      fmt::print("REFUSED   snapshot {}, {}\n", id, explain(refusal));
+      if (const std::string places = where_to_look(refusal); !places.empty()) {
+        fmt::print("LOOK AT   snapshot {}, refused as {}: {}\n", id, text_of(refusal.at("reason")), places);
       }
     }
   }

@@ -362,6 +362,26 @@ TEST_F(DeskTest, AReplicaThatIsCutOffDoesNotSayThatNothingHasHappened) {
   EXPECT_TRUE(overview(first).healthy);
 }
 
+TEST_F(DeskTest, TheOverviewLooksBackPastAnyNumberOfRestarts) {
+  publish(1);
+  value(submit(first, file(first.center, 2)));
+  ASSERT_EQ(value(state(first, 2, 1min)).stage, Stage::incomplete);
+  for (const ledger::Slot refused_at = desks[first]->position(); desks[first]->position() < refused_at + 300;) {
+    world.machine(third).crash();
+    world.machine(third).start();
+    await_health();
+  }
+  for (const ReplicaId replica : {first, third}) {
+    const Overview seen = overview(replica);
+    ASSERT_EQ(seen.recent.size(), 2);
+    EXPECT_EQ(seen.recent.front().state.snapshot, SnapshotId{2});
+    EXPECT_EQ(seen.refusal.value().snapshot, SnapshotId{2});
+  }
+  publish(3);
+  EXPECT_EQ(overview(first).recent.size(), 3);
+  EXPECT_FALSE(overview(first).refusal.has_value());
+}
+
 TEST_F(DeskTest, AFullDiskLeavesASubmissionInDoubtAndSaysSo) {
   for (const ReplicaId id : {first, second}) {
     world.machine(id).disk().set_full(true);

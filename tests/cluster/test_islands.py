@@ -116,6 +116,7 @@ def test_an_island_with_no_solution_has_no_powers_and_an_export_says_so(start, p
     with chromium() as browser:
         browser.get(f"{first.url}/#token={first.token}")
         WebDriverWait(browser, PATIENCE_S).until(lambda _: "unsolved" in browser.find_element(By.ID, "ties").text)
+        assert "unsolved" in browser.find_element(By.ID, "map").text
         assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
 
 

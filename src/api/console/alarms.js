@@ -36,7 +36,7 @@ function* alarms({ status, latest, problem }, ageS) {
   } else if (ageS > staleAfterS(status)) {
     yield ["alarm", `STALE: solution ${latest.solution.snapshot} is over ${staleAfterS(status)} s old.`];
   }
-  const failed = presentFailure(status);
+  const failed = presentFailure({ status, latest });
   if (failed) {
     const fate = failed.state === "pending" ? "IS OVERDUE" : "WAS REFUSED";
     yield ["alarm", `SNAPSHOT ${failed.snapshot} ${fate}: ${explain(failed)}.`];

@@ -91,7 +91,7 @@ function showTiles({ solution, area }, previous) {
       `Slack taken here: ${fixed(area.slack_mw, 1)} MW`),
     tile("Violations after an outage", after.length, "caution", fresh, () => tables.violations.visit("All")),
     tile("Outages without a solution", counts.no_solution, "alarm",
-      `${count(area.no_solution.filter(isOwn).length)} here; ${count(counts.total)} studied in all centers${margin}`,
+      `${count(area.no_solution.filter(isOwn).length)} here; ${count(counts.total)} listed in all centers${margin}`,
       () => tables.unsolved.visit()),
     tile("Outages that lose load here", shedding.length, "caution", `At worst ${fixed(worstMw, 1)} MW`,
       () => tables.losses.visit()),

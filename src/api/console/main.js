@@ -91,13 +91,14 @@ function askForToken(problem) {
   byId("token").focus();
 }
 
-/** A replica that does not serve still describes itself, and may have a solution. */
+/** A replica that does not serve still describes itself, and may have a solution. What it said of snapshots stays. */
 async function readStatus() {
   try {
     return await get("/v1/status");
   } catch (error) {
     if (error.body?.centers) {
-      return error.body;
+      const { pending, recent, refusal } = view.status ?? error.body;
+      return { ...error.body, pending, recent, refusal };
     }
     throw error;
   }

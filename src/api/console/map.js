@@ -43,12 +43,13 @@ function corridorsOf(ties, names) {
   const corridors = new Map();
   for (const tie of ties) {
     const [from, to] = [names.indexOf(tie.from_center), names.indexOf(tie.to_center)];
-    if (from >= 0 && to >= 0 && tie.p_from_mw !== null) {
+    if (from >= 0 && to >= 0) {
       const ends = from < to ? [from, to] : [to, from];
-      const corridor = corridors.get(`${ends}`) ?? { ends, mw: 0, loading: -1, ties: 0 };
+      const corridor = corridors.get(`${ends}`) ?? { ends, mw: 0, loading: -1, ties: 0, unsolved: 0 };
       corridor.mw += ((from < to ? 1 : -1) * (tie.p_from_mw - tie.p_to_mw)) / 2;
       corridor.loading = Math.max(corridor.loading, loading(tie));
       corridor.ties += 1;
+      corridor.unsolved += tie.p_from_mw === null ? 1 : 0;
       corridors.set(`${ends}`, corridor);
     }
   }
@@ -69,7 +70,8 @@ function drawCorridor(corridor, { points, names, heaviestMw, taken }) {
   const ends = corridor.mw >= 0 ? corridor.ends : [...corridor.ends].reverse();
   const [from, to] = ends.map((index) => points[index]);
   const angle = Math.atan2(to.y - from.y, to.x - from.x);
-  const mw = count(Math.round(Math.abs(corridor.mw)));
+  const mw = corridor.unsolved ? "unsolved" : count(Math.round(Math.abs(corridor.mw)));
+  const flow = corridor.unsolved ? `${corridor.unsolved} unsolved of` : `${mw} MW over`;
   const route = ends.map((index) => names[index]).join(" to ");
   const level = levelOf(corridor.loading);
   const worst = corridor.loading < 0 ? "unrated" : `${fixed(corridor.loading, 0)}%`;
@@ -83,16 +85,16 @@ function drawCorridor(corridor, { points, names, heaviestMw, taken }) {
   };
   return {
     line: svg("g", { class: `corridor ${level}` },
-      svg("title", {}, `${route}: ${mw} MW over ${corridor.ties} ties, the most loaded ${worst}`),
+      svg("title", {}, `${route}: ${flow} ${corridor.ties} ties, the most loaded ${worst}`),
       svg("line", { x1: from.x, y1: from.y, x2: to.x, y2: to.y,
         "stroke-width": 1 + (3.5 * Math.abs(corridor.mw)) / heaviestMw }),
-      svg("polygon", { points: "7,0 -5,6 -5,-6", transform: turn })),
+      svg("polygon", { points: corridor.unsolved ? "" : "7,0 -5,6 -5,-6", transform: turn })),
     label: svg("g", { class: `corridor ${level}` }, beside(mw, 1), beside(level ? worst : "", -1)),
   };
 }
 
 /** A level and its words. A replica that does not answer has said nothing about the present. */
-function healthOf(center, { status, problem }) {
+function healthOf(center, { status, latest, problem }) {
   const connected = center.replicas_connected.filter(Boolean).length;
   const all = center.replicas_connected.length;
   if (problem) {
@@ -101,7 +103,7 @@ function healthOf(center, { status, problem }) {
   if (!center.reachable) {
     return ["alarm", "CUT OFF"];
   }
-  if (presentFailure(status)?.missing_areas.includes(center.center)) {
+  if (presentFailure({ status, latest })?.missing_areas.includes(center.center)) {
     return ["alarm", "MISSING"];
   }
   return [connected < all ? "caution" : "", `${connected} of ${all} up`];

@@ -13,11 +13,10 @@ const reasons = {
   superseded: "a later snapshot took its place",
 };
 
-/** The last snapshot, if it was refused or is overdue. */
-export function presentFailure(status) {
-  const last = status.pending.findLast((state) => state.state === "incomplete" || state.overdue) ??
-    status.recent.find((state) => state.reason !== "superseded");
-  return last?.state === "published" ? undefined : last;
+/** A snapshot that is newer than the solution shown, if it was refused or is overdue. */
+export function presentFailure({ status, latest }) {
+  const failures = [status.refusal, ...status.pending.filter((state) => state.state === "incomplete" || state.overdue)];
+  return failures.findLast((state) => state && !(state.snapshot <= latest?.solution.snapshot));
 }
 
 export function explain(state) {
@@ -93,5 +92,5 @@ const table = new Table(byId("snapshots"), {
 
 export function showSnapshots(status) {
   slowest = Math.max(0.001, ...status.recent.filter((state) => state.state === "published").map(total));
-  table.show([...status.pending, ...status.recent]);
+  table.show([...status.pending, ...status.recent], status.healthy ? undefined : "This replica cannot say now.");
 }

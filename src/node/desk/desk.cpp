@@ -13,6 +13,7 @@
 #include "node/desk/hindrance.hpp"
 #include "node/desk/horizon.hpp"
 #include "node/desk/intake.hpp"
+#include "node/desk/recent_outcomes.hpp"
 #include "node/desk/registration.hpp"
 #include "node/replica.hpp"
 
@@ -21,8 +22,7 @@ namespace {
 
 using Stage = SnapshotState::Stage;
 
-constexpr std::size_t recent_outcomes = 20;
-constexpr std::size_t entries_per_read = 256;
+constexpr ledger::Slot entries_per_read = RecentOutcomes::entries_per_read;
 constexpr Duration follower_remembered = std::chrono::minutes(1);
 /// How long a reader is held before this replica makes sure that it has not been cut off from the outcome.
 constexpr Duration longest_unchecked_wait = std::chrono::seconds(5);
@@ -55,7 +55,7 @@ class ReplicaDesk final : public Desk {
 
   void finished(const round::Timeline& timeline) override {
     timelines_.push_front(timeline);
-    timelines_.resize(std::min(timelines_.size(), recent_outcomes));
+    timelines_.resize(std::min(timelines_.size(), RecentOutcomes::most));
   }
 
   [[nodiscard]] bool healthy() const override {
@@ -104,8 +104,9 @@ class ReplicaDesk final : public Desk {
       }
       Overview overview = healthy_overview();
       std::ranges::transform(*models, std::back_inserter(overview.model_versions.emplace()), round::model_version);
-      horizon_.before_showing(overview.latest ? *overview.latest->slot : 0,
-                              then<ledger::Slot>(unsure, [=, this](ledger::Slot) { diagnose_newest(overview, done); }));
+      horizon_.before_showing(
+          overview.latest ? *overview.latest->slot : 0,
+          then<ledger::Slot>(unsure, [=, this](ledger::Slot) { diagnose_refusal(overview, done); }));
     };
     check_health([this, hindered, answer = std::move(answer)](std::optional<Hindrance> hindrance) {
       hindrance ? hindered(std::move(*hindrance))
@@ -296,15 +297,18 @@ class ReplicaDesk final : public Desk {
   }
 
   /// Only the refusal that keeps the present solution from being newer is worth the work.
-  void diagnose_newest(Overview overview, const std::function<void(Overview)>& done) {
-    const auto newest = std::ranges::find_if(
-        overview.recent, [](const Overview::Outcome& each) { return each.state.reason != peer::REASON_SUPERSEDED; });
-    if (newest == overview.recent.end()) {
+  void diagnose_refusal(Overview overview, const std::function<void(Overview)>& done) {
+    if (!overview.refusal) {
       done(std::move(overview));
       return;
     }
-    diagnose(newest->state, [overview, place = newest - overview.recent.begin(), done](SnapshotState state) mutable {
-      overview.recent[place].state = std::move(state);
+    diagnose(*overview.refusal, [overview, done](const SnapshotState& state) mutable {
+      overview.refusal = state;
+      for (Overview::Outcome& each : overview.recent) {
+        if (each.state.snapshot == state.snapshot) {
+          each.state = state;
+        }
+      }
       done(std::move(overview));
     });
   }
@@ -426,7 +430,7 @@ class ReplicaDesk final : public Desk {
     return peers;
   }
 
-  [[nodiscard]] Overview healthy_overview() const {
+  Overview healthy_overview() {
     Overview overview{.healthy = true,
                       .other_histories = context_.ledger.other_histories(),
                       .position = position(),
@@ -443,9 +447,11 @@ class ReplicaDesk final : public Desk {
     if (const std::optional<ledger::Entry> newest = context_.ledger.latest_published()) {
       overview.latest = state_in(*newest);
     }
-    std::vector<SnapshotState> states =
-        outcomes_after(position() - std::min<ledger::Slot>(position(), entries_per_read));
-    for (SnapshotState& state : states | std::views::reverse | std::views::take(recent_outcomes)) {
+    if (const std::optional<ledger::Entry> refusal = recent_.standing_refusal()) {
+      overview.refusal = state_in(*refusal);
+    }
+    for (const ledger::Entry& entry : recent_.outcomes()) {
+      SnapshotState state = *state_in(entry);
       const auto timeline = std::ranges::find(timelines_, state.snapshot, &round::Timeline::snapshot);
       overview.recent.push_back(
           {std::move(state), timeline == timelines_.end() ? std::nullopt : std::optional(*timeline)});
@@ -458,6 +464,7 @@ class ReplicaDesk final : public Desk {
   Archive archive_;
   Diagnoses diagnoses_;
   Horizon horizon_;
+  RecentOutcomes recent_{context_.ledger};
   Instant followed_until_ = Instant::min();
   std::deque<round::Timeline> timelines_;  ///< Newest first.
 };

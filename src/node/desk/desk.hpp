@@ -170,6 +170,7 @@ struct Overview {
   std::vector<SnapshotState> pending;
   std::vector<Outcome> recent;  ///< Newest first.
   std::optional<SnapshotState> latest;
+  std::optional<SnapshotState> refusal;                    ///< The last one of a snapshot that is newer than `latest`.
   std::optional<std::vector<std::string>> model_versions;  ///< Oldest first. Absent without a majority.
 };
 

@@ -1,0 +1,88 @@
+"""While a snapshot that is newer than the latest solution stands refused, the console and `status` say so."""
+
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from deployment import Deployment
+from open_bugs import within
+from selenium.webdriver.common.by import By
+from tiny import Network
+
+from harness.browser import chromium
+from harness.replica import PATIENCE_S, at_once
+
+LATEST = 1000
+BANNER = f"SNAPSHOT {LATEST + 2} WAS REFUSED"
+
+
+@pytest.fixture
+def federation(program, tmp_path):
+    with Deployment(program, Network().write(tmp_path / "study"), tmp_path, "--deadline", 600).running() as federation:
+        federation.must_publish(LATEST)
+        yield federation
+
+
+@pytest.fixture
+def browser(federation):
+    with chromium() as browser:
+        browser.get(f"{federation.replicas[0].url}/#token={federation.replicas[0].token}")
+        yield browser
+        assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
+
+
+def shows(browser, section, words):
+    return within(PATIENCE_S, lambda: words in browser.find_element(By.ID, section).text)
+
+
+def alarms(browser):
+    return browser.find_element(By.ID, "alarms").text
+
+
+def ago(seconds):
+    return f"{datetime.now(UTC) - timedelta(seconds=seconds):%Y-%m-%dT%H:%M:%S.%fZ}"
+
+
+def refuse(federation, browser):
+    for replica, measured_at in zip(federation.one_per_center(), (ago(0), ago(3600)), strict=True):
+        federation.submit(LATEST + 2, [replica], measured_at)
+    assert shows(browser, "alarms", BANNER)
+
+
+def test_it_stays_behind_many_superseded_snapshots(program, federation, browser):
+    refuse(federation, browser)
+    for first in range(1, 300, 20):
+        at_once(range(first, first + 20), federation.decide)
+    federation.decide(999)
+    assert shows(browser, "snapshots", "999")
+    assert BANNER in alarms(browser)
+
+    unasked = federation.centers["area-2"][1].get("/v1/status")
+    assert unasked["refusal"]["snapshot"] == LATEST + 2
+    assert unasked["refusal"]["where_to_look"]
+    assert f"REFUSED   snapshot {LATEST + 2}" in program.succeed("status", federation.folder)
+
+
+def test_it_stays_when_an_earlier_snapshot_is_published_and_goes_with_newer_readings(federation, browser):
+    earlier = ago(0)
+    refuse(federation, browser)
+    federation.submit(LATEST + 1, federation.one_per_center(), earlier)
+    assert shows(browser, "solution", f"Solution {LATEST + 1},")
+    assert BANNER in alarms(browser)
+
+    federation.must_publish(LATEST + 3)
+    assert shows(browser, "solution", f"Solution {LATEST + 3},")
+    assert "REFUSED" not in alarms(browser)
+
+
+def test_the_refusal_of_a_mistyped_id_goes_with_newer_readings(federation, browser):
+    refuse(federation, browser)
+    federation.submit(LATEST + 1, federation.one_per_center(), ago(0))
+    assert within(PATIENCE_S, lambda: "REFUSED" not in alarms(browser))
+
+
+def test_it_stays_while_the_replica_has_lost_its_siblings(federation, browser):
+    refuse(federation, browser)
+    federation.kill(*federation.centers["area-1"][1:])
+    assert shows(browser, "alarms", "NOT UPDATING: no majority")
+    assert BANNER in alarms(browser)
+    assert "refused" in browser.find_element(By.ID, "snapshots").text
