@@ -176,6 +176,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [events-stall-at-parted-replica](events-stall-at-parted-replica.md) | The event stream went silent at a parted replica |
 | [export-exit-codes](export-exit-codes.md) | export gave the wrong exit codes |
 | [export-hides-age-and-unsolved-island](export-hides-age-and-unsolved-island.md) | export hid a solution's age, and an island with no solution |
+| [export-with-iron-losses-solves-elsewhere](export-with-iron-losses-solves-elsewhere.md) | An export with iron losses solved to other voltages |
 | [export-with-zero-impedance-unsolvable](export-with-zero-impedance-unsolvable.md) | An export with a zero impedance could not be solved |
 | [false-collapse-depends-on-earlier-snapshots](false-collapse-depends-on-earlier-snapshots.md) | A nose is probed before it counts |
 | [file-cut-inside-its-last-number-is-taken](file-cut-inside-its-last-number-is-taken.md) | A file cut inside its last number was taken |
@@ -256,6 +257,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [passed-over-disk-with-the-same-ledger](passed-over-disk-with-the-same-ledger.md) | A passed-over disk displaced a submission that was published later |
 | [paused-replica-and-a-new-disk-extend-the-deadline](paused-replica-and-a-new-disk-extend-the-deadline.md) | A new disk took a paused replica's late deadline |
 | [paused-replica-extends-the-deadline](paused-replica-extends-the-deadline.md) | A paused replica gave a snapshot a new deadline |
+| [paused-replica-puts-an-old-model-back](paused-replica-puts-an-old-model-back.md) | A paused replica put an old model back |
 | [pending-snapshot-solved-with-swapped-limits](pending-snapshot-solved-with-swapped-limits.md) | An amendment put senseless limits of a pending snapshot in use |
 | [python-mat-drops-fields](python-mat-drops-fields.md) | The Python client dropped a MAT file's fields |
 | [read-error-at-a-start-erases-the-store](read-error-at-a-start-erases-the-store.md) | One failed read at a start erased the store |

@@ -163,7 +163,8 @@ void Calls::status(Request& /*request*/, const Respond& respond) {
 
 void Calls::register_model(Request& request, const Respond& respond) {
   auto answer = [respond](const node::Registration& saved) { respond({.start = render_registration(saved)}); };
-  auto save = [self = shared_from_this(), respond, answer](node::ModelFiles files) {
+  auto save = [self = shared_from_this(), respond, answer, wanted = request.wanted](node::ModelFiles files) {
+    files.wanted = wanted;
     self->desk_.register_model(std::move(files), or_refuse<node::Registration>(respond, answer));
   };
   node::compute_answer(

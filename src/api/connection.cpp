@@ -2,8 +2,10 @@
 
 #include <absl/time/clock.h>
 #include <absl/time/time.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <unistd.h>
 
 #include <array>
 #include <boost/asio/post.hpp>
@@ -56,6 +58,20 @@ using Head = http::response<http::empty_body>;
 /// As text, so that it leaves in one write with a body that is not copied.
 std::string text_of(const Head& head) {
   return beast::buffers_to_string(http::fields::writer(head, head.version(), head.result_int()).get());
+}
+
+bool has_hung_up(int socket) {
+  pollfd hung_up{.fd = socket, .events = POLLRDHUP};
+  return ::poll(&hung_up, 1, 0) > 0;
+}
+
+/// Asks the socket itself, from any thread: after a pause, a request is served before its connection has looked.
+std::function<bool()> exact_presence(int socket, std::function<bool()> is_open) {
+  const std::shared_ptr<const int> own(new int(::fcntl(socket, F_DUPFD_CLOEXEC, 0)), [](const int* descriptor) {
+    ::close(*descriptor);
+    delete descriptor;
+  });
+  return [own, is_open = std::move(is_open)] { return is_open() && !has_hung_up(*own); };
 }
 
 template <typename Stream>
@@ -182,7 +198,10 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
       write(std::move(*refusal));
       return;
     }
-    auto wanted = [weak = this->weak_from_this()] { return !weak.expired(); };
+    std::function<bool()> wanted = [weak = this->weak_from_this()] { return !weak.expired(); };
+    if (admitted_.kind == CallKind::write) {
+      wanted = exact_presence(tcp().socket().native_handle(), std::move(wanted));
+    }
     std::exchange(admitted_, {}).serve(std::move(parser_->get().body()), std::move(wanted), await_answer());
   }
 
@@ -204,8 +223,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   void check_presence() {
     presence_.expires_after(presence_period_);
     presence_.async_wait([self = this->shared_from_this()](error_code error) {
-      pollfd hung_up{.fd = self->tcp().socket().native_handle(), .events = POLLRDHUP};
-      if (!error && self->awaiting_ && ::poll(&hung_up, 1, 0) == 0) {
+      if (!error && self->awaiting_ && !has_hung_up(self->tcp().socket().native_handle())) {
         self->check_presence();
       }
     });

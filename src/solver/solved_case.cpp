@@ -50,6 +50,23 @@ void take_state(grid::Grid& area, const AreaReport& report) {
   }
 }
 
+/// MATPOWER's branch has only its charging.
+void move_branch_shunts_to_buses(grid::Grid& area) {
+  const auto add_shunt = [&](grid::BusIndex bus, std::complex<double> pu) {
+    area.buses[bus].gs_mw += area.base_mva * pu.real();
+    area.buses[bus].bs_mvar += area.base_mva * pu.imag();
+  };
+  for (grid::Branch& branch : area.branches) {
+    const grid::Circuit whole = branch.circuit;
+    grid::Circuit& plain = branch.circuit;
+    plain.g_pu = plain.g_asym_pu = plain.b_asym_pu = 0;
+    if (whole.in_service) {
+      add_shunt(branch.from, (whole.shunt_pu(true) - plain.shunt_pu(true)) / (whole.tap * whole.tap));
+      add_shunt(branch.to, whole.shunt_pu(false) - plain.shunt_pu(false));
+    }
+  }
+}
+
 void add_injections(grid::Grid& area, const AreaReport& report) {
   const auto inject = [&](grid::BusIndex bus, std::complex<double> mva) {
     area.generators.push_back({.element = area.generators.empty() ? 1 : area.generators.back().element + 1,
@@ -116,6 +133,7 @@ grid::Grid solved_case(const AreaSolver& solver, const grid::Snapshot& snapshot,
     apply_outage(area, solver.model().outages[own - keys.begin()]);
   }
   take_state(area, report);
+  move_branch_shunts_to_buses(area);
   add_injections(area, report);
   choose_references(area);
   return area;

@@ -57,6 +57,11 @@ void Majority::write_content(const std::string& name, Blob content, Vault::Done 
   write_until_final({name, std::move(content), std::move(done), context_.runtime.now()}, repeat);
 }
 
+void Majority::write_model(Blob model, std::function<bool()> is_awaited, Vault::Done done) {
+  const std::string name = name_of(model.digest);
+  write_until_final({name, std::move(model), std::move(done), context_.runtime.now(), std::move(is_awaited)}, false);
+}
+
 void Majority::write_until_final(const ContentWrite& content, bool repeat) {
   write_once(content, repeat, [this, content](Saved saved, const Replies& replies) {
     const Duration waited = context_.runtime.now() - content.began_at;
@@ -95,11 +100,11 @@ void Majority::write_once(const ContentWrite& content, bool repeat, Written done
   proposal.mutable_content()->add_seen(content.blob.digest.bytes());
   news.mutable_content()->set_confirmed(content.blob.digest.bytes());
   const auto fact = std::make_shared<Record>(std::move(news));
-  const auto at_majority = [this, fact](const Replies& replies) {
+  const auto at_majority = [this, fact, is_awaited = content.is_awaited](const Replies& replies) {
     if (snapshot_of(*fact)) {
       accepted_(*fact);
       calls_.tell_accepted(*fact);
-    } else {
+    } else if (is_awaited()) {
       fact->set_rank(highest(replies, &Reply::highest_rank) + 1);
     }
     return *fact;

@@ -30,6 +30,7 @@ class Majority {
   /// they have synced that news, so that no restart can leave a saved submission in doubt.
   /// If the write is a `repeat`, only those that lack the content are sent it.
   void write_content(const std::string& name, Blob content, Vault::Done done, bool repeat = false);
+  void write_model(Blob model, std::function<bool()> is_awaited, Vault::Done done);
   /// Writes `sealed` with a bundle, and `refused` without.
   void write_mark(SnapshotId snapshot, const std::optional<Bundle>& bundle, Vault::Done done);
   void list_models(std::function<void(std::optional<std::vector<Digest>>)> done);
@@ -46,6 +47,7 @@ class Majority {
     Blob blob;
     Vault::Done done;
     Instant began_at;
+    std::function<bool()> is_awaited = nullptr;  ///< Of a model.
   };
 
   /// Asks for the votes again while they are stale, or give an answer that might yet change.

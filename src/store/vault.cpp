@@ -117,9 +117,8 @@ class ReplicatedVault final : public Vault {
 
   void carry_on_from(const center::LogCursor& end) override { context_.carries_on = !catalog_.went_back_since(end); }
 
-  void add_model(Blob model, Done done) override {
-    const std::string name = name_of(model.digest);
-    majority_.write_content(name, std::move(model), std::move(done));
+  void add_model(Blob model, std::function<bool()> is_awaited, Done done) override {
+    majority_.write_model(std::move(model), std::move(is_awaited), std::move(done));
   }
 
   void list_models(std::function<void(std::optional<std::vector<Digest>>)> done) override {

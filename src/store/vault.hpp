@@ -111,7 +111,12 @@ class Vault {
   /// Before the first task of that next run. If the disk still reaches that end, this replica has forgotten nothing.
   virtual void carry_on_from(const center::LogCursor& end) = 0;
 
-  virtual void add_model(Blob model, Done done) = 0;
+  /// It moves to the end of the list only if `is_awaited` still holds once a majority has said where that is. So it
+  /// never passes a model that was added after its client had given up.
+  virtual void add_model(Blob model, std::function<bool()> is_awaited, Done done) = 0;
+  void add_model(Blob model, Done done) {
+    add_model(std::move(model), [] { return true; }, std::move(done));
+  }
   /// Every model that a majority has confirmed, in the order in which each was last added. Nothing without a majority.
   virtual void list_models(std::function<void(std::optional<std::vector<Digest>>)> done) = 0;
 

@@ -382,6 +382,18 @@ TEST_F(DeskTest, TheOverviewLooksBackPastAnyNumberOfRestarts) {
   EXPECT_FALSE(overview(first).refusal.has_value());
 }
 
+TEST_F(DeskTest, ARegistrationWhoseClientLeavesAtAnyStepDoesNotBecomeTheNewest) {
+  const grid::Model& older = models.at(first.center);
+  const std::string newest = value(register_model(first, {older.grid, {older.outages.back()}})).version;
+  for (const int looks : {0, 1}) {
+    const ModelFiles files{.case_text = grid::write_matpower(older.grid, ""),
+                           .outages_text = grid::write_outages(older.outages, older.grid),
+                           .wanted = [left = std::make_shared<int>(looks)] { return (*left)-- > 0; }};
+    EXPECT_EQ(obstacle(ask<Registration>(second, &Desk::register_model, files)), Obstacle::unavailable);
+    EXPECT_THAT(overview(first).model_versions.value(), ElementsAre(versions[first.center], newest));
+  }
+}
+
 TEST_F(DeskTest, AFullDiskLeavesASubmissionInDoubtAndSaysSo) {
   for (const ReplicaId id : {first, second}) {
     world.machine(id).disk().set_full(true);

@@ -77,6 +77,22 @@ def test_an_exported_case_solves_to_the_published_voltages(program, federation, 
         assert np.abs(solve(read_case(tmp_path / "area.m")) - published).max() < 1e-4, outage
 
 
+def test_an_exported_case_needs_no_reader_of_iron_losses(program, tmp_path):
+    network = Network([Bus(1, REFERENCE), Bus(2), Bus(2, pd=100)], lines=[Line(), Line(2, 3), Line(2, 3)])
+    network.outages = ["branch-3"]
+    case = network.write(tmp_path / "study") / "case.m"
+    shunts = "mpc.branch_g = [0 0.1 0.2];\nmpc.branch_g_asym = [0 0 0.1];\nmpc.branch_b_asym = [0 0.2 -0.4];\n"
+    case.write_text(case.read_text() + shunts)
+    (case.parent / "snapshots/1.csv").write_text("table,element,field,value\nbranch,3,tap,1.05\n")
+    with split(program, case.parent, tmp_path / "federation", "--replicas", 1).running() as federation:
+        published = publish(federation, 1)
+        for option, areas in ((), published.areas), (("--contingency", "branch-3"), published.areas_after("branch-3")):
+            program.succeed("export", federation.folder / "centers/area-2", "--matpower", tmp_path / "area.m", *option)
+            voltages = [bus["vm_pu"] * np.exp(1j * np.radians(bus["va_deg"])) for bus in areas[1]["buses"]]
+            assert "mpc.branch_" not in (tmp_path / "area.m").read_text().replace("mpc.branch_id", "")
+            assert np.abs(solve(read_case(tmp_path / "area.m")) - voltages).max() < 1e-4
+
+
 def test_tables_hold_the_solution_and_no_formula(program, federation, assessment, tmp_path):
     program.succeed("export", federation.folder, "--center", "area-1", 1, "--csv", tmp_path)
 

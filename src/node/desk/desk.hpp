@@ -57,6 +57,7 @@ struct ModelFiles {
   std::string case_name = "case";           ///< For messages.
   std::optional<std::string> outages_text;  ///< Without it, every single outage.
   std::string outages_name = "contingencies";
+  Wanted wanted = [] { return true; };
 };
 
 struct Registration {

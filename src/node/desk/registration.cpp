@@ -13,6 +13,10 @@
 namespace tieline::node {
 namespace {
 
+Refusal client_gone() {
+  return {Obstacle::unavailable, "the client closed its side of the connection, so the model was not put in force"};
+}
+
 class Registering : public std::enable_shared_from_this<Registering> {
  public:
   Registering(const Desk::Context& context, ModelFiles files, Answered<Registration> done)
@@ -129,11 +133,19 @@ class Registering : public std::enable_shared_from_this<Registering> {
     }
   }
 
+  /// A client that has left may have registered this model at a sibling since, and then another.
   void save(const Registration& registration) {
-    context_.vault.add_model(blob_, [done = done_, registration, digest = blob_.digest](store::Saved saved) {
-      then<std::string>(
-          done, [&](const std::string& /*version*/) { done(registration); })(receipt(saved, "the model", digest));
-    });
+    const auto answer = [done = done_, registration, wanted = files_.wanted](const std::string& /*version*/) {
+      wanted() ? done(registration) : done(client_gone());
+    };
+    if (!files_.wanted()) {
+      done_(client_gone());
+      return;
+    }
+    context_.vault.add_model(blob_, files_.wanted,
+                             [done = then<std::string>(done_, answer), digest = blob_.digest](store::Saved saved) {
+                               done(receipt(saved, "the model", digest));
+                             });
   }
 
   const Desk::Context& context_;
