@@ -57,6 +57,15 @@ std::span<const double> boundary_of(const peer::Move& move) {
   return {move.boundary().data(), move.boundary().data() + move.boundary_size()};
 }
 
+/// A step must end on its limit as closely as `switch_at_limits` tells steps apart. A nose only shortens the next move.
+constexpr int allowed_part_bits = 24;
+constexpr int nose_bits = 16;
+
+/// A part of a move that crosses, and must still reach its limit or nose.
+double rounded_up(double part, int bits) {
+  return std::ldexp(std::ceil(std::ldexp(part, bits)), -bits);
+}
+
 void set_slack_range(Interior& area, const peer::Move& move) {
   area.set_slack_range(move.has_slack_range() ? SlackRange{move.slack_range().least(), move.slack_range().most()}
                                               : SlackRange{});
@@ -156,6 +165,7 @@ void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
   if (step.length() * point->top_speed() > 2 * reach) {
     allowed = std::min(allowed, reach / point->top_speed());
   }
+  allowed = rounded_up(allowed, allowed_part_bits);
   if (allowed < step.length()) {
     answer.set_failed(true);
     answer.set_allowed_part(allowed);
@@ -191,7 +201,7 @@ void follow_own_curve(Interior& area, const peer::Move& move, Answer& answer) {
   } else if (leg.end == Leg::nose) {
     area = leg.beyond->at.area.value();
     answer.mutable_boundary()->Assign(leg.beyond->at.boundary.begin(), leg.beyond->at.boundary.end());
-    answer.set_nose(static_cast<float>(bracket_between(*leg.last, *leg.beyond).upper));
+    answer.set_nose(static_cast<float>(rounded_up(bracket_between(*leg.last, *leg.beyond).upper, nose_bits)));
   } else {
     area = start->at.area.value();
     area.set_ramp(boundary.back());
@@ -308,10 +318,10 @@ void describe_state(const Interior& area, Answer& answer) {
   }
   answer.set_implausible(lowest_pu < continuation::lowest_plausible_vm_pu ||
                          highest_pu > continuation::highest_plausible_vm_pu || has_line_past_right_angle(area));
-  answer.set_sag(sag_of(area));
   answer.set_has_shifted(area.distance_from_mark() > continuation::longest_switchback);
   answer.set_is_balanced(area.is_balanced() && !area.droops());
   answer.set_wants_switching(area.droops() ? !area.droops()->is_at_rest() : !area.breaches().empty());
+  answer.set_sag(answer.is_balanced() && !answer.wants_switching() ? sag_of(area) : 0);
 
   double overdrawn_pu = 0;
   for (const Unit& unit : area.packed().sharing_units) {

@@ -174,6 +174,9 @@ class BaseCase {
   /// First with all units sharing the imbalance: losses grow with the square of the load, and one
   /// reference bus could not take the difference on the way.
   Task<bool> follow_from_no_load() {
+    if (problem_.prepare_no_load) {
+      co_await problem_.prepare_no_load();
+    }
     const CheckedPoint unloaded = co_await begin(problem_.start(Start::NO_LOAD));
     if (!unloaded) {
       co_return true;

@@ -4,6 +4,7 @@
 #include <complex>
 #include <map>
 
+#include "base/malformed.hpp"
 #include "solver/constants.hpp"
 #include "solver/continuation/method.hpp"
 
@@ -39,6 +40,7 @@ class TiedIsland {
         std::ranges::all_of(parties_->others, [&](const auto& each) { return outlines_.at(each.center).is_small(); });
     IslandProblem problem{parties_, is_small, [this](Start::Kind kind) { return start(kind); }};
     problem.has_last_solution = midpoint_voltages(Start::LAST_SOLUTION) != midpoint_voltages(Start::MODEL);
+    problem.prepare_no_load = [&] { return learn_no_load_angles(channel); };
     Verdict verdict = co_await solve_base_case(channel, problem);
     while (parties_->slack_ends.restart()) {
       verdict = co_await solve_base_case(channel, problem);
@@ -93,6 +95,20 @@ class TiedIsland {
     return voltages;
   }
 
+  Task<bool> learn_no_load_angles(Channel& channel) {
+    if (no_load_.empty()) {
+      for (const Parties::Party& party : parties_->others) {
+        channel.questions[party.center].mutable_path()->set_wants_no_load_angles(true);
+      }
+      co_await channel.exchange();
+      no_load_ = *channel.answers;
+    }
+    for (const auto& [center, answer] : no_load_) {
+      require(answer.path().no_load_angles_size() == outlines_.at(center).halves_size(), "each half has an angle");
+    }
+    co_return true;
+  }
+
   /// With no load, the angles differ by the transformers' shifts alone. Each area knows those within each of its
   /// pieces, and the pieces are turned to agree along a spanning tree of ties.
   [[nodiscard]] std::vector<double> no_load_voltages() const {
@@ -101,7 +117,7 @@ class TiedIsland {
     for (bool spreading = true; std::exchange(spreading, false);) {
       for (const auto& [center, place, x_node] : halves_) {
         const std::pair piece(center, outlines_.at(center).halves(place).piece());
-        const double angle = outlines_.at(center).no_load_angles().at(place);
+        const double angle = no_load_.at(center).path().no_load_angles(place);
         const bool is_placed = voltages[2 * x_node + 1] > 0;
         if (is_placed || turns.empty()) {
           spreading |= turns.try_emplace(piece, voltages[2 * x_node] - angle).second;
@@ -144,7 +160,8 @@ class TiedIsland {
   const PerCenter<peer::Outline>& outlines_;
   double base_mva_;
   std::shared_ptr<Parties> parties_ = std::make_shared<Parties>();
-  std::vector<Half> halves_;  ///< By party, and then by place.
+  std::vector<Half> halves_;         ///< By party, and then by place.
+  PerCenter<peer::Answer> no_load_;  ///< Asked for only if that start is needed.
 };
 
 }  // namespace

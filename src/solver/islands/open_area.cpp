@@ -52,8 +52,6 @@ class OpenArea final : public AreaCase {
     }
     outline_.set_is_senseless(grid::find_contradiction(*whole_.grid, solver->physics()).has_value());
     outline_.set_is_small(is_small(*whole_.network));
-    const State no_load = no_load_state(*whole_.network, {});
-    outline_.mutable_no_load_angles()->Assign(no_load.va.begin() + whole_.network->bus_count(), no_load.va.end());
     outline_.set_base_decades(base_decades_for(*whole_.grid));
     declare_dc_lines(*whole_.grid, division_->pieces(), outline_);
   }
@@ -115,6 +113,10 @@ class OpenArea final : public AreaCase {
     reply.answer.set_id(raw(id));
     if (question.has_survey()) {
       *reply.answer.mutable_survey() = answer_survey(division_->pieces(), question.survey());
+    } else if (question.path().wants_no_load_angles()) {
+      const std::vector<double> angles = no_load_state(*whole_.network, {}).va;
+      reply.answer.mutable_path()->mutable_no_load_angles()->Assign(angles.begin() + whole_.network->bus_count(),
+                                                                    angles.end());
     } else if (question.has_untied()) {
       solve_untied(question, *reply.answer.mutable_untied(), reply.detail.emplace());
     } else {

@@ -57,7 +57,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"Incomplete.disputed_dc_lines", dc_lines},
       {"Assessment.islands", ties + centers},
       {"OutageResult.rotations", ties},
-      {"Outline.no_load_angles", halves},
+      {"PathAnswer.no_load_angles", halves},
       {"PathStart.voltages", 2 * halves},
       {"Move.boundary", 2 * halves + 2},
       {"PathQuestion.moves", moves},
