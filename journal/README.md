@@ -163,6 +163,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [damaged-center-key-goes-unnoticed](damaged-center-key-goes-unnoticed.md) | A replica with a damaged center key was healthy |
 | [damaged-mat-file-takes-much-memory](damaged-mat-file-takes-much-memory.md) | A damaged MAT file took much memory |
 | [dataframe-end-row-not-as-documented](dataframe-end-row-not-as-documented.md) | A DataFrame's end row was not judged as documented |
+| [dataframe-reads-1104-as-1](dataframe-reads-1104-as-1.md) | A DataFrame turned 1,104 into 1 |
 | [dataframe-rows-after-end](dataframe-rows-after-end.md) | A DataFrame with rows after its end was taken |
 | [dataframe-skips-file-rules](dataframe-skips-file-rules.md) | A DataFrame's text was not judged as a file's |
 | [debug-switch-turns-the-tolerances-off](debug-switch-turns-the-tolerances-off.md) | A stray switch turned the narrow tolerances off |
@@ -260,6 +261,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [paused-replica-puts-an-old-model-back](paused-replica-puts-an-old-model-back.md) | A paused replica put an old model back |
 | [pending-snapshot-solved-with-swapped-limits](pending-snapshot-solved-with-swapped-limits.md) | An amendment put senseless limits of a pending snapshot in use |
 | [python-mat-drops-fields](python-mat-drops-fields.md) | The Python client dropped a MAT file's fields |
+| [python-wait-blames-the-healthy-centers](python-wait-blames-the-healthy-centers.md) | The Python client blamed the healthy centers |
 | [read-error-at-a-start-erases-the-store](read-error-at-a-start-erases-the-store.md) | One failed read at a start erased the store |
 | [read-error-sets-every-blob-aside](read-error-sets-every-blob-aside.md) | A second of read errors set every blob aside |
 | [refusal-names-healthy-centers](refusal-names-healthy-centers.md) | A center that was cut off got the healthy ones named |
@@ -278,6 +280,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [resealed-solution-dropped-as-duplicate](resealed-solution-dropped-as-duplicate.md) | A solution that was sealed again was dropped as a duplicate |
 | [reserve-feed-escapes-the-narrow-tolerance](reserve-feed-escapes-the-narrow-tolerance.md) | A board on its reserve cable was 50 tolerances out |
 | [reserve-tie-escapes-the-narrow-tolerance](reserve-tie-escapes-the-narrow-tolerance.md) | A feeder left on a neighbour's cable was solved 0.005 pu from exact |
+| [restart-puts-a-replaced-model-back](restart-puts-a-replaced-model-back.md) | A restart put a replaced model back |
 | [restore-marks-missing-blobs-as-held](restore-marks-missing-blobs-as-held.md) | `restore` left missing blobs marked as held |
 | [restored-center-confirms-other-readings](restored-center-confirms-other-readings.md) | A restored center confirmed other readings for a published ID |
 | [restored-center-waits-at-every-later-start](restored-center-waits-at-every-later-start.md) | After a restore, every start without a sibling waited |
@@ -313,6 +316,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [suspected-losses-in-the-store](suspected-losses-in-the-store.md) | Suspected losses in the store |
 | [switchback-in-a-large-area-is-a-collapse](switchback-in-a-large-area-is-a-collapse.md) | In a large area, limits that switched together passed for a nose |
 | [switchback-in-a-large-area-is-a-collapse](switchback-in-a-large-area-is-a-collapse.md) | In a large network, a switchback can still pass for a nose |
+| [table-passed-over-and-never-named](table-passed-over-and-never-named.md) | A table was passed over and never named |
 | [tapped-series-compensated-line-refused](tapped-series-compensated-line-refused.md) | The signs of the lower branch, checked under less load |
 | [tests-side-by-side](tests-side-by-side.md) | Running the Python tests side by side, and keeping open bugs in them |
 | [thousands-separator-read-as-comment](thousands-separator-read-as-comment.md) | 1,104.00 MW was read as 1 MW |

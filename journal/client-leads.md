@@ -4,7 +4,7 @@ A model tester of the clients and connectors left these untried.
 
 | Lead | Result | Test |
 |---|---|---|
-| `contingencies?tie=999` gave an empty list, which reads as secure | True. It gets 400 | `test_a_question_that_could_only_get_an_empty_answer_is_refused` |
+| `contingencies?tie=999` gave an empty list, which reads as secure | True. It gets a `remark`. A 400 was tried, and broke a model tester's recorder that followed the docs of 0.4.0 | `test_a_question_that_could_only_get_an_empty_answer_is_told_so` |
 | `lists=base_violations` with `contingency` was always empty | True. It gets 400 | The same |
 | A `Last-Event-ID` beyond the ledger skipped outcomes | True. A sibling may merely be ahead, so the replica waits 2 s, and then gives 503, not 400 | The same |
 | `watch FED` stayed at a cut-off center | True, and [cured](replay-blames-the-healthy-centers.md) | |

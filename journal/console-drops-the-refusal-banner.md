@@ -10,7 +10,8 @@ replica lost its siblings, whose list then said "None has been submitted yet".
 last 256 records, and is empty in a 503.
 
 **Fix.** `RecentOutcomes` reads the ledger back as far as it needs, each record once, and `/v1/status` gives `refusal`. A
-refusal stands while its ID is above the latest solution's, and it was either decided or measured later. The ID alone would
+refusal stands while its ID is above the latest solution's, and it was either decided later or measured no earlier; a first try demanded a later
+measurement, and failed a second tester's script. The ID alone would
 keep a mistyped one on the screen for ever. The console keeps what a replica last said of snapshots while that one does not serve.
 
 **Also.** The screenshots of an island with no solution showed a map without its ties, as if the centers were not joined. They are

@@ -55,6 +55,9 @@ class Outcome:
     """Of a late snapshot, like the next."""
     unfinished_areas: tuple[str, ...] = ()
     disputed_dc_lines: tuple[int, ...] = ()
+    overdue: bool = False
+    """Past its deadline with no word from the ledger. `missing_areas` are then only those that this center lacks, and
+    it may itself be the one cut off."""
 
     @property
     def published(self) -> bool:
@@ -77,6 +80,7 @@ class Outcome:
             unfinished=unfinished.get("stage"),
             unfinished_areas=tuple(unfinished.get("areas", ())),
             disputed_dc_lines=tuple(answer["disputed_dc_lines"]),
+            overdue=answer["overdue"],
         )
 
 

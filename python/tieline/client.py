@@ -4,6 +4,7 @@ import json
 import os
 import time
 import tomllib
+import warnings
 from collections.abc import Iterator, Sequence
 from datetime import datetime
 from os import PathLike
@@ -14,44 +15,13 @@ import pandas as pd
 
 from tieline import mat_file
 from tieline.answers import Area, LastState, Outcome, Registration, Solution, own_keys, table
+from tieline.frames import snapshot_text
 from tieline.replicas import Refused, Replicas, is_loopback
 
 File = str | PathLike[str]
 SolutionId = int | Literal["latest"]
 
-SNAPSHOT_COLUMNS = ["table", "element", "field", "value"]
 MODEL_SILENCE_S = 60
-
-
-def _says_nothing(column: str, readings: pd.DataFrame) -> bool:
-    """Whether pandas made the column from row numbers, or from a separator at the end of each line."""
-    return column in ("index", "unnamed: 0") or (column.startswith("unnamed: ") and bool(readings[column].isna().all()))
-
-
-def _element_cell(element: object) -> object:
-    """The end marker's empty cell makes pandas read a file's elements as floats. Text is for the center to judge."""
-    return int(element) if isinstance(element, float) and element.is_integer() else element
-
-
-def _snapshot_text(readings: pd.DataFrame, complete: bool) -> bytes:
-    named = readings.rename(columns=lambda column: str(column).strip().lower())
-    if missing := [column for column in SNAPSHOT_COLUMNS if column not in named]:
-        raise ValueError(f"the DataFrame lacks the columns {', '.join(missing)}")
-    # Other columns go along, so that the center refuses one that could change the meaning, such as a unit.
-    others = [column for column in named if column not in SNAPSHOT_COLUMNS and not _says_nothing(column, named)]
-    words = named[SNAPSHOT_COLUMNS].astype("string").fillna("").apply(lambda column: column.str.strip().str.lower())
-    is_end = (words == ["end", "", "", ""]).all(axis="columns")
-    # Sorting keeps each row's number in the file as its label.
-    has_row_numbers = is_end.index.is_unique and pd.api.types.is_numeric_dtype(is_end.index)
-    in_order = is_end.sort_index() if has_row_numbers else is_end
-    if not (complete or is_end.iloc[-1:].any() or in_order.iloc[-1:].any()):
-        raise ValueError(
-            "the DataFrame's last row is not 'end,,,', so the file that it was read from may be cut off; "
-            "if your program built it, or has checked it, pass complete=True"
-        )
-    rows = named.loc[~is_end, SNAPSHOT_COLUMNS + others]
-    rows = rows.assign(element=pd.Series(map(_element_cell, rows["element"]), index=rows.index, dtype=object))
-    return f"{rows.to_csv(index=False)}end,,,\n".encode()
 
 
 def _case_text(file: Path) -> str:
@@ -144,7 +114,10 @@ class Client:
         if contingencies is not None:
             body |= {"contingencies": _outage_text(Path(contingencies)), "contingencies_name": Path(contingencies).name}
         answer = self._replicas.open("POST", "/v1/models", body=json.dumps(body).encode(), silence_s=MODEL_SILENCE_S)
-        return Registration.of(answer.json())
+        saved = Registration.of(answer.json())
+        for remark in saved.remarks:
+            warnings.warn(f"{case}: {remark}", stacklevel=2)
+        return saved
 
     def submit(
         self,
@@ -163,7 +136,7 @@ class Client:
         """
         if measured_at.utcoffset() is None:
             raise ValueError("measured_at needs a time zone")
-        body = _snapshot_text(readings, complete) if isinstance(readings, pd.DataFrame) else Path(readings).read_bytes()
+        body = snapshot_text(readings, complete) if isinstance(readings, pd.DataFrame) else Path(readings).read_bytes()
         parameters = {"measured_at": measured_at.isoformat(), "model_version": model_version}
         parameters["partial"] = "true" if partial else None
         self._replicas.open("PUT", f"/v1/snapshots/{snapshot:d}", parameters, body=body)

@@ -13,13 +13,20 @@ def is_mat_file(content: bytes) -> bool:
 def _value_text(name: str, value: Any) -> str:
     """What is no table keeps only its kind, which is all that the center judges it by."""
     table = value.toarray() if hasattr(value, "toarray") else value
+    if table.dtype.kind == "O":
+        is_text = all(cell.dtype.kind == "U" or cell.size == 0 for cell in table.flat)
+        return "{}" if table.size == 0 else "{'text'}" if is_text else "{numbers}"
     if table.size == 0:
         return "[]"
     if table.dtype.kind in "fiuc" and table.ndim == 2:
         return "\n".join(["[", *(" ".join(map(repr, row)) for row in table.tolist()), "]"])
     if name == "version" and table.size == 1 and str(table.item()).isdigit():
         return f"'{table.item()}'"
-    return "{}" if table.dtype.kind == "O" else "no_table_of_numbers"
+    return "no_table_of_numbers"
+
+
+def _is_table(value: Any) -> bool:
+    return bool(value.dtype.kind != "U" and value.size > (0 if value.dtype.names else 1))
 
 
 def case_text(file: Path) -> str:
@@ -34,4 +41,7 @@ def case_text(file: Path) -> str:
     if len(cases) > 1:
         raise ValueError(f"{file} holds several cases; save one alone")
     fields = dict(zip(cases[0].dtype.names, cases[0].item(), strict=True)) if cases else variables
-    return "".join(f"mpc.{name} = {_value_text(name, value)};\n" for name, value in fields.items()) + "end\n"
+    beside = [name for name, value in variables.items() if cases and value is not cases[0] and _is_table(value)]
+    lines = [f"mpc.{name} = {_value_text(name, value)};\n" for name, value in fields.items()]
+    lines += [f"{name} = [table];\n" for name in beside if name != "mpc"]
+    return "".join(lines) + "end\n"

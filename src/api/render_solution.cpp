@@ -167,10 +167,6 @@ std::string render_solution(const node::Solution& solution, const Membership& me
 
 std::string render_contingencies(const node::Solution& solution, const OutageFilter& filter,
                                  const Membership& membership) {
-  // An empty list would read as secure.
-  if (filter.tie && std::ranges::count(solution.assessment.ties(), *filter.tie, &peer::TieFlow::id) == 0) {
-    throw InputError(fmt::format("solution {} has no tie {}", solution.record.snapshot(), *filter.tie));
-  }
   std::vector<const peer::OutageResult*> matching;
   for (const peer::OutageResult& outage : solution.assessment.outages()) {
     if (passes(filter, outage)) {
@@ -184,6 +180,10 @@ std::string render_contingencies(const node::Solution& solution, const OutageFil
   const auto page = rest.first(std::min<std::uint64_t>(filter.limit.value_or(rest.size()), rest.size()));
   JsonWriter json;
   json.field("snapshot", solution.record.snapshot());
+  // The empty list alone would read as secure.
+  if (filter.tie && std::ranges::count(solution.assessment.ties(), *filter.tie, &peer::TieFlow::id) == 0) {
+    json.field("remark", fmt::format("solution {} has no tie {}", solution.record.snapshot(), *filter.tie));
+  }
   json.objects("contingencies", page, [&](const auto* outage) { write_outage(json, *outage, membership); });
   return json.field("matching", matching.size()).take() + '}';
 }

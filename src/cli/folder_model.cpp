@@ -10,7 +10,10 @@
 #include "base/digest.hpp"
 #include "base/files.hpp"
 #include "cli/submission.hpp"
+#include "cli/user_tables.hpp"
 #include "grid/study.hpp"
+#include "grid/unit_limits.hpp"
+#include "node/desk/registration.hpp"
 #include "node/replace_file.hpp"
 
 namespace tieline::cli {
@@ -25,6 +28,14 @@ struct Files {
   /// Of the bytes, which no change of the reader moves.
   [[nodiscard]] std::string digest() const {
     return Digest::of(Digest::of(read_file(model)).hex() + (outages ? "+" + read_file(*outages) : "")).hex();
+  }
+
+  /// None if they are flawed, which the center tells better.
+  [[nodiscard]] std::optional<std::string> version(std::string_view center_key) const try {
+    const grid::Grid grid = grid::read_case_file(model, grid::physics_without_limits);
+    return node::version_of(center_key, {grid, read_outage_list(outages, grid)});
+  } catch (const InputError&) {
+    return std::nullopt;
   }
 
   [[nodiscard]] bool are_newer_than(const fs::path& file) const {
@@ -47,13 +58,15 @@ std::string register_files(Contact& contact, const Files& files, const std::func
     throw std::runtime_error(
         fmt::format("{} did not take {}: {}", contact.url(), files.model.string(), response.message()));
   }
-  return expect(response).at("model_version");
+  const Json answer = expect(response);
+  print_remarks(files.model, answer.at("remarks").get<std::vector<std::string>>());
+  return answer.at("model_version");
 }
 
 }  // namespace
 
-std::string load_folder_model(Contact& contact, const fs::path& center, const fs::path& listed,
-                              const std::function<bool()>& keep_trying) {
+std::string load_folder_model(Contact& contact, const fs::path& center, std::string_view center_key,
+                              const fs::path& listed, const std::function<bool()>& keep_trying) {
   const Files files{center / "model.m", grid::outages_file(center)};
   const fs::path note = center / "last-up";
   const std::string digest = files.digest();
@@ -62,23 +75,39 @@ std::string load_folder_model(Contact& contact, const fs::path& center, const fs
 
   std::string noted_digest;
   std::string version;
-  std::istringstream(read_file_if_there(note)) >> noted_digest >> version;
-  if (noted_digest == digest && is_registered(version)) {
-    return version;
-  }
+  std::string noted_newest;
+  std::istringstream(read_file_if_there(note)) >> noted_digest >> version >> noted_newest;
   const std::string name = center.filename().string();
-  if (noted_digest.empty() && !versions.empty() && !files.are_newer_than(listed)) {
-    version = versions.back();
-    fmt::print("{} keeps its model {}. To load {} as a further one, use `tieline submit --model`.\n", name, version,
+  std::string newest = versions.empty() ? "" : versions.back();
+  const auto keep_newest = [&] {
+    fmt::print("{} keeps its model {}. To put {} in force, use `tieline submit --model`.\n", name, newest,
                files.model.string());
+  };
+  if (noted_digest == digest && is_registered(version)) {
+    if (noted_newest == newest) {
+      return version;
+    }
+  } else if (noted_digest.empty() && !versions.empty() && !files.are_newer_than(listed)) {
+    version = newest;
+    keep_newest();
+  } else if (const auto own = newest != noted_newest ? files.version(center_key) : std::nullopt;
+             own && is_registered(*own)) {
+    // The center has registered these files itself, and may have replaced them since.
+    version = *own;
+    if (version != newest) {
+      keep_newest();
+    }
   } else {
     version = register_files(contact, files, keep_trying);
     if (!versions.empty() && !is_registered(version)) {
       fmt::print("{} has a further model, {}, from {}. Every submission must name its model_version.\n", name, version,
                  files.model.string());
+    } else if (!versions.empty() && version != newest) {
+      fmt::print("{} has its earlier model {} in force again, from {}.\n", name, version, files.model.string());
     }
+    newest = version;
   }
-  node::replace_file(note, fmt::format("{} {}\n", digest, version));
+  node::replace_file(note, fmt::format("{} {} {}\n", digest, version, newest));
   return version;
 }
 

@@ -67,7 +67,9 @@ void run_init(InitOptions options) {
   require_apart(addresses);
   center.replicas = places.size();
   const std::string model_text = read_model_text(options.model);
-  const grid::Grid grid = grid::read_matpower(model_text, options.model.string(), grid::physics_without_limits);
+  const grid::CaseFile read = grid::read_case_text(model_text, options.model.string(), grid::physics_without_limits);
+  print_remarks(options.model, read.remarks);
+  const grid::Grid& grid = read.grid;
   const std::vector<TieEnd> ties = declare_ties(grid, center.id);
   const std::vector<grid::Outage> outages = read_outage_list(options.outages, grid);
   const fs::path folder = node::center_folder(options.federation, center.name);

@@ -156,7 +156,8 @@ void load_model(std::span<Local> replicas, const fs::path& listed, const std::fu
   std::ranges::transform(replicas, std::back_inserter(endpoints),
                          [](const Local& each) { return each.endpoint(node::Role::admin); });
   Contact contact(endpoints);
-  const std::string version = load_folder_model(contact, replicas.front().folder(), listed, keep_trying);
+  const std::string version =
+      load_folder_model(contact, replicas.front().folder(), replicas.front().config.center_key, listed, keep_trying);
   for (Local& each : replicas) {
     each.model_version = version;
   }

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/files.hpp"
+#include "cli/wording.hpp"
 #include "grid/foreign_formats.hpp"
 #include "grid/mat_file.hpp"
 #include "grid/matpower.hpp"
@@ -14,15 +15,19 @@
 
 namespace tieline::cli {
 
+void print_remarks(const std::filesystem::path& file, const std::vector<std::string>& remarks) {
+  for (const std::string& remark : remarks) {
+    fmt::print(stderr, "Note on {}: {}\n", file.string(), printable(remark));
+  }
+}
+
 std::string read_model_text(const std::filesystem::path& file) {
   std::string bytes = read_file(file);
   if (!grid::is_mat_file(bytes)) {
     return bytes;
   }
   const grid::CaseFile read = grid::read_case(file, grid::physics_without_limits);
-  for (const std::string& remark : read.remarks) {
-    fmt::print(stderr, "Note: {}\n", remark);
-  }
+  print_remarks(file, read.remarks);
   return grid::write_matpower(read.grid, "Converted from a MAT file.") + "end\n";
 }
 

@@ -11,6 +11,7 @@
 
 namespace tieline::cli {
 
+void print_remarks(const std::filesystem::path& file, const std::vector<std::string>& remarks);
 /// A case as text. A MAT file is written out as a `.m` file would be.
 std::string read_model_text(const std::filesystem::path& file);
 /// Throws InputError, naming the format, if the file is not text.

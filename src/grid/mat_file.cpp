@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <csignal>
 #include <cstdint>
@@ -139,9 +140,9 @@ class MatReader {
   Structure read(std::string_view bytes, const FieldFilter& wanted) {
     read_variables(bytes);
     Structure structure{.closed = true};
-    for (const auto& [name, variable] : members()) {
+    for (const auto& [name, variable] : members(structure.beside)) {
       if (!wanted(name) || variable->class_type == MAT_C_CELL) {
-        structure.passed_over.insert(name);
+        structure.passed_over[name] = content_of(*variable);
       } else {
         structure.fields[name] = matrix_of(*variable, name);
       }
@@ -174,7 +175,7 @@ class MatReader {
     }
   }
 
-  [[nodiscard]] std::map<std::string, const matvar_t*> members() const {
+  [[nodiscard]] std::map<std::string, const matvar_t*> members(std::set<std::string, std::less<>>& beside) const {
     std::map<std::string, const matvar_t*> loose;
     std::vector<matvar_t*> cases;
     for (const Variable& variable : variables_) {
@@ -190,6 +191,12 @@ class MatReader {
     }
     if (cases.empty()) {
       return loose;
+    }
+    for (const auto& [name, variable] : loose) {
+      if (variable->class_type != MAT_C_CHAR &&
+          cell_count(*variable) > (variable->class_type == MAT_C_STRUCT ? 0 : 1)) {
+        beside.insert(name);
+      }
     }
     std::map<std::string, const matvar_t*> fields;
     for (const char* name : std::span(Mat_VarGetStructFieldnames(cases[0]), Mat_VarGetNumberOfFields(cases[0]))) {
@@ -209,6 +216,18 @@ class MatReader {
       }
     }
     return count;
+  }
+
+  [[nodiscard]] Content content_of(const matvar_t& variable) const {
+    if (variable.class_type != MAT_C_CELL) {
+      return Content::other;
+    }
+    const std::span cells(static_cast<matvar_t* const*>(variable.data),
+                          variable.data == nullptr ? 0 : cell_count(variable));
+    const auto is_text = [&](const matvar_t* cell) {
+      return cell == nullptr || cell->class_type == MAT_C_CHAR || cell_count(*cell) == 0;
+    };
+    return cells.empty() ? Content::nothing : std::ranges::all_of(cells, is_text) ? Content::text : Content::other;
   }
 
   [[nodiscard]] Matrix matrix_of(const matvar_t& variable, std::string_view name) const {

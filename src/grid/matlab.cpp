@@ -172,6 +172,22 @@ Matrix read_matrix(std::string_view literal, std::size_t line, std::string_view 
   return matrix;
 }
 
+/// Of a value in brackets.
+Content content_of(std::string_view value) {
+  Content content = Content::nothing;
+  for (char quote = 0; const char letter : value) {
+    if (quote != 0) {
+      quote = letter == quote ? '\0' : quote;
+    } else if (letter == '\'' || letter == '"') {
+      quote = letter;
+      content = Content::text;
+    } else if (!parts_cells(letter) && std::string_view("{}[]").find(letter) == none) {
+      return Content::other;
+    }
+  }
+  return content;
+}
+
 /// Follows the assignments to one variable, which is the function's result.
 class ScriptReader {
  public:
@@ -295,6 +311,10 @@ class ScriptReader {
         }
         variables_[std::string(variable)] = known;
       }
+      if (name == target && (value.starts_with('[') || value.starts_with('{')) &&
+          content_of(value) != Content::nothing) {
+        structure_.beside.emplace(name);
+      }
     }
   }
 
@@ -302,7 +322,8 @@ class ScriptReader {
     const std::string_view field = leading_name(target);
     if (!field.empty() &&
         (!wanted_(field) || (field == target && value.starts_with('{') && !structure_.fields.contains(field)))) {
-      structure_.passed_over.emplace(field);
+      Content& content = structure_.passed_over[std::string(field)];
+      content = std::max(content, content_of(value));
     } else if (field != target || field.empty()) {
       refuse_code(statement);
     } else {

@@ -21,15 +21,19 @@ struct Matrix {
   std::vector<std::size_t> row_lines;
 };
 
+/// What a field holds that is not read as a table. Only a cell array is looked into.
+enum class Content { nothing, text, other };
+
 struct Structure {
   std::map<std::string, Matrix, std::less<>> fields;
-  std::set<std::string, std::less<>> passed_over;  ///< The names of the other fields.
-  bool closed = false;                             ///< The file shows where it ends, so nothing was cut from it.
+  std::map<std::string, Content, std::less<>> passed_over;  ///< The other fields.
+  std::set<std::string, std::less<>> beside;                ///< The names of tables that are variables of their own.
+  bool closed = false;  ///< The file shows where it ends, so nothing was cut from it.
 };
 
 using FieldFilter = std::function<bool(std::string_view)>;
 
-/// The `wanted` fields of a function's result. One that is a cell array holds names, and is passed over. Throws
+/// The `wanted` fields of a function's result. One that is a cell array is passed over. Throws
 /// InputError for any code that could change a wanted field.
 Structure read_structure(std::string_view text, std::string_view file_name, const FieldFilter& wanted);
 

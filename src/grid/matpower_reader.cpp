@@ -28,6 +28,16 @@ bool is_wanted(std::string_view field) {
   return use != FieldUse::no_effect && use != FieldUse::unknown;
 }
 
+bool is_optional_equipment(std::string_view table) {
+  return table == "dcline" || table == "tie" || table == "dc_terminal";
+}
+
+std::string why_unread(std::string_view field) {
+  return field_use(field) == FieldUse::misspelt
+             ? fmt::format("mpc.{} is nearly the name of a table that Tieline reads; correct or remove it", field)
+             : fmt::format("mpc.{} is not modelled; remove it if it has no effect on the power flow", field);
+}
+
 /// Takes the values of one row from left to right.
 class Row {
  public:
@@ -233,29 +243,49 @@ class CaseReader {
       refuse_unless_read(field, matrix);
       file.tables.insert(field);
     }
-    for (const char* table : {"dcline", "tie", "dc_terminal"}) {
-      if (structure_.passed_over.contains(table)) {
-        reject(file_name_, 0, fmt::format("mpc.{} is a cell array; it must be a table of numbers", table));
-      }
-    }
-    std::vector<std::string_view> unknown;
-    std::ranges::copy_if(structure_.passed_over, std::back_inserter(unknown),
-                         [](std::string_view field) { return field_use(field) != FieldUse::no_effect; });
-    if (!unknown.empty()) {
-      file.remarks.push_back(
-          fmt::format("Fields that are passed over, as MATPOWER's power flow does: {}", fmt::join(unknown, ", ")));
-    }
+    judge_passed_over(file);
+    judge_tables_beside(file);
     return file;
   }
 
  private:
+  /// A cell array may hold names, but no table that has an effect.
+  void judge_passed_over(CaseFile& file) const {
+    std::vector<std::string_view> unknown;
+    for (const auto& [field, content] : structure_.passed_over) {
+      if (is_wanted(field) && content == Content::nothing) {
+        file.tables.insert(field);
+      } else if (is_wanted(field) && (content == Content::other || is_optional_equipment(field))) {
+        reject(file_name_, 0,
+               field_use(field) == FieldUse::read
+                   ? fmt::format("mpc.{} is a cell array; it must be a table of numbers", field)
+                   : why_unread(field));
+      } else if (field_use(field) != FieldUse::no_effect) {
+        unknown.push_back(field);
+      }
+    }
+    if (!unknown.empty()) {
+      file.remarks.push_back(
+          fmt::format("Fields that are passed over, as MATPOWER's power flow does: {}", fmt::join(unknown, ", ")));
+    }
+  }
+
+  void judge_tables_beside(CaseFile& file) const {
+    for (const std::string& name : structure_.beside) {
+      if (is_optional_equipment(name) && rows(name).empty()) {
+        reject(file_name_, 0, fmt::format("{0} is a variable beside the case; make it mpc.{0}, or remove it", name));
+      }
+    }
+    if (!structure_.beside.empty()) {
+      file.remarks.push_back(
+          fmt::format("Variables beside the case, which are passed over: {}", fmt::join(structure_.beside, ", ")));
+    }
+  }
+
   void refuse_unless_read(std::string_view field, const Matrix& matrix) const {
-    const FieldUse use = field_use(field);
-    if (use != FieldUse::read && std::ranges::any_of(matrix.values, [](double value) { return value != 0; })) {
-      reject(file_name_, matrix.line,
-             use == FieldUse::misspelt
-                 ? fmt::format("mpc.{} is nearly the name of a table that Tieline reads; correct or remove it", field)
-                 : fmt::format("mpc.{} is not modelled; remove it if it has no effect on the power flow", field));
+    if (field_use(field) != FieldUse::read &&
+        std::ranges::any_of(matrix.values, [](double value) { return value != 0; })) {
+      reject(file_name_, matrix.line, why_unread(field));
     }
   }
 

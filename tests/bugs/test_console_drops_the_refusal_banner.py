@@ -42,9 +42,9 @@ def ago(seconds):
     return f"{datetime.now(UTC) - timedelta(seconds=seconds):%Y-%m-%dT%H:%M:%S.%fZ}"
 
 
-def refuse(federation, browser):
-    for replica, measured_at in zip(federation.one_per_center(), (ago(0), ago(3600)), strict=True):
-        federation.submit(LATEST + 2, [replica], measured_at)
+def refuse(federation, browser, measured_at=None):
+    for replica, stated in zip(federation.one_per_center(), (measured_at, ago(3600)), strict=True):
+        federation.submit(LATEST + 2, [replica], stated)
     assert shows(browser, "alarms", BANNER)
 
 
@@ -62,9 +62,10 @@ def test_it_stays_behind_many_superseded_snapshots(program, federation, browser)
     assert f"REFUSED   snapshot {LATEST + 2}" in program.succeed("status", federation.folder)
 
 
-def test_it_stays_when_an_earlier_snapshot_is_published_and_goes_with_newer_readings(federation, browser):
-    earlier = ago(0)
-    refuse(federation, browser)
+@pytest.mark.parametrize("is_simultaneous", [False, True])
+def test_it_stays_when_an_earlier_id_is_published_and_goes_with_newer_readings(federation, browser, is_simultaneous):
+    earlier = ago(1)
+    refuse(federation, browser, earlier if is_simultaneous else None)
     federation.submit(LATEST + 1, federation.one_per_center(), earlier)
     assert shows(browser, "solution", f"Solution {LATEST + 1},")
     assert BANNER in alarms(browser)

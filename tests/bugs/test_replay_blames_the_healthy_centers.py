@@ -8,6 +8,7 @@ from open_bugs import promised, within
 from tiny import Bus, Line, Network
 from wide_area import WideArea
 
+import tieline
 from harness.case import REFERENCE
 
 
@@ -28,6 +29,10 @@ def test_the_ledgers_outcome_comes_before_a_cut_off_centers_own(program, tmp_pat
                 replayed = json.loads(program.run("replay", federation.folder, "--json").stdout)
                 promised(replayed["missing_areas"] == ["area-1"], replayed)
                 assert lone.outcome(snapshot)["missing_areas"] == ["area-2", "area-3"]
+                for center, missing in ("area-1", ("area-2", "area-3")), ("area-2", ("area-1",)):
+                    with tieline.Client.from_folder(federation.center_folder(center)) as client:
+                        outcome = client.wait(snapshot)
+                    promised((outcome.missing_areas, outcome.overdue) == (missing, center == "area-1"), outcome)
                 told = program.run("status", federation.folder, snapshot).stdout
                 promised("missing: area-1; call them first" in told, told)
                 told = program.run("status", federation.center_folder("area-1"), snapshot).stdout

@@ -34,3 +34,18 @@ def test_a_model_that_is_registered_again_is_the_newest_until_another_is(program
             program.succeed("replay", federation.folder, "--period", 0)
             counts = federation.replicas[0].get("/v1/solutions/latest")["solution"]["contingencies"]
             promised(counts["total"] == total, counts)
+
+
+def test_a_restart_does_not_put_back_files_that_were_registered_and_replaced(program, tmp_path):
+    study = Network(lines=[Line()] * 3, outages=["branch-1"]).write(tmp_path / "study")
+    with split(program, study, tmp_path / "federation", "--replicas", 1).running() as federation:
+        center = federation.folder / "centers/area-1"
+        for outages, count in (center / "contingencies.csv", 2), (tmp_path / "corrected.csv", 3):
+            outages.write_text("id,kind,element\n" + "".join(f"o{row},branch,{row + 1}\n" for row in range(count)))
+            program.succeed("submit", center, "--model", center / "model.m", "--contingencies", outages)
+        versions = federation.replicas[0].get("/v1/status")["model_versions"]
+        federation.down()
+        said = program.succeed("up", federation.folder)
+        federation.up()
+        promised(federation.replicas[0].get("/v1/status")["model_versions"] == versions, said)
+        assert f"keeps its model {versions[-1]}" in said

@@ -206,11 +206,11 @@ def test_events_come_in_order_and_resume_at_another_replica(federation):
     assert list(islice(events(second, heard[0][0]), 2)) == heard[1:]
 
 
-def test_a_question_that_could_only_get_an_empty_answer_is_refused(federation):
+def test_a_question_that_could_only_get_an_empty_answer_is_told_so(federation):
     replica, snapshot = federation.replicas[0], next(fresh_ids)
     key = next(iter(publish(federation, snapshot).outages.values()))["key"]
     path = f"/v1/solutions/{snapshot}"
-    assert_refused(replica.call("GET", f"{path}/contingencies?tie=999999"), 400, "no tie 999999")
+    assert "no tie 999999" in replica.get(f"{path}/contingencies?tie=999999")["remark"]
     assert_refused(replica.call("GET", f"{path}/area?contingency={key}&lists=base_violations"), 400, "base case")
     with closing(replica.connect()) as connection:
         connection.request("GET", "/v1/events", headers=bearer(replica.token) | {"Last-Event-ID": "999999"})

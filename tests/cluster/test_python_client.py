@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from contextlib import nullcontext
 from datetime import UTC, datetime
 from itertools import islice
 from pathlib import Path
@@ -17,6 +18,7 @@ from canned import replica_answering
 import tieline
 from harness.federation import split
 from harness.replica import wait_until
+from tieline.frames import snapshot_text
 
 ROOT = Path(__file__).parents[2]
 
@@ -102,6 +104,26 @@ def test_a_dataframes_text_is_judged_as_a_files_is(clients):
         flawed = pd.concat([pd.DataFrame([row], columns=readings.columns), readings])
         with pytest.raises(tieline.Refused, match=cause):
             client.submit(snapshot, flawed, measured_at=measured_at)
+
+
+@pytest.mark.parametrize("options", [{}, {"dtype": str}, {"keep_default_na": False}])
+@pytest.mark.parametrize(
+    ("header", "rows", "is_split"),
+    [
+        ("element,field,value", ["7,pd,233.8", "39,pd,1,104.00"], True),
+        ("element,field,value", ["7,pd,233.8,checked", "39,pd,-1,000"], True),
+        ("element,field,value", ["7,pd,233.8,17", "8,pd,5.5", "39,pd,1,050.5"], True),
+        ("element,field,value", ["7,pd,233,8", "39,pd,1104"], True),
+        ("element,field,value", ["7,pd,233,8", "39,pd,1104,25"], True),
+        ("field,element,value", ["pd,7,233.8", "pd,1,039,12.5"], True),
+        ("element,field,value", ["7,pd,233.8,207", "39,pd,110,239"], False),
+        ("element,field,value", ["7,pd,233.8", "39,pd,1104,239", "4,status,1,204", "8,pd,12,B8"], False),
+    ],
+)
+def test_a_number_that_a_comma_has_split_is_not_taken_from_a_dataframe(header, rows, is_split, options):
+    text = "".join([f"table,{header},comment\n", *(f"bus,{row}\n" for row in rows), "end,,,\n"])
+    with pytest.raises(ValueError, match="a comma has split") if is_split else nullcontext():
+        snapshot_text(pd.read_csv(io.StringIO(text), **options), complete=False)
 
 
 def test_a_dataframe_from_a_file_that_was_cut_off_is_refused(clients):

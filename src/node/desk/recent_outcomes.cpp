@@ -27,7 +27,7 @@ bool stands(const ledger::Entry& entry, const std::optional<ledger::Entry>& late
   const peer::Published& solution = latest->record.published();
   return refusal.snapshot() > solution.snapshot() &&
          (entry.slot > latest->slot ||
-          newest_measurement_us(refusal.areas()) > newest_measurement_us(solution.areas()));
+          newest_measurement_us(refusal.areas()) >= newest_measurement_us(solution.areas()));
 }
 
 }  // namespace

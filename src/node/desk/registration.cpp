@@ -166,4 +166,8 @@ void save_model(const Desk::Context& context, ModelFiles files, Answered<Registr
   std::make_shared<Registering>(context, std::move(files), std::move(done))->start();
 }
 
+std::string version_of(std::string_view center_key, const grid::Model& model) {
+  return round::model_version(round::model_blob(center_key, model).digest);
+}
+
 }  // namespace tieline::node

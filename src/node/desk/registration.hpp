@@ -7,4 +7,7 @@ namespace tieline::node {
 /// Reads a center's model, checks against the models in force that no file was cut off, and saves it.
 void save_model(const Desk::Context& context, ModelFiles files, Answered<Registration> done);
 
+/// What a registration of `model` would answer.
+std::string version_of(std::string_view center_key, const grid::Model& model);
+
 }  // namespace tieline::node

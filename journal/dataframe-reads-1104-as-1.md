@@ -1,0 +1,14 @@
+# A DataFrame turned 1,104 into 1
+
+`dataframe-reads-1104-as-1`. A model tester of the clients found it.
+
+**How it showed.** A file with a column of remarks and an unquoted `1,104.00` was refused. Read by pandas and submitted, it was published with 1 MW.
+
+**Cause.** The center tells a split number by its spelling and by rows that lack cells. pandas keeps neither.
+
+**Fix.** The client judges what the frame still shows: a whole number before a remark that is a number. Sending whole numbers without their `.0` would not do,
+since `1,050` has become 1 and 50.
+
+**Cost.** A frame is also refused if only some rows have remarks, and one of them is a number below 1,000 after a whole value below 1,000. The message says to drop the column.
+
+**Test.** `test_a_number_that_a_comma_has_split_is_not_taken_from_a_dataframe`.

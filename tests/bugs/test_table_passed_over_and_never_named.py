@@ -1,0 +1,95 @@
+"""By every way in, a table of a model is read, named or refused."""
+
+import json
+import warnings
+
+import numpy as np
+import pytest
+from deployment import Deployment
+from scipy.io import savemat
+from tiny import Network
+
+import tieline
+
+CASE = {
+    "baseMVA": 100,
+    "bus": [[1, 3, 0, 0, 0, 0, 1, 1, 0, 400, 1, 1.1, 0.9], [3, 1, 100, 0, 0, 0, 1, 1, 0, 400, 1, 1.1, 0.9]],
+    "gen": [[1, 100, 0, 2000, -2000, 1, 100, 1, 2000, 0]],
+    "branch": [[1, 3, 0, 0.1, 0, 0, 0, 0, 0, 0, 1]],
+}
+ROW = np.array([[1, 3, 1, 50, 0, 0, 0, 1, 1, 0, 500, -200, 200, -200, 200, 0, 0]])
+
+
+def literal(value):
+    table = np.atleast_2d(value)
+    cells = "; ".join(" ".join(map(repr, row)) for row in table.tolist())
+    return f"{{{cells}}}" if table.dtype == object else f"[{cells}]"
+
+
+def write(file, fields, beside):
+    if file.suffix == ".mat":
+        savemat(file, {"mpc": CASE | fields} | beside)
+    else:
+        named = {f"mpc.{name}": value for name, value in (CASE | fields).items()} | beside
+        file.write_text("".join(f"{name} = {literal(value)};\n" for name, value in named.items()) + "end\n")
+
+
+@pytest.fixture(scope="module")
+def federation(program, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("federation")
+    with Deployment(program, Network().write(folder / "study"), folder, "--replicas", 1).running() as federation:
+        yield federation
+
+
+def ways_in(federation, file):
+    """For each, whether the file was taken, and all that was said."""
+    center, replica = federation.center_folder("area-1"), federation.replicas[0]
+    for words in (
+        ("check", file),
+        ("split", file, file.with_name("split")),
+        ("init", file.with_name("own"), "--name", "a", "--id", 1, "--model", file, "--replica", "127.0.0.1:7000"),
+        ("submit", center, "--model", file),
+    ):
+        result = federation.program.run(*words)
+        yield words[0], result.returncode == 0, result.stdout + result.stderr
+    with tieline.Client.from_folder(center, "admin") as client, warnings.catch_warnings(record=True) as warned:
+        warnings.simplefilter("always")
+        try:
+            client.register_model(file)
+            answer = True, " ".join(str(each.message) for each in warned)
+        except tieline.Refused as refusal:
+            answer = False, str(refusal)
+    yield "Python", *answer
+    if file.suffix == ".m":
+        answer = replica.call("POST", "/v1/models", json.dumps({"case": file.read_text()}).encode())
+        yield "HTTP", answer.status == 200, json.dumps(answer.json())
+
+
+@pytest.mark.parametrize("suffix", [".m", ".mat"])
+@pytest.mark.parametrize(
+    ("fields", "beside", "is_taken", "name"),
+    [
+        ({"hvdc_links": ROW}, {}, True, "hvdc_links"),
+        ({}, {"converters": ROW}, True, "converters"),
+        ({}, {"dcline": ROW}, False, "dcline"),
+        ({"dcline": ROW}, {"dcline": ROW}, True, "beside the case"),
+        ({"storage": ROW.astype(object)}, {}, False, "storage"),
+        ({"branch_g": np.array([[0.1]], object)}, {}, False, "branch_g"),
+        ({"loads": np.array([["mill", "mine"]], object)}, {}, True, "loads"),
+        ({"dcline": np.empty((0, 0), object), "gen_id": np.empty((0, 0), object)}, {}, True, ""),
+    ],
+)
+def test_a_table_is_named_or_refused(federation, tmp_path, suffix, fields, beside, is_taken, name):
+    write(file := tmp_path / f"case{suffix}", fields, beside)
+    for way, was_taken, said in ways_in(federation, file):
+        assert (was_taken, name in said) == (is_taken, True), f"{way}: {said}"
+
+
+def test_up_names_what_it_passes_over(program, tmp_path):
+    federation = Deployment(program, Network().write(tmp_path / "study"), tmp_path, "--replicas", 1)
+    model = federation.center_folder("area-1") / "model.m"
+    model.write_text(model.read_text() + f"mpc.hvdc_links = {literal(ROW)};\n")
+    try:
+        assert "hvdc_links" in program.run("up", federation.folder).stderr
+    finally:
+        program.succeed("down", federation.folder)
