@@ -38,6 +38,15 @@ def test_a_transformer_draws_its_iron_losses_only_while_it_is_closed(program, tm
             program.succeed("verify", "--config", federation.center_folder(center) / "replica-0.toml")
 
 
+def test_a_transformer_that_a_snapshot_opens_draws_nothing(program, tmp_path):
+    with deploy(program, tmp_path, 2).running() as federation:
+        files = federation.snapshot_files(1)
+        files["area-2"] = files["area-2"].replace(b"end,,,", b"branch,3,status,0\nend,,,")
+        assert federation.publish(1, files).outcome["state"] == "published"
+        _, losses_mw = voltages_and_losses([replica.get("/v1/solutions/1/area") for replica in federation.replicas])
+        assert losses_mw == pytest.approx(0, abs=1e-3)
+
+
 def test_a_tie_that_is_open_at_its_far_end_keeps_the_iron_losses_of_both(program, tmp_path):
     with deploy(program, tmp_path, 3).running() as federation:
         for replica, center in zip(federation.replicas, federation.centers, strict=True):

@@ -13,7 +13,7 @@ from harness.replica import at_once
 DEADLINE_S = 100
 STALL_S = DEADLINE_S // 4
 """After which the next combiner steps in."""
-MOST_RECORDS = 3000
+LEAST_RECORDS, MOST_RECORDS = 2200, 3000
 """More than the ledger keeps in memory while it cannot write."""
 BEHIND = 100
 """Far more than one step's records."""
@@ -42,7 +42,7 @@ def test_a_snapshot_whose_first_combiner_has_a_full_disk_is_published_at_once(pr
         for first in range(1, MOST_RECORDS, 20):
             fill(disk)
             at_once(range(first, first + 20), federation.decide)
-            if position_at(sound) - position_at(full) > BEHIND:
+            if first + 20 >= LEAST_RECORDS and position_at(sound) - position_at(full) > BEHIND:
                 break
         else:
             pytest.fail("the full replica's ledger never stopped")

@@ -28,7 +28,7 @@ def test_a_replica_that_reaches_nobody_else_refuses_a_retired_key(program, tmp_p
 
         federation.start([returning, retired])
         assert within(30, lambda: keeps_waiting(returning, "area-1/1") or connected(federation, returning, earlier))
-        assert not within(2, lambda: connected(federation, returning, earlier))
+        assert not within(30, lambda: connected(federation, returning, earlier))
 
         federation.start([federation.centers["area-1"][0]])
         assert within(30, lambda: "the certificate of area-1/1 is retired" in federation.log(returning)[earlier:])

@@ -332,6 +332,12 @@ TEST(HardOutages, NameTheBusesThatGiveWayThoughALimitEndsAFlatCurve) {
   });
 }
 
+bool tries_a_plant(const peer::Question& question) {
+  return std::ranges::any_of(question.several().each(), tries_a_plant) ||
+         std::ranges::any_of(question.path().moves(),
+                             [](const auto& move) { return move.newton().unlimited_rank() > 0; });
+}
+
 TEST(HardOutages, StayInTheirBudgetOfExchanges) {
   // Where no plant holds a voltage, each is tried as the one that does.
   static constexpr int trials = 40;
@@ -339,10 +345,14 @@ TEST(HardOutages, StayInTheirBudgetOfExchanges) {
     int most = 0;
     for (const grid::Outage& outage : study.outages) {
       AbandonedExchanges abandoned;
-      const Tap tap = std::ref(abandoned);
+      bool has_trials = false;
+      const Tap tap = [&](CenterId center, const peer::Question& question, const peer::Answer& answer) {
+        abandoned(center, question, answer);
+        has_trials = has_trials || tries_a_plant(question);
+      };
       const auto run = Federation(study.grid, {&outage, 1}, {.physics = study.conditions.physics, .tap = &tap}).solve();
       const int exchanges = run->batches.exchanges + run->hard_outages[outage.id].exchanges;
-      EXPECT_LE(exchanges - abandoned.count(), 200 + trials) << "in the last start of " << outage.id;
+      EXPECT_LE(exchanges - abandoned.count(), 200 + (has_trials ? trials : 0)) << "in the last start of " << outage.id;
       most = std::max(most, exchanges);
     }
     return most;

@@ -1,0 +1,38 @@
+# A second reading of the tests changed since 6a32d80
+
+A model that wrote none of the changes read every change to an existing test or check, as in [the first reading](tests-that-were-changed.md).
+Six tests in `tests/bugs` that had been rewritten were also run in their old form against `52d0b08`. Changes that only add, or remove the mark of a cured bug, are not listed.
+
+## Looser, and tightened
+
+| Change | Finding | Now |
+|---|---|---|
+| `StayInTheirBudgetOfExchanges`: 240 in place of 200 | The 40 are for trials of plants, but every outage got them. One outage needs them, with 215 | Only one that asks for a trial gets them |
+| `test_retired_key_taken_until_the_news_arrives`: watched for 2 s in place of 30 | The old test passes | 30 s again |
+| `test_long_full_minority_refuses_snapshots`: it stops once the ledger is behind, in place of after 2,200 records | It now shows that the fault struck, which is stricter. But the workload had no floor. The old test passes | At least 2,200 |
+| `test_iron_losses_stay_when_a_transformer_opens` lost the transformer that a snapshot opens | The old test passes | It is back |
+
+## Looser, and left
+
+| Change | Finding |
+|---|---|
+| `many_ties_test`, new since then, dropped `limits_id` | That field still passes no privacy audit. Five smaller marked studies, also strained, did not send it either: it takes a turn of the curve at a limit |
+| `path_code_test`: a coordinator may pass its bytes by 5%, and must reach them | It follows the product. The bound of about 5 MB for an outage of a large network became 100 MB, with one for the snapshot. That is a weaker limit, and one case of `case300` alone is held to 6 MB |
+| The oracle takes a root for the upper one if its signs go under less load | The solver has the same rule, so the audit cannot find a flaw in it. It replaces a shared exemption of idle buses, and adds a sign for angles |
+| `test_cut_off_center_stays_pending` takes 503 | P4 is not met. The old demand lives on unchanged, as the open bug `cut-off-center-cannot-refuse` |
+| `test_replaced_machine_serves_an_old_latest` | The old test fails: it needs the replacement to serve while a sibling is cut off, and that now waits. The new one is as strict on `latest`, and the changelog has the cost |
+| `test_old_tokens_work_until_a_restart` | The old test fails: `renew --tokens` alone ends no token. The new ones demand that of `--drop-old-tokens`, and for open streams too. A restart still ends them, as in 0.4.0 |
+
+## As strict, or stricter
+
+| Change | Why |
+|---|---|
+| The audit's jumps: 0.022 pu in place of 0.06, and a bound on the distance from the connected state | Stricter. The wide jumps remain only for a shortfall from a vertical start |
+| `5016510.m` lost `may_collapse`; the history checker bounds a last state by its margin | Stricter |
+| `Feeders` in two tests names `cheaply_factored_buses` | It is the same 500 buses. `modest_area_buses` was raised |
+| The history checker excuses a stray disk's "different history" | Only at that replica, during that new fault |
+| `check` became `require` in the solver's harness | It throws, which fails a test as the abort did. Only the mutation tests take that for a refusal |
+| Models are listed as last added, in `vault_test` and `test_registration` | The product changed, and the order is still compared exactly |
+| Files without a last line end, in `tests/grid` and the Python client's test | A note became a refusal, which has tests of its own |
+| The Python client's tokens | Replicas now follow their files. The old path has `test_one_replicas_old_tokens_are_not_the_centers_word` |
+| The planted bug `lost-files-counted-as-held` | It follows a changed signature. It was not planted again for this reading |
