@@ -192,6 +192,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [huge-pmax-loses-its-room-down](huge-pmax-loses-its-room-down.md) | A unit with a huge PMAX lost its room to go down |
 | [hung-disk-stays-healthy-and-never-answers](hung-disk-stays-healthy-and-never-answers.md) | A replica whose disk hung never answered a read |
 | [idle-midpoint-hides-the-lower-branch](idle-midpoint-hides-the-lower-branch.md) | An idle bus hid the lower branch |
+| [impossible-readings-end-as-late](impossible-readings-end-as-late.md) | Readings with no solution were refused as `late` |
 | [inodes-run-out-unseen](inodes-run-out-unseen.md) | The disk ran out of inodes unseen |
 | [iron-losses-stay-when-a-transformer-opens](iron-losses-stay-when-a-transformer-opens.md) | Iron losses stayed when a transformer opened |
 | [large-database-votes-unchecked](large-database-votes-unchecked.md) | A large database voted before it was checked |
@@ -212,6 +213,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [ledger-fetches-flood-a-slow-link](ledger-fetches-flood-a-slow-link.md) | Fetches of the ledger flooded a slow link |
 | [light-load-outage-called-a-collapse](light-load-outage-called-a-collapse.md) | At light load, an outage that raises the voltages was called a collapse |
 | [long-full-minority-refuses-snapshots](long-full-minority-refuses-snapshots.md) | Disks that stayed full got snapshots refused |
+| [long-searches-make-far-snapshots-late](long-searches-make-far-snapshots-late.md) | One outage's search could cost the whole snapshot |
 | [losses-listed-under-a-collapse](losses-listed-under-a-collapse.md) | A collapse listed part of its dark load |
 | [lost-archive-still-counted-as-held](lost-archive-still-counted-as-held.md) | A lost archive still counted as held |
 | [lost-load-cancelled-by-embedded-generation](lost-load-cancelled-by-embedded-generation.md) | Embedded generation cancels lost load |

@@ -62,12 +62,12 @@ void Attempt::own_when_ready() {
 void Attempt::own(std::shared_ptr<const solver::AreaBase> settled, std::shared_ptr<const Equivalents::All> others) {
   solve_.scope.compute(
       Urgency::critical,
-      [settled = std::move(settled), others = std::move(others)] {
+      [settled = std::move(settled), others = std::move(others), haste = solve_.haste] {
         solver::PerCenter<peer::Equivalent> equivalents;
         for (const auto& [center, equivalent] : *others) {
           equivalents[center] = *equivalent;
         }
-        return settled->own(equivalents);
+        return settled->own(equivalents, haste);
       },
       [this](auto owner) {
         solve_.reached("owned");

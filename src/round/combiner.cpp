@@ -24,8 +24,15 @@ peer::SealedArea inputs_of(CenterId center, const peer::Announcement& announceme
 
 }  // namespace
 
-Combiner::Combiner(Site& site, const Roll& roll, Details& details, std::uint32_t rank, Instant deadline, Solved solved)
-    : site_(site), roll_(roll), details_(details), rank_(rank), deadline_(deadline), solved_(std::move(solved)) {}
+Combiner::Combiner(Site& site, const Roll& roll, Details& details, std::uint32_t rank, Instant deadline,
+                   solver::SharedHaste haste, Solved solved)
+    : site_(site),
+      roll_(roll),
+      details_(details),
+      rank_(rank),
+      deadline_(deadline),
+      haste_(std::move(haste)),
+      solved_(std::move(solved)) {}
 
 void Combiner::next_stage() {
   scope_ = std::make_unique<Scope>(site_.runtime);
@@ -93,12 +100,12 @@ void Combiner::conduct() {
   }
   scope_->compute(
       Urgency::critical,
-      [offers = offers_, physics = site_.settings.physics] {
+      [offers = offers_, physics = site_.settings.physics, haste = haste_] {
         solver::PerCenter<peer::Outline> outlines;
         for (const auto& [center, offered] : offers) {
           outlines[center] = *offered.outline;
         }
-        return solver::conduct_base(std::move(outlines), physics);
+        return solver::conduct_base(std::move(outlines), physics, haste);
       },
       [this, exchange = std::move(exchange)](auto conductor) mutable {
         exchange.conductor = std::move(conductor);

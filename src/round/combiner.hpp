@@ -22,7 +22,8 @@ class Combiner {
   using Solved = std::function<void(peer::Base, peer::BaseResult whole)>;
 
   /// `roll` has its pin. `solved` must lead to `follow`, unless a better base is known.
-  Combiner(Site& site, const Roll& roll, Details& details, std::uint32_t rank, Instant deadline, Solved solved);
+  Combiner(Site& site, const Roll& roll, Details& details, std::uint32_t rank, Instant deadline,
+           solver::SharedHaste haste, Solved solved);
 
   /// It is next in order, and solves the base case beside the first, with other replicas. Its result waits a moment, so
   /// that it is used only if the first's is late.
@@ -54,6 +55,7 @@ class Combiner {
   Details& details_;
   std::uint32_t rank_;
   Instant deadline_;
+  solver::SharedHaste haste_;
   Solved solved_;
   solver::PerCenter<Offer> offers_;
   bool standby_ = false;

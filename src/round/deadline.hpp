@@ -15,6 +15,8 @@ struct Outlook {
   bool quorum_reachable = false;
   /// False in the middle of a long backlog of snapshots that wait for their refusal.
   bool may_inquire = false;
+  /// Of a higher snapshot that waits for its turn.
+  std::optional<Instant> next_deadline;
 };
 
 /// Brings a snapshot that will not be published to its refusal: through the ledger, with the missing centers as a

@@ -66,6 +66,10 @@ Duration Liveness::patience(CenterId center) const {
   return std::min(std::max(usual, lossy ? with_retransmission(round_trip) : Duration()), most_patience);
 }
 
+Duration Liveness::longest_round_trip() const {
+  return std::ranges::max(round_trips_ | std::views::values | std::views::transform(&Usual::mean));
+}
+
 Duration Liveness::probe_period(Duration age) const {
   return std::min(age / 3, Duration(context_.settings.deadline) / 30);
 }

@@ -30,6 +30,8 @@ class Liveness {
 
   /// How long a probe to that center may go unanswered. It follows the measured round trip.
   [[nodiscard]] Duration patience(CenterId center) const;
+  /// The mean one to the center that is furthest away.
+  [[nodiscard]] Duration longest_round_trip() const;
   /// How often `tick` is due.
   [[nodiscard]] Duration tick_period() const { return least_patience() / 4; }
   /// The time between probes of a wait of this age. It grows, so that a saturated machine sees few probes, but stays

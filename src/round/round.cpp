@@ -225,13 +225,16 @@ class ReplicaRounds final : public Rounds {
     return round;
   }
 
+  std::map<SnapshotId, SnapshotRound>::reverse_iterator highest_solvable() {
+    return std::find_if(rounds_.rbegin(), rounds_.rend(), [](const auto& each) { return each.second.solvable(); });
+  }
+
   /// The snapshot in hand finishes first. Then the highest that all have announced starts, and overtakes the others.
   void choose() {
     if (const auto found = rounds_.find(in_hand_); found != rounds_.end() && found->second.solvable()) {
       return;
     }
-    const auto next =
-        std::find_if(rounds_.rbegin(), rounds_.rend(), [](const auto& each) { return each.second.solvable(); });
+    const auto next = highest_solvable();
     if (next == rounds_.rend()) {
       return;
     }
@@ -293,10 +296,15 @@ class ReplicaRounds final : public Rounds {
     bool any_ended = false;
     int inquiries = 0;
     auto higher = std::ssize(rounds_);
+    const auto next = highest_solvable();
+    const auto [next_id, next_deadline] =
+        next == rounds_.rend() ? std::pair<SnapshotId, Instant>() : std::pair(next->first, next->second.deadline());
     for (auto& [snapshot, round] : rounds_) {
       // A backlog is cleared from both ends, since clients wait for the newest.
       const bool near_an_end = --higher < few_inquiries || inquiries < most;
-      round.tick({.quorum_reachable = quorum_reachable, .may_inquire = near_an_end});
+      round.tick({.quorum_reachable = quorum_reachable,
+                  .may_inquire = near_an_end,
+                  .next_deadline = snapshot < next_id ? std::optional(next_deadline) : std::nullopt});
       any_ended = any_ended || round.over();
       inquiries += round.over() && !round.refusal_proposed() ? 1 : 0;
     }

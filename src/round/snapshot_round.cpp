@@ -112,7 +112,7 @@ void SnapshotRound::tick(Outlook outlook) {
     return;
   }
   roll_.tick(work_->behind());
-  work_->tick();
+  work_->tick(outlook.next_deadline);
 }
 
 }  // namespace tieline::round

@@ -19,6 +19,7 @@ class SnapshotRound {
   [[nodiscard]] bool refusal_proposed() const { return deadline_.proposed(); }
   [[nodiscard]] bool solvable() const { return !over() && roll_.pin(); }
   [[nodiscard]] bool under_way() const { return work_ && work_->under_way(); }
+  [[nodiscard]] Instant deadline() const { return deadline_.at(); }
   [[nodiscard]] Pending pending() const { return deadline_.pending(); }
   /// Gives the finished timeline.
   Timeline decided();

@@ -19,6 +19,7 @@ struct Solve {
   std::shared_ptr<const peer::Base> base;
   Later<peer::BaseResult>& whole;
   Instant deadline;
+  solver::SharedHaste haste;
   /// Notes the end of a phase in the snapshot's timeline.
   std::function<void(std::string_view phase)> reached;
   /// This center's manifest is complete.

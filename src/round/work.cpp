@@ -28,6 +28,7 @@ Work::Work(Context context)
       site_(context_.site),
       area_(site_),
       details_(site_),
+      countdown_(site_),
       newcomer_(site_.runtime.now() - site_.started_at < newcomer_for),
       scope_(site_.runtime) {}
 
@@ -97,8 +98,9 @@ void Work::combine() {
 
 void Work::start_combiner(bool as_standby) {
   under_way_ = true;
-  combiner_ = std::make_unique<Combiner>(site_, context_.roll, details_, rank(), context_.deadline.at(),
-                                         [this](auto base, auto whole) { spread(std::move(base), std::move(whole)); });
+  combiner_ =
+      std::make_unique<Combiner>(site_, context_.roll, details_, rank(), context_.deadline.at(), countdown_.haste(),
+                                 [this](auto base, auto whole) { spread(std::move(base), std::move(whole)); });
   combiner_->set_standby(as_standby);
   if (base_) {
     combiner_->follow(*base_);
@@ -252,6 +254,7 @@ void Work::adopt(std::shared_ptr<const peer::Base> base) {
                                       .base = base_,
                                       .whole = whole_results_[base_->stamp().base()],
                                       .deadline = context_.deadline.at(),
+                                      .haste = countdown_.haste(),
                                       .reached = context_.reached,
                                       .outages_finished = [this] { context_.deadline.entered(peer::STAGE_SEALING); },
                                       .lost = give_up,
@@ -311,7 +314,10 @@ void Work::rebuild(store::Rebuilt done) {
   attempt_ ? attempt_->rebuild(std::move(done)) : done(nullptr);
 }
 
-void Work::tick() {
+void Work::tick(std::optional<Instant> next_deadline) {
+  if (under_way_) {
+    countdown_.tick(context_.deadline.at(), next_deadline);
+  }
   review_held();
   watch_combiner();
   if (begun_at_) {

@@ -7,6 +7,7 @@
 
 #include "round/attempt.hpp"
 #include "round/combiner.hpp"
+#include "round/countdown.hpp"
 #include "round/deadline.hpp"
 
 namespace tieline::round {
@@ -45,7 +46,7 @@ class Work {
   void receive(ReplicaId from, const peer::Stamp& best_base);
   void receive(ReplicaId from, center::CrewMessage message);
   void rebuild(store::Rebuilt done);
-  void tick();
+  void tick(std::optional<Instant> next_deadline);
 
  private:
   struct Held {
@@ -75,6 +76,7 @@ class Work {
   Site& site_;
   Area area_;
   Details details_;
+  Countdown countdown_;
   bool newcomer_;  ///< This replica has only just started, so the solve may have begun without it.
   bool under_way_ = false;
   bool prepared_ = false;

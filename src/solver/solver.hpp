@@ -24,6 +24,7 @@
 #include "grid/snapshot.hpp"
 #include "proto/peer.pb.h"
 #include "proto/results.pb.h"
+#include "solver/haste.hpp"
 
 namespace tieline::solver {
 
@@ -80,7 +81,8 @@ class AreaBase {
   [[nodiscard]] virtual const peer::Equivalent& equivalent() const = 0;
   [[nodiscard]] virtual Reply answer(const peer::Question& question, AnswerId id) const = 0;
   /// `others` has the equivalent of every other center.
-  [[nodiscard]] virtual std::shared_ptr<const OutageOwner> own(const PerCenter<peer::Equivalent>& others) const = 0;
+  [[nodiscard]] virtual std::shared_ptr<const OutageOwner> own(const PerCenter<peer::Equivalent>& others,
+                                                               SharedHaste haste) const = 0;
 };
 
 class AreaCase {
@@ -112,6 +114,6 @@ class AreaSolver {
 };
 
 /// The combiner's side of a base case. It needs no model.
-std::shared_ptr<Conductor> conduct_base(PerCenter<peer::Outline> outlines, Physics physics);
+std::shared_ptr<Conductor> conduct_base(PerCenter<peer::Outline> outlines, Physics physics, SharedHaste haste = {});
 
 }  // namespace tieline::solver

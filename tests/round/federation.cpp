@@ -370,15 +370,20 @@ void Federation::audit(int snapshot) {
   }
 }
 
+peer::Assessment Federation::assessment_at(ReplicaId id, const peer::Published& published) {
+  const std::string packed = fetch_bytes(id, published.assessment());
+  peer::Assessment assessment;
+  solver::unpack(packed, fetch_bytes(id, solver::roster_of(packed).value()), assessment);
+  return assessment;
+}
+
 void Federation::audit_area(ReplicaId id, const peer::Published& published, const peer::SealedArea& area,
                             const peer::BaseResult& reference) {
   const auto seal = fetch<center::Seal>(id, area.seal());
   ASSERT_EQ(seal.pin(), published.pin()) << "P1: sealed under another pin";
   ASSERT_EQ(seal.assessment(), published.assessment()) << "P2: centers hold different solutions";
 
-  const std::string packed = fetch_bytes(id, seal.assessment());
-  peer::Assessment assessment;
-  solver::unpack(packed, fetch_bytes(id, solver::roster_of(packed).value()), assessment);
+  const peer::Assessment assessment = assessment_at(id, published);
   ASSERT_EQ(assessment.ties_size(), reference.ties_size());
   for (int tie = 0; tie < reference.ties_size(); ++tie) {
     EXPECT_NEAR(assessment.ties(tie).p_from_mw(), reference.ties(tie).p_from_mw(), 0.02) << "P1: a torn snapshot";

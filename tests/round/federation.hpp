@@ -76,6 +76,7 @@ class Federation {
   Duration publish(int snapshot);
   /// Expects a solution from exactly this snapshot's inputs, which every running replica can read.
   void audit(int snapshot);
+  peer::Assessment assessment_at(ReplicaId id, const peer::Published& published);
   [[nodiscard]] bool refused_alone(int snapshot, CenterId center) const;
 
  private:

@@ -64,12 +64,19 @@ class MisreadAnswer : public ::testing::TestWithParam<Slip> {
       if (!GetParam()(questions_.at(response.nonce()), *response.mutable_answer())) {
         return false;
       }
+      if (const peer::Question& question = questions_.at(response.nonce()); question.has_batch()) {
+        has_slipped_in_a_batch = true;
+      } else {
+        slipped_outages.insert(question.path().outage());
+      }
       federation.world().after(5ms, [=, this] { federation.peers().inject(from, to, sent); });
       return true;
     });
   }
 
   Federation federation{1, {.deadline = 2s}};
+  bool has_slipped_in_a_batch = false;
+  std::set<std::uint64_t> slipped_outages;  ///< On the general path.
 
  private:
   std::map<std::uint64_t, peer::Question> questions_;  ///< By nonce.
@@ -81,10 +88,25 @@ TEST_P(MisreadAnswer, IsSolvedAgain) {
   EXPECT_GT(federation.counted("batches_reopened"), 0);
 }
 
+// Shortly before the deadline a hard outage is given up, and then rests on no answer.
 TEST_P(MisreadAnswer, IsNeverPublished) {
   slip([] { return true; });
   federation.submit_everywhere(1);
-  EXPECT_TRUE(federation.outcome(1).has_incomplete());
+  const peer::Record outcome = federation.outcome(1);
+  if (outcome.has_incomplete()) {
+    return;
+  }
+  EXPECT_GT(federation.counted("answer_misread"), 0);
+  EXPECT_FALSE(has_slipped_in_a_batch);
+  federation.audit(1);
+  std::set<std::uint64_t> undetermined;
+  const peer::Assessment assessment = federation.assessment_at({misread, 0}, outcome.published());
+  for (const peer::OutageResult& outage : assessment.outages()) {
+    if (outage.no_solution() == peer::REASON_UNDETERMINED) {
+      undetermined.insert(outage.key());
+    }
+  }
+  EXPECT_EQ(undetermined, slipped_outages);
 }
 
 // Two manifests may have the same public results and rest on other answers, so equal assessments do not show this.

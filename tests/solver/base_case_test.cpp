@@ -38,6 +38,29 @@ grid::Grid five_areas() {
   return synth::make_study(options).grid;
 }
 
+Conditions in_utmost_haste(Conditions conditions = {}) {
+  conditions.haste = std::make_shared<std::atomic<Haste>>(Haste::ends_hard_outages);
+  return conditions;
+}
+
+TEST(Haste, RefusesNoBaseCaseThatACurveOrARelaxationSolves) {
+  const auto [grid, outages, conditions] = random_study(71'000'093, 250);
+  EXPECT_EQ(Federation(grid, {}, in_utmost_haste(conditions)).solve()->base().refusal(), peer::REASON_NONE);
+}
+
+TEST(Haste, EndsTheLastResortsOfAHopelessBaseCaseAndKeepsItsSuspect) {
+  grid::Grid grid = five_areas();
+  const auto area = grid.buses.back().area;
+  for (grid::Bus& bus : grid.buses) {
+    bus.pd_mw *= bus.area == area ? 1000 : 1;
+  }
+  const auto whole = Federation(grid, {}, {}).solve();
+  const auto hurried = Federation(grid, {}, in_utmost_haste()).solve();
+  EXPECT_EQ(hurried->base().refusal(), peer::REASON_DIVERGED);
+  EXPECT_THAT(hurried->base().suspect_centers(), ::testing::ElementsAre(whole->base().suspect_centers().at(0)));
+  EXPECT_LT(hurried->base_case.exchanges, whole->base_case.exchanges / 2);
+}
+
 /// The lines with the largest angles across them, of the ties or of the others.
 std::vector<grid::Branch> most_opened(const grid::Grid& grid, bool ties, std::size_t count) {
   std::vector<grid::Branch> lines;

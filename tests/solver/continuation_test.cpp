@@ -305,6 +305,35 @@ TEST(HardOutages, ThatTheSnapshotsBoundCutsShortAreUndetermined) {
   EXPECT_GT(cut_short, 10);
 }
 
+TEST(HardOutages, ThatHasteCutsShortAreUndetermined) {
+  RandomStudy study =
+      read_kept_case(TIELINE_SOURCE_DIR "/tests/solver/cases/base-solution-past-a-fold/5016510.m").study;
+  std::erase_if(study.outages, [](const grid::Outage& each) { return !each.id.starts_with("generator-1"); });
+  const auto whole = Federation(study.grid, study.outages, study.conditions).solve();
+  std::map<Haste, int> cut_short;
+  for (const Haste level : {Haste::ends_last_resorts, Haste::ends_searches, Haste::ends_hard_outages}) {
+    for (int answers = 1; answers < 3000; answers *= 3) {
+      const auto haste = std::make_shared<std::atomic<Haste>>();
+      int left = std::numeric_limits<int>::max();
+      const Tap hurry = [&](CenterId, const auto&, const auto&) { *haste = --left > 0 ? Haste::none : level; };
+      study.conditions.haste = haste;
+      study.conditions.tap = &hurry;
+      const auto run = Federation(study.grid, study.outages, study.conditions).solve_base();
+      left = answers;
+      run->solve_outages();
+      for (const grid::Outage& outage : study.outages) {
+        const peer::Reason reason = run->outage(outage.id).no_solution();
+        const peer::Reason right = whole->outage(outage.id).no_solution();
+        EXPECT_THAT(reason, ::testing::AnyOf(right, peer::REASON_UNDETERMINED)) << outage.id << " after " << answers;
+        cut_short[level] += reason != right ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_EQ(cut_short[Haste::ends_last_resorts], 0);
+  EXPECT_GT(cut_short[Haste::ends_searches], 0);
+  EXPECT_GT(cut_short[Haste::ends_hard_outages], cut_short[Haste::ends_searches]);
+}
+
 TEST(HardOutages, InLongStepsAreNoCollapseAtTheWholeOutage) {
   const RandomStudy study = one_outage_of(84'000'457, "branch-269", 0);
   const auto run = Federation(study.grid, study.outages, study.conditions).solve();

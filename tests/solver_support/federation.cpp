@@ -92,7 +92,7 @@ Solve::Solve(const PerCenter<std::vector<std::shared_ptr<const AreaSolver>>>& so
     }
   }
   std::vector<std::shared_ptr<Conductor>> none;
-  base_ = drive(*conduct_base(std::move(outlines), conditions.physics), base_case, none).base.value();
+  base_ = drive(*conduct_base(std::move(outlines), conditions.physics, conditions.haste), base_case, none).base.value();
   if (base_.refusal() == peer::REASON_NONE) {
     settle();
     seal();
@@ -174,7 +174,7 @@ std::vector<std::shared_ptr<Conductor>> Solve::first_conductors() {
       }
     }
     for (const auto& base : center.bases) {
-      add_beside(owning, [&] { owners_.push_back(base->own(others)); });
+      add_beside(owning, [&] { owners_.push_back(base->own(others, conditions_.haste)); });
     }
     const std::shared_ptr<const OutageOwner>& owner = owners_.back();
     for (std::size_t batch = 0; conditions_.lanes && batch < center.solver->batch_count(); ++batch) {
@@ -182,7 +182,8 @@ std::vector<std::shared_ptr<Conductor>> Solve::first_conductors() {
     }
     for (int outage = 0; !conditions_.lanes && outage < std::ssize(center.solver->keys()); ++outage) {
       conductors.push_back(dynamic_cast<const AreaOwner&>(*owner).conduct_alone(outage));
-      dynamic_cast<OutageConductor&>(*conductors.back()).set_handover({.budget = {owner, conditions_.budget}});
+      dynamic_cast<OutageConductor&>(*conductors.back())
+          .set_handover({.budget = {owner, conditions_.budget}, .haste = conditions_.haste});
     }
   }
   return conductors;

@@ -30,6 +30,7 @@ struct Conditions {
   SnapshotBudget* budget = nullptr;  ///< Bounds the outages that skip the lanes, which have no other.
   /// May change each message on its way.
   const Tamper* tamper = nullptr;
+  SharedHaste haste;
 };
 
 /// What one conductor took.

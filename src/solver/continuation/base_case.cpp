@@ -63,6 +63,9 @@ class BaseCase {
     if (problem_.has_last_solution && !is_answer(best_)) {
       co_await search_from_last_solution();
     }
+    if (coordinator_.was_cut_short() && !is_answer(best_)) {
+      co_return refusal();
+    }
     if (best_.reason == peer::REASON_SHORTFALL && !origin_) {
       origin_ = co_await begin(problem_.start(Start::MODEL));  // It tells whose ties the snapshot moves.
     }
@@ -74,6 +77,14 @@ class BaseCase {
     }
     co_return best_;
   }
+
+  /// No curve or relaxation has led to a solution. What is left seldom does, and haste may end it.
+  void come_to_last_resorts() {
+    is_at_last_resorts_ = true;
+    coordinator_.heed(problem_.handover.haste, Haste::ends_last_resorts, Haste::ends_last_resorts);
+  }
+  [[nodiscard]] bool is_at_last_resorts() const { return is_at_last_resorts_; }
+  [[nodiscard]] bool was_cut_short() const { return coordinator_.was_cut_short(); }
 
  private:
   [[nodiscard]] static bool is_answer(const Verdict& verdict) {
@@ -93,6 +104,9 @@ class BaseCase {
     if (!best_.is_sound()) {
       consider(co_await upper_twin_of(coordinator_, lower_, base_tolerance));
     }
+    if (best_.reason != peer::REASON_NONE && !problem_.parties->slack_ends.must_restart()) {
+      come_to_last_resorts();
+    }
     if (problem_.is_small && !is_settled()) {
       co_await fall_back(std::max(continuation::lockstep_exchanges - (coordinator_.exchanges() - spent),
                                   continuation::base_fallback_exchanges));
@@ -108,7 +122,11 @@ class BaseCase {
     co_return true;
   }
 
+  /// That is brief and tells the suspects best, so it goes on for longer than the other last resorts.
   Task<bool> search_from_last_solution() {
+    if (is_at_last_resorts_) {
+      coordinator_.heed(problem_.handover.haste, Haste::ends_searches, Haste::ends_searches);
+    }
     const Verdict warm = co_await solve_directly(Start::LAST_SOLUTION);
     consider(warm);
     if (warm.lift && !warm.point.any(&Answer::has_shifted)) {
@@ -161,7 +179,11 @@ class BaseCase {
     if (is_done()) {
       co_return true;
     }
-    origin_ = co_await begin(problem_.start(kind));
+    const CheckedPoint start = co_await begin(problem_.start(kind));
+    if (!start) {
+      co_return true;
+    }
+    origin_ = start;
     const Verdict verdict = co_await follow_from(origin_);
     folded_ = verdict.folded;
     consider(verdict, Standing::implausible);
@@ -249,14 +271,30 @@ class BaseCase {
   Verdict best_;
   Verdict lower_;  ///< The last root on the lower branch that may have a twin.
   bool ran_out_ = false;
+  bool is_at_last_resorts_ = false;
   std::vector<CenterId> folded_;
 };
 
 }  // namespace
 
 Task<Verdict> solve_base_case(Channel& channel, const IslandProblem& problem) {
-  BaseCase base_case(channel, problem);
-  co_return co_await base_case.solve();
+  std::optional<Verdict> refusal;  // Of a solve that came to its last resorts, and then had to begin again.
+  for (;;) {
+    BaseCase base_case(channel, problem);
+    if (refusal) {
+      base_case.come_to_last_resorts();
+    }
+    const Verdict verdict = co_await base_case.solve();
+    if (refusal && base_case.was_cut_short() && verdict.reason != peer::REASON_NONE) {
+      co_return *refusal;
+    }
+    if (!problem.parties->slack_ends.restart()) {
+      co_return verdict;
+    }
+    if (base_case.is_at_last_resorts() && verdict.reason != peer::REASON_NONE) {
+      refusal = verdict;
+    }
+  }
 }
 
 }  // namespace tieline::solver

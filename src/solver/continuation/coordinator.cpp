@@ -125,7 +125,8 @@ bool Coordinator::has_budget() const {
     return false;
   }
   const bool is_over_bound = (outage_ != OutageKey{} && !traffic_->work.is_within(continuation::outage_work)) ||
-                             (snapshot_budget_ && !snapshot_budget_->allows(is_searching()));
+                             (snapshot_budget_ && !snapshot_budget_->allows(is_searching())) ||
+                             has_reached(haste_, is_searching() ? last_haste_in_a_search_ : last_haste_);
   traffic_->was_cut_short = traffic_->was_cut_short || is_over_bound;
   return !is_over_bound;
 }

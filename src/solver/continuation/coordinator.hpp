@@ -78,7 +78,14 @@ class Coordinator {
   void catch_up(int exchanges) { exchanges_ = exchanges; }
   /// Of exchanges and work. A solve that must restart, by the parties' `slack_ends`, has none.
   [[nodiscard]] bool has_budget() const;
-  /// The bound on the outage's whole work, or on the snapshot's, has denied a question that its budget allowed.
+  /// From now on it also stops at that haste or, after its first questions, at the second.
+  void heed(SharedHaste haste, Haste last, Haste last_in_a_search) {
+    haste_ = std::move(haste);
+    last_haste_ = last;
+    last_haste_in_a_search_ = last_in_a_search;
+  }
+  /// Haste, or the bound on the outage's whole work or on the snapshot's, has denied a question that its budget
+  /// allowed.
   [[nodiscard]] bool was_cut_short() const { return traffic_->was_cut_short; }
 
   /// This coordinator, or one beside it, has met a point at which no plant holds a voltage.
@@ -155,6 +162,9 @@ class Coordinator {
   std::shared_ptr<const Parties> parties_;
   OutageKey outage_;
   std::shared_ptr<SnapshotBudget> snapshot_budget_;
+  SharedHaste haste_;
+  Haste last_haste_{};
+  Haste last_haste_in_a_search_{};
   std::optional<SlackRange> slack_range_;
   bool stops_at_set_points_ = false;
   bool wants_whole_jacobians_ = false;

@@ -85,6 +85,7 @@ Task<Verdict> on_upper_branch(Coordinator& coordinator, CheckedPoint start, Verd
 
 Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, OutageKey key) {
   Coordinator coordinator(channel, problem.parties, key, problem.handover.budget);
+  coordinator.heed(problem.handover.haste, Haste::ends_hard_outages, Haste::ends_searches);
   coordinator.set_budget(continuation::outage_exchanges);
   const CheckedPoint start = co_await coordinator.begin(problem.start(peer::PathStart::LAST_SOLUTION));
   if (!start) {

@@ -34,17 +34,15 @@ class TiedIsland {
     }
   }
 
-  Task<peer::BaseResult> solve(Channel& channel) {
+  Task<peer::BaseResult> solve(Channel& channel, SharedHaste haste) {
     const bool is_small =
         parties_->x_count <= continuation::small_network_ties &&
         std::ranges::all_of(parties_->others, [&](const auto& each) { return outlines_.at(each.center).is_small(); });
     IslandProblem problem{parties_, is_small, [this](Start::Kind kind) { return start(kind); }};
     problem.has_last_solution = midpoint_voltages(Start::LAST_SOLUTION) != midpoint_voltages(Start::MODEL);
     problem.prepare_no_load = [&] { return learn_no_load_angles(channel); };
-    Verdict verdict = co_await solve_base_case(channel, problem);
-    while (parties_->slack_ends.restart()) {
-      verdict = co_await solve_base_case(channel, problem);
-    }
+    problem.handover.haste = std::move(haste);
+    const Verdict verdict = co_await solve_base_case(channel, problem);
     peer::BaseResult result;
     result.set_refusal(verdict.reason);
     for (const CenterId center : verdict.suspects) {
@@ -167,10 +165,10 @@ class TiedIsland {
 }  // namespace
 
 Task<peer::BaseResult> solve_island_base(Channel& channel, const PerCenter<peer::Outline>& outlines,
-                                         const Island& island) {
+                                         const Island& island, SharedHaste haste) {
   if (!island.live_ties.empty()) {
     TiedIsland base(outlines, island);
-    co_return co_await base.solve(channel);
+    co_return co_await base.solve(channel, std::move(haste));
   }
   const PerCenter<peer::Answer> answers = co_await leave_to_one_area(channel, island.scopes, {});
   peer::BaseResult result;

@@ -14,6 +14,7 @@ namespace tieline::solver {
 struct Handover {
   int exchanges = 0;
   std::shared_ptr<SnapshotBudget> budget;  ///< Of the owner. Null where another area solves the outage for it.
+  SharedHaste haste;
 };
 
 /// One island's equations, as their conductor sees them.

@@ -85,9 +85,10 @@ class Grouping final : public Conductor {
 
 }  // namespace
 
-AreaOwner::AreaOwner(std::shared_ptr<const IslandMap> map)
+AreaOwner::AreaOwner(std::shared_ptr<const IslandMap> map, SharedHaste haste)
     : map_(std::move(map)),
-      budget_(std::make_shared<SnapshotBudget>(continuation::snapshot_work, continuation::snapshot_search_work)) {
+      budget_(std::make_shared<SnapshotBudget>(continuation::snapshot_work, continuation::snapshot_search_work)),
+      haste_(std::move(haste)) {
   const SettledArea& area = map_->area();
   std::map<std::uint32_t, std::vector<std::vector<int>>> by_island;
   for (const std::vector<int>& outages : area.whole().solver->batches()) {
@@ -169,7 +170,7 @@ std::shared_ptr<Conductor> AreaOwner::conduct(std::size_t batch) const {
   const bool is_small = solver::is_small(*map_->area().whole().network);
   return std::make_shared<Grouping>(std::move(whole),
                                     is_small ? continuation::small_group_window : continuation::group_window,
-                                    Handover{.budget = budget_});
+                                    Handover{.budget = budget_, .haste = haste_});
 }
 
 }  // namespace tieline::solver

@@ -12,7 +12,7 @@ namespace tieline::solver {
 /// Deals each batch of an area's outages out to the lanes of the islands that they are in.
 class AreaOwner final : public OutageOwner {
  public:
-  explicit AreaOwner(std::shared_ptr<const IslandMap> map);
+  AreaOwner(std::shared_ptr<const IslandMap> map, SharedHaste haste);
 
   [[nodiscard]] std::shared_ptr<Conductor> conduct(std::size_t batch) const override;
   /// By the general path, whatever the outage.
@@ -32,6 +32,7 @@ class AreaOwner final : public OutageOwner {
 
   std::shared_ptr<const IslandMap> map_;
   std::shared_ptr<SnapshotBudget> budget_;
+  SharedHaste haste_;
   std::vector<Batch> batches_;
   std::map<std::uint32_t, std::shared_ptr<const OutageOwner>> lanes_;
 };

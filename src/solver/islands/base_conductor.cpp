@@ -26,9 +26,10 @@ peer::Island describe(const Part& part) {
 
 class BaseConductor final : public ScriptedConductor {
  public:
-  BaseConductor(PerCenter<peer::Outline> outlines, Physics physics)
+  BaseConductor(PerCenter<peer::Outline> outlines, Physics physics, SharedHaste haste)
       : outlines_(std::move(outlines)),
         physics_(physics),
+        haste_(std::move(haste)),
         ties_(match_halves(outlines_)),
         parts_(parts_of(outlines_, ties_.dead)),
         dc_lines_(match_dc_ends(outlines_, parts_)) {
@@ -143,7 +144,7 @@ class BaseConductor final : public ScriptedConductor {
         }
       }
     }
-    co_return co_await solve_island_base(channel, outlines_, island);
+    co_return co_await solve_island_base(channel, outlines_, island, haste_);
   }
 
   /// The result has only the answers.
@@ -233,6 +234,7 @@ class BaseConductor final : public ScriptedConductor {
 
   PerCenter<peer::Outline> outlines_;
   Physics physics_;
+  SharedHaste haste_;
   std::uint32_t base_decades_ = UINT32_MAX;
   bool forget_ = false;
   TieList ties_;
@@ -245,8 +247,8 @@ class BaseConductor final : public ScriptedConductor {
 
 }  // namespace
 
-std::shared_ptr<Conductor> conduct_base(PerCenter<peer::Outline> outlines, Physics physics) {
-  return std::make_shared<BaseConductor>(std::move(outlines), physics);
+std::shared_ptr<Conductor> conduct_base(PerCenter<peer::Outline> outlines, Physics physics, SharedHaste haste) {
+  return std::make_shared<BaseConductor>(std::move(outlines), physics, std::move(haste));
 }
 
 }  // namespace tieline::solver

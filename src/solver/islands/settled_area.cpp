@@ -137,8 +137,10 @@ Reply SettledArea::answer_one(const peer::Question& question, AnswerId id) const
   return reply;
 }
 
-std::shared_ptr<const OutageOwner> SettledArea::own(const PerCenter<peer::Equivalent>& others) const {
-  return std::make_shared<const AreaOwner>(std::make_shared<const IslandMap>(shared_from_this(), others));
+std::shared_ptr<const OutageOwner> SettledArea::own(const PerCenter<peer::Equivalent>& others,
+                                                    SharedHaste haste) const {
+  return std::make_shared<const AreaOwner>(std::make_shared<const IslandMap>(shared_from_this(), others),
+                                           std::move(haste));
 }
 
 void mark_island(std::optional<center::Detail>& detail, std::uint32_t number) {

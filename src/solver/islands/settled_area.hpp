@@ -28,7 +28,8 @@ class SettledArea final : public AreaBase, public std::enable_shared_from_this<S
 
   [[nodiscard]] const peer::Equivalent& equivalent() const override { return equivalent_; }
   [[nodiscard]] Reply answer(const peer::Question& question, AnswerId id) const override;
-  [[nodiscard]] std::shared_ptr<const OutageOwner> own(const PerCenter<peer::Equivalent>& others) const override;
+  [[nodiscard]] std::shared_ptr<const OutageOwner> own(const PerCenter<peer::Equivalent>& others,
+                                                       SharedHaste haste) const override;
 
   [[nodiscard]] const IslandModel& whole() const { return division_->whole(); }
   [[nodiscard]] const std::vector<OwnIsland>& islands() const { return islands_; }

@@ -1,0 +1,53 @@
+#include "round/countdown.hpp"
+
+#include <algorithm>
+#include <array>
+
+namespace tieline::round {
+namespace {
+
+using solver::Haste;
+
+/// An ending is all that follows the last outage. Among far siblings it takes seven round trips, and a failure more.
+constexpr int round_trips_of_an_ending = 10;
+/// It also takes this part of the work's time, for what must be computed and stored.
+constexpr double share_of_an_ending = 0.05;
+
+/// A snapshot without long searches takes about so many from its start.
+constexpr int endings_of_a_snapshot = 3;
+
+struct Mark {
+  Haste haste;
+  int endings = 0;        ///< Before the deadline.
+  double most_share = 0;  ///< Of the work's time, so that a snapshot which begins late still has its hard outages.
+  bool yields = false;    ///< It comes sooner for the sake of a snapshot that waits.
+};
+
+/// After a base case, another island's outages still need their turn. After the searches, so do the outages that have
+/// waited behind them.
+constexpr std::array marks{Mark{Haste::ends_last_resorts, 3, 0.5, true}, Mark{Haste::ends_searches, 2, 0.4, true},
+                           Mark{Haste::ends_hard_outages, 1, 0.3, false}};
+
+}  // namespace
+
+void Countdown::tick(Instant deadline, std::optional<Instant> next_deadline) {
+  using Seconds = std::chrono::duration<double>;
+  const Instant now = site_.runtime.now();
+  began_at_ = began_at_.value_or(now);
+  const Seconds whole = deadline - *began_at_;
+  const Seconds ending = share_of_an_ending * whole + round_trips_of_an_ending * site_.liveness.longest_round_trip();
+  const Seconds yielded =
+      next_deadline ? std::max<Seconds>(Seconds(), endings_of_a_snapshot * ending - (*next_deadline - deadline))
+                    : Seconds();
+  for (const Mark& mark : marks) {
+    const Seconds reserve = mark.endings * ending + (mark.yields ? yielded : Seconds());
+    if (*haste_ < mark.haste && deadline - now < std::min(reserve, mark.most_share * whole)) {
+      *haste_ = mark.haste;
+      if (mark.haste == Haste::ends_searches) {
+        site_.post.count("hurried");
+      }
+    }
+  }
+}
+
+}  // namespace tieline::round

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+
+#include "round/site.hpp"
+#include "solver/haste.hpp"
+
+namespace tieline::round {
+
+/// Hurries one snapshot's conductors at this replica, so that time is left to seal and decide what they have.
+class Countdown {
+ public:
+  explicit Countdown(Site& site) : site_(site) {}
+
+  [[nodiscard]] solver::SharedHaste haste() const { return haste_; }
+  /// The time that the work has counts from the first call. A snapshot that waits for this one may have
+  /// `next_deadline`.
+  void tick(Instant deadline, std::optional<Instant> next_deadline);
+
+ private:
+  Site& site_;
+  std::optional<Instant> began_at_;
+  std::shared_ptr<std::atomic<solver::Haste>> haste_ = std::make_shared<std::atomic<solver::Haste>>();
+};
+
+}  // namespace tieline::round

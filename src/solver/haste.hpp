@@ -1,0 +1,26 @@
+#pragma once
+
+// The solver has no clock. Its caller says when the deadline is so near that going on would cost the whole snapshot.
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+
+namespace tieline::solver {
+
+/// Each also ends what those before it end.
+enum class Haste : std::uint8_t {
+  none,
+  ends_last_resorts,  ///< Of a base case in which no curve or relaxation has led to a solution.
+  ends_searches,      ///< All that follows a hard outage's first questions. Such an outage is undetermined.
+  ends_hard_outages
+};
+
+/// It only rises. Where it is null, there is no deadline.
+using SharedHaste = std::shared_ptr<const std::atomic<Haste>>;
+
+inline bool has_reached(const SharedHaste& haste, Haste level) {
+  return haste && *haste >= level;
+}
+
+}  // namespace tieline::solver
