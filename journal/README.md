@@ -186,6 +186,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [founders-with-other-settings-look-healthy](founders-with-other-settings-look-healthy.md) | Founders with different charters looked healthy |
 | [full-disks-take-latest-away](full-disks-take-latest-away.md) | Full disks took `latest` away |
 | [full-disks-that-differ-never-restart](full-disks-that-differ-never-restart.md) | Disks that filled a snapshot apart never became healthy again |
+| [full-minority-stalls-all-after-an-amendment](full-minority-stalls-all-after-an-amendment.md) | Replicas that could not store an amendment got every snapshot refused |
 | [gaps-in-the-checks](gaps-in-the-checks.md) | Gaps in the checks, and which are closed |
 | [growth-waits-for-one-dead-replica](growth-waits-for-one-dead-replica.md) | A growth waited for one dead replica |
 | [huge-angle-makes-outages-unreadable](huge-angle-makes-outages-unreadable.md) | A huge reference angle made outages unreadable |
@@ -199,9 +200,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [large-outages-exhaust-memory](large-outages-exhaust-memory.md) | Outages of many rows exhausted a replica's memory |
 | [largest-number-as-pmax](largest-number-as-pmax.md) | A huge PMAX got the snapshot refused |
 | [largest-number-as-reactive-limit](largest-number-as-reactive-limit.md) | A huge reactive limit gave a unit 0 MVAr |
+| [last-regulating-unit-lost](last-regulating-unit-lost.md) | The loss of the last unit that holds a voltage |
 | [last-regulating-unit-lost-in-large-areas](last-regulating-unit-lost-in-large-areas.md) | The loss of the last regulating unit, in long steps |
 | [last-regulating-unit-lost-still-unsolved](last-regulating-unit-lost-still-unsolved.md) | Losing the last regulating unit still left outages unsolved |
-| [last-regulating-unit-lost](last-regulating-unit-lost.md) | The loss of the last unit that holds a voltage |
 | [last-state-404-in-another-island](last-state-404-in-another-island.md) | A collapse's last state was 404 in another island |
 | [last-state-misreports-reactive-output](last-state-misreports-reactive-output.md) | A last state showed reserve that a plant lacked |
 | [last-state-share-null-at-a-dark-owner](last-state-share-null-at-a-dark-owner.md) | A last state had no share at its dark owner |
@@ -227,6 +228,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [margin-depends-on-the-last-snapshot](margin-depends-on-the-last-snapshot.md) | A margin of 0 for 0.41 |
 | [margin-of-a-large-network-passes-a-turn](margin-of-a-large-network-passes-a-turn.md) | A large network's long steps can pass over a turn |
 | [margin-out-without-a-series-capacitor](margin-out-without-a-series-capacitor.md) | An update of a Jacobian gave the determinant the wrong sign |
+| [meshed-feeders-all-take-the-general-path](meshed-feeders-all-take-the-general-path.md) | Rings of cables sent nearly every outage down the general path |
 | [metrics-scrape-crashes-replica](metrics-scrape-crashes-replica.md) | A scrape of /metrics crashed the replica |
 | [metrics-scrape-gives-torn-solution](metrics-scrape-gives-torn-solution.md) | A scrape of /metrics tore a solution |
 | [minor-island-published-on-the-lower-branch](minor-island-published-on-the-lower-branch.md) | A minor island on the lower branch |
@@ -317,13 +319,13 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [stray-disk-poisons-its-siblings](stray-disk-poisons-its-siblings.md) | A stray disk erased its siblings' solutions |
 | [submissions-wait-behind-too-much-work](submissions-wait-behind-too-much-work.md) | Submissions waited behind a snapshot that was too much work |
 | [suspected-losses-in-the-store](suspected-losses-in-the-store.md) | Suspected losses in the store |
-| [switchback-in-a-large-area-is-a-collapse](switchback-in-a-large-area-is-a-collapse.md) | In a large area, limits that switched together passed for a nose |
 | [switchback-in-a-large-area-is-a-collapse](switchback-in-a-large-area-is-a-collapse.md) | In a large network, a switchback can still pass for a nose |
 | [table-passed-over-and-never-named](table-passed-over-and-never-named.md) | A table was passed over and never named |
 | [tapped-series-compensated-line-refused](tapped-series-compensated-line-refused.md) | The signs of the lower branch, checked under less load |
 | [tests-side-by-side](tests-side-by-side.md) | Running the Python tests side by side, and keeping open bugs in them |
 | [thousands-separator-read-as-comment](thousands-separator-read-as-comment.md) | 1,104.00 MW was read as 1 MW |
 | [tied-rival-is-confirmed-afterwards](tied-rival-is-confirmed-afterwards.md) | A rival that was told "tied" was confirmed afterwards |
+| [tokens-behind-a-link-are-not-followed](tokens-behind-a-link-are-not-followed.md) | Dropped tokens went on working behind a symbolic link |
 | [unsaved-charter-is-never-retried](unsaved-charter-is-never-retried.md) | A charter that met a full disk was never saved again |
 | [up-stops-a-replica-over-a-stale-model](up-stops-a-replica-over-a-stale-model.md) | `up` stopped a healthy replica over a model that was no longer used |
 | [upgrade-reads-an-old-outage-on-a-twin-root](upgrade-reads-an-old-outage-on-a-twin-root.md) | After an upgrade, an outage read back on a twin root |

@@ -11,7 +11,8 @@ no gap.
 
 **Fix.** The low-rank correction already has the responses at the lost lines' ends. From them `added_impedance_pu` gives
 how much weaker the outage leaves those buses, which bounds the same at every X-node. Over 2 pu, the outage takes the
-general path, whose test is on Newton's step and whose flows are fine.
+general path, whose test is on Newton's step and whose flows are fine. That bound proved
+[too wide](meshed-feeders-all-take-the-general-path.md), and is now taken at the X-nodes.
 
 I first thought of testing the tie's own impedance, which misses a cable behind a short tie, and of the area's
 `is_high`, which holds in nearly every real area.

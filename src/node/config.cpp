@@ -205,7 +205,7 @@ NodeConfig read_node_config(const fs::path& file, std::optional<FederationConfig
   }
   for (const Role role : {Role::read, Role::submit, Role::admin}) {
     config.tokens[role] = read_token(table, role);
-    config.token_files[role] = table.table("tokens").path(role_names.at(raw(role)));
+    config.token_files[role] = table.table("tokens").unresolved_path(role_names.at(raw(role)));
   }
   if (table.has("grace_s")) {
     config.grace = read_seconds(table, "grace_s");

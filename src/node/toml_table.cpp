@@ -112,7 +112,11 @@ double TomlTable::number(std::string_view key, double least, double most) const 
 }
 
 std::filesystem::path TomlTable::path(std::string_view key) const {
-  return std::filesystem::weakly_canonical(std::filesystem::absolute(file_).parent_path() / text(key));
+  return std::filesystem::weakly_canonical(unresolved_path(key));
+}
+
+std::filesystem::path TomlTable::unresolved_path(std::string_view key) const {
+  return std::filesystem::absolute(file_).parent_path() / text(key);
 }
 
 TomlTable TomlTable::table(std::string_view key) const {

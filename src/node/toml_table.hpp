@@ -35,6 +35,8 @@ class TomlTable {
   [[nodiscard]] double number(std::string_view key, double least, double most) const;
   /// Absolute. A relative one counts from the settings file.
   [[nodiscard]] std::filesystem::path path(std::string_view key) const;
+  /// The same with its symbolic links, for a file that is read again after they may have been switched.
+  [[nodiscard]] std::filesystem::path unresolved_path(std::string_view key) const;
   [[nodiscard]] TomlTable table(std::string_view key) const;
   [[nodiscard]] std::vector<TomlTable> tables(std::string_view key) const;
 

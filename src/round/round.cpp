@@ -187,14 +187,16 @@ class ReplicaRounds final : public Rounds {
   [[nodiscard]] bool seems_silent(ReplicaId replica) const override { return !site_.liveness.trusted(replica); }
 
  private:
-  /// A starting replica has its links up, so it must say that it takes no part, or others would wait for it.
+  /// A starting replica has its links up, so it must say that it takes no part, or others would wait for it. So must
+  /// one that has to start again under an amendment, which it cannot do while its disk is full or hangs.
   bool takes_part(ReplicaId asker) {
-    if (!started_) {
+    const bool is_starting = !started_ || site_.ledger.superseded();
+    if (is_starting) {
       peer::RoundMessage message;
       message.mutable_probe_reply()->set_starting(true);
       site_.post.send(asker, std::move(message));
     }
-    return started_;
+    return !is_starting;
   }
 
   /// Null if the snapshot is decided. The first word of a snapshot starts its deadline clock.

@@ -120,7 +120,7 @@ inline constexpr int slow_exchanges = 4;
 inline constexpr double firm_impedance_pu = 0.25;
 /// Past this, the ordinary tolerances and rounding could add up to 1e-4 pu of voltage, so the outage is loose.
 inline constexpr double loose_impedance_pu = 0.5;
-/// The X-nodes' weights come from the base case. An outage that leaves a bus behind this much more, as on a feeder's
+/// The X-nodes' weights come from the base case. An outage that leaves one behind this much more, as on a feeder's
 /// reserve cable, could hide a large error in the rounding of the flows, so it takes the general path.
 inline constexpr double most_added_impedance_pu = 2;
 /// The most that the remaining mismatches may still move an X-node, by the base equivalents. Those understate the error

@@ -65,3 +65,16 @@ def test_a_file_replaced_by_hand_counts_but_a_broken_one_locks_nobody_out(federa
     file.write_text(by_hand := "a-token-that-was-typed-in")
     assert within(5, lambda: takes(replica, by_hand))
     assert not takes(replica, replica.token)
+
+
+def test_tokens_are_followed_through_a_link_that_is_switched(federation):
+    replica = federation.replicas[0]
+    keys, earlier, later = (replica.folder / name for name in ("keys", "keys-1", "keys-2"))
+    federation.kill(replica)
+    keys.symlink_to(keys.rename(earlier))
+    federation.restart([replica])
+    shutil.copytree(earlier, later)
+    keys.unlink()
+    keys.symlink_to(later)
+    new = renew(federation, "--tokens", "--drop-old-tokens")
+    assert within(5, lambda: takes(replica, new) and not takes(replica, replica.token))

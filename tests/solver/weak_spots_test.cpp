@@ -42,6 +42,17 @@ TEST(WeakSpot, AVillageBehindASmallTransformerKeepsNoOutageFromTheLanes) {
   EXPECT_THAT(solve(grid, outages)->hard_outages, IsEmpty());
 }
 
+TEST(WeakSpot, ARingOfCablesThatHoldsNoTieIsOpenedInTheLanes) {
+  TwoAreas study({1, 1, 1});
+  study.outages.clear();
+  for (const auto& [from, to] : {std::pair(2, 5), {5, 6}, {6, 7}, {7, 2}}) {
+    study.grid.line(from, to, 2);
+    study.outages.push_back(study.loss_of_last_line());
+  }
+  study.grid.bus(6).pd_mw = 0.1;
+  EXPECT_THAT(solve(study.grid, study.outages)->hard_outages, IsEmpty());
+}
+
 TEST(WeakSpot, AFeederAtItsNoseBehindAPlantCostsNoExchange) {
   const auto exchanges = [](double loading) {
     auto [grid, outages] = TwoAreas({2});

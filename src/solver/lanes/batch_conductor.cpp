@@ -86,6 +86,14 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     return size;
   }
 
+  /// Their positions.
+  [[nodiscard]] std::vector<int> own_x_nodes() const {
+    std::vector<int> positions(area_.live_ties.size());
+    std::ranges::transform(area_.live_ties, positions.begin(),
+                           [this](int tie) { return area_.tables.bus_count + tie; });
+    return positions;
+  }
+
   void admit(Step& step) {
     std::vector<std::pair<int, OwnersChange>> admitted;
     std::vector<int> lines;
@@ -100,7 +108,9 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
       }
     }
     if (!admitted.empty()) {
-      model_.emplace(area_.tables, area_.live_ties, &*owner_->surroundings, area_.ends_of(lines));
+      std::vector<int> watched = area_.ends_of(lines);
+      std::ranges::copy(own_x_nodes(), std::back_inserter(watched));
+      model_.emplace(area_.tables, area_.live_ties, &*owner_->surroundings, std::move(watched));
     }
     for (auto& [outage, found] : admitted) {
       attempts_.push_back(attempt_at(outage, std::move(found)));
@@ -115,13 +125,14 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
       attempt->own.correction.list_wanted(wanted);
     }
     const std::vector<const float*> found = model_->responses(wanted);
+    const std::vector<int> x_nodes = own_x_nodes();
     for (std::span<const float* const> responses = found; const auto& attempt : attempts_) {
       attempt->own.correction.take(responses);
       double& size = attempt->effort.second;
       const double strain = attempt->own.correction.strain() + lanes::strain_by_power * size;
       size = std::isfinite(strain) ? strain : std::numeric_limits<double>::max();
-      attempt->failed =
-          !owner_->others.empty() && attempt->own.correction.added_impedance_pu() > lanes::most_added_impedance_pu;
+      attempt->failed = !owner_->others.empty() &&
+                        attempt->own.correction.added_impedance_pu(x_nodes) > lanes::most_added_impedance_pu;
     }
   }
 

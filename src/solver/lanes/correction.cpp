@@ -312,7 +312,7 @@ double Correction::strain() {
   return most;
 }
 
-double Correction::added_impedance_pu() const {
+double Correction::added_impedance_pu(std::span<const int> positions) const {
   if (cuts_.empty()) {
     return 0;
   }
@@ -321,15 +321,20 @@ double Correction::added_impedance_pu() const {
     weights[cut][cut] = 1;
   }
   factors_.value().solve(weights.view());
-  double most = 0;
   for (int cut = 0; cut < weights.columns(); ++cut) {
     weights[cut][cut] -= 1;
-    for (const int place : {cuts_[cut].near_place, cuts_[cut].near_place + 1}) {
-      double move = 0;
+  }
+  double most = 0;
+  for (const int position : positions) {
+    const int place = model_.place_of(position);
+    for (int cut = 0; cut < weights.columns(); ++cut) {
+      double angle = 0;
+      double magnitude = 0;
       for (int row = 0; row < weights.rows(); ++row) {
-        move += weights[row][cut] * responses_[row][place];
+        angle += weights[row][cut] * responses_[row][place];
+        magnitude += weights[row][cut] * responses_[row][place + 1];
       }
-      most = std::max(most, std::abs(move));
+      most = std::max({most, std::abs(angle), std::abs(magnitude)});
     }
   }
   return most;

@@ -80,8 +80,9 @@ class Correction {
 
   /// Before any solve, and after `take`: how far the lost lines alone move the voltages at their ends, to first order.
   [[nodiscard]] double strain();
-  /// After `strain`: by how much more than in the base case a unit of power at a lost line's end moves its voltage.
-  [[nodiscard]] double added_impedance_pu() const;
+  /// After `strain`: by how much more than in the base case a unit of power at a lost line's end moves any of these
+  /// watched positions. That bounds how much weaker the outage leaves them.
+  [[nodiscard]] double added_impedance_pu(std::span<const int> positions) const;
 
   /// After a solve: adds the w that corrects any further small step in `linear`, with the modes as they are.
   void respond(const LinearLanes& linear, int lane, std::vector<Side>& sides);
