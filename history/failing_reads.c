@@ -1,5 +1,5 @@
 // Makes reads fail with EIO, and changes no byte. Those of blobs fail while the file FAILING_BLOBS exists, and those of
-// rows.db after SOUND_ROW_READS that do not.
+// rows.db after SOUND_ROW_READS that do not, or from the offset ROWS_FAIL_FROM on.
 
 #include <errno.h>
 #include <stdatomic.h>
@@ -28,7 +28,9 @@ ssize_t read(int descriptor, void* bytes, size_t size) {
 ssize_t pread64(int descriptor, void* bytes, size_t size, off_t place) {
   static atomic_int reads;
   const char* sound = getenv("SOUND_ROW_READS");
-  if (sound != NULL && is_at(descriptor, "/rows.db") && reads++ >= atoi(sound)) {
+  const char* first = getenv("ROWS_FAIL_FROM");
+  if ((sound != NULL && is_at(descriptor, "/rows.db") && reads++ >= atoi(sound)) ||
+      (first != NULL && is_at(descriptor, "/rows.db") && place >= atol(first))) {
     errno = EIO;
     return -1;
   }

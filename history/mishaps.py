@@ -21,12 +21,12 @@ from history.client import Node
 from history.episode import RECOVERY_S, Episode
 from history.machines import Machine
 from history.record import now_s
+from history.write_ahead_log import LOG_FRAME, LOG_HEADER
 
 EXIT_S = 20
 NOTICE_S = 4
 """A replica looks at its archive every second."""
 READ_BACK_S = 30
-LOG_HEADER, LOG_FRAME = 32, 24 + 4096
 
 
 class Mishaps(Episode):
@@ -88,10 +88,10 @@ class Mishaps(Episode):
         logged = {machine: len(machine.log()) for machine in center}
         flag = Path("/run/blobs-fail")
         for machine in center:
-            machine.start(environment=_failing_reads(SOUND_ROW_READS=str(self._draw.randint(4, 10))))
+            machine.start(environment=failing_reads(SOUND_ROW_READS=str(self._draw.randint(4, 10))))
             if (code := machine.await_exit(EXIT_S)) != 1:
                 self._fault.complaints.append(f"{machine.node.name} could not read its rows: exit code {code}")
-            machine.start(environment=_failing_reads(FAILING_BLOBS=str(flag)))
+            machine.start(environment=failing_reads(FAILING_BLOBS=str(flag)))
         self._await_health(center)
         flag.touch()
         for snapshot in self._draw.choices(list(self._workload.readers.published), k=6):
@@ -224,7 +224,7 @@ def _lose_archive(machine: Machine) -> None:
     shutil.rmtree(_archive_of(machine), ignore_errors=True)
 
 
-def _failing_reads(**settings: str) -> dict[str, str]:
+def failing_reads(**settings: str) -> dict[str, str]:
     """An environment. See `failing_reads.c`."""
     library = Path("/run/failing_reads.so")
     if not library.exists():

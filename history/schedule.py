@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator
 
 from history.client import Node
+from history.database_mishaps import DatabaseMishaps
 from history.episode import Episode
 from history.faults import Faults
 from history.lost_disks import LostDisks
@@ -21,8 +22,9 @@ EPISODES: dict[str, type[Episode]] = {
 }
 NAMES = list(EPISODES)
 MISHAPS = [name for name in vars(Mishaps) if not name.startswith("_")]
-"""These strike only when they are named."""
-EPISODES |= dict.fromkeys(MISHAPS, Mishaps)
+DATABASE_MISHAPS = [name for name in vars(DatabaseMishaps) if not name.startswith("_")]
+"""Both kinds strike only when they are named."""
+EPISODES |= dict.fromkeys(MISHAPS, Mishaps) | dict.fromkeys(DATABASE_MISHAPS, DatabaseMishaps)
 
 
 def _shuffled(names: list[str], draw: random.Random, seconds: float | None) -> Iterator[str]:

@@ -192,7 +192,7 @@ BUGS = (
         "src/store/database.cpp",
         "which_file); cause != 0)",
         "which_file); cause < 0)",
-        (gtest("real disk", "store", "RealFaults.*"),),
+        (gtest("real disk", "store", "RealFaults.*"), history("unreadable_page")),
     ),
     Bug(
         "failed-read-of-a-blob-taken-for-damage",
@@ -206,7 +206,7 @@ BUGS = (
         "src/store/data_folder.cpp",
         "database->keep_tally();",
         "",
-        (gtest("real disk", "store", "RealFaults.*"),),
+        (gtest("real disk", "store", "RealFaults.*"), history("hidden_mixture_of_pages")),
     ),
     Bug(
         "damaged-key-taken-for-an-absent-row",
