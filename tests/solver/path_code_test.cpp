@@ -8,6 +8,7 @@
 #include <numeric>
 #include <random>
 
+#include "base/malformed.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/continuation/coordinator.hpp"
 #include "solver_support/federation.hpp"
@@ -42,6 +43,15 @@ std::size_t send(peer::PathAnswer answer, const peer::PathAnswer& areas_last, pe
   restore(answer, rows, held);
   held = answer;
   return bytes;
+}
+
+TEST(PathCode, RefusesASizeThatItsCodeCannotHoldBeforeItTakesTheMemory) {
+  const std::vector<double> zeros(rows);
+  peer::PathQuestion question;
+  *question.mutable_rounded_tangent() = round_to(0, zeros);
+  EXPECT_EQ(restore(question.rounded_tangent(), rows), zeros);
+  question.mutable_rounded_tangent()->set_size(1 << 20);
+  EXPECT_THROW(restore(question), Malformed);
 }
 
 TEST(PathCode, AnAnswerReadsTheSameWhateverEitherSideHeldBefore) {

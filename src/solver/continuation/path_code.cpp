@@ -20,6 +20,7 @@ using Values = std::vector<double>;
 constexpr int most_bits = 52;
 /// No voltage is rounded more finely than a double holds an angle of a few turns.
 constexpr int least_voltage_exponent = -47;
+constexpr std::size_t longest_run = 16;
 
 template <typename List>
 Values values_of(const List& list) {
@@ -59,7 +60,6 @@ Counts counts_of(std::span<const double> known, int exponent, std::size_t size) 
 /// or P and Q, differ in size. It is short, since only a few ties of an area feel most outages.
 template <typename Visit>
 void for_each_run(std::size_t size, Visit visit) {
-  constexpr std::size_t longest_run = 16;
   for (std::size_t start = 0; start < size; start += 2 * longest_run) {
     for (std::size_t first = start; first < std::min(start + 2, size); ++first) {
       visit(first, std::min(longest_run, (size - first + 1) / 2));
@@ -129,6 +129,7 @@ peer::Rounded round_to(int exponent, std::span<const double> values, std::span<c
 
 Values restore(const peer::Rounded& rounded, std::size_t size, std::span<const double> known) {
   require(rounded.size() == size, "a rounded list covers its area's live halves");
+  require(size <= longest_run * (8 * rounded.counts().size() / order_bits), "a rounded list has a code for each run");
   const Counts counts = counts_of(known, rounded.exponent(), size);
   const double unit = std::ldexp(1, rounded.exponent());
   Values values(size);
