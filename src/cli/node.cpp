@@ -6,7 +6,6 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <boost/asio/signal_set.hpp>
 #include <csignal>
 #include <cstdlib>
 
@@ -14,6 +13,8 @@
 #include "base/check.hpp"
 #include "cli/commands.hpp"
 #include "cli/processes.hpp"
+#include "cli/restart.hpp"
+#include "cli/stop_signals.hpp"
 #include "node/scheduling.hpp"
 #include "node/succession.hpp"
 
@@ -54,14 +55,16 @@ struct Run {
   node::NodeConfig config;
   std::optional<center::LogCursor> stored_before;  ///< See Vault::hand_over.
   bool inherits_seat = false;
+  std::vector<std::uint64_t> lineage;
 };
 
 /// Runs until a signal, or until the ledger adopts a charter. It then gives the next run.
-std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tokens) {
+std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tokens,
+                         const store::RowsFailed& rows_failed) {
   // Time for the news, and the answer to the last approval, to go out.
   constexpr auto parting = std::chrono::milliseconds(250);
   node::require_own_place(run.config);
-  node::Node node(run.config);
+  node::Node node(run.config, rows_failed);
   if (run.stored_before) {
     node.replica().vault().carry_on_from(*run.stored_before);
     node.certificates().vouch_for_all();
@@ -69,22 +72,16 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
   if (run.inherits_seat) {
     node.replica().ledger().inherit_seat();
   }
+  node.replica().ledger().descend_from(run.lineage);
   const auto desk = node::Desk::create(node.replica());
-  boost::asio::signal_set signals(node.runtime().context(), SIGINT, SIGTERM);
+  StopSignals signals(node.runtime().context(), [&] { node.runtime().stop(); });
   std::optional<node::FederationConfig> next;
-  signals.async_wait([&](boost::system::error_code cancelled, int) {
-    if (!cancelled) {
-      next.reset();
-    }
-    signals.clear();  // Between runs, a signal ends the process at once.
-    node.runtime().stop();
-  });
   const auto succeed = [&] {
     node.replica().vault().hand_over([&](std::optional<center::LogCursor> stored) {
       run.stored_before = std::move(stored);
       next = node::take_charter(node);
       if (next) {
-        signals.cancel();
+        node.runtime().stop();
       }
     });
   };
@@ -120,13 +117,15 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
     node.runtime().stop();
   }});
   node.runtime().run();
+  const bool is_stopped = signals.release();
   if (displaced) {
     throw InputError("another process has started as this replica, and has taken its place in the federation");
   }
-  if (!next) {
+  if (!next || is_stopped) {
     return std::nullopt;
   }
   run.inherits_seat = node.replica().ledger().bequeaths_seat();
+  run.lineage = node.replica().ledger().lineage();
   run.config = node::under_charter(std::move(run.config), std::move(*next));
   return run;
 }
@@ -139,8 +138,12 @@ void run_node(const std::filesystem::path& config_file) {
   node::schedule_for_messages();
   std::signal(SIGPIPE, SIG_IGN);
   const auto tokens = std::make_shared<const node::Tokens>(config);
+  const auto rows_failed = [restart = Restart({"node", "--config", config_file})](const std::runtime_error& error) {
+    spdlog::error("event=restarting: the database is damaged or cannot be read ({})", error.what());
+    restart();
+  };
   for (std::optional<Run> run = Run{.config = std::move(config)}; run;) {
-    run = serve(std::move(*run), tokens);
+    run = serve(std::move(*run), tokens, rows_failed);
   }
   spdlog::info("event=stopping");
 }

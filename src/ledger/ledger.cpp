@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <ranges>
 #include <set>
 #include <utility>
@@ -93,6 +94,12 @@ class Replica final : public Ledger {
   }
   void override_wait() override { context_.override_given = true; }
   void inherit_seat() override { context_.heir = true; }
+  void descend_from(std::vector<std::uint64_t> lineage) override {
+    lineage_ = std::move(lineage);
+    if (!lineage_.empty()) {
+      lineage_.push_back(raw(context_.boot));
+    }
+  }
   void catch_up() override { follower_.ask_around(); }
   void follow(ReplicaId replica, Slot position) override {
     if (context_.membership.has(replica) && !forks_.differs(replica)) {
@@ -102,6 +109,7 @@ class Replica final : public Ledger {
 
   [[nodiscard]] bool enrolled() const override { return enrolled_ && context_.in_force(); }
   [[nodiscard]] bool bequeaths_seat() const override { return was_seated_ && !context_.displaced && !context_.forked; }
+  [[nodiscard]] std::vector<std::uint64_t> lineage() const override { return lineage_; }
   [[nodiscard]] Instant awake_since() const override {
     return context_.runtime.now() - ticked_at_ > 2 * tick_interval ? context_.runtime.now() : awake_since_;
   }
@@ -263,7 +271,11 @@ class Replica final : public Ledger {
     const BootId holder = context_.log.seat(context_.self).boot;
     if (holder == context_.boot) {
       was_seated_ = true;
-    } else if (was_seated_ && holder != BootId{} && !std::exchange(context_.displaced, true) && events_.displaced) {
+      if (lineage_.empty()) {
+        lineage_.push_back(raw(holder));
+      }
+    } else if (!lineage_.empty() && holder != BootId{} && std::ranges::count(lineage_, raw(holder)) == 0 &&
+               !std::exchange(context_.displaced, true) && events_.displaced) {
       events_.displaced();
     }
   }
@@ -322,6 +334,7 @@ class Replica final : public Ledger {
   Tally tally_{context_};
   bool enrolled_ = false;
   bool was_seated_ = false;
+  std::vector<std::uint64_t> lineage_;
   Instant ticked_at_ = context_.runtime.now();
   Instant awake_since_ = ticked_at_;
   std::optional<Request> early_request_;  ///< For a slot that is not open here yet.

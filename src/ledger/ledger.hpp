@@ -79,6 +79,8 @@ class Ledger {
   virtual void override_wait() = 0;
   /// Before any message: the run before this one, in the same process, bequeaths its seat.
   virtual void inherit_seat() = 0;
+  /// Before any message: the `lineage` of the run before this one. Any other boot that takes the seat displaces this.
+  virtual void descend_from(std::vector<std::uint64_t> lineage) = 0;
   /// Asks other replicas for entries beyond `position()`, when the caller has heard that there are some.
   virtual void catch_up() = 0;
   /// Fetches from a replica that the caller has heard to be at this position, if that is ahead.
@@ -87,6 +89,8 @@ class Ledger {
   [[nodiscard]] virtual bool enrolled() const = 0;
   /// For a run that is superseded: it was the last to hold its replica's seat, and has cast no vote since.
   [[nodiscard]] virtual bool bequeaths_seat() const = 0;
+  /// The boots of this process's runs, from the first that held the replica's seat. Empty if none has.
+  [[nodiscard]] virtual std::vector<std::uint64_t> lineage() const = 0;
   /// Its start, or the end of its last pause of over a second or two.
   [[nodiscard]] virtual Instant awake_since() const = 0;
   /// False once its disk has taken no entry for so long that it learns no more, and so can have nothing decided.

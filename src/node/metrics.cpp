@@ -43,9 +43,9 @@ Metrics::Metrics()
       disk_left_s_(gauge(registry_, "disk_left_seconds", "Until it is full at the recent pace, or +Inf.")),
       archive_out_of_reach_(gauge(registry_, "archive_out_of_reach", "1 if this replica cannot read its archive.")),
       ledger_position_(gauge(registry_, "ledger_position", "The highest ledger slot known here.")),
-      latest_published_(gauge(registry_, "latest_published_snapshot", "The ID that this run last saw published.")),
-      published_(counter(registry_, "snapshots_published", "Snapshots that this run saw published.")),
-      incomplete_(counter(registry_, "snapshots_incomplete", "Snapshots that this run saw refused.")),
+      latest_published_(gauge(registry_, "latest_published_snapshot", "The highest published ID known here.")),
+      published_(counter(registry_, "snapshots_published", "Snapshots published since this run caught up.")),
+      incomplete_(counter(registry_, "snapshots_incomplete", "Snapshots refused since this run caught up.")),
       cpu_s_(gauge(registry_, "cpu_seconds", "User and system time of this run.")),
       peak_memory_bytes_(gauge(registry_, "peak_memory_bytes", "The most that this run has had resident.")),
       events_(counters(registry_, "events", "Hedges, dropped messages and other events in solving snapshots.")),
@@ -66,12 +66,17 @@ std::string Metrics::render() const {
   return prometheus::TextSerializer().Serialize(registry_.Collect());
 }
 
-void Metrics::record(const ledger::Entry& entry) {
-  ledger_position_.Set(static_cast<double>(entry.slot));
-  if (entry.record.has_published()) {
+void Metrics::record_position(const ledger::Ledger& ledger) {
+  ledger_position_.Set(static_cast<double>(ledger.position()));
+  if (const std::optional<ledger::Entry> latest = ledger.latest_published()) {
+    latest_published_.Set(static_cast<double>(latest->record.published().snapshot()));
+  }
+}
+
+void Metrics::count_outcome(const peer::Record& record) {
+  if (record.has_published()) {
     published_.Increment();
-    latest_published_.Set(static_cast<double>(entry.record.published().snapshot()));
-  } else if (entry.record.has_incomplete()) {
+  } else if (record.has_incomplete()) {
     incomplete_.Increment();
   }
 }

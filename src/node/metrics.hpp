@@ -26,7 +26,9 @@ class Metrics {
   /// For a part of the node that has metrics of its own.
   [[nodiscard]] prometheus::Registry& registry() { return registry_; }
 
-  void record(const ledger::Entry& entry);
+  void record_position(const ledger::Ledger& ledger);
+  /// Not for what a start learns of the past, which would raise old alerts again.
+  void count_outcome(const peer::Record& record);
   void record(const round::Timeline& timeline);
   void record(const DiskOutlook& disk);
   void count(std::string_view event);

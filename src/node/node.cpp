@@ -5,7 +5,6 @@
 #include "node/certificates.hpp"
 #include "node/folder_owner.hpp"
 #include "node/host.hpp"
-#include "store/file_disk.hpp"
 
 namespace tieline::node {
 namespace {
@@ -44,12 +43,12 @@ void log_timeline(const round::Timeline& timeline) {
 
 }  // namespace
 
-Node::Node(NodeConfig config)
+Node::Node(NodeConfig config, store::RowsFailed rows_failed)
     : config_(with_own_folder(std::move(config))),
       certificates_(config_),
       runtime_(config_.threads, core_use, reserved_workers),
       archive_(config_.archive_link),
-      disk_(store::open_disk(config_.data_dir, runtime_.poster(), &archive_)),
+      disk_(store::open_disk(config_.data_dir, runtime_.poster(), &archive_, store::daily, std::move(rows_failed))),
       provenance_(take_ownership(config_, *disk_)),
       transport_(Transport::start(config_, metrics_, delivery())),
       replica_({.self = config_.self,
@@ -62,6 +61,7 @@ Node::Node(NodeConfig config)
                 .host = host_of(config_)},
                {runtime_, *disk_, transport_->peers(), transport_->siblings()}) {
   metrics_.certificate_expiry_s.Set(std::chrono::system_clock::to_time_t(*expiry(config_.certificate_pem)));
+  metrics_.record_position(replica_.ledger());
   replica_.subscribe(reporter());
   for (const peer::Amendment& approved : replica_.ledger().approved_here()) {
     trust_if_pending(approved);
@@ -150,7 +150,10 @@ Replica::Observer Node::reporter() {
           },
       .decided =
           [this](const ledger::Entry& entry) {
-            metrics_.record(entry);
+            metrics_.record_position(replica_.ledger());
+            if (replica_.ledger().enrolled()) {
+              metrics_.count_outcome(entry.record);
+            }
             log_outcome(config_.federation, entry);
             if (entry.record.has_approval() && CenterId{entry.record.approval().center()} == config_.self.center) {
               trust_if_pending(entry.record.approval().amendment());

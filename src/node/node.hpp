@@ -12,6 +12,7 @@
 #include "node/threaded_runtime.hpp"
 #include "node/transport/transport.hpp"
 #include "store/archive_reader.hpp"
+#include "store/file_disk.hpp"
 
 namespace tieline::node {
 
@@ -19,7 +20,7 @@ namespace tieline::node {
 class Node {
  public:
   /// Throws if the data folder or the peer port cannot be used.
-  explicit Node(NodeConfig config);
+  explicit Node(NodeConfig config, store::RowsFailed rows_failed = {});
 
   [[nodiscard]] const NodeConfig& config() const { return config_; }
   [[nodiscard]] Metrics& metrics() { return metrics_; }

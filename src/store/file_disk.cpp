@@ -30,8 +30,10 @@ constexpr std::size_t blob_threads = 8;
 
 class FileDisk final : public Disk {
  public:
-  FileDisk(const fs::path& folder, std::function<void(Task)> post, ArchiveReader* archive, Duration patrol_interval)
+  FileDisk(const fs::path& folder, std::function<void(Task)> post, ArchiveReader* archive, Duration patrol_interval,
+           RowsFailed rows_failed)
       : folder_(folder),
+        rows_failed_(std::move(rows_failed)),
         post_(std::move(post)),
         archive_(archive),
         lock_(claim_folder(folder)),
@@ -39,7 +41,7 @@ class FileDisk final : public Disk {
         reader_(folder / "rows.db", Database::Access::read),
         files_(folder / "blobs", folder / "damaged"),
         reserve_(folder / "reserve"),
-        patrol_(folder / "rows.db", stop, patrol_interval) {
+        patrol_(folder / "rows.db", [this](const Damaged& damage) { stop(damage); }, patrol_interval) {
     require(sync_path(folder), folder);
     for (int first_byte = 0; first_byte < 256; ++first_byte) {
       strands_.emplace_back(blob_pool_.get_executor());
@@ -139,14 +141,17 @@ class FileDisk final : public Disk {
     std::vector<Synced> waiting;
   };
 
-  /// A replica cannot go on without rows that it has promised to keep. Its next start sets a damaged database aside.
-  [[noreturn]] static void stop(const std::runtime_error& error) {
+  /// The next start sets a damaged database aside.
+  [[noreturn]] void stop(const std::runtime_error& error) const {
+    if (rows_failed_) {
+      rows_failed_(error);
+    }
     broken_invariant(fmt::format("the database can be read ({}); start this replica again", error.what()),
                      std::source_location::current());
   }
 
   template <typename Work>
-  static std::invoke_result_t<Work> or_stop(const Work& work) {
+  std::invoke_result_t<Work> or_stop(const Work& work) const {
     try {
       return work();
     } catch (const std::runtime_error& error) {
@@ -195,6 +200,7 @@ class FileDisk final : public Disk {
   }
 
   fs::path folder_;
+  RowsFailed rows_failed_;
   std::function<void(Task)> post_;
   ArchiveReader* archive_;
   std::unique_ptr<File> lock_;
@@ -223,9 +229,9 @@ bool may_pass(const std::runtime_error& error) {
 }  // namespace
 
 std::unique_ptr<Disk> open_disk(const fs::path& folder, std::function<void(Task)> post, ArchiveReader* archive,
-                                Duration patrol_interval) {
+                                Duration patrol_interval, RowsFailed rows_failed) {
   try {
-    return std::make_unique<FileDisk>(folder, std::move(post), archive, patrol_interval);
+    return std::make_unique<FileDisk>(folder, std::move(post), archive, patrol_interval, std::move(rows_failed));
   } catch (const std::runtime_error& error) {
     const std::string message = fmt::format("cannot use the data folder {}: {}", folder.string(), error.what());
     if (may_pass(error)) {

@@ -70,6 +70,31 @@ TEST_F(Amendment, AReplicaThatRestartsAfterItInheritsNoSeat) {
   EXPECT_TRUE(cluster.settle(5s));
 }
 
+TEST_F(Amendment, AReplicaThatHungThroughItLeavesTheSeatToItsReplacement) {
+  const ReplicaId hung = replica(1, 1);
+  const ReplicaId joiner = replica(2, 1);
+  cluster.machine(hung).pause();
+  cluster.network().drop_if([&](ReplicaId, ReplicaId to, const auto&) { return to == hung; });
+  approve(cluster.draft(centers), {1, 2, 3});
+  const std::size_t amended = cluster.history().size();
+  for (std::uint64_t snapshot = 2; snapshot < 600; ++snapshot) {  // More than one fetch brings.
+    ASSERT_TRUE(cluster.publish(replica(1, 0), snapshot));
+  }
+  cluster.seat_replacement(hung, 77, joiner);
+  const std::size_t slots = cluster.history().size();
+  ASSERT_EQ(cluster.history().back().record.joined().boots(0).id(), 77);
+
+  // It begins its next run before it hears of the replacement.
+  cluster.network().drop_if([&, life = cluster.machine(hung).life()](ReplicaId, ReplicaId to, const auto& message) {
+    return to == hung && cluster.machine(hung).life() == life && message.entries().first_slot() > amended;
+  });
+  cluster.machine(hung).resume();
+  cluster.world().run_for(10s);
+  ASSERT_EQ(cluster.charter_file(hung).revision, 1);
+  EXPECT_FALSE(cluster.ledger(hung).enrolled());
+  EXPECT_EQ(cluster.history().size(), slots);
+}
+
 TEST_F(Amendment, ApprovalsOfRivalsDoNotAddUpAndTheLoserLapses) {
   const peer::Amendment one = cluster.draft(centers);
   const peer::Amendment other = cluster.draft(centers);

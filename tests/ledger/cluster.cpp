@@ -7,6 +7,8 @@
 
 #include "base/check.hpp"
 
+#include "ledger/context.hpp"
+
 namespace tieline::ledger {
 
 peer::Record published(std::uint64_t snapshot, std::string pin) {
@@ -82,6 +84,17 @@ peer::Amendment Cluster::draft(std::vector<Center> centers) {
   return amendment;
 }
 
+void Cluster::seat_replacement(ReplicaId id, std::uint64_t boot, ReplicaId joiner) {
+  machine(joiner).restart();
+  peer::LedgerMessage greeting;
+  greeting.set_format(wire_format);
+  greeting.set_boot(boot);
+  greeting.set_position(history_.size());
+  greeting.set_chain(history_.back().chain.bytes());
+  network_.inject(id, joiner, greeting);
+  world_.run_for(std::chrono::seconds(3));
+}
+
 void Cluster::superseded(ReplicaId id) {
   const Membership& next = drafts_.at(ledger(id).amendment().value().charter());
   if (ledger(id).enrolled()) {
@@ -99,7 +112,9 @@ void Cluster::superseded(ReplicaId id) {
                    if (ledger(id).bequeaths_seat()) {
                      heirs_.insert(id);
                    }
+                   std::vector<std::uint64_t> lineage = ledger(id).lineage();
                    machine(id).restart();
+                   ledger(id).descend_from(std::move(lineage));
                  }
                });
 }

@@ -57,6 +57,8 @@ class Cluster {
   void crash_all();
   /// Stops the machine and gives it an old or empty disk.
   void swap_disk(ReplicaId id, simulation::SimulatedDisk::Image image = {});
+  /// Another process of the replica, with this boot, greets `joiner` as that restarts and proposes seats.
+  void seat_replacement(ReplicaId id, std::uint64_t boot, ReplicaId joiner);
   /// True until a replica is first enrolled, and from a swap of its disk until it is enrolled again.
   [[nodiscard]] bool has_amnesia(ReplicaId id) const { return amnesiacs_.contains(id); }
 

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "ledger/cluster.hpp"
-#include "ledger/context.hpp"
 
 namespace tieline::ledger {
 namespace {
@@ -79,15 +78,7 @@ TEST(Seat, AReplicaThatWasReplacedWhileItHungDoesNotTakeItsSeatBack) {
   cluster.machine(hung).pause();
   cluster.world().run_for(1s);
 
-  // The replacement greets a replica that is about to propose seats.
-  cluster.machine(joiner).restart();
-  peer::LedgerMessage greeting;
-  greeting.set_format(wire_format);
-  greeting.set_boot(77);
-  greeting.set_position(cluster.history().size());
-  greeting.set_chain(cluster.history().back().chain.bytes());
-  cluster.network().inject(hung, joiner, greeting);
-  cluster.world().run_for(3s);
+  cluster.seat_replacement(hung, 77, joiner);
   const std::size_t slots = cluster.history().size();
   ASSERT_EQ(cluster.history().back().record.joined().boots(0).id(), 77);
 

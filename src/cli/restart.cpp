@@ -1,0 +1,42 @@
+#include "cli/restart.hpp"
+
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdlib>
+#include <system_error>
+#include <thread>
+
+#include "cli/processes.hpp"
+
+namespace tieline::cli {
+namespace {
+
+/// So that a fault which every run meets at once does not take a core.
+constexpr auto shortest_run = std::chrono::seconds(2);
+
+}  // namespace
+
+Restart::Restart(std::vector<std::string> arguments) : command_(own_command(std::move(arguments))) {
+  prctl(PR_GET_PDEATHSIG, &parent_death_signal_);
+}
+
+void Restart::operator()() const {
+  // The thread that would handle these may be this one.
+  std::signal(SIGINT, SIG_DFL);
+  std::signal(SIGTERM, SIG_DFL);
+  // Only the main thread has this setting, and only this one will be left.
+  prctl(PR_SET_PDEATHSIG, parent_death_signal_);
+  std::this_thread::sleep_until(began_at_ + shortest_run);
+  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  try {
+    replace_this_process(command_);
+  } catch (const std::system_error& error) {
+    spdlog::error("cannot restart: {}", error.what());
+  }
+  std::_Exit(EXIT_FAILURE);
+}
+
+}  // namespace tieline::cli

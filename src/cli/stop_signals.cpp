@@ -1,0 +1,43 @@
+#include "cli/stop_signals.hpp"
+
+#include <fcntl.h>
+#include <sys/eventfd.h>
+
+#include <atomic>
+#include <csignal>
+
+namespace tieline::cli {
+namespace {
+
+/// It is never closed, since a handler may be running on another thread.
+std::atomic<int> event = -1;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+
+void note_signal(int /*number*/) {
+  eventfd_write(event, 1);
+}
+
+}  // namespace
+
+StopSignals::StopSignals(boost::asio::io_context& loop, std::function<void()> stop) : caught_(loop) {
+  if (event < 0) {
+    event = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  }
+  caught_.assign(fcntl(event, F_DUPFD_CLOEXEC, 0));
+  caught_.async_wait(boost::asio::posix::descriptor_base::wait_read,
+                     [stop = std::move(stop)](boost::system::error_code cancelled) {
+                       if (!cancelled) {
+                         stop();
+                       }
+                     });
+  std::signal(SIGINT, note_signal);
+  std::signal(SIGTERM, note_signal);
+}
+
+bool StopSignals::release() {
+  std::signal(SIGINT, SIG_DFL);
+  std::signal(SIGTERM, SIG_DFL);
+  eventfd_t count = 0;
+  return eventfd_read(caught_.native_handle(), &count) == 0;
+}
+
+}  // namespace tieline::cli
