@@ -144,6 +144,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [branch-into-itself-kills-a-center](branch-into-itself-kills-a-center.md) | A branch into itself killed every replica of a center |
 | [browsers-trust-a-retired-key](browsers-trust-a-retired-key.md) | Browsers trust a retired key |
 | [capacitor-across-the-border-refused-again](capacitor-across-the-border-refused-again.md) | A series capacitor across the border got a snapshot refused |
+| [catch-up-crawls-beside-a-hanging-disk](catch-up-crawls-beside-a-hanging-disk.md) | A start crawled beside a hanging disk |
 | [catch-up-never-ends-on-a-slow-link](catch-up-never-ends-on-a-slow-link.md) | Catching up never ended on a slow link |
 | [client-leads](client-leads.md) | Leads on the clients |
 | [closed-tie-published-past-a-right-angle](closed-tie-published-past-a-right-angle.md) | A closed tie was published past a right angle |
@@ -162,6 +163,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [damaged-blob-header-takes-two-gigabytes](damaged-blob-header-takes-two-gigabytes.md) | A damaged header took two gigabytes |
 | [damaged-center-key-goes-unnoticed](damaged-center-key-goes-unnoticed.md) | A replica with a damaged center key was healthy |
 | [damaged-mat-file-takes-much-memory](damaged-mat-file-takes-much-memory.md) | A damaged MAT file took much memory |
+| [damaged-row-stops-a-running-replica](damaged-row-stops-a-running-replica.md) | A damaged row stopped a running replica |
 | [dataframe-end-row-not-as-documented](dataframe-end-row-not-as-documented.md) | A DataFrame's end row was not judged as documented |
 | [dataframe-reads-1104-as-1](dataframe-reads-1104-as-1.md) | A DataFrame turned 1,104 into 1 |
 | [dataframe-rows-after-end](dataframe-rows-after-end.md) | A DataFrame with rows after its end was taken |
@@ -187,6 +189,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [full-disks-take-latest-away](full-disks-take-latest-away.md) | Full disks took `latest` away |
 | [full-disks-that-differ-never-restart](full-disks-that-differ-never-restart.md) | Disks that filled a snapshot apart never became healthy again |
 | [full-minority-stalls-all-after-an-amendment](full-minority-stalls-all-after-an-amendment.md) | Replicas that could not store an amendment got every snapshot refused |
+| [full-replica-fetches-blobs-again](full-replica-fetches-blobs-again.md) | A full replica fetched the same blobs again and again |
 | [gaps-in-the-checks](gaps-in-the-checks.md) | Gaps in the checks, and which are closed |
 | [growth-waits-for-one-dead-replica](growth-waits-for-one-dead-replica.md) | A growth waited for one dead replica |
 | [huge-angle-makes-outages-unreadable](huge-angle-makes-outages-unreadable.md) | A huge reference angle made outages unreadable |
@@ -229,6 +232,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [margin-of-a-large-network-passes-a-turn](margin-of-a-large-network-passes-a-turn.md) | A large network's long steps can pass over a turn |
 | [margin-out-without-a-series-capacitor](margin-out-without-a-series-capacitor.md) | An update of a Jacobian gave the determinant the wrong sign |
 | [meshed-feeders-all-take-the-general-path](meshed-feeders-all-take-the-general-path.md) | Rings of cables sent nearly every outage down the general path |
+| [metrics-mislead-after-a-start](metrics-mislead-after-a-start.md) | The metrics misled after a start |
 | [metrics-scrape-crashes-replica](metrics-scrape-crashes-replica.md) | A scrape of /metrics crashed the replica |
 | [metrics-scrape-gives-torn-solution](metrics-scrape-gives-torn-solution.md) | A scrape of /metrics tore a solution |
 | [minor-island-published-on-the-lower-branch](minor-island-published-on-the-lower-branch.md) | A minor island on the lower branch |
@@ -293,7 +297,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [retired-key-gets-the-new-token](retired-key-gets-the-new-token.md) | The commands sent the new token to a retired key |
 | [retired-key-let-in-by-a-returning-replica](retired-key-let-in-by-a-returning-replica.md) | A replica that had missed a retirement let the old key in |
 | [retired-key-taken-until-the-news-arrives](retired-key-taken-until-the-news-arrives.md) | A returning replica took a retired key until it heard better |
+| [retirement-never-reaches-a-replica](retirement-never-reaches-a-replica.md) | A retirement that never reaches a replica |
 | [reused-roster-gives-false-410](reused-roster-gives-false-410.md) | A reused roster gave a false 410 |
+| [rival-submissions-both-fail](rival-submissions-both-fail.md) | Two rival submissions both failed |
 | [rows-above-the-header-dropped](rows-above-the-header-dropped.md) | Rows above the header were dropped |
 | [sanitizers](sanitizers.md) | Runs under the sanitizers |
 | [second-reading-of-changed-tests](second-reading-of-changed-tests.md) | A second reading of the tests changed since 6a32d80 |
@@ -301,6 +307,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [short-lines-and-no-constant-power-load](short-lines-and-no-constant-power-load.md) | Short lines were wrong where all load is shunts |
 | [shortfall-solved-in-a-small-island](shortfall-solved-in-a-small-island.md) | A small island that lacked power was solved |
 | [shown-solution-denied-by-healthy-siblings](shown-solution-denied-by-healthy-siblings.md) | A solution was shown, and healthy siblings denied it |
+| [sigterm-lost-at-an-amendment](sigterm-lost-at-an-amendment.md) | A SIGTERM was lost at an amendment |
 | [six-console-tabs-freeze](six-console-tabs-freeze.md) | Six tabs of the console froze |
 | [slack-range-gives-away-a-unit](slack-range-gives-away-a-unit.md) | The slack's range gave away a unit |
 | [solutions-lost-digits](solutions-lost-digits.md) | Solutions were not in full precision |
@@ -313,6 +320,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [standby-dc-line-with-swapped-limits](standby-dc-line-with-swapped-limits.md) | A standby DC line with swapped limits was published out of balance |
 | [star-point-hides-the-lower-branch-again](star-point-hides-the-lower-branch-again.md) | Any negative reactance let an idle bus hide the lower branch |
 | [start-waits-for-dead-machines](start-waits-for-dead-machines.md) | A start waits for dead machines |
+| [stated-size-of-a-list-takes-all-memory](stated-size-of-a-list-takes-all-memory.md) | The stated size of a rounded list took all memory |
 | [status-hides-misplaced-keys](status-hides-misplaced-keys.md) | status hid a sibling's warnings |
 | [steering-fields-cross-in-every-snapshot](steering-fields-cross-in-every-snapshot.md) | Some fields that only steer a solve still cross |
 | [stray-disk-overwrites-the-charter](stray-disk-overwrites-the-charter.md) | A stray disk wrote a foreign charter over federation.toml |
@@ -337,5 +345,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes of 0.5.0 cost |
 | [where-to-look-misses-a-mistake-in-the-model](where-to-look-misses-a-mistake-in-the-model.md) | Where to look missed a mistake in a model |
 | [whole-backup-does-not-restore](whole-backup-does-not-restore.md) | A whole backup did not restore |
+| [woken-old-machine-ousts-its-successor](woken-old-machine-ousts-its-successor.md) | A machine that hung through an amendment ousted its successor |
 | [wrong-outage-after-a-kill-among-unlike-processors](wrong-outage-after-a-kill-among-unlike-processors.md) | An answer was rebuilt from the wrong predecessor |
 | [wrong-verdicts-on-random-networks](wrong-verdicts-on-random-networks.md) | Wrong verdicts on random networks |

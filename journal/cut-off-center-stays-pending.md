@@ -12,5 +12,9 @@ Bug `cut-off-center-stays-pending` (K47), which the journal had on record and a 
 others may have published. In the other case the mark is on two disks, and nobody can record that the third lacks it. If one
 of them is then lost and the third starts with a slow clock, those two could seal after all. So `incomplete` would be a guess.
 
+A second attempt looked at forbidding that seal: a start that goes without a sibling would seal no snapshot from before it. But that
+start cannot tell this case from a plain power cut, so it would refuse snapshots that are published today. And if the submission
+too was only on those two disks, nobody knows the ID, and its client may send it again. No rule is left but to wait.
+
 **Tests.** `Refusal.CenterThatSealedStaysPendingWhileCutOff`, `tests/bugs/test_cut_off_center_stays_pending.py`, and for what is
 open `tests/bugs/test_cut_off_center_cannot_refuse.py`.

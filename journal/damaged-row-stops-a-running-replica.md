@@ -1,6 +1,6 @@
 # A damaged row stopped a running replica
 
-Bug `damaged-row-stops-a-running-replica`, a lead of a model tester of the core.
+Bug `damaged-row-stops-a-running-replica`, which a model had noted as a lead.
 
 **How it showed.** A running replica that read a damaged page aborted. Under `tieline up` nothing started it again.
 

@@ -1,6 +1,6 @@
 # The metrics misled after a start
 
-Bug `metrics-mislead-after-a-start`, two leads of a model tester of the operator's tools.
+Bug `metrics-mislead-after-a-start`, which a model had noted as two leads.
 
 **How it showed.** `latest_published_snapshot` was 0 after a restart. An emptied replica counted every old refusal, which raised `TielineSnapshotRefused`,
 and every old solution, which silenced `TielineNothingPublished`.

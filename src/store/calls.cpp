@@ -224,8 +224,8 @@ void Calls::tell_accepted(Record submission) {
 /// A replica may start while this one is paused or cut off, and so never poll it. But it has then polled one of those
 /// whose acknowledgements a write needs, and that one passes the news on.
 void Calls::hear(std::uint32_t from, const center::VaultMessage& message) {
-  const Contact before =
-      std::exchange(contacts_[from], {message.boot(), message.starts_seen(), context_.runtime.now()});
+  const Instant heard = message.reply().disk_hangs() ? contacts_[from].heard : context_.runtime.now();
+  const Contact before = std::exchange(contacts_[from], {message.boot(), message.starts_seen(), heard});
   if (from == context_.self.index || (before.boot == message.boot() && before.starts_seen == message.starts_seen())) {
     return;
   }
@@ -285,6 +285,10 @@ void Calls::retry_after(std::uint64_t id, Duration delay) {
     const auto found = open_.find(id);
     if (found == open_.end()) {
       return;
+    }
+    if (found->second.call.done && context_.runtime.now() < found->second.deadline) {
+      std::erase_if(found->second.replies,
+                    [](const auto& reply) { return reply.second.verdict() == Reply::MAY_CHANGE; });
     }
     std::vector<std::uint32_t> silent = found->second.call.targets;
     std::erase_if(silent, [&](std::uint32_t target) { return found->second.replies.contains(target); });

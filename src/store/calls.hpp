@@ -55,6 +55,8 @@ class Calls {
   void receive(std::uint32_t from, const center::VaultMessage& message);
   /// Asks `goes_on` again.
   void review();
+  /// Voids what a replica has acknowledged in the open calls, or is about to, and asks it again.
+  void fence(std::uint32_t sibling);
   /// Sends the siblings a hint, once.
   void tell_accepted(Record submission);
 
@@ -83,7 +85,6 @@ class Calls {
   void announce_long_reply(std::uint32_t to, std::uint64_t id);
   void await_long_reply(std::uint64_t id);
   void hear(std::uint32_t from, const center::VaultMessage& message);
-  void fence(std::uint32_t sibling);
   void conclude(std::uint64_t id);
   void transmit(std::uint64_t id, const std::vector<std::uint32_t>& to, bool with_blobs);
   void retry_after(std::uint64_t id, Duration delay);

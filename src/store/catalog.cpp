@@ -81,6 +81,13 @@ Record Catalog::learn(const Record& facts) {
   return after;
 }
 
+void Catalog::change_vote(const Record& proposal) {
+  Record record = learn(proposal);
+  auto& seen = *record.mutable_content()->mutable_seen();
+  std::iter_swap(seen.begin(), std::ranges::find(seen, proposal.content().seen(0)));
+  rows_.put(Table::record, record.name(), record.SerializeAsString());
+}
+
 void Catalog::keep_ages() {
   for (Record& record : undecided()) {
     if (record.age_may_grow()) {

@@ -23,6 +23,8 @@ class Catalog {
   [[nodiscard]] Record get(const std::string& name) const;
   /// Merges the facts, and gives the record as it then stands. Writes nothing if they are no news.
   Record learn(const Record& facts);
+  /// Makes the proposed submission this boot's vote, in place of another.
+  void change_vote(const Record& proposal);
 
   [[nodiscard]] const center::VaultHead& head() const { return head_; }
   [[nodiscard]] std::uint64_t position() const { return position_; }

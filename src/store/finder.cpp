@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration hedge_delay = std::chrono::milliseconds(100);
 constexpr Duration reader_patience = std::chrono::seconds(2);
+/// More than a start or a repair tries before it gives up.
+constexpr std::size_t most_refused_blobs = 32;
+constexpr std::size_t most_refused_bytes = std::size_t{64} << 20;
 
 }  // namespace
 
@@ -84,17 +87,39 @@ void Finder::copy(const Want& want, std::function<void(bool, const Found&)> done
     done(true, {});
     return;
   }
+  if (const auto kept = std::ranges::find(refused_, want.digest, &Blob::digest); kept != refused_.end()) {
+    store(want, *kept, std::move(done));
+    return;
+  }
   find(want.digest, Purpose::upkeep, [this, want, done = std::move(done)](const Found& found) {
     if (found.blob && !shelf_.close(want)) {
-      shelf_.store(*found.blob, [this, want, done](bool synced) {
-        Found outcome;
-        outcome.refused = !synced;
-        done(shelf_.close(want), outcome);
-      });
+      store(want, *found.blob, done);
     } else {
       done(shelf_.close(want), found);
     }
   });
+}
+
+void Finder::store(const Want& want, const Blob& blob, std::function<void(bool, const Found&)> done) {
+  shelf_.store(blob, [this, want, blob, done = std::move(done)](bool synced) {
+    refused_.remove_if([&](const Blob& kept) { return kept.digest == blob.digest; });
+    if (!synced) {
+      keep_refused(blob);
+    }
+    Found outcome;
+    outcome.refused = !synced;
+    done(shelf_.close(want), outcome);
+  });
+}
+
+void Finder::keep_refused(const Blob& blob) {
+  std::size_t count = 1;
+  std::size_t bytes = blob.content->size();
+  refused_.remove_if([&](const Blob& older) {
+    bytes += older.content->size();
+    return ++count > most_refused_blobs || bytes > most_refused_bytes;
+  });
+  refused_.push_front(blob);
 }
 
 void Finder::ask_next(const std::shared_ptr<Search>& search) {

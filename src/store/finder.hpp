@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <list>
 #include <memory>
 #include <set>
 
@@ -30,13 +31,17 @@ class Finder {
 
   void find(const Digest& digest, Purpose purpose, Done done);
   /// Finds the blob and syncs it here, unless the want is met or void already. If it is found but the disk refuses
-  /// it, nothing is reported of the siblings.
+  /// it, nothing is reported of the siblings, and it is kept in memory for the next try.
   void copy(const Want& want, std::function<void(bool met, const Found&)> done);
+  /// For when no want is left.
+  void forget_refused() { refused_.clear(); }
 
  private:
   struct Search;
   using Step = std::function<void(const std::shared_ptr<Search>&)>;
 
+  void store(const Want& want, const Blob& blob, std::function<void(bool met, const Found&)> done);
+  void keep_refused(const Blob& blob);
   void pass_own_disk(const std::shared_ptr<Search>& search);
   void ask_siblings(const std::shared_ptr<Search>& search, Purpose purpose);
   void ask_next(const std::shared_ptr<Search>& search);
@@ -52,6 +57,7 @@ class Finder {
   std::vector<std::uint32_t> order_;
   /// While there are any, the next read waits only briefly for this disk.
   std::size_t overdue_reads_ = 0;
+  std::list<Blob> refused_;  ///< By this disk, the latest first.
 };
 
 }  // namespace tieline::store

@@ -89,7 +89,7 @@ bool Majority::is_final(Saved saved, const Replies& replies) const {
              context_.witness.declared(replica).excused.empty();
     });
   }
-  return saved != Saved::unwitnessed;
+  return saved != Saved::unwitnessed && (saved != Saved::unavailable || count_of(replies, Reply::MAY_CHANGE) == 0);
 }
 
 void Majority::write_once(const ContentWrite& content, bool repeat, Written done) {
@@ -276,7 +276,7 @@ bool Majority::confirms(Confirmation& confirmation, const Replies& replies) {
 
 std::optional<Saved> Majority::result_of(const Replies& replies) const {
   const std::size_t spare = context_.center.replicas - context_.center.majority();
-  if (count_of(replies, Reply::YES) >= context_.center.majority()) {
+  if (count_of(replies, Reply::YES) + count_of(replies, Reply::CHANGED_TO_YES) >= context_.center.majority()) {
     return Saved::yes;
   }
   if (count_of(replies, Reply::OVERRULED) > 0 || count_of(replies, Reply::NO) > spare) {

@@ -12,6 +12,8 @@ constexpr Duration wake_delay = 100ms;
 constexpr Duration retry_delay = 2s;
 /// Few, so that most of the disk's threads and the link stay free for the snapshot in flight.
 constexpr std::size_t copies_at_once = 2;
+/// The disk is then taken for full, and the pass ends.
+constexpr std::size_t most_refusals_in_a_row = 8;
 
 }  // namespace
 
@@ -21,6 +23,7 @@ void Repair::wake() {
     context_.runtime.after(wake_delay, [this] {
       woken_ = false;
       unmet_ = false;
+      refusals_in_a_row_ = 0;
       mending_ = std::exchange(lost_, false);
       copy_after("");
     });
@@ -29,7 +32,8 @@ void Repair::wake() {
 
 void Repair::copy_after(const std::string& key) {
   const std::vector<Want> wants = shelf_.wants(key, copies_at_once);
-  if (wants.empty()) {
+  if (wants.empty() || refusals_in_a_row_ >= most_refusals_in_a_row) {
+    lost_ = lost_ || (mending_ && !wants.empty());
     end_pass();
     return;
   }
@@ -40,6 +44,7 @@ void Repair::copy_after(const std::string& key) {
   for (const Want& want : wants) {
     finder_.copy(want, [this, copied, was_held = want.record.empty()](bool met, const Finder::Found& found) {
       lost_ = lost_ || (mending_ && was_held && !met && found.lacking.size() < context_.siblings.size());
+      refusals_in_a_row_ = found.refused ? refusals_in_a_row_ + 1 : 0;
       copied(met);
     });
   }
@@ -48,6 +53,9 @@ void Repair::copy_after(const std::string& key) {
 void Repair::end_pass() {
   passing_ = false;
   mending_ = false;
+  if (!unmet_) {
+    finder_.forget_refused();
+  }
   if (woken_) {
     wake();
   } else if (unmet_ && !std::exchange(retry_set_, true)) {

@@ -29,6 +29,7 @@ class Repair {
   bool passing_ = false;
   bool woken_ = false;  ///< Since this pass began.
   bool unmet_ = false;  ///< In this pass.
+  std::size_t refusals_in_a_row_ = 0;
   bool retry_set_ = false;
   bool lost_ = false;     ///< Since this pass began, or left over by it.
   bool mending_ = false;  ///< This pass began after a loss.

@@ -36,7 +36,7 @@ Reply::Verdict judge(const Record& record, const Record& proposal, std::uint64_t
 
 }  // namespace
 
-void Server::serve(const Request& request, const std::vector<Blob>& blobs, const Respond& respond) {
+void Server::serve(std::uint32_t from, const Request& request, const std::vector<Blob>& blobs, const Respond& respond) {
   if (disk_hangs() && !request.has_get()) {
     // Each would wait for the disk in memory, with its blobs.
     context_.count("request_while_disk_hangs");
@@ -49,7 +49,9 @@ void Server::serve(const Request& request, const std::vector<Blob>& blobs, const
   } else if (!context_.healthy) {
     context_.count("request_before_caught_up");
   } else if (request.has_write()) {
-    write(request.write(), blobs, respond);
+    write(from, request.write(), blobs, respond);
+  } else if (request.has_release()) {
+    respond(with_verdict(split_votes_.release(request.release(), from) ? Reply::YES : Reply::NO));
   } else if (request.has_raise_position()) {
     raise_position(request.raise_position(), respond);
   } else if (request.has_list_models()) {
@@ -57,24 +59,26 @@ void Server::serve(const Request& request, const std::vector<Blob>& blobs, const
   }
 }
 
-void Server::write(const Record& proposal, const std::vector<Blob>& blobs, const Respond& respond) {
+void Server::write(std::uint32_t from, const Record& proposal, const std::vector<Blob>& blobs, const Respond& respond) {
   if (!rows_.refused()) {
-    accept(proposal, blobs, respond);
+    accept(from, proposal, blobs, respond);
     return;
   }
   // No new vote piles up in memory until the disk has shown that it has room again.
-  rows_.flush([this, proposal, blobs, respond](bool synced) {
+  rows_.flush([this, from, proposal, blobs, respond](bool synced) {
     if (synced) {
-      accept(proposal, blobs, respond);
+      accept(from, proposal, blobs, respond);
     } else {
       respond(with_verdict(Reply::DISK_FULL));
     }
   });
 }
 
-void Server::accept(const Record& proposal, const std::vector<Blob>& blobs, const Respond& respond) {
-  Reply reply = with_verdict(judge(catalog_.get(proposal.name()), proposal, context_.boot));
-  if (reply.verdict() != Reply::YES) {
+void Server::accept(std::uint32_t from, const Record& proposal, const std::vector<Blob>& blobs,
+                    const Respond& respond) {
+  Reply reply =
+      with_verdict(split_votes_.qualify(proposal, judge(catalog_.get(proposal.name()), proposal, context_.boot)));
+  if (reply.verdict() != Reply::YES && reply.verdict() != Reply::CHANGED_TO_YES) {
     context_.count(reply.verdict() == Reply::ABSTAINED ? "abstained" : "voted_against");
     rows_.flush(respond_once_synced(std::move(reply), respond));
     return;
@@ -85,6 +89,7 @@ void Server::accept(const Record& proposal, const std::vector<Blob>& blobs, cons
     return;
   }
   const References references = references_of(catalog_.learn(proposal));
+  split_votes_.given(proposal, from);
   std::erase_if(needed, [&](const Digest& digest) { return !references.live.contains(digest); });
   reply.set_highest_rank(catalog_.head().highest_rank());
   // The record and its blobs sync side by side. A record that outlives its blobs in a crash merely wants them.
@@ -138,6 +143,7 @@ void Server::get(const Digest& digest, const Respond& respond) {
   shelf_.read(digest, [this, digest, respond](const Disk::Read& read) {
     const center::BlobState state = shelf_.state(digest);
     Reply reply = with_verdict(shelf_.expired(digest) ? Reply::EXPIRED : Reply::NO);
+    reply.set_disk_hangs(disk_hangs());
     reply.set_unneeded(context_.healthy && state.references() == 0);
     if (read.blob) {
       reply.set_verdict(Reply::YES);

@@ -5,6 +5,7 @@
 #include "store/calls.hpp"
 #include "store/catalog.hpp"
 #include "store/hosts.hpp"
+#include "store/split_votes.hpp"
 #include "store/vouching.hpp"
 
 namespace tieline::store {
@@ -13,16 +14,17 @@ namespace tieline::store {
 /// but takes part in no majority.
 class Server {
  public:
-  Server(const Context& context, Rows& rows, Shelf& shelf, Catalog& catalog, const Hosts& hosts)
-      : context_(context), rows_(rows), shelf_(shelf), catalog_(catalog), hosts_(hosts) {}
+  Server(const Context& context, Rows& rows, Shelf& shelf, Catalog& catalog, const Hosts& hosts,
+         SplitVotes& split_votes)
+      : context_(context), rows_(rows), shelf_(shelf), catalog_(catalog), hosts_(hosts), split_votes_(split_votes) {}
 
-  void serve(const Request& request, const std::vector<Blob>& blobs, const Respond& respond);
+  void serve(std::uint32_t from, const Request& request, const std::vector<Blob>& blobs, const Respond& respond);
   /// A write has not returned for so long that its writer has given up. Until it does, this replica is as if silent.
   [[nodiscard]] bool disk_hangs() const { return rows_.hangs() || shelf_.hangs(); }
 
  private:
-  void write(const Record& proposal, const std::vector<Blob>& blobs, const Respond& respond);
-  void accept(const Record& proposal, const std::vector<Blob>& blobs, const Respond& respond);
+  void write(std::uint32_t from, const Record& proposal, const std::vector<Blob>& blobs, const Respond& respond);
+  void accept(std::uint32_t from, const Record& proposal, const std::vector<Blob>& blobs, const Respond& respond);
   void raise_position(std::uint64_t known, const Respond& respond);
   void list_models(const Respond& respond) const;
   void pull(const Request::Pull& pull, const Respond& respond);
@@ -33,6 +35,7 @@ class Server {
   Shelf& shelf_;
   Catalog& catalog_;
   const Hosts& hosts_;
+  SplitVotes& split_votes_;
   Vouching vouching_{context_, shelf_, catalog_};
 };
 

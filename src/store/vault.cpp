@@ -46,12 +46,21 @@ class ReplicatedVault final : public Vault {
         events_(std::move(events)),
         rows_(context_.runtime, disk),
         shelf_(context_, rows_, disk, {.wanted = [this] { repair_.wake(); }, .damaged = [this] { on_damage(); }}),
-        catalog_(context_, rows_, shelf_, std::bind_front(&ReplicatedVault::changed, this)),
+        catalog_(context_, rows_, shelf_,
+                 [this](const Record& before, const Record& after) {
+                   split_votes_.changed(before, after);
+                   changed(before, after);
+                 }),
         hosts_(context_, rows_),
-        server_(context_, rows_, shelf_, catalog_, hosts_),
         calls_(context_, link, std::bind_front(&ReplicatedVault::serve, this)),
+        split_votes_(context_, catalog_, calls_),
+        server_(context_, rows_, shelf_, catalog_, hosts_, split_votes_),
         excuses_(context_, rows_, catalog_, calls_),
-        majority_(context_, catalog_, calls_, excuses_, std::bind_front(&ReplicatedVault::accepted, this)),
+        majority_(context_, catalog_, calls_, excuses_,
+                  [this](const Record& submission) {
+                    split_votes_.counted_majority(submission.name());
+                    accepted(submission);
+                  }),
         finder_(context_, shelf_, calls_),
         takeover_(context_, catalog_, finder_, majority_, events_.unconfirmed),
         repair_(context_, shelf_, finder_),
@@ -191,7 +200,7 @@ class ReplicatedVault final : public Vault {
 
   void serve(std::uint32_t from, const Request& request, const std::vector<Blob>& blobs, const Respond& respond) {
     if (request.has_pull() && excuses_.polled(from, request.pull())) {
-      server_.serve(request, blobs, [respond](Reply page) {
+      server_.serve(from, request, blobs, [respond](Reply page) {
         page.set_excused(true);
         respond(std::move(page));
       });
@@ -208,13 +217,13 @@ class ReplicatedVault final : public Vault {
       return;
     }
     if (request.write().attempts().empty() || !blobs.empty() || !events_.rebuild) {
-      server_.serve(request, blobs, respond);
+      server_.serve(from, request, blobs, respond);
       return;
     }
-    events_.rebuild(*snapshot_of(request.write()), [this, request, respond](const auto& bundle) {
+    events_.rebuild(*snapshot_of(request.write()), [this, from, request, respond](const auto& bundle) {
       // The seal names the other blobs by their digests.
       const bool same = bundle && bundle->seal.digest.bytes() == request.write().attempts(0).seal();
-      server_.serve(request, same ? blobs_of(*bundle) : std::vector<Blob>(), respond);
+      server_.serve(from, request, same ? blobs_of(*bundle) : std::vector<Blob>(), respond);
     });
   }
 
@@ -268,8 +277,9 @@ class ReplicatedVault final : public Vault {
   Shelf shelf_;
   Catalog catalog_;
   Hosts hosts_;
-  Server server_;
   Calls calls_;
+  SplitVotes split_votes_;
+  Server server_;
   Excuses excuses_;
   Majority majority_;
   Finder finder_;

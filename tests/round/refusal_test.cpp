@@ -130,7 +130,8 @@ TEST(Refusal, CenterThatSubmitsNothingIsLate) {
   expect_refusal(federation, 1, peer::REASON_LATE, {2});
 }
 
-/// In every center, two rivals get one vote each. The third replica then starts, finds both, and abstains.
+/// In every center, two rivals get one vote each, which a restart of its voter makes firm. The third replica then
+/// starts, finds both, and abstains.
 void tie_everywhere(Federation& federation) {
   for (const Center& center : federation.membership().centers) {
     federation.machine({center.id, 2}).crash();
@@ -141,7 +142,7 @@ void tie_everywhere(Federation& federation) {
   }
   federation.world().run_for(100ms);
   for (const Center& center : federation.membership().centers) {
-    federation.machine({center.id, 2}).start();
+    federation.each_replica_of(center.id, &Machine::restart);
   }
 }
 

@@ -36,8 +36,8 @@ class SimulatedDisk final : public Disk {
   void set_unreadable(bool unreadable) { unreadable_ = unreadable; }
   /// From now on, no read of a blob returns.
   void hang_reads() { reads_hang_ = true; }
-  /// From now on it has room for rows alone, as in its reserve.
-  void refuse_blobs() { refuses_blobs_ = true; }
+  /// While it lasts, it has room for rows alone, as in its reserve.
+  void refuse_blobs(bool refuse = true) { refuses_blobs_ = refuse; }
   /// While it lasts, no write is synced or refused.
   void hang_writes(bool hang);
   [[nodiscard]] std::size_t hung_writes() const { return hung_writes_.size(); }

@@ -296,6 +296,7 @@ void expect_no_violation(const Trial& trial, const std::vector<std::string>& rar
 const std::vector<std::string>& paths_of_a_center() {
   static const std::vector<std::string> paths = {"abstained",
                                                  "voted_against",
+                                                 "vote_changed",
                                                  "blob_collected",
                                                  "blob_copied_before_healthy",
                                                  "blob_damaged",

@@ -132,6 +132,39 @@ TEST_F(LostBlobs, ADiskThatHangsIsPassedOverAndNoReadWaitsForEver) {
   EXPECT_FALSE(center.fetch(0, oldest).blob);
 }
 
+TEST_F(LostBlobs, AStartCopiesAtFullPaceFromASiblingWhoseDiskHangs) {
+  center.disk(0).hang_writes(true);
+  ASSERT_EQ(center.submit(2, solutions + 1, submission_of(solutions + 1)), Saved::yes);
+  center.world.run_for(20s);
+  center.restart_with(1, {});
+  EXPECT_TRUE(center.await_healthy(1, 10s));
+}
+
+TEST_F(LostBlobs, AFullReplicaFetchesNothingTwiceAndCatchesUpOnceItHasRoom) {
+  center.disk(0).refuse_blobs();
+  for (std::uint64_t snapshot = solutions + 1; snapshot <= solutions + 20; ++snapshot) {
+    center.publish(snapshot);
+  }
+  center.world.run_for(10s);
+  const auto fetched = center.world.counted("blob_from_sibling");
+  center.world.run_for(1min);
+  EXPECT_EQ(center.world.counted("blob_from_sibling"), fetched);
+  center.disk(0).refuse_blobs(false);
+  center.world.run_for(5s);
+  EXPECT_EQ(center.holders(bundle_of(solutions + 1).seal), 3);
+}
+
+TEST_F(LostBlobs, AStartWithoutRoomFetchesNothingTwice) {
+  center.restart_with(0, {});
+  center.machine(1).crash();
+  center.disk(0).refuse_blobs();
+  center.world.run_for(10s);
+  const auto fetched = center.world.counted("blob_from_sibling");
+  center.world.run_for(1min);
+  EXPECT_GT(fetched, 0);
+  EXPECT_EQ(center.world.counted("blob_from_sibling"), fetched);
+}
+
 TEST_F(LostBlobs, WhatTheLedgerNamesIsNotSweptThoughEveryRecordIsLost) {
   const std::size_t files = center.disk(0).image().blobs.size();
   for (std::uint32_t index = 0; index < center.size(); ++index) {

@@ -9,6 +9,8 @@ namespace {
 
 class Rivals : public testing::Test {
  protected:
+  explicit Rivals(std::uint32_t replicas = 3) : center({.replicas = replicas}) {}
+
   void SetUp() override {
     ASSERT_TRUE(center.start_all());
     center.world.run_for(1s);
@@ -29,19 +31,71 @@ class Rivals : public testing::Test {
     center.world.run_for(4s);
   }
 
-  SimulatedCenter center{{}};
+  /// Sends `first` to one replica and `second` to another, at once.
+  std::vector<Saved> race(std::uint32_t one, std::uint32_t other) {
+    const auto answers = std::make_shared<std::vector<Saved>>();
+    for (const auto& [at, content] : {std::pair(one, first), std::pair(other, second)}) {
+      center.vault(at).submit(SnapshotId{1}, content, [answers](Saved saved) { answers->push_back(saved); });
+    }
+    center.world.run_for(3s);
+    return *answers;
+  }
+
+  SimulatedCenter center;
   const Blob first = submission_of(1);
   const Blob second = submission_of(1, 1);
 };
+
+class RivalsAmongFive : public Rivals {
+ protected:
+  RivalsAmongFive() : Rivals(5) {}
+};
+
+auto one_is_taken() {
+  return testing::UnorderedElementsAre(Saved::yes, Saved::conflict);
+}
+
+TEST_F(Rivals, OneIsTakenWhileTheThirdReplicaIsDown) {
+  center.machine(2).crash();
+  EXPECT_THAT(race(0, 1), one_is_taken());
+}
+
+TEST_F(Rivals, OneIsTakenWhenTheThirdReplicaStartsAndAbstains) {
+  center.machine(2).restart();
+  EXPECT_THAT(race(0, 1), one_is_taken());
+}
+
+TEST_F(RivalsAmongFive, OneIsTakenFromTwoVotesEach) {
+  center.machine(4).crash();
+  center.world.cut(center.id(0), center.id(3));
+  center.world.cut(center.id(1), center.id(2));
+  center.world.after(20ms, [this] { center.world.heal(); });
+  EXPECT_THAT(race(0, 1), one_is_taken());
+}
+
+TEST_F(Rivals, AVoteThatAnAbsentWriterMayCountNeverChanges) {
+  for (const auto& [snapshot, of_absent, other] : {std::tuple(1, first, second), std::tuple(2, second, first)}) {
+    center.world.cut(center.id(2), center.id(1));
+    center.vault(2).submit(SnapshotId(snapshot), of_absent, [](Saved) {});
+    center.machine(2).pause();
+    center.world.run_for(20ms);
+    EXPECT_EQ(center.submit(1, snapshot, other), Saved::conflict);
+    EXPECT_EQ(center.submit(1, snapshot, of_absent), Saved::yes);
+    center.machine(2).resume();
+    center.world.heal();
+    center.world.run_for(5s);
+  }
+}
 
 TEST_F(Rivals, ThatAreTiedStaySoWhenTheThirdReplicaWakesAndVotes) {
   center.machine(2).pause();
   send(0, first);
   send(1, second);
-  center.world.run_for(4s);
+  center.world.run_for(20ms);  // Too soon for a vote to change.
   for (const std::uint32_t index : {0, 1}) {
     center.vault(index).settle(SnapshotId{1}, std::nullopt);
   }
+  center.world.run_for(4s);
   for (int turn = 0; turn < 2; ++turn) {
     EXPECT_EQ(center.submit(0, 1, first), Saved::tied);
     EXPECT_EQ(center.submit(1, 1, second), Saved::tied);
