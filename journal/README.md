@@ -191,6 +191,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [full-minority-stalls-all-after-an-amendment](full-minority-stalls-all-after-an-amendment.md) | Replicas that could not store an amendment got every snapshot refused |
 | [full-replica-fetches-blobs-again](full-replica-fetches-blobs-again.md) | A full replica fetched the same blobs again and again |
 | [gaps-in-the-checks](gaps-in-the-checks.md) | Gaps in the checks, and which are closed |
+| [going-back-past-a-new-authority](going-back-past-a-new-authority.md) | Backups from before a change of authority did not bring the federation back |
 | [growth-waits-for-one-dead-replica](growth-waits-for-one-dead-replica.md) | A growth waited for one dead replica |
 | [huge-angle-makes-outages-unreadable](huge-angle-makes-outages-unreadable.md) | A huge reference angle made outages unreadable |
 | [huge-pmax-loses-its-room-down](huge-pmax-loses-its-room-down.md) | A unit with a huge PMAX lost its room to go down |
@@ -298,6 +299,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [retired-key-let-in-by-a-returning-replica](retired-key-let-in-by-a-returning-replica.md) | A replica that had missed a retirement let the old key in |
 | [retired-key-taken-until-the-news-arrives](retired-key-taken-until-the-news-arrives.md) | A returning replica took a retired key until it heard better |
 | [retirement-never-reaches-a-replica](retirement-never-reaches-a-replica.md) | A retirement that never reaches a replica |
+| [returning-replica-never-vouched-for](returning-replica-never-vouched-for.md) | A replica that missed every change of authority takes no sibling |
 | [reused-roster-gives-false-410](reused-roster-gives-false-410.md) | A reused roster gave a false 410 |
 | [rival-submissions-both-fail](rival-submissions-both-fail.md) | Two rival submissions both failed |
 | [rows-above-the-header-dropped](rows-above-the-header-dropped.md) | Rows above the header were dropped |

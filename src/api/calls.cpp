@@ -70,6 +70,15 @@ node::ModelFiles read_model_files(const std::string& body) {
   return files;
 }
 
+std::optional<peer::Amendment> lawful_amendment(const node::FederationConfig& present,
+                                                const node::FederationConfig& next) {
+  try {
+    return node::move_to(present, next).amendment;
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 Calls::Queues::Queues(const Server::Context& context)
@@ -85,6 +94,7 @@ Calls::Calls(const Server::Context& context, const Queues& queues)
       machine_warnings_(context.machine_warnings),
       disk_(context.disk),
       disputes_(context.disputes),
+      trust_if_pending_(context.trust_if_pending),
       identity_(identity_of(context.config)),
       federation_(context.config.federation),
       reader_tasks_(queues.reader_tasks),
@@ -178,6 +188,10 @@ void Calls::approve(Request& request, const Respond& respond) {
   const Membership& present = federation_.membership;
   // Only then is this replica's charter known to be the ledger's.
   if (!desk_.healthy()) {
+    // The centers that it waits for may have their certificates from the very authorities that this brings.
+    if (const auto amendment = lawful_amendment(federation_, next); amendment && !dry_run) {
+      trust_if_pending_(*amendment);
+    }
     respond(failure(node::not_caught_up()));
     return;
   }

@@ -62,6 +62,7 @@ class Calls : public std::enable_shared_from_this<Calls> {
   std::function<std::vector<std::string>()> machine_warnings_;
   std::function<std::optional<node::DiskOutlook>()> disk_;
   std::function<std::vector<std::string>()> disputes_;
+  std::function<void(const peer::Amendment&)> trust_if_pending_;
   Identity identity_;
   node::FederationConfig federation_;
   std::weak_ptr<ReadQueue> reader_tasks_;

@@ -37,6 +37,8 @@ class Server {
     std::function<std::optional<node::DiskOutlook>()> disk = [] { return std::nullopt; };
     /// Why peers that answer are not connected. Health tells that to anyone, so it holds nothing private.
     std::function<std::vector<std::string>()> disputes = [] { return std::vector<std::string>(); };
+    /// See Node::trust_if_pending.
+    std::function<void(const peer::Amendment&)> trust_if_pending = [](const peer::Amendment&) {};
   };
 
   /// Listens before it returns. Throws std::runtime_error if the address cannot be used.

@@ -108,7 +108,8 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
                                           .certificates = node.certificates(),
                                           .machine_warnings = warnings,
                                           .disk = [&] { return node.disk_outlook(); },
-                                          .disputes = [&] { return node.disputes(); }});
+                                          .disputes = [&] { return node.disputes(); },
+                                          .trust_if_pending = std::bind_front(&node::Node::trust_if_pending, &node)});
   spdlog::info("event=started pid={} url={} threads={} revision={}", getpid(), node.config().url(),
                node.config().threads, node.config().federation.membership.revision);
   bool displaced = false;

@@ -70,7 +70,8 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
 }
 
 void Node::trust_if_pending(const peer::Amendment& approved) {
-  if (approved.revision() == config_.federation.membership.revision + 1) {
+  if (approved.revision() == config_.federation.membership.revision + 1 &&
+      trusted_charters_.insert(Digest::of(approved.charter())).second) {
     transport_->trust(parse_federation(approved.charter(), "the ledger's charter"));
   }
 }
@@ -94,7 +95,8 @@ std::vector<std::string> Node::disputes() {
   for (const ReplicaId sibling : certificates_.kept_waiting()) {
     found.push_back(
         fmt::format("{} answers, but counts only once another replica has said that its key is not retired, or after "
-                    "`tieline recover`",
+                    "`tieline recover`. If the other centers have changed their authorities, restart this replica with "
+                    "its sibling's federation.toml instead",
                     config_.federation.name_of(sibling)));
   }
   return found;

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "node/charter_file.hpp"
 #include "node/config.hpp"
@@ -34,11 +35,12 @@ class Node {
   [[nodiscard]] std::vector<std::string> disputes();
   /// Any thread may ask. Nothing if the file system does not say.
   [[nodiscard]] std::optional<DiskOutlook> disk_outlook() const;
+  /// Takes the members' authorities in an amendment of this run's charter, which this center's operator has approved.
+  void trust_if_pending(const peer::Amendment& approved);
 
  private:
   [[nodiscard]] Transport::Delivery delivery();
   [[nodiscard]] Replica::Observer reporter();
-  void trust_if_pending(const peer::Amendment& approved);
   void review_heap();
   /// Once a second. `oldest` was pending the last time, and had been so for `seconds`.
   void watch_long_snapshots(SnapshotId oldest, int seconds);
@@ -53,6 +55,7 @@ class Node {
   std::unique_ptr<Disk> disk_;
   ledger::Provenance provenance_;
   std::unique_ptr<Transport> transport_;
+  std::set<Digest> trusted_charters_;
   Replica replica_;
   CharterFile charter_file_{config_.federation_file, replica_};
 };

@@ -39,3 +39,13 @@ def amend(deployment, cards, draft, running=()):
         result = approve(deployment, center, draft)
         assert result.returncode == 0, result
     await_adoption(draft, running or deployment.replicas)
+
+
+def change_authority(deployment, center, draft, running):
+    """Up to the new certificates, with which that center's replicas restart."""
+    cards = write_cards(deployment)
+    deployment.program.succeed("renew", deployment.center_folder(center), "--authority")
+    amend(deployment, cards, draft, running)
+    deployment.program.succeed("renew", deployment.center_folder(center))
+    deployment.kill(*deployment.centers[center])
+    deployment.restart(deployment.centers[center])
