@@ -36,6 +36,18 @@ TieEnd read_tie(const node::TomlTable& table) {
   return tie;
 }
 
+DcLineEnd read_dc_line(const node::TomlTable& table) {
+  table.allow_only({"line", "peer", "from_end", "in_service"});
+  return {.line = static_cast<std::int32_t>(table.integer("line", 1, INT32_MAX)),
+          .peer = static_cast<CenterId>(table.integer("peer", 1, UINT32_MAX)),
+          .from_end = table.flag("from_end"),
+          .in_service = table.flag("in_service")};
+}
+
+std::string same_end_claimed(const Center& one, const Center& other, bool from_end) {
+  return fmt::format("{} and {} both claim the {} end", one.name, other.name, from_end ? "from" : "to");
+}
+
 struct Declaration {
   const Center* owner = nullptr;
   TieEnd end;
@@ -50,8 +62,7 @@ std::vector<std::string> differences(const Declaration& one, const Declaration& 
     }
   }
   if (one.end.from_end == other.end.from_end) {
-    found.push_back(fmt::format("{} and {} both claim the {} end", one.owner->name, other.owner->name,
-                                one.end.from_end ? "from" : "to"));
+    found.push_back(same_end_claimed(*one.owner, *other.owner, one.end.from_end));
   }
   const auto differ = [&](std::string_view name, double own, double theirs) {
     found.push_back(fmt::format("{} is {} at {} and {} at {}", name, own, one.owner->name, theirs, other.owner->name));
@@ -81,11 +92,32 @@ std::vector<std::string> differences(const Declaration& one, const Declaration& 
   return found;
 }
 
-std::string lack_of_partner(const Declaration& lone, std::span<const PublicCard> cards) {
-  const auto peer = std::ranges::find(cards, lone.end.peer, [](const PublicCard& card) { return card.center.id; });
-  return peer == cards.end()
-             ? fmt::format("{} declares it to center {}, which has no card here", lone.owner->name, raw(lone.end.peer))
-             : fmt::format("{} declares it, and {} does not", lone.owner->name, peer->center.name);
+const PublicCard* card_of(CenterId center, std::span<const PublicCard> cards) {
+  const auto found = std::ranges::find(cards, center, [](const PublicCard& card) { return card.center.id; });
+  return found == cards.end() ? nullptr : &*found;
+}
+
+std::string lack_of_partner(const Center& owner, CenterId peer, std::span<const PublicCard> cards) {
+  const PublicCard* card = card_of(peer, cards);
+  return card == nullptr ? fmt::format("{} declares it to center {}, which has no card here", owner.name, raw(peer))
+                         : fmt::format("{} declares it, and {} does not", owner.name, card->center.name);
+}
+
+/// A line's number is one between its two owners alone.
+void review_dc_line(const Center& owner, const DcLineEnd& end, std::span<const PublicCard> cards, TieReview& review) {
+  const PublicCard* peer = card_of(end.peer, cards);
+  if (peer != nullptr && !peer->dc_lines) {
+    return;
+  }
+  const std::string line = fmt::format("DC line {}: ", end.line);
+  const auto theirs = peer != nullptr ? std::span(*peer->dc_lines) : std::span<const DcLineEnd>();
+  const auto other = std::ranges::find_if(
+      theirs, [&](const DcLineEnd& each) { return each.line == end.line && each.peer == owner.id; });
+  if (other == theirs.end()) {
+    (end.in_service ? review.faults : review.remarks).push_back(line + lack_of_partner(owner, end.peer, cards));
+  } else if (other->from_end == end.from_end && owner.id <= end.peer) {
+    review.faults.push_back(line + same_end_claimed(owner, peer->center, end.from_end));
+  }
 }
 
 }  // namespace
@@ -101,20 +133,37 @@ std::vector<TieEnd> tie_ends(const grid::Grid& grid) {
   return ends;
 }
 
+std::vector<DcLineEnd> dc_line_ends(const grid::Grid& grid) {
+  std::vector<DcLineEnd> ends;
+  for (const grid::DcTerminal& terminal : grid.dc_terminals) {
+    if (terminal.peer != CenterId{}) {
+      const bool runs = terminal.in_service && grid.buses[terminal.bus].type != grid::BusType::isolated;
+      ends.push_back({terminal.element, terminal.peer, terminal.end == grid::DcEnd::from, runs});
+    }
+  }
+  return ends;
+}
+
 PublicCard read_card(const std::filesystem::path& file) {
   const node::TomlTable table = node::versioned(node::TomlTable::read(file));
-  table.allow_only({"format", "center", "ties"});
+  table.allow_only({"format", "lists_dc_lines", "center", "ties", "dc_lines"});
   auto [center, card] = node::read_member(table.table("center"));
   PublicCard read{.center = std::move(center), .card = std::move(card)};
   if (table.has("ties")) {
     std::ranges::transform(table.tables("ties"), std::back_inserter(read.ties), read_tie);
   }
+  if (table.has("dc_lines")) {
+    std::ranges::transform(table.tables("dc_lines"), std::back_inserter(read.dc_lines.emplace()), read_dc_line);
+  } else if (table.has("lists_dc_lines") && table.flag("lists_dc_lines")) {
+    read.dc_lines.emplace();
+  }
   return read;
 }
 
 void write_card(const std::filesystem::path& file, const PublicCard& card) {
-  std::string text = fmt::format("# Public: send it to the other centers.\nformat = {}\n\n[center]\n{}",
-                                 node::config_format, node::member_text(card.center, card.card));
+  std::string text =
+      fmt::format("# Public: send it to the other centers.\nformat = {}\n{}\n[center]\n{}", node::config_format,
+                  card.dc_lines ? "lists_dc_lines = true\n" : "", node::member_text(card.center, card.card));
   for (const TieEnd& tie : card.ties) {
     text += fmt::format("\n[[ties]]\nid = {}\npeer = {}\nfrom_end = {}\nin_service = {}\n", raw(tie.id), raw(tie.peer),
                         tie.from_end, tie.in_service);
@@ -122,6 +171,10 @@ void write_card(const std::filesystem::path& file, const PublicCard& card) {
       text += fmt::format("{} = {}\n", name, tie.*quantity);
     }
     text += tie.own_half ? "own_half = true\n" : "";
+  }
+  for (const DcLineEnd& end : card.dc_lines.value_or(std::vector<DcLineEnd>())) {
+    text += fmt::format("\n[[dc_lines]]\nline = {}\npeer = {}\nfrom_end = {}\nin_service = {}\n", end.line,
+                        raw(end.peer), end.from_end, end.in_service);
   }
   node::replace_file(file, text);
 }
@@ -137,7 +190,8 @@ TieReview review_ties(std::span<const PublicCard> cards) {
   for (const auto& [id, ends] : declared) {
     const std::string tie = fmt::format("tie {}: ", raw(id));
     if (ends.size() == 1) {
-      (ends[0].end.in_service ? review.faults : review.remarks).push_back(tie + lack_of_partner(ends[0], cards));
+      (ends[0].end.in_service ? review.faults : review.remarks)
+          .push_back(tie + lack_of_partner(*ends[0].owner, ends[0].end.peer, cards));
     } else if (ends.size() > 2) {
       std::vector<std::string> owners;
       std::ranges::transform(ends, std::back_inserter(owners), [](const auto& end) { return end.owner->name; });
@@ -146,6 +200,11 @@ TieReview review_ties(std::span<const PublicCard> cards) {
       review.faults.push_back(fmt::format("{}{}", tie, fmt::join(found, "; ")));
     } else {
       ++review.matched;
+    }
+  }
+  for (const PublicCard& card : cards) {
+    for (const DcLineEnd& end : card.dc_lines.value_or(std::vector<DcLineEnd>())) {
+      review_dc_line(card.center, end, cards, review);
     }
   }
   return review;

@@ -1,8 +1,10 @@
 #pragma once
 
-// A center's public card, `card.toml`: who it is, where its replicas listen, and its ends of the ties.
+// A center's public card, `card.toml`: who it is, where its replicas listen, and its ends of the ties and DC
+// lines.
 
 #include <filesystem>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -26,10 +28,19 @@ struct TieEnd {
   bool own_half = false;  ///< The last three are then of this center's half, and are not compared.
 };
 
+/// Of a DC line between two centers. Its flow is a reading, and stays off the card.
+struct DcLineEnd {
+  std::int32_t line = 0;
+  CenterId peer{};
+  bool from_end = true;
+  bool in_service = true;
+};
+
 struct PublicCard {
   Center center;
   node::Card card;
   std::vector<TieEnd> ties;
+  std::optional<std::vector<DcLineEnd>> dc_lines;  ///< A card of 0.4.0 or earlier does not say.
 };
 
 inline std::filesystem::path card_file(const std::filesystem::path& center) {
@@ -37,6 +48,7 @@ inline std::filesystem::path card_file(const std::filesystem::path& center) {
 }
 
 std::vector<TieEnd> tie_ends(const grid::Grid& grid);
+std::vector<DcLineEnd> dc_line_ends(const grid::Grid& grid);
 /// Throws InputError.
 PublicCard read_card(const std::filesystem::path& file);
 void write_card(const std::filesystem::path& file, const PublicCard& card);
@@ -47,6 +59,7 @@ struct TieReview {
   std::vector<std::string> remarks;  ///< On ties that lack a partner but are open, and so do no harm.
 };
 
+/// And the DC lines, which `matched` does not count.
 TieReview review_ties(std::span<const PublicCard> cards);
 
 }  // namespace tieline::cli

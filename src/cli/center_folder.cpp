@@ -48,7 +48,9 @@ PublicCard own_card(const fs::path& folder) {
 
 PublicCard fresh_card(const fs::path& folder) {
   PublicCard card = own_card(folder);
-  card.ties = declare_ties(grid::read_case_file(folder / "model.m", grid::physics_without_limits), card.center.id);
+  const grid::Grid grid = grid::read_case_file(folder / "model.m", grid::physics_without_limits);
+  card.ties = declare_ties(grid, card.center.id);
+  card.dc_lines = dc_line_ends(grid);
   return card;
 }
 

@@ -149,8 +149,7 @@ void add_export(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("export", "Write a center's part of a solution as CSV or a MATPOWER case");
   options->where.declare(command);
   add_solution_id(command, options->snapshot);
-  command.add_option("--contingency", options->contingency, "The state after this outage: an own name, or any key")
-      ->check(not_empty());
+  command.add_option("--contingency", options->contingency, "The state after this outage: an own name, or any key");
   CLI::App& format = *command.add_option_group("Format")->require_option(1);
   format.add_option("--csv", options->csv_folder, "A folder, for one file per table");
   format.add_option("--matpower", options->case_file,

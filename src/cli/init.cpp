@@ -80,7 +80,7 @@ void run_init(InitOptions options) {
     write_file(folder / "contingencies.csv",
                grid::is_change_table(text, options.outages->string()) ? grid::write_outages(outages, grid) : text);
   }
-  publish_card(folder, {center, card, ties});
+  publish_card(folder, {center, card, ties, dc_line_ends(grid)});
 }
 
 void run_place(const fs::path& folder, std::uint32_t index, const std::string& address) {

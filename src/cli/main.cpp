@@ -55,7 +55,7 @@ ExitCode run(int count, char** arguments) {
   app.footer("Exit codes: 0 success, 1 failure, 2 bad input, 3 a snapshot was not published.");
   app.require_subcommand(0, 1);
   add_commands(app);
-  read_whole_numbers_as_decimal(app);
+  read_values_strictly(app);
   try {
     app.parse(count, arguments);
   } catch (const CLI::ParseError& error) {

@@ -7,7 +7,9 @@
 
 namespace tieline::cli {
 
-void read_whole_numbers_as_decimal(CLI::App& app) {
+void read_values_strictly(CLI::App& app) {
+  const CLI::Validator not_empty([](const std::string& text) { return text.empty() ? "it must not be empty" : ""; },
+                                 "");
   const auto without_leading_zeros = [](const std::string& text) {
     std::uint64_t number = 0;
     return absl::SimpleAtoi(text, &number) ? std::to_string(number) : text;
@@ -16,9 +18,12 @@ void read_whole_numbers_as_decimal(CLI::App& app) {
     if (const std::string type = option->get_type_name(); type.starts_with("INT") || type.starts_with("UINT")) {
       option->transform(without_leading_zeros);
     }
+    if (option->get_expected_min() > 0) {
+      option->check(not_empty);
+    }
   }
   for (CLI::App* command : app.get_subcommands({})) {
-    read_whole_numbers_as_decimal(*command);
+    read_values_strictly(*command);
   }
 }
 
@@ -29,10 +34,6 @@ CLI::Validator positive_id() {
     return fits ? "" : fmt::format("\"{}\" is not a positive whole number below 2^64", text);
   };
   return {complaint, "ID"};
-}
-
-CLI::Validator not_empty() {
-  return {[](const std::string& text) { return text.empty() ? "it must not be empty" : ""; }, ""};
 }
 
 void add_solution_id(CLI::App& command, std::uint64_t& snapshot) {

@@ -11,14 +11,12 @@
 
 namespace tieline::cli {
 
-/// In every command under `app`. CLI11 would read 010 as octal.
-void read_whole_numbers_as_decimal(CLI::App& app);
+/// In every command under `app`. CLI11 would read 010 as octal, and take what a script's unset variable gives for no
+/// option at all.
+void read_values_strictly(CLI::App& app);
 
 /// Accepts a positive whole number.
 CLI::Validator positive_id();
-
-/// Refuses what a script's unset variable gives, which would else be taken for no option at all.
-CLI::Validator not_empty();
 
 /// The positional ID of a solution. `snapshot` stays 0 for the latest.
 void add_solution_id(CLI::App& command, std::uint64_t& snapshot);

@@ -308,10 +308,9 @@ void add_show(CLI::App& app) {
   options->where.declare(command);
   add_solution_id(command, options->snapshot);
   CLI::Option* area = command.add_flag("--area", options->area, "Also the center's voltages, outputs and flows");
-  CLI::Option* outage = command
-                            .add_option("--contingency", options->contingency,
-                                        "The state after one outage: this center's name for it, or any center's key")
-                            ->check(not_empty());
+  CLI::Option* outage =
+      command.add_option("--contingency", options->contingency,
+                         "The state after one outage: this center's name for it, or any center's key");
   command.add_flag("--last-state", options->last_state, "Of a collapse: the last state that held on the way")
       ->needs(outage);
   CLI::Option* ties = command.add_flag("--ties", options->ties, "Every tie's flow instead")->excludes(area, outage);

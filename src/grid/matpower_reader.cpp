@@ -17,6 +17,7 @@
 #include "grid/matpower.hpp"
 #include "grid/numbering.hpp"
 #include "grid/range.hpp"
+#include "grid/review.hpp"
 #include "grid/text.hpp"
 #include "grid/unit_limits.hpp"
 
@@ -245,6 +246,10 @@ class CaseReader {
     }
     judge_passed_over(file);
     judge_tables_beside(file);
+    add_remark(file.remarks, "Buses whose loads depend on the voltage in pandapower, and are taken as constant power",
+               voltage_dependent_loads(file.grid));
+    add_remark(file.remarks, "Reference buses whose angle is not kept, since their island has an earlier one",
+               further_references(file.grid));
     return file;
   }
 
@@ -280,6 +285,20 @@ class CaseReader {
       file.remarks.push_back(
           fmt::format("Variables beside the case, which are passed over: {}", fmt::join(structure_.beside, ", ")));
     }
+  }
+
+  /// pandapower has 18 columns, with the shares of constant current and impedance where MATPOWER's 17 have prices.
+  [[nodiscard]] std::vector<std::int64_t> voltage_dependent_loads(const Grid& grid) const {
+    constexpr std::size_t width = 18;
+    const Matrix& table = fields_.find("bus")->second;
+    std::vector<std::int64_t> buses;
+    for (std::size_t row = 0; table.width == width && row < grid.buses.size(); ++row) {
+      const auto has_share = [&](std::size_t column) { return std::abs(table.values[row * width + column]) > 0; };
+      if (has_share(13) || has_share(14) || has_share(16) || has_share(17)) {
+        buses.push_back(grid.buses[row].number);
+      }
+    }
+    return buses;
   }
 
   void refuse_unless_read(std::string_view field, const Matrix& matrix) const {

@@ -70,16 +70,36 @@ Numbers elements_where(const std::vector<Element>& elements, const auto& conditi
 
 }  // namespace
 
+void add_remark(std::vector<std::string>& remarks, std::string_view what, const Numbers& numbers) {
+  const auto first = std::span(numbers).first(std::min<std::size_t>(numbers.size(), 5));
+  const std::size_t others = numbers.size() - first.size();
+  if (!numbers.empty()) {
+    remarks.push_back(
+        fmt::format("{}: {}{}", what, fmt::join(first, ", "), others == 0 ? "" : fmt::format(" and {} more", others)));
+  }
+}
+
+Numbers further_references(const Grid& grid) {
+  const std::vector<BusIndex> islands = islands_of(grid);
+  std::multimap<std::int32_t, BusIndex> by_rank;
+  for (BusIndex bus = 0; bus < std::ssize(grid.buses); ++bus) {
+    if (grid.buses[bus].type == BusType::reference) {
+      by_rank.emplace(grid.buses[bus].reference_rank, bus);
+    }
+  }
+  std::set<BusIndex> referred;
+  Numbers further;
+  for (const auto& [rank, bus] : by_rank) {
+    if (!referred.insert(islands[bus]).second) {
+      further.push_back(grid.buses[bus].number);
+    }
+  }
+  return further;
+}
+
 std::vector<std::string> review(const Grid& grid) {
   std::vector<std::string> remarks;
-  const auto remark = [&](std::string_view what, const Numbers& numbers) {
-    const auto first = std::span(numbers).first(std::min<std::size_t>(numbers.size(), 5));
-    const std::size_t others = numbers.size() - first.size();
-    if (!numbers.empty()) {
-      remarks.push_back(fmt::format("{}: {}{}", what, fmt::join(first, ", "),
-                                    others == 0 ? "" : fmt::format(" and {} more", others)));
-    }
-  };
+  const auto remark = [&](std::string_view what, const Numbers& numbers) { add_remark(remarks, what, numbers); };
   const auto unrated = [](const auto& branch) {
     const Ratings& ratings = branch.circuit.ratings;
     return branch.circuit.in_service && ratings.a_mva == 0 && ratings.b_mva == 0 && ratings.c_mva == 0;

@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 
+#include "grid/case_fields.hpp"
 #include "grid/numbering.hpp"
 
 namespace tieline::grid {
@@ -120,7 +121,7 @@ bool is_beginning_of(const OutageList& list, const Grid& grid, const Model& earl
 }
 
 std::string_view lost_table(const CaseFile& file, const Grid& earlier) {
-  const auto lacks = [&](const char* table) { return !file.closed && !file.tables.contains(table); };
+  const auto lacks = [&](std::string_view table) { return !file.closed && !file.tables.contains(std::string(table)); };
   if (!earlier.ties.empty() && lacks("tie")) {
     return "tie";
   }
@@ -133,6 +134,15 @@ std::string_view lost_table(const CaseFile& file, const Grid& earlier) {
         std::ranges::none_of(file.grid.dc_terminals, is_of_kind) && lacks(whole_line ? "dcline" : "dc_terminal")) {
       return whole_line ? "dcline" : "dc_terminal";
     }
+  }
+  for (const auto& [field, member] : branch_shunt_fields) {
+    const auto has_one = [&, member = member](const Branch& branch) { return branch.circuit.*member != 0; };
+    if (std::ranges::any_of(earlier.branches, has_one) && lacks(field)) {
+      return field;
+    }
+  }
+  if (std::ranges::any_of(earlier.buses, &Bus::reference_rank) && lacks("reference_rank")) {
+    return "reference_rank";
   }
   if (is_renumbered(earlier.generators) && lacks("gen_id")) {
     return "gen_id";

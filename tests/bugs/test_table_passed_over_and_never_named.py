@@ -70,6 +70,8 @@ def ways_in(federation, file):
     ("fields", "beside", "is_taken", "name"),
     [
         ({"hvdc_links": ROW}, {}, True, "hvdc_links"),
+        ({"bus": [[*row, 0, 0.6, 0, 0, 0] for row in CASE["bus"]]}, {}, True, "constant power: 1, 3"),
+        ({"bus": [[row[0], 3, *row[2:]] for row in CASE["bus"]]}, {}, True, "an earlier one: 3"),
         ({}, {"converters": ROW}, True, "converters"),
         ({}, {"dcline": ROW}, False, "dcline"),
         ({"dcline": ROW}, {"dcline": ROW}, True, "beside the case"),
@@ -93,3 +95,10 @@ def test_up_names_what_it_passes_over(program, tmp_path):
         assert "hvdc_links" in program.run("up", federation.folder).stderr
     finally:
         program.succeed("down", federation.folder)
+
+
+@pytest.mark.parametrize("option", ["--snapshot", "--contingencies"])
+def test_a_file_whose_name_is_empty_is_not_skipped(program, tmp_path, option):
+    write(file := tmp_path / "case.m", {}, {})
+    result = program.run("check", file, option, "")
+    assert (result.returncode, "must not be empty" in result.stderr) == (2, True)

@@ -54,6 +54,10 @@ TEST(Revision, ACaseCutBeforeAnOptionalTableShows) {
            {"tie", tie},
            {"dcline", "mpc.dcline = [2 40 1 10 10 0 0 1 1 0 20 0 0 0 0 1 0];"},
            {"dc_terminal", "mpc.dc_terminal = [1 2 10 0 1];"},
+           {"branch_g", "mpc.branch_g = [0 0.1 0 0];"},
+           {"branch_g_asym", "mpc.branch_g_asym = [0 0.1 0 0];"},
+           {"branch_b_asym", "mpc.branch_b_asym = [0 0.1 0 0];"},
+           {"reference_rank", "mpc.reference_rank = [1 2];"},
            {"gen_id", "mpc.gen_id = [4 9 70];"},
            {"branch_id", "mpc.branch_id = [1 2 3 5];"}}) {
     EXPECT_EQ(lost_table(read(""), read(rows).grid), table);
