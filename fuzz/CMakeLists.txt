@@ -10,12 +10,12 @@ find_package(spdlog REQUIRED)
 add_executable(fuzz parsers.cpp ../src/base/check.cpp ../src/base/federation.cpp ../src/base/files.cpp ../src/api/http.cpp
                ../src/api/json_writer.cpp)
 foreach(name arithmetic case_fields change_table csv csv_numbers csv_splits dc_lines fields foreign_formats islands
-             mat_file matlab matpower_reader matpower_writer numbering outages review revision snapshot text
-             unit_limits)
+             mat_file mat_sizes matlab matpower_reader matpower_writer numbering outages review revision snapshot
+             text unit_limits)
   target_sources(fuzz PRIVATE ../src/grid/${name}.cpp)
 endforeach()
 target_include_directories(fuzz PRIVATE ../src ../build)
 target_compile_options(fuzz PRIVATE -O1 -g1 -fsanitize=fuzzer,address,undefined -fno-sanitize-recover=all)
 target_compile_definitions(fuzz PRIVATE _GLIBCXX_ASSERTIONS)
 target_link_options(fuzz PRIVATE -fsanitize=fuzzer,address,undefined)
-target_link_libraries(fuzz PRIVATE absl::strings absl::time CURL::libcurl matio spdlog::spdlog)
+target_link_libraries(fuzz PRIVATE absl::strings absl::time CURL::libcurl matio spdlog::spdlog z)

@@ -10,8 +10,8 @@ namespace {
 std::string words_for(const grid::Departure& departure) {
   const std::string element =
       departure.table == "bus" ? "" : fmt::format(", {} {}", departure.table, departure.element);
-  return fmt::format("bus {}{}: {} is {:.6g}, was {:.6g}", departure.bus, element, departure.field, departure.value,
-                     departure.usual);
+  return fmt::format("bus {}{}: {} is {:.6g}, {}", departure.bus, element, departure.field, departure.value,
+                     departure.usual ? fmt::format("was {:.6g}", *departure.usual) : "which strains the network");
 }
 
 std::string words_for(const node::Diagnosis::Tie& tie, const Membership& membership) {
@@ -54,8 +54,10 @@ std::string message_of(const node::Diagnosis& diagnosis, peer::Reason reason, co
   }
   const std::string usual =
       diagnosis.compared_with ? fmt::format("snapshot {}", raw(*diagnosis.compared_with)) : "the model";
-  return places.empty() ? fmt::format("no load, output, setpoint, tap or switch here differs from {}", usual)
-                        : fmt::format("{} in {}", fmt::join(places, "; "), usual);
+  if (places.empty()) {
+    return fmt::format("no load, output, setpoint, tap or switch here differs from {}", usual);
+  }
+  return fmt::format("{}{}", fmt::join(places, "; "), diagnosis.departures.back().usual ? " in " + usual : "");
 }
 
 }  // namespace

@@ -1,4 +1,10 @@
 find_package(absl REQUIRED)
 find_library(METIS_LIBRARY metis REQUIRED)
 find_library(MATIO_LIBRARY matio REQUIRED)
-tieline_library(grid tieline_base tieline_proto absl::strings ${METIS_LIBRARY} ${MATIO_LIBRARY})
+find_package(Eigen3 REQUIRED)
+find_package(ZLIB REQUIRED)
+tieline_library(grid tieline_base tieline_proto absl::strings ${METIS_LIBRARY} ${MATIO_LIBRARY} ZLIB::ZLIB)
+target_link_libraries(tieline_grid PRIVATE Eigen3::Eigen)
+# As in synth, with which it shares Eigen's templates.
+set_source_files_properties(strains.cpp PROPERTIES
+  COMPILE_DEFINITIONS EIGEN_DONT_VECTORIZE COMPILE_OPTIONS -ffp-contract=off)

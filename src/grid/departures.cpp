@@ -8,6 +8,7 @@
 #include <queue>
 
 #include "grid/fields.hpp"
+#include "grid/strains.hpp"
 
 namespace tieline::grid {
 namespace {
@@ -16,18 +17,15 @@ constexpr std::size_t most_departures = 5;
 /// Beside one mistake, the ordinary movement of other values would only distract.
 constexpr double least_share_of_largest = 0.2;
 
-/// A unit's transient reactance, on its own rating. A larger rating than any real unit's stands for "no limit".
+/// A unit's transient reactance, on its own rating.
 constexpr double unit_reactance_pu = 0.2;
-constexpr double largest_unit_mw = 2000;
 /// The short-circuit power that is assumed behind a tie.
 constexpr double neighbour_mva = 10'000;
 /// What switching a branch does cannot be told without a power flow. It ranks above the movement of loads and taps from
 /// one snapshot to the next, and below any error in them that could leave a network without a solution.
 constexpr double switching_effect_pu = 0.1;
-
-double rating_mw(const Generator& unit) {
-  return std::clamp(unit.pmax_mw, 1.0, largest_unit_mw);
-}
+/// Sound taps and setpoints are nearer to 1, and few sound branches have more across them.
+constexpr double least_extreme_pu = 0.25;
 
 /// By bus, how far one MVA drawn there moves its voltage: the impedance of the shortest path to a running unit or a
 /// closed tie. That overstates a mesh's by a small factor, and needs no solution. It is 0 where nothing feeds the bus.
@@ -113,6 +111,10 @@ class Comparison {
     }
     for (const HalfTie& tie : grid_.ties) {
       compare_circuits(tie.bus, tie.element, tie.circuit);
+      const auto before = std::ranges::find(usual_.ties, tie.id, &HalfTie::id);
+      if (before != usual_.ties.end() && tie.circuit.in_service) {
+        compare_place(tie.bus, before->bus, Table::branch, tie.element, tie.from_end ? "fbus" : "tbus");
+      }
     }
     for (const DcTerminal& terminal : grid_.dc_terminals) {
       const auto before = std::ranges::find_if(usual_.dc_terminals, [&](const DcTerminal& other) {
@@ -238,15 +240,79 @@ class Comparison {
   std::vector<Departure> found_;
 };
 
-}  // namespace
+/// The grid without what could be mistyped in it, but for its impedances and what its units make.
+Grid unloaded(Grid grid) {
+  for (Bus& bus : grid.buses) {
+    bus.pd_mw = bus.qd_mvar = bus.gs_mw = bus.bs_mvar = 0;
+  }
+  for (Generator& unit : grid.generators) {
+    unit.vg_pu = unit.vg_pu == 0 || grid.buses[unit.bus].type == BusType::pq ? unit.vg_pu : 1;
+    unit.pg_mw = std::min(unit.pg_mw, std::max(unit.pmax_mw, 0.0));
+  }
+  const auto make_plain = [](Circuit& circuit) {
+    constexpr double largest_shift_deg = 60;
+    circuit.b_pu = 0;
+    circuit.tap = 1;
+    circuit.shift_deg = std::abs(std::remainder(circuit.shift_deg, 360)) > largest_shift_deg ? 0 : circuit.shift_deg;
+  };
+  std::ranges::for_each(grid.branches, make_plain, &Branch::circuit);
+  std::ranges::for_each(grid.ties, make_plain, &HalfTie::circuit);
+  return grid;
+}
 
-std::vector<Departure> largest_departures(const Grid& grid, const Grid& usual) {
-  std::vector<Departure> found = Comparison(grid, usual).all();
+/// The values that are extreme by themselves.
+std::vector<Departure> extremes(const Grid& grid) {
+  std::vector<Departure> found = Comparison(grid, unloaded(grid)).all();
+  const std::vector<double> sensitivities = sensitivities_pu_per_mva(grid);
+  const std::vector<double> strains = strains_pu(grid);
+  auto strain = strains.begin();
+  const auto add_impedance = [&](BusIndex bus, std::int32_t element, const Circuit& circuit) {
+    const bool is_resistive = std::abs(circuit.r_pu) > std::abs(circuit.x_pu);
+    const double effect_pu = *strain++;
+    if (sensitivities[bus] > 0) {
+      found.push_back({grid.buses[bus].number, name(Table::branch), element, is_resistive ? "r" : "x",
+                       is_resistive ? circuit.r_pu : circuit.x_pu, std::nullopt, effect_pu});
+    }
+  };
+  for (const Branch& branch : grid.branches) {
+    add_impedance(branch.from, branch.element, branch.circuit);
+  }
+  for (const HalfTie& tie : grid.ties) {
+    add_impedance(tie.bus, tie.element, tie.circuit);
+  }
+  std::erase_if(found, [](const Departure& each) { return !(each.effect_pu >= least_extreme_pu); });
+  for (Departure& each : found) {
+    each.usual.reset();
+  }
+  return found;
+}
+
+std::vector<Departure> largest_of(std::vector<Departure> found) {
   std::ranges::stable_sort(found, std::greater{}, &Departure::effect_pu);
   found.resize(std::min(found.size(), most_departures));
   while (!found.empty() && found.back().effect_pu < least_share_of_largest * found.front().effect_pu) {
     found.pop_back();
   }
+  return found;
+}
+
+}  // namespace
+
+std::vector<Departure> largest_departures(const Grid& grid, const Grid& usual) {
+  return largest_of(Comparison(grid, usual).all());
+}
+
+std::vector<Departure> first_suspects(const Grid& grid, const Grid& model) {
+  std::vector<Departure> readings = largest_departures(grid, model);
+  std::vector<Departure> found = largest_of(extremes(grid));
+  if (found.empty() || (!readings.empty() && 2 * readings.front().effect_pu >= found.front().effect_pu)) {
+    return readings;
+  }
+  // A switch's effect is only a guess, and it may be what strains the rest.
+  std::erase_if(readings, [](const Departure& each) { return each.effect_pu < switching_effect_pu; });
+  readings.resize(std::min(readings.size(), most_departures / 2));
+  found.resize(std::min(found.size(), most_departures - readings.size()));
+  found.insert(found.end(), readings.begin(), readings.end());
   return found;
 }
 

@@ -1,144 +1,110 @@
 #include "grid/mat_file.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <matio.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <boost/endian/conversion.hpp>
 #include <csignal>
 #include <cstdint>
+#include <fstream>
 #include <memory>
 #include <span>
 
 #include "base/check.hpp"
+#include "grid/mat_sizes.hpp"
 #include "grid/text.hpp"
 
 namespace tieline::grid {
 namespace {
 
 constexpr std::string_view damaged = "this MAT file is cut off or damaged";
-constexpr std::size_t header_bytes = 128;
+constexpr std::string_view unread_hdf5 =
+    "this MAT file of version 7.3 is damaged, or in a form that Tieline does not read; save it with -v7";
 constexpr std::size_t most_cells = 100'000'000;
 
 using Variable = std::unique_ptr<matvar_t, decltype(&Mat_VarFree)>;
 
-/// In version 5 each variable follows a tag with its type and length, so a cut shows without matio reading past it.
-bool is_cut_off(std::string_view bytes) {
-  const auto* const data = reinterpret_cast<const unsigned char*>(bytes.data());
-  const auto load = bytes[header_bytes - 1] == 'M' ? boost::endian::load_little_u32 : boost::endian::load_big_u32;
-  constexpr std::size_t tag_bytes = 8;
-  std::size_t offset = header_bytes;
-  while (offset + tag_bytes <= bytes.size()) {
-    offset += tag_bytes + load(data + offset + tag_bytes / 2);
-  }
-  return offset != bytes.size();
+bool is_hdf5(std::string_view file) {
+  return file.substr(mat_header_bytes - 4, 2).find('\2') != std::string_view::npos;
 }
 
-/// The elements that follow each other in a file of version 5, or in one of its arrays.
-class Elements {
- public:
-  Elements(std::string_view bytes, std::string_view file) : rest_(bytes), file_(file) {}
-
-  /// Whether one is longer than the file, or is an uncompressed array with more cells than bytes. matio would make room
-  /// for all of it.
-  bool overstate_a_size() {
-    while (!rest_.empty()) {
-      if (!next_is_short() && word(rest_, 1) > file_.size()) {
-        return true;
-      }
-      const auto [type, content] = next();
-      if (type == MAT_T_MATRIX && Elements(content, file_).is_overstated_array()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
- private:
-  static constexpr std::size_t word_bytes = 4;
-
-  bool is_overstated_array() {
-    const auto stored_bytes = static_cast<double>(rest_.size());
-    const std::uint32_t array_class = word(next().second, 0) & 0xff;
-    const std::string_view lengths = next().second;
-    double cells = lengths.empty() ? 0 : 1;
-    for (std::size_t index = 0; index < lengths.size() / word_bytes; ++index) {
-      cells *= word(lengths, index);
-    }
-    const bool stores_every_cell = array_class != MAT_C_SPARSE && array_class <= MAT_C_UINT64;
-    return (stores_every_cell && cells > stored_bytes) || overstate_a_size();
-  }
-
-  /// One of up to four bytes may have its type and length in one word.
-  [[nodiscard]] bool next_is_short() const { return word(rest_, 0) >> 16 != 0; }
-
-  /// Its type and content.
-  std::pair<std::uint32_t, std::string_view> next() {
-    const std::uint32_t tag = word(rest_, 0);
-    const bool is_short = next_is_short();
-    const std::uint32_t type = tag & 0xffff;
-    const std::size_t length = is_short ? std::min<std::size_t>(tag >> 16, word_bytes) : word(rest_, 1);
-    take(is_short ? word_bytes : 2 * word_bytes);
-    const std::string_view content = take(length);
-    const std::size_t alignment = is_short ? word_bytes : 2 * word_bytes;
-    take(type == MAT_T_COMPRESSED ? 0 : (alignment - length % alignment) % alignment);
-    return {type, content};
-  }
-
-  std::string_view take(std::size_t length) {
-    const std::string_view taken = rest_.substr(0, length);
-    rest_.remove_prefix(taken.size());
-    return taken;
-  }
-
-  /// 0 past the end.
-  [[nodiscard]] std::uint32_t word(std::string_view bytes, std::size_t index) const {
-    if (bytes.size() < (index + 1) * word_bytes) {
-      return 0;
-    }
-    const auto* const data = reinterpret_cast<const unsigned char*>(bytes.data()) + index * word_bytes;
-    return file_[header_bytes - 1] == 'M' ? boost::endian::load_little_u32(data) : boost::endian::load_big_u32(data);
-  }
-
-  std::string_view rest_;
-  std::string_view file_;
+/// What reading a sound file takes at most.
+struct Allowance {
+  rlim_t bytes = 0;
+  rlim_t cpu_s = 0;
 };
 
-bool has_false_sizes(std::string_view bytes) {
-  return is_cut_off(bytes) || Elements(bytes.substr(header_bytes), bytes).overstate_a_size();
+/// None if the file is damaged. One of version 7.3 is HDF5, and shows only its own size.
+std::optional<Allowance> allowance_for(std::string_view file) {
+  constexpr std::size_t hdf5_compression = 4;
+  constexpr rlim_t least_bytes = 32 << 20;
+  constexpr rlim_t least_cpu_s = 3;
+  constexpr std::size_t expansion = 64;  // Of a table stored as bytes, or of many empty cells.
+  constexpr std::size_t bytes_per_s = 256 << 10;
+  const std::optional<std::size_t> bytes = is_hdf5(file) ? hdf5_compression * file.size() : inflated_bytes(file);
+  return bytes ? std::optional(Allowance{least_bytes + expansion * *bytes, least_cpu_s + *bytes / bytes_per_s})
+               : std::nullopt;
 }
 
-/// matio trusts the sizes in a file, so a damaged one can crash it or keep it busy. A child process tries first.
-bool is_survived(const std::function<void()>& read) {
+void limit_this_process(Allowance allowance) {
+  rlim_t pages = 0;
+  std::ifstream statistics("/proc/self/statm");
+  for (int field = 0; field < 6; ++field) {  // The sixth is what RLIMIT_DATA counts.
+    statistics >> pages;
+  }
+  const rlim_t bytes = pages * ::sysconf(_SC_PAGESIZE) + allowance.bytes;
+  if (const rlimit memory{bytes, bytes}; statistics) {
+    ::setrlimit(RLIMIT_DATA, &memory);
+  }
+  const rlimit time{allowance.cpu_s, allowance.cpu_s};
+  ::setrlimit(RLIMIT_CPU, &time);
+  ::prctl(PR_SET_DUMPABLE, 0);
+}
+
+/// A damaged file can crash matio, keep it busy or have it fill the memory. So a child process tries first, within the
+/// allowance. Throws the InputError that it met, and gives false if it did not end.
+bool is_survived(const std::function<void()>& read, Allowance allowance) {
+  constexpr std::size_t message_bytes = 8192;
+  void* const shared = ::mmap(nullptr, message_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  check(shared != MAP_FAILED, "there is memory for a message");
+  const absl::Cleanup unmap = [&] { ::munmap(shared, message_bytes); };
+  char* const message = static_cast<char*>(shared);
   std::signal(SIGCHLD, SIG_DFL);  // If whoever started this program ignores it, the child's status is thrown away.
   const pid_t child = ::fork();
   check(child >= 0, "a process can be started");
   if (child == 0) {
     constexpr unsigned longest_s = 60;
     ::alarm(longest_s);
-    ::prctl(PR_SET_DUMPABLE, 0);
     try {
+      limit_this_process(allowance);
       read();
-    } catch (const InputError&) {
-      ::_exit(0);  // The parent meets the same error, and reports it.
+    } catch (const InputError& error) {
+      std::string_view(error.what()).copy(message, message_bytes - 1);
     } catch (...) {
       ::_exit(1);
     }
     ::_exit(0);
   }
   int status = 0;
-  return ::waitpid(child, &status, 0) == child && status == 0;
+  const bool has_ended = ::waitpid(child, &status, 0) == child && status == 0;
+  if (has_ended && *message != '\0') {
+    throw InputError(message);
+  }
+  return has_ended;
 }
 
 class MatReader {
  public:
   explicit MatReader(std::string file_name) : file_name_(std::move(file_name)) {}
 
-  Structure read(std::string_view bytes, const FieldFilter& wanted) {
-    read_variables(bytes);
+  Structure read(const FieldFilter& wanted) {
+    read_variables();
     Structure structure{.closed = true};
     for (const auto& [name, variable] : members(structure.beside)) {
       if (!wanted(name) || variable->class_type == MAT_C_CELL) {
@@ -153,7 +119,7 @@ class MatReader {
  private:
   [[noreturn]] void fail(std::string_view cause) const { reject(file_name_, 0, cause); }
 
-  void read_variables(std::string_view bytes) {
+  void read_variables() {
     // matio's complaints are the only sign that a variable was not read whole.
     static thread_local bool complained = false;
     complained = false;
@@ -161,14 +127,14 @@ class MatReader {
       complained = complained || level <= (MATIO_LOG_LEVEL_CRITICAL);
     });
     const std::unique_ptr<mat_t, decltype(&Mat_Close)> file(Mat_Open(file_name_.c_str(), MAT_ACC_RDONLY), Mat_Close);
-    if (!file || (Mat_GetVersion(file.get()) == MAT_FT_MAT5 && has_false_sizes(bytes))) {
+    if (!file) {
       fail(damaged);
     }
     while (Variable variable{Mat_VarReadNext(file.get()), Mat_VarFree}) {
       variables_.push_back(std::move(variable));
     }
     if (Mat_GetVersion(file.get()) == MAT_FT_MAT73 && (complained || variables_.empty())) {
-      fail("this MAT file of version 7.3 is damaged, or in a form that Tieline does not read; save it with -v7");
+      fail(unread_hdf5);
     }
     if (complained) {
       fail(damaged);
@@ -292,14 +258,15 @@ class MatReader {
 
 bool is_mat_file(std::string_view bytes) {
   // The header's text is free, and its last four bytes give the version and the byte order.
-  return bytes.size() >= header_bytes && bytes.substr(header_bytes - 4, 2).find('\0') != std::string_view::npos &&
-         (bytes.substr(header_bytes - 2, 2) == "IM" || bytes.substr(header_bytes - 2, 2) == "MI");
+  return bytes.size() >= mat_header_bytes &&
+         bytes.substr(mat_header_bytes - 4, 2).find('\0') != std::string_view::npos &&
+         (bytes.substr(mat_header_bytes - 2, 2) == "IM" || bytes.substr(mat_header_bytes - 2, 2) == "MI");
 }
 
 Structure read_mat_structure(const std::filesystem::path& file, std::string_view bytes, const FieldFilter& wanted) {
-  const auto read = [&] { return MatReader(file).read(bytes, wanted); };
-  if (!is_survived(read)) {
-    reject(file.native(), 0, damaged);
+  const auto read = [&] { return MatReader(file).read(wanted); };
+  if (const std::optional<Allowance> allowance = allowance_for(bytes); !allowance || !is_survived(read, *allowance)) {
+    reject(file.native(), 0, is_hdf5(bytes) ? unread_hdf5 : damaged);
   }
   return read();
 }

@@ -8,7 +8,7 @@ import zlib
 import numpy as np
 import pytest
 import scipy.io
-from open_bugs import open_bug, promised
+from open_bugs import promised
 
 TABLES = {
     "bus": [[1, 3, 0, 0, 0, 0, 1, 1, 0, 400, 1, 1.1, 0.9], [2, 1, 100, 0, 0, 0, 2, 1, 0, 400, 1, 1.1, 0.9]],
@@ -38,7 +38,7 @@ def compressed(content):
     [
         pytest.param(*ROWS_OF_BUS, bytes, id="rows"),
         pytest.param(*LENGTH_OF_NAMES, bytes, id="names"),
-        pytest.param(*ROWS_OF_BUS, compressed, id="compressed", marks=open_bug("damaged-mat-file-takes-much-memory")),
+        pytest.param(*ROWS_OF_BUS, compressed, id="compressed"),
     ],
 )
 def test_a_flipped_bit_in_a_size_costs_nothing(program, tmp_path, sound, damaged, stored):

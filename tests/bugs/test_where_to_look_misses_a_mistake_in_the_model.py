@@ -2,7 +2,7 @@
 
 import pytest
 from deployment import Deployment, with_rows
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from tiny import Bus, Line, Network
 
 from harness.case import REFERENCE
@@ -15,9 +15,7 @@ def mistype_a_reactance(branches):
     branches[0][BR_X] = "10"
 
 
-@pytest.mark.parametrize(
-    "has_published", [True, pytest.param(False, marks=open_bug("where-to-look-misses-a-mistake-in-the-model"))]
-)
+@pytest.mark.parametrize("has_published", [True, False])
 def test_a_refusal_points_at_a_mistyped_reactance(program, tmp_path, has_published):
     network = Network([Bus(1, REFERENCE), Bus(2), Bus(2, pd=100)], lines=[Line(), Line(2, 3)])
     with Deployment(program, network.write(tmp_path / "study"), tmp_path, "--replicas", 1).running() as federation:

@@ -181,6 +181,24 @@ TEST_P(MatFile, IsRefusedIfCutOffAnywhere) {
   }
 }
 
+using CompressedMatFile = MatFile;
+
+TEST_P(CompressedMatFile, NeverGivesAnotherGridIfDamaged) {
+  const std::string whole = read_file(file);
+  for (std::size_t place = 128; place < whole.size(); ++place) {
+    std::string bytes = whole;
+    bytes[place] = static_cast<char>(bytes[place] ^ (1 << place % 8));
+    write_file(file, bytes);
+    try {
+      EXPECT_TRUE(encode(Model{read_case(file, {}).grid}) == encode(Model{four_bus_grid()})) << place;
+    } catch (const InputError& error) {
+      EXPECT_THAT(error.what(), testing::StartsWith(file.string())) << place;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Version7, CompressedMatFile, testing::Values(std::pair(MAT_FT_MAT5, MAT_COMPRESSION_ZLIB)));
+
 using MatFileWithoutChecksum = MatFile;
 
 TEST_P(MatFileWithoutChecksum, NeverCrashesTheReaderIfDamaged) {

@@ -6,6 +6,7 @@
 
 #include "grid/fields.hpp"
 #include "grid/split.hpp"
+#include "grid/strains.hpp"
 #include "synth/synth.hpp"
 
 namespace tieline::grid {
@@ -19,8 +20,9 @@ class Departures : public ::testing::Test {
   }
 
   void expect_first(const Reading& mistake, std::int64_t element, BusIndex bus) const {
-    for (const Grid* reference : {&usual, &model}) {
-      const std::vector<Departure> found = largest_departures(with_snapshot(next, {{mistake}}), *reference);
+    const Grid flawed = with_snapshot(next, {{mistake}});
+    for (const auto& found :
+         {largest_departures(flawed, usual), largest_departures(flawed, model), first_suspects(flawed, model)}) {
       ASSERT_FALSE(found.empty());
       EXPECT_EQ(std::tuple(found[0].field, found[0].element, found[0].bus, found[0].value),
                 std::tuple(info(mistake.field).name, element, next.buses[bus].number, mistake.value));
@@ -85,9 +87,49 @@ TEST_F(Departures, AMistakeInANewModelIsFound) {
   expect_found("x", [&](Grid& grid) { grid.base_mva /= 10; });
   expect_found("tbus", [&](Grid& grid) { grid.branches[line].to = grid.branches[line].to == 0 ? 1 : 0; });
   expect_found("bus", [&](Grid& grid) { grid.generators[unit].bus = grid.generators[unit].bus == 0 ? 1 : 0; });
+  expect_found(usual.ties[0].from_end ? "fbus" : "tbus",
+               [](Grid& grid) { grid.ties[0].bus = grid.ties[0].bus == 0 ? 1 : 0; });
   expect_found("type", [&](Grid& grid) { grid.buses[0].type = BusType::isolated; });
   expect_found("status", [&](Grid& grid) { grid.branches.erase(grid.branches.begin() + line); });
   expect_found("status", [&](Grid& grid) { grid.generators.erase(grid.generators.begin() + unit); });
+}
+
+TEST_F(Departures, AMistakeInAFirstModelIsFoundWithNothingToCompareItWith) {
+  EXPECT_THAT(first_suspects(usual, usual), ::testing::IsEmpty());
+  const auto expect_found = [&](std::string_view field, std::int64_t element, const auto& mistype) {
+    Grid flawed = model;
+    Grid read = next;
+    mistype(flawed);
+    mistype(read);
+    const auto is_it = [&](const Departure& each) { return each.field == field && each.element == element; };
+    EXPECT_TRUE(std::ranges::any_of(first_suspects(read, flawed), is_it)) << field << " of " << element;
+  };
+  const auto is_spur = [&](BusIndex bus) {
+    return std::ranges::count(next.branches, bus, &Branch::from) + std::ranges::count(next.branches, bus, &Branch::to) +
+               std::ranges::count(next.ties, bus, &HalfTie::bus) ==
+           1;
+  };
+  const std::vector<double> strains = strains_pu(next);
+  int spurs = 0;
+  for (std::size_t index = 0; index < next.branches.size(); ++index) {
+    const Branch& branch = next.branches[index];
+    if (!branch.circuit.in_service) {
+      continue;
+    }
+    expect_found("tap", branch.element, [&](Grid& grid) { grid.branches[index].circuit.tap = 10; });
+    expect_found("b", branch.element, [&](Grid& grid) { grid.branches[index].circuit.b_pu = 1000; });
+    // In a mesh, the flow would only go round it.
+    if ((is_spur(branch.from) || is_spur(branch.to)) && strains[index] > 0.01) {
+      expect_found("x", branch.element, [&](Grid& grid) { grid.branches[index].circuit.x_pu *= 100; });
+      ++spurs;
+    }
+  }
+  EXPECT_GT(spurs, 20);
+  for (std::size_t index = 0; index < next.buses.size(); ++index) {
+    if (next.buses[index].pd_mw > 10) {
+      expect_found("pd", next.buses[index].number, [&](Grid& grid) { grid.buses[index].pd_mw *= 1000; });
+    }
+  }
 }
 
 TEST_F(Departures, ElementsAreMatchedByNumberAcrossModels) {
@@ -97,6 +139,7 @@ TEST_F(Departures, ElementsAreMatchedByNumberAcrossModels) {
   std::ranges::for_each(reordered.generators, follow, &Generator::bus);
   std::ranges::for_each(reordered.branches, follow, &Branch::from);
   std::ranges::for_each(reordered.branches, follow, &Branch::to);
+  std::ranges::for_each(reordered.ties, follow, &HalfTie::bus);
   EXPECT_THAT(largest_departures(usual, reordered), ::testing::IsEmpty());
 }
 

@@ -104,8 +104,9 @@ void Diagnoses::examine(const peer::Incomplete& refusal, const Input& input, con
   }
   const auto compare = [this, input, done](SharedGrid usual, std::optional<SnapshotId> snapshot) {
     auto work = [input, usual = std::move(usual), snapshot] {
+      const auto find = snapshot ? grid::largest_departures : grid::first_suspects;
       return std::make_shared<const Diagnosis>(
-          Diagnosis{.departures = grid::largest_departures(*input.grid, *usual), .compared_with = snapshot});
+          Diagnosis{.departures = find(*input.grid, *usual), .compared_with = snapshot});
     };
     compute_answer(context_.runtime, Urgency::read, std::move(work), done);
   };
