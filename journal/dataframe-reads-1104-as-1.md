@@ -9,6 +9,11 @@
 **Fix.** The client judges what the frame still shows: a whole number before a remark that is a number. Sending whole numbers without their `.0` would not do,
 since `1,050` has become 1 and 50.
 
+**A first try** took any numeric remark of a full column as proof that all were real. A second model tester showed `dataframe-drops-decimals-beside-a-status`: with decimal
+commas throughout, a status of `1,0000` was that proof. As for a file, it now counts only against thousands, and only if it has the same form.
+
+**What remains.** If every other row has a whole number as its remark, a frame cannot tell `1,104.00` in a row without one from a value and a remark.
+
 **Cost.** A frame is also refused if only some rows have remarks, and one of them is a number below 1,000 after a whole value below 1,000. The message says to drop the column.
 
 **Test.** `test_a_number_that_a_comma_has_split_is_not_taken_from_a_dataframe`.

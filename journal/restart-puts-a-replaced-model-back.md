@@ -6,9 +6,13 @@
 
 **Cause.** `up` registers files that have changed since its last run, and [a repeat now becomes the newest](replay-solves-a-withdrawn-model.md).
 
-**Fix.** `last-up` also notes the model then in force. If the center has changed models since and already has the files' version, `up` keeps the
-newest and says so. It also says when it does put an earlier model back. Noting the files in `submit --model` would have missed the other clients.
+**Fix.** `last-up` also notes the center's list of versions. If that has changed since and already has the files' version, `up` keeps the
+newest and says so. It also says when it does put an earlier model back. `submit --model` notes a folder's own files there too.
+
+**A first try** noted only the model in force. A second model tester showed that A, B, A passed it, as `restart-undoes-a-rollback`.
+
+**What remains.** A program that registers a folder's files over HTTP and rolls back, leaving the list exactly as it was, has them put back by `up`, which says so.
 
 **Cost.** In that case `up` reads the files itself, to learn their version.
 
-**Test.** `test_a_restart_does_not_put_back_files_that_were_registered_and_replaced`.
+**Tests.** `test_a_restart_does_not_put_back_files_that_were_registered_and_replaced` and `test_a_restart_does_not_undo_a_rollback`.

@@ -25,7 +25,11 @@ def _numbers(cells: pd.Series) -> pd.Series:
 
 def _could_be_three_digits(cell: object) -> bool:
     """As a number it has lost its leading zeros."""
-    return re.fullmatch(r"\d{3}(\.\d*)?", cell) is not None if isinstance(cell, str) else True
+    return re.fullmatch(r"\d{3}(\.\d*)?", cell.strip()) is not None if isinstance(cell, str) else True
+
+
+def _has_point(cell: object) -> bool:
+    return "." in cell if isinstance(cell, str) else isinstance(cell, float) and not cell.is_integer()
 
 
 def _refuse_split_numbers(rows: pd.DataFrame, columns: list[str]) -> None:
@@ -41,9 +45,11 @@ def _refuse_split_numbers(rows: pd.DataFrame, columns: list[str]) -> None:
         suspects = has_remark & (whole % 1 == 0) & (rest >= 0) & ~(is_status.astype(bool) & (column == "value"))
         if column == "element" or (whole % 1 > 0).any():  # So no comma marks decimals.
             suspects &= whole.abs().between(1, 999) & (rest < 1000) & rows[later[0]].map(_could_be_three_digits)
-        # Where every row has a remark, a split one has a cell too many for pandas.
-        is_filled = (rows[remark].astype("string").fillna("") != "").all()
-        if suspects.any() and not (is_filled and (has_remark & ~suspects).any()):
+            # Where every row has a remark, a split one has a cell too many for pandas.
+            if (rows[remark].astype("string").fillna("") != "").all():
+                has_point = rows[remark].map(_has_point)
+                suspects &= ~has_point.isin(has_point[has_remark & ~suspects])
+        if suspects.any():
             row = rows[suspects].iloc[0]
             raise ValueError(
                 f"in the row {row.name}, {column} {row[column]} and {later[0]} {row[later[0]]} could be one number "

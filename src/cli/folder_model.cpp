@@ -44,6 +44,31 @@ struct Files {
   }
 };
 
+Files files_in(const fs::path& center) {
+  return {center / "model.m", grid::outages_file(center)};
+}
+
+/// What was last known of a folder's files.
+struct Note {
+  std::string files;  ///< Their digest.
+  std::string version;
+  std::string versions;  ///< The digest of the center's list.
+
+  static Note read(const fs::path& center) {
+    Note note;
+    std::istringstream(read_file_if_there(center / "last-up")) >> note.files >> note.version >> note.versions;
+    return note;
+  }
+  void write(const fs::path& center) const {
+    node::replace_file(center / "last-up", fmt::format("{} {} {}\n", files, version, versions));
+  }
+  bool operator==(const Note&) const = default;
+};
+
+std::string digest_of(const std::vector<std::string>& versions) {
+  return Digest::of(fmt::format("{}", fmt::join(versions, " "))).hex();
+}
+
 std::vector<std::string> registered_versions(Contact& contact, const std::function<bool()>& keep_trying) {
   const auto get = [](Client& client) { return client.get("/v1/status", std::chrono::seconds(5)); };
   return expect(contact.insist(get, keep_trying)).at("model_versions");
@@ -67,34 +92,29 @@ std::string register_files(Contact& contact, const Files& files, const std::func
 
 std::string load_folder_model(Contact& contact, const fs::path& center, std::string_view center_key,
                               const fs::path& listed, const std::function<bool()>& keep_trying) {
-  const Files files{center / "model.m", grid::outages_file(center)};
-  const fs::path note = center / "last-up";
+  const Files files = files_in(center);
   const std::string digest = files.digest();
-  const std::vector<std::string> versions = registered_versions(contact, keep_trying);
+  std::vector<std::string> versions = registered_versions(contact, keep_trying);
   const auto is_registered = [&](const std::string& version) { return std::ranges::count(versions, version) > 0; };
-
-  std::string noted_digest;
-  std::string version;
-  std::string noted_newest;
-  std::istringstream(read_file_if_there(note)) >> noted_digest >> version >> noted_newest;
   const std::string name = center.filename().string();
-  std::string newest = versions.empty() ? "" : versions.back();
   const auto keep_newest = [&] {
-    fmt::print("{} keeps its model {}. To put {} in force, use `tieline submit --model`.\n", name, newest,
+    fmt::print("{} keeps its model {}. To put {} in force, use `tieline submit --model`.\n", name, versions.back(),
                files.model.string());
   };
-  if (noted_digest == digest && is_registered(version)) {
-    if (noted_newest == newest) {
-      return version;
-    }
-  } else if (noted_digest.empty() && !versions.empty() && !files.are_newer_than(listed)) {
-    version = newest;
+
+  const Note before = Note::read(center);
+  std::string version;
+  if (before.files == digest && is_registered(before.version)) {
+    version = before.version;
+  } else if (before.files.empty() && !versions.empty() && !files.are_newer_than(listed)) {
+    version = versions.back();
     keep_newest();
-  } else if (const auto own = newest != noted_newest ? files.version(center_key) : std::nullopt;
+  } else if (const auto own =
+                 versions.empty() || before.versions == digest_of(versions) ? std::nullopt : files.version(center_key);
              own && is_registered(*own)) {
     // The center has registered these files itself, and may have replaced them since.
     version = *own;
-    if (version != newest) {
+    if (version != versions.back()) {
       keep_newest();
     }
   } else {
@@ -102,13 +122,29 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
     if (!versions.empty() && !is_registered(version)) {
       fmt::print("{} has a further model, {}, from {}. Every submission must name its model_version.\n", name, version,
                  files.model.string());
-    } else if (!versions.empty() && version != newest) {
+    } else if (!versions.empty() && version != versions.back()) {
       fmt::print("{} has its earlier model {} in force again, from {}.\n", name, version, files.model.string());
     }
-    newest = version;
+    std::erase(versions, version);
+    versions.push_back(version);
   }
-  node::replace_file(note, fmt::format("{} {} {}\n", digest, version, newest));
+  if (const Note now{digest, version, digest_of(versions)}; now != before) {
+    now.write(center);
+  }
   return version;
+}
+
+void note_registration(const fs::path& model, const std::optional<fs::path>& outages, const std::string& version) try {
+  const fs::path center = fs::absolute(model).parent_path();
+  Note note = Note::read(center);
+  if (const std::string digest = Files{model, outages}.digest();
+      !note.files.empty() && digest == files_in(center).digest()) {
+    note.files = digest;
+    note.version = version;
+    note.write(center);
+  }
+} catch (const std::runtime_error& error) {
+  fmt::print(stderr, "The next `up` may load {} again: {}\n", model.string(), error.what());
 }
 
 }  // namespace tieline::cli

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "cli/contact.hpp"
@@ -18,5 +19,9 @@ namespace tieline::cli {
 /// `listed` is the folder's `nodes.json`, whose age tells a change where the last `up` kept no note.
 std::string load_folder_model(Contact& contact, const std::filesystem::path& center, std::string_view center_key,
                               const std::filesystem::path& listed, const std::function<bool()>& keep_trying);
+
+/// If these are the files of a center's folder, `up` need not register them again.
+void note_registration(const std::filesystem::path& model, const std::optional<std::filesystem::path>& outages,
+                       const std::string& version);
 
 }  // namespace tieline::cli

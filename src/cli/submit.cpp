@@ -3,6 +3,7 @@
 #include "base/check.hpp"
 #include "base/files.hpp"
 #include "cli/commands.hpp"
+#include "cli/folder_model.hpp"
 #include "cli/options.hpp"
 #include "cli/submission.hpp"
 #include "cli/table.hpp"
@@ -27,6 +28,7 @@ struct SubmitOptions {
 void submit_model(const SubmitOptions& options) {
   Contact contact = options.where.contact(node::Role::admin, Whereabouts::Default::only_center);
   const Json answer = expect(register_model(contact, options.model, options.contingencies, for_seconds(patience_s)));
+  note_registration(options.model, options.contingencies, answer.at("model_version"));
   if (options.json) {
     fmt::print("{}\n", answer.dump());
     return;

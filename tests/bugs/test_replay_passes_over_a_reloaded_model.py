@@ -1,8 +1,12 @@
 """`replay` solves the model that was loaded last."""
 
+import shutil
+
+import pytest
 from open_bugs import promised
 from tiny import Line, Network
 
+import tieline
 from harness.federation import split
 
 
@@ -42,10 +46,35 @@ def test_a_restart_does_not_put_back_files_that_were_registered_and_replaced(pro
         center = federation.folder / "centers/area-1"
         for outages, count in (center / "contingencies.csv", 2), (tmp_path / "corrected.csv", 3):
             outages.write_text("id,kind,element\n" + "".join(f"o{row},branch,{row + 1}\n" for row in range(count)))
-            program.succeed("submit", center, "--model", center / "model.m", "--contingencies", outages)
+            with tieline.Client.from_folder(center, "admin") as client:
+                client.register_model(center / "model.m", outages)
         versions = federation.replicas[0].get("/v1/status")["model_versions"]
         federation.down()
         said = program.succeed("up", federation.folder)
         federation.up()
         promised(federation.replicas[0].get("/v1/status")["model_versions"] == versions, said)
         assert f"keeps its model {versions[-1]}" in said
+
+
+@pytest.mark.parametrize("is_second_try", [False, True])
+def test_a_restart_does_not_undo_a_rollback(program, tmp_path, is_second_try):
+    """A second try leaves the list of versions as it was at the last `up`, so only the command can note it."""
+    study = Network(lines=[Line()] * 2, outages=["branch-1"]).write(tmp_path / "study")
+    with split(program, study, tmp_path / "federation", "--replicas", 1).running() as federation:
+        center = federation.folder / "centers/area-1"
+        model, outages, flawed = center / "model.m", center / "contingencies.csv", tmp_path / "flawed.csv"
+        saved = shutil.copy(outages, tmp_path / "saved.csv")
+        flawed.write_text(outages.read_text() + "branch-2,branch,2\n")
+        with tieline.Client.from_folder(center, "admin") as client:
+            if is_second_try:
+                client.register_model(model, flawed), client.register_model(model, saved)
+                federation.up()
+            shutil.copy(flawed, outages)
+            if is_second_try:
+                program.succeed("submit", center, "--model", model, "--contingencies", outages)
+            else:
+                client.register_model(model, outages)
+            good = client.register_model(model, saved)
+        federation.down()
+        federation.up()
+        promised(federation.replicas[0].get("/v1/status")["model_versions"][-1] == good, "the flawed list is in force")
