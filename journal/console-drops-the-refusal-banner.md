@@ -14,10 +14,14 @@ refusal stands while its ID is above the latest solution's, and it was either de
 measurement, and failed a second tester's script. The ID alone would
 keep a mistyped one on the screen for ever. The console keeps what a replica last said of snapshots while that one does not serve.
 
+**A refusal at the deadline** names no measurements, so an overtaking solution still hid it: `deadline-refusal-lost-when-overtaken`, from a third model
+tester. It now stands if its ID is within three of the usual steps between solutions. The same test puts refusal 12 before an 11 that was decided later.
+Adding the times to the ledger's record would have been exact, but the replica that refuses may have heard of no submission.
+
 **Also.** The screenshots of an island with no solution showed a map without its ties, as if the centers were not joined. They are
 now drawn, as `unsolved`.
 
 **Cost.** The first status after a start reads back to the latest solution or the standing refusal. The status has one more field.
 
 **Tests.** `tests/bugs/test_console_drops_the_refusal_banner.py`, and `DeskTest.TheOverviewLooksBackPastAnyNumberOfRestarts`, which
-fails if only 256 records are read.
+fails if only 256 records are read, and `DeskTest.ARefusalAtTheDeadlineOutlastsTheSolutionBeforeItUnlessItsIdIsFarAhead`.

@@ -105,7 +105,10 @@ void Majority::write_once(const ContentWrite& content, bool repeat, Written done
       accepted_(*fact);
       calls_.tell_accepted(*fact);
     } else if (is_awaited()) {
-      fact->set_rank(highest(replies, &Reply::highest_rank) + 1);
+      // No sibling knows of the rank until the fact is sent. The clock puts one that is drawn meanwhile after it.
+      const auto now =
+          std::chrono::duration_cast<std::chrono::microseconds>(context_.runtime.wall_time().time_since_epoch());
+      fact->set_rank(std::max<std::uint64_t>(highest(replies, &Reply::highest_rank) + 1, now.count()));
     }
     return *fact;
   };

@@ -394,6 +394,45 @@ TEST_F(DeskTest, ARegistrationWhoseClientLeavesAtAnyStepDoesNotBecomeTheNewest) 
   }
 }
 
+TEST_F(DeskTest, ARegistrationThatIsPausedOnceItHasItsRankDoesNotPassALaterOne) {
+  const grid::Model& whole_list = models.at(first.center);
+  for (std::size_t outage = 0; outage < 2 * whole_list.outages.size(); ++outage) {
+    const auto named = [&](std::string_view name) {
+      grid::Model model{whole_list.grid, {whole_list.outages[outage / 2]}};
+      model.outages[0].id = fmt::format("{}-{}", name, outage);
+      return model;
+    };
+    const auto looks = std::make_shared<int>(0);
+    world.machine(third).pause();  // The writer waits a little for it.
+    desks[first]->register_model({.case_text = grid::write_matpower(whole_list.grid, ""),
+                                  .outages_text = grid::write_outages(named("abandoned").outages, whole_list.grid),
+                                  .wanted = [looks] { return ++*looks <= 2; }},
+                                 [](const Answer<Registration>&) {});
+    ASSERT_TRUE(world.run_until([&] { return *looks == 2; }, 1min));
+    world.machine(first).pause();
+    world.machine(third).resume();
+    const std::string newest = value(register_model(second, named("later"))).version;
+    world.machine(first).resume();
+    world.run_for(1min);
+    EXPECT_EQ(overview(second).model_versions.value().back(), newest) << outage;
+  }
+}
+
+TEST_F(DeskTest, ARefusalAtTheDeadlineOutlastsTheSolutionBeforeItUnlessItsIdIsFarAhead) {
+  publish(100);
+  for (const std::uint64_t refused : {160, 9000}) {
+    value(submit(first, file(first.center, refused)));
+    ASSERT_EQ(value(state(first, refused, 1min)).stage, Stage::incomplete);
+  }
+  publish(130);
+  EXPECT_EQ(overview(first).refusal.value().snapshot, SnapshotId{160});
+  value(submit(first, file(first.center, 150)));
+  ASSERT_EQ(value(state(first, 150, 1min)).stage, Stage::incomplete);
+  EXPECT_EQ(overview(first).refusal.value().snapshot, SnapshotId{160});
+  publish(190);
+  EXPECT_FALSE(overview(first).refusal.has_value());
+}
+
 TEST_F(DeskTest, AFullDiskLeavesASubmissionInDoubtAndSaysSo) {
   for (const ReplicaId id : {first, second}) {
     world.machine(id).disk().set_full(true);

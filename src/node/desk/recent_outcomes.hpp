@@ -18,7 +18,7 @@ class RecentOutcomes {
 
   /// Newest first.
   const std::deque<ledger::Entry>& outcomes();
-  /// The last refusal of a snapshot that is newer than the latest solution.
+  /// The newest refused snapshot, if that is newer than the latest solution.
   std::optional<ledger::Entry> standing_refusal();
 
  private:
