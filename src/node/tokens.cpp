@@ -67,7 +67,7 @@ void Tokens::read_files() {
     // A file that is being copied, or cannot be read, must lock nobody out.
     try {
       const Digest token = Digest::of(read_secret_file(file));
-      outgoing = read_file_if_there(outgoing_tokens_file(file.parent_path()));
+      outgoing = read_file_if_there(outgoing_tokens_file(std::filesystem::canonical(file).parent_path()));
       present_[role] = token;
       ever_taken_.emplace(role, token);
     } catch (const std::exception& error) {

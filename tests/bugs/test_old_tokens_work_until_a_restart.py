@@ -78,3 +78,16 @@ def test_tokens_are_followed_through_a_link_that_is_switched(federation):
     keys.symlink_to(later)
     new = renew(federation, "--tokens", "--drop-old-tokens")
     assert within(5, lambda: takes(replica, new) and not takes(replica, replica.token))
+
+
+def test_tokens_that_are_each_a_link_change_over_as_others_do(federation):
+    replica, center = federation.replicas[0], federation.center_folder("area-1")
+    federation.kill(replica)
+    for file in replica.folder.glob("keys/*.token"):
+        file.unlink()
+        file.symlink_to(center / "keys" / file.name)
+    federation.restart([replica])
+    federation.program.succeed("renew", center, "--tokens")
+    new = (center / "keys/admin.token").read_text().strip()
+    assert within(5, lambda: takes(replica, new))
+    assert takes(replica, replica.token)
