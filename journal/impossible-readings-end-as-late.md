@@ -13,8 +13,8 @@ The cures for refused base cases had each added a stage: a relaxation from flat 
 A case with no solution goes through them all, and again if it comes near an end of the slack's range. That is 105 to 160 exchanges in a row
 in that study, and up to 322 in small public cases. Nothing related those counts to the time that an exchange takes.
 
-The first guess was that confirming noses in lockstep, or the uplink's new pace, had slowed all snapshots. Neither had: with the same seeds, ordinary snapshots
-took as long as the release's at 20 and 60 ms, with and without faults. That study has no series capacitor, and its collapses take one or two exchanges.
+The first guess was that confirming noses in lockstep, or the uplink's new pace, had slowed all snapshots. Lockstep had, until `8b79ee1` kept it to networks with series capacitors.
+Since then, with the same seeds, ordinary snapshots took as long as the release's at 20 and 60 ms, with and without faults.
 
 ## The fix
 

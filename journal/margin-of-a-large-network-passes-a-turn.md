@@ -10,4 +10,7 @@ The [cures of the area's own trace](switchback-in-a-large-area-is-a-collapse.md)
 base solution gets it right. It could be given to every contested nose, but in a drawn study of case_ACTIVSg10k that takes 35 to 100 MB for each, and
 the snapshot's bound would leave most of them `undetermined`.
 
+Up to 8,000 buses and about 100 ties, a doubtful nose [now gets lockstep](margin-wrong-without-series-capacitors.md), which cures the case with 1,500 idle buses. With 8,000
+at the owner, that bug's five lines of `case59` still give 0.76 for 0.517. Waypoints alone could show a turn there for one exchange, but not place it, and the largest study has no time for one more.
+
 Test: `tests/bugs/test_margin_of_a_large_network_passes_a_turn.py`.

@@ -199,6 +199,8 @@ namespace tieline::solver::continuation {
 inline constexpr double longest_step = 0.1;
 /// A root that was reached by way of a fold is sought again, in steps of this share at most.
 inline constexpr double careful_share = 0.25;
+/// The way to a nose that nothing else has put in doubt is checked at this spacing of the share.
+inline constexpr double waypoint_share = 0.1;
 /// A small network can afford shorter steps.
 inline constexpr double small_networks_step = 0.04;
 /// An angle across a line bends the equations a third as much as a magnitude does.
@@ -445,6 +447,10 @@ inline constexpr int small_area_buses = 100;
 inline constexpr int small_network_ties = 100;
 /// Up to this many buses in each area, it can still afford lockstep at every nose.
 inline constexpr int modest_area_buses = 1500;
+/// A large network can afford it at doubtful noses with up to this many buses in all, and this sum of the squares of
+/// the areas' ties. An exchange is then as dear as a modest network's can be.
+inline constexpr int most_confirming_buses = 8000;
+inline constexpr std::size_t most_confirming_x_node_pairs = 10'000;
 /// Up to this many ties, a large network can afford it for the few outages that nothing else decides.
 inline constexpr int most_lockstep_ties = 600;
 /// An area with up to this many buses makes all its factors anew whenever it needs any.

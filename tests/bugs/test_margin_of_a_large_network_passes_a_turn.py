@@ -1,6 +1,6 @@
 """A margin is that of the first nose, whatever the size of the areas.
 
-The network is that of `solve_study --random 92000021 1 --more-buses 250 --write`.
+The first network is that of `solve_study --random 92000021 1 --more-buses 250 --write`.
 """
 
 import lzma
@@ -9,6 +9,7 @@ import pytest
 from deployment import Deployment
 from open_bugs import open_bug, promised
 from steps import publish
+from strained_cases import check_margin
 from verdicts import NETWORKS, collapses_at, with_idle_buses
 
 from harness.case import read_case, write_case, write_outages
@@ -17,11 +18,8 @@ BUSBAR = [("branch", row) for row in (22, 23, 26, 30, 36)]
 MARGIN = 0.407
 
 
-@pytest.mark.parametrize(
-    "idle_buses", [0, pytest.param(1500, marks=open_bug("margin-of-a-large-network-passes-a-turn", is_race=True))]
-)
+@pytest.mark.parametrize("idle_buses", [0, 1500])
 def test_a_margin_is_that_of_the_first_nose(program, tmp_path, idle_buses):
-    """Not strict, since the margin is out by 0.053 and the processor's rounding may decide where the steps fall."""
     case = tmp_path / "case.m"
     case.write_bytes(lzma.decompress((NETWORKS / "92000021.m.xz").read_bytes()))
     write_case(with_idle_buses(read_case(case), idle_buses), case)
@@ -29,3 +27,8 @@ def test_a_margin_is_that_of_the_first_nose(program, tmp_path, idle_buses):
     with Deployment(program, tmp_path, tmp_path, "--replicas", 1).running() as federation:
         assessment = publish(federation, 1)
         promised(collapses_at(assessment, "busbar", MARGIN), assessment.outages["busbar"])
+
+
+@open_bug("margin-of-a-large-network-passes-a-turn")
+def test_that_holds_where_the_owner_has_8000_buses_more(program, tmp_path):
+    check_margin(program, tmp_path, "case59-corridor", 8000, idle_row=2)

@@ -149,7 +149,7 @@ TEST(HardOutages, ThatCollapseWithinALargeOwnerTakeOneExchange) {
   grid.line(1, 2, 0.1);
   grid.line(1, 2, 0.1);
   grid.line(1, 3, 0.1);
-  enlarge(grid, 0);
+  enlarge(grid, 0, continuation::most_confirming_buses);
   const std::vector outages{branch_outage(2)};
   const auto run = Federation(grid, outages, {.lanes = false}).solve();
   EXPECT_EQ(run->outage("branch-2").no_solution(), peer::REASON_COLLAPSE);
@@ -446,7 +446,7 @@ TEST(Paths, ALargeAreaKeepsThoseOfDozensOfOutages) {
 }
 
 TEST(JacobianUpdates, ComeFromASmallAreaTooIfTheIslandIsLarge) {
-  const Feeders grid(0);
+  const Feeders grid(0, continuation::most_confirming_buses);
   int updates = 0;
   const Tap tap = [&](CenterId, const peer::Question& question, const peer::Answer& answer) {
     EXPECT_FALSE(question.path().outage() != 0 && answer.path().has_jacobian());
@@ -458,7 +458,8 @@ TEST(JacobianUpdates, ComeFromASmallAreaTooIfTheIslandIsLarge) {
 
 // The load's part of the nose reaches the owner only through the updates.
 TEST(JacobianUpdates, OfLowRankStandInForWholeJacobiansAndLocateTheNose) {
-  const Feeders grid;
+  Feeders grid;
+  enlarge(grid, 0, continuation::most_confirming_buses / 2);
   int updates = 0;
   int wholes = 0;
   const Tap tap = [&](CenterId, const peer::Question& question, const peer::Answer& answer) {

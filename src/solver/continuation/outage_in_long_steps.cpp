@@ -3,6 +3,7 @@
 #include "solver/continuation/last_state.hpp"
 #include "solver/continuation/outage_in_lockstep.hpp"
 #include "solver/continuation/relaxation.hpp"
+#include "solver/continuation/tracer.hpp"
 #include "solver/continuation/upper_branch.hpp"
 
 namespace tieline::solver {
@@ -21,6 +22,47 @@ bool may_have_left_curve(const Verdict& verdict) {
 /// An area's own fold, or a search that has stumbled, can show a nose that the island's curve does not have.
 bool is_contested(const Verdict& nose) {
   return !nose.folded.empty() || nose.exchanges > clean_nose_exchanges;
+}
+
+bool is_flat(const Verdict& nose) {
+  return nose.furthest->top_speed() < continuation::steep_tangent;
+}
+
+/// Between two check points the curve can turn back and another come on, unseen. So the owner goes the way again in
+/// short steps, and has waypoints on it checked, all in one exchange.
+Task<bool> may_turn_sooner(Coordinator& coordinator, CheckedPoint start, double margin) {
+  Course course{.sign = start->sign,
+                .longest_step = continuation::lockstep_step,
+                .refactor_distance = continuation::conductor_refactor_distance};
+  std::vector<Job<CheckedPoint>> checks;
+  CurvePoint here = start.point;
+  for (int waypoint = 1; waypoint * continuation::waypoint_share < margin - continuation::margin_accuracy; ++waypoint) {
+    course.until = waypoint * continuation::waypoint_share;
+    const Leg leg = trace(here, course);
+    if (leg.end != Leg::arrived) {
+      co_return true;
+    }
+    here = leg.last;
+    checks.emplace_back([here](Coordinator& each) { return each.check(here->at); });
+  }
+  coordinator.set_budget(coordinator.exchanges() + 1);
+  const std::vector<CheckedPoint> checked = co_await in_parallel(coordinator, std::move(checks));
+  co_return std::ranges::any_of(checked, [&](const CheckedPoint& point) {
+    return !point || point->sign != start->sign || point.any(&Answer::has_nose);
+  });
+}
+
+/// Each of its exchanges has every area factored, and send its whole Jacobian.
+bool can_afford_lockstep(const IslandProblem& problem, const CheckedPoint& start) {
+  const Parties& parties = *problem.parties;
+  int buses = start->at.area ? start->at.area->network().bus_count() : 0;
+  std::size_t x_node_pairs = 0;
+  for (const Parties::Party& party : parties.others) {
+    buses += party.guessed_buses;
+    x_node_pairs += party.x_nodes.size() * party.x_nodes.size();
+  }
+  return problem.is_modest ||
+         (buses <= continuation::most_confirming_buses && x_node_pairs <= continuation::most_confirming_x_node_pairs);
 }
 
 /// If no voltage moves at all, a nose is more likely a switchback that was missed. One at the whole outage may as well
@@ -44,7 +86,7 @@ class OutageInLongSteps {
     if (!problem_.confirms_every_nose() && verdict.is_root()) {
       verdict = co_await keep_to_curve(std::move(verdict), start_);
     } else if (!problem_.confirms_every_nose() && verdict.reason != peer::REASON_UNDETERMINED) {
-      verdict = co_await test_nose(std::move(verdict));
+      verdict = co_await judge_nose(std::move(verdict));
     }
     if (problem_.confirms_every_nose()) {
       verdict = co_await in_lockstep();
@@ -54,7 +96,7 @@ class OutageInLongSteps {
       verdict = co_await fall_back(coordinator_);
     }
     // Otherwise it comes last, since in a large network it may use up all that the outage may spend.
-    if (verdict.reason == peer::REASON_UNDETERMINED && !problem_.confirms_every_nose() &&
+    if (verdict.reason == peer::REASON_UNDETERMINED && !has_run_in_lockstep_ &&
         problem_.parties->x_count <= continuation::most_lockstep_ties) {
       verdict = co_await in_lockstep();
     }
@@ -63,6 +105,7 @@ class OutageInLongSteps {
 
  private:
   Task<Verdict> in_lockstep() {
+    has_run_in_lockstep_ = true;
     coordinator_.ask_for_whole_jacobians();
     return solve_in_lockstep(coordinator_, problem_, start_);
   }
@@ -92,16 +135,30 @@ class OutageInLongSteps {
     co_return is_on_same_side(found) ? found : Verdict{};
   }
 
+  /// Long steps that have stumbled may have passed an earlier nose, and a probe looks only forward.
+  Task<Verdict> judge_nose(Verdict nose) {
+    bool needs_lockstep = can_afford_lockstep(problem_, start_);
+    if (needs_lockstep && !is_flat(nose) && !is_contested(nose)) {
+      needs_lockstep = co_await may_turn_sooner(coordinator_, start_, nose.margin);
+    }
+    if (needs_lockstep) {
+      const Verdict exact = co_await in_lockstep();
+      if (exact.reason != peer::REASON_UNDETERMINED) {
+        co_return exact;
+      }
+    }
+    co_return co_await test_nose(std::move(nose));
+  }
+
   /// A nose stands if it is steep and uncontested, or if a probe beyond it gives up by itself. A state beyond it may
   /// lead to a root. Anything else is undetermined.
   Task<Verdict> test_nose(Verdict nose) {
-    const bool is_flat = nose.furthest->top_speed() < continuation::steep_tangent;
-    const double share =
-        std::min(1.0, is_flat ? std::max(nose.furthest->nearest_parameter(), 0.0) + 2 * continuation::margin_accuracy
-                              : nose.margin + continuation::margin_accuracy);
+    const double share = std::min(
+        1.0, is_flat(nose) ? std::max(nose.furthest->nearest_parameter(), 0.0) + 2 * continuation::margin_accuracy
+                           : nose.margin + continuation::margin_accuracy);
     // The areas may drop the factors of a path that waits, and the last state should not depend on that.
     const Verdict held = co_await with_last_state(nose);
-    if (is_flat || is_contested(nose)) {
+    if (is_flat(nose) || is_contested(nose)) {
       coordinator_.set_budget(coordinator_.exchanges() + continuation::brief_search_exchanges);
       const Verdict past = co_await probe_beyond(nose, share);
       if (past.reason == peer::REASON_NONE && past.standing != Standing::lower_branch) {
@@ -149,6 +206,7 @@ class OutageInLongSteps {
   Coordinator& coordinator_;
   const IslandProblem& problem_;
   CheckedPoint start_;
+  bool has_run_in_lockstep_ = false;
 };
 
 }  // namespace
