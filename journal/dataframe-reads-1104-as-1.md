@@ -10,7 +10,8 @@
 since `1,050` has become 1 and 50.
 
 **A first try** took any numeric remark of a full column as proof that all were real. A second model tester showed `dataframe-drops-decimals-beside-a-status`: with decimal
-commas throughout, a status of `1,0000` was that proof. As for a file, it now counts only against thousands, and only if it has the same form.
+commas throughout, a status of `1,0000` was that proof. As for a file, it now counts only against thousands, and only if it has the same form. The same
+tester found that the check raised `TypeError` on categorical columns; it now works on plain objects.
 
 **What remains.** If every other row has a whole number as its remark, a frame cannot tell `1,104.00` in a row without one from a value and a remark.
 

@@ -36,3 +36,17 @@ Six tests in `tests/bugs` that had been rewritten were also run in their old for
 | Files without a last line end, in `tests/grid` and the Python client's test | A note became a refusal, which has tests of its own |
 | The Python client's tokens | Replicas now follow their files. The old path has `test_one_replicas_old_tokens_are_not_the_centers_word` |
 | The planted bug `lost-files-counted-as-held` | It follows a changed signature. It was not planted again for this reading |
+
+## Changed since 52d0b08
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| `MisreadAnswer.IsNeverPublished` also takes a publication | Yes, since a hard outage is now given up near the deadline | On the promise, yes: exactly the spoilt outages must be `undetermined`, and no batch may rest on a spoilt answer |
+| Three tests of tied rivals build their tie in another way, one with 20 ms in place of 4 s | Yes. A plain race no longer ties | The assertions are the same, but the old scene had no test: a paused third replica that wakes after the race. `Rivals.TheOneThatIsTakenStaysSoWhenTheThirdReplicaWakesAndVotes` now has it. The two in `tests/bugs` also pass in their old form |
+| `test_rival_submissions_both_fail` has a deadline of 30 s in place of 3 | No | It demands more: 200, 409 and a publication. The old form passes with its 3 s |
+| The open test of steering fields no longer forbids `stored_voltages` | Every base case needs them now, and `privacy.md` says so | **Looser** on that field, which still crosses. It forbids three others instead |
+| Three tests of the large networks' method have more idle buses | Yes. Lockstep now reaches further | The same assertions. No test holds networks between the two sizes to those costs any more |
+| `test_margin_of_a_large_network_passes_a_turn` | No | Stricter: one case lost its mark, and the open one is no race |
+
+Two changes are the reader's own, and so are not judged here: an unknown tie gets a remark in place of 400 in `test_http.py`, and the ties follow their buses in
+`Departures.ElementsAreMatchedByNumberAcrossModels`.

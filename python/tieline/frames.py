@@ -75,6 +75,6 @@ def snapshot_text(readings: pd.DataFrame, complete: bool) -> bytes:
         )
     rows = named.loc[~is_end, SNAPSHOT_COLUMNS + others]
     if named.columns.is_unique:  # The center refuses any other.
-        _refuse_split_numbers(rows, [column for column in named if column in rows])
+        _refuse_split_numbers(rows.astype(object), [column for column in named if column in rows])
     rows = rows.assign(element=pd.Series(map(_element_cell, rows["element"]), index=rows.index, dtype=object))
     return f"{rows.to_csv(index=False)}end,,,\n".encode()

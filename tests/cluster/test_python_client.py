@@ -106,7 +106,7 @@ def test_a_dataframes_text_is_judged_as_a_files_is(clients):
             client.submit(snapshot, flawed, measured_at=measured_at)
 
 
-@pytest.mark.parametrize("options", [{}, {"dtype": str}, {"keep_default_na": False}])
+@pytest.mark.parametrize("options", [{}, {"dtype": str}, {"dtype": "category"}, {"keep_default_na": False}])
 @pytest.mark.parametrize(
     ("header", "rows", "is_split"),
     [
@@ -120,6 +120,7 @@ def test_a_dataframes_text_is_judged_as_a_files_is(clients):
         ("element,field,value", ["7,pd,233.8,207", "39,pd,1,104.5"], True),
         ("field,element,value", ["pd,7,233.8", "pd,1,039,12.5"], True),
         ("element,field,value", ["7,pd,233.8,207", "39,pd,110,239"], False),
+        ("element,field,value", ["7,pd,233.8,5", "39,pd,1104,5"], False),
         ("element,field,value", ["7,pd,233.8", "39,pd,1104,239", "4,status,1,204", "8,pd,12,B8"], False),
     ],
 )

@@ -60,6 +60,20 @@ TEST_F(Rivals, OneIsTakenWhileTheThirdReplicaIsDown) {
   EXPECT_THAT(race(0, 1), one_is_taken());
 }
 
+TEST_F(Rivals, TheOneThatIsTakenStaysSoWhenTheThirdReplicaWakesAndVotes) {
+  center.machine(2).pause();
+  send(0, first);
+  send(1, second);
+  center.world.run_for(4s);
+  const std::vector answers{center.submit(0, 1, first), center.submit(1, 1, second)};
+  EXPECT_THAT(answers, one_is_taken());
+  center.machine(2).resume();
+  center.world.run_for(4s);
+  for (const std::uint32_t index : {0, 1, 2}) {
+    EXPECT_EQ((std::vector{center.submit(index, 1, first), center.submit(index, 1, second)}), answers);
+  }
+}
+
 TEST_F(Rivals, OneIsTakenWhenTheThirdReplicaStartsAndAbstains) {
   center.machine(2).restart();
   EXPECT_THAT(race(0, 1), one_is_taken());
