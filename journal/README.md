@@ -318,6 +318,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [solvable-base-case-refused-between-two-roots](solvable-base-case-refused-between-two-roots.md) | A base case between two sound roots was refused |
 | [solvable-outage-left-undetermined](solvable-outage-left-undetermined.md) | A solvable outage was left undetermined among others |
 | [solvable-outage-undetermined-by-the-cut](solvable-outage-undetermined-by-the-cut.md) | A solvable outage left undetermined by the cut |
+| [sound-peers-called-malformed](sound-peers-called-malformed.md) | Sound peers were called malformed |
 | [sound-snapshots-refused-for-ever](sound-snapshots-refused-for-ever.md) | Sound snapshots refused for ever |
 | [stale-opinion-erases-solutions](stale-opinion-erases-solutions.md) | Two wrong limits that never met erased a solution |
 | [stalled-peer-is-dropped](stalled-peer-is-dropped.md) | A live peer that stalled for 5 s was dropped |

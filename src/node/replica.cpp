@@ -46,12 +46,15 @@ Replica::Replica(Setup setup, Ports ports)
 
 template <typename Envelope>
 bool Replica::refuses(ReplicaId from, const Envelope& envelope) const {
-  const std::optional<std::string> flaw = flaw_in([&] { screen(envelope, setup_.membership); });
+  bool fits_members = false;
+  const std::optional<std::string> flaw = flaw_in([&] { fits_members = screen(envelope, setup_.membership); });
   if (flaw) {
     report_malformed(fmt::format("a message from {}/{}", setup_.membership.name_of(from.center), from.index), *flaw);
     tell(&Observer::counted, malformed_event);
+  } else if (!fits_members) {
+    tell(&Observer::counted, "dropped_for_members");
   }
-  return flaw.has_value();
+  return !fits_members;
 }
 
 void Replica::receive(ReplicaId from, wire::PeerEnvelope envelope) {

@@ -16,6 +16,8 @@ class Screen {
  public:
   explicit Screen(const Membership& membership) : membership_(membership) {}
 
+  [[nodiscard]] bool fits_members() const { return fits_members_; }
+
   // A chain of another length is no sign of another history. Decided entries are vouched for by their chain.
   void operator()(const peer::LedgerMessage& message) const {
     digest(message.chain());
@@ -28,7 +30,7 @@ class Screen {
     }
   }
 
-  void operator()(const peer::RoundMessage& message) const {
+  void operator()(const peer::RoundMessage& message) {
     if (message.has_announcement()) {
       digest(message.announcement().model());
       digest(message.announcement().submission());
@@ -45,7 +47,7 @@ class Screen {
     }
   }
 
-  void operator()(const center::CrewMessage& message) const {
+  void operator()(const center::CrewMessage& message) {
     if (message.has_common()) {
       (*this)(message.common());
     } else if (message.response().common().has_sealed()) {
@@ -101,6 +103,7 @@ class Screen {
                 ? name.size() == store::name_of(SnapshotId{}).size()
                 : name.starts_with(store::model_letter) && name.size() == store::name_of(Digest()).size(),
             "a record is of a snapshot or a model");
+    require(record.attempts().empty() || store::snapshot_of(record), "an attempt is at a snapshot");
     std::ranges::for_each(record.content().seen(), digest);
     digest_if_any(record.content().confirmed());
     digest_if_any(record.named_seal());
@@ -113,11 +116,11 @@ class Screen {
     require(center::VaultRecord::Expiry_IsValid(record.expired()), "an expiry is of a known kind");
   }
 
-  void member(std::uint32_t center) const {
-    require(membership_.find(CenterId{center}) != nullptr, "a center that is named is a member");
-  }
+  void expect_of_members(bool holds) { fits_members_ = fits_members_ && holds; }
 
-  void members(const auto& centers) const {
+  void member(std::uint32_t center) { expect_of_members(membership_.find(CenterId{center}) != nullptr); }
+
+  void members(const auto& centers) {
     std::ranges::for_each(centers, [this](std::uint32_t center) { member(center); });
   }
 
@@ -137,10 +140,15 @@ class Screen {
       }
     } else if (record.has_incomplete()) {
       reason(record.incomplete().reason());
+    } else if (record.has_refusals()) {
+      require(!record.refusals().each().empty(), "a proposal fills a slot");
+      for (const peer::Incomplete& refusal : record.refusals().each()) {
+        reason(refusal.reason());
+      }
     }
   }
 
-  void base(const peer::Base& base) const {
+  void base(const peer::Base& base) {
     digest(base.stamp().base());
     member(base.author());
     std::set<std::uint32_t> listed;
@@ -151,12 +159,11 @@ class Screen {
     }
     members(listed);
     for (const Center& center : membership_.centers) {
-      require(base.leads().contains(raw(center.id)), "a base names the lead of every center");
-      require(listed.contains(raw(center.id)), "a base lists every center in an island");
+      expect_of_members(base.leads().contains(raw(center.id)) && listed.contains(raw(center.id)));
     }
   }
 
-  void manifest(const peer::Manifest& manifest) const {
+  void manifest(const peer::Manifest& manifest) {
     for (const peer::OutageResult& outage : manifest.outages()) {
       reason(outage.no_solution());
       require(peer::OutageResult::Unstudied_IsValid(outage.unstudied()), "an outage is unstudied for a known reason");
@@ -170,25 +177,28 @@ class Screen {
     }
   }
 
-  void sealed(const peer::Sealed& sealed) const {
+  void sealed(const peer::Sealed& sealed) {
     digest(sealed.seal());
     digest(sealed.assessment());
-    require(sealed.manifests_size() == std::ssize(membership_.centers), "a seal rests on every center's manifest");
+    expect_of_members(sealed.manifests_size() == std::ssize(membership_.centers));
   }
 
   const Membership& membership_;
+  bool fits_members_ = true;
 };
 
 }  // namespace
 
-void screen(const wire::PeerEnvelope& envelope, const Membership& membership) {
-  const Screen screen(membership);
+bool screen(const wire::PeerEnvelope& envelope, const Membership& membership) {
+  Screen screen(membership);
   envelope.has_ledger() ? screen(envelope.ledger()) : screen(envelope.round());
+  return screen.fits_members();
 }
 
-void screen(const wire::CenterEnvelope& envelope, const Membership& membership) {
-  const Screen screen(membership);
+bool screen(const wire::CenterEnvelope& envelope, const Membership& membership) {
+  Screen screen(membership);
   envelope.has_vault() ? screen(envelope.vault()) : screen(envelope.crew());
+  return screen.fits_members();
 }
 
 }  // namespace tieline::node

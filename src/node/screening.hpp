@@ -8,8 +8,9 @@
 
 namespace tieline::node {
 
-/// These throw Malformed.
-void screen(const wire::PeerEnvelope& envelope, const Membership& membership);
-void screen(const wire::CenterEnvelope& envelope, const Membership& membership);
+/// These throw Malformed. They give false for a message about other members than these, which a sound peer sends while
+/// one of the two has yet to learn of an amendment.
+[[nodiscard]] bool screen(const wire::PeerEnvelope& envelope, const Membership& membership);
+[[nodiscard]] bool screen(const wire::CenterEnvelope& envelope, const Membership& membership);
 
 }  // namespace tieline::node

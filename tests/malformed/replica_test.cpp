@@ -4,6 +4,7 @@
 
 #include "base/malformed.hpp"
 #include "malformed/mutation.hpp"
+#include "node/screening.hpp"
 #include "round/federation.hpp"
 
 namespace tieline::malformed {
@@ -101,6 +102,27 @@ TEST(MalformedMessage, NeverStopsAReplicaNorIsPublished) {
   }
   EXPECT_GT(refused, 0);
   EXPECT_GT(published, count * (last_struck - first_struck));
+}
+
+TEST(MessageUnderAnotherCharter, IsDroppedAndNotCalledMalformed) {
+  Federation federation(1, {});
+  federation.publish(1);
+  wire::PeerEnvelope envelope;
+  envelope.mutable_round()->set_snapshot(2);
+  envelope.mutable_round()->mutable_testimony()->add_unannounced(99);
+  federation.peers().inject({CenterId{1}, 0}, {CenterId{2}, 0}, envelope);
+  federation.publish(2);
+  EXPECT_EQ(federation.counted("dropped_for_members"), 1);
+  EXPECT_EQ(federation.counted(malformed_event), 0);
+}
+
+TEST(MalformedMessage, ThatProposesNoRefusalsIsRefused) {
+  wire::PeerEnvelope envelope;
+  envelope.mutable_ledger()->set_chain(Digest().bytes());
+  peer::Refusals& refusals = *envelope.mutable_ledger()->mutable_accept()->mutable_record()->mutable_refusals();
+  EXPECT_THROW(std::ignore = node::screen(envelope, {}), Malformed);
+  refusals.add_each()->set_reason(peer::REASON_LATE);
+  EXPECT_TRUE(node::screen(envelope, {}));
 }
 
 // Another number in a record makes a lie, against which the ledger promises nothing. So what the federation finds
