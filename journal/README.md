@@ -147,6 +147,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [catch-up-crawls-beside-a-hanging-disk](catch-up-crawls-beside-a-hanging-disk.md) | A start crawled beside a hanging disk |
 | [card-carries-no-dc-lines](card-carries-no-dc-lines.md) | A card carried no DC lines |
 | [catch-up-never-ends-on-a-slow-link](catch-up-never-ends-on-a-slow-link.md) | Catching up never ended on a slow link |
+| [circulating-flow-published](circulating-flow-published.md) | A state with power circulating round a ring was published |
 | [client-leads](client-leads.md) | Leads on the clients |
 | [closed-tie-published-past-a-right-angle](closed-tie-published-past-a-right-angle.md) | A closed tie was published past a right angle |
 | [collapse-that-no-center-names](collapse-that-no-center-names.md) | A collapse that no center names |
@@ -185,6 +186,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [false-collapse-depends-on-earlier-snapshots](false-collapse-depends-on-earlier-snapshots.md) | A nose is probed before it counts |
 | [file-cut-inside-its-last-number-is-taken](file-cut-inside-its-last-number-is-taken.md) | A file cut inside its last number was taken |
 | [first-of-two-joined-files-dropped](first-of-two-joined-files-dropped.md) | The first of two joined files was dropped |
+| [flat-model-with-a-dy5-transformer-refused](flat-model-with-a-dy5-transformer-refused.md) | A flat model with a vector group and a phase shifter was refused |
 | [flipped-log-bit-after-a-checkpoint-gives-404](flipped-log-bit-after-a-checkpoint-gives-404.md) | A flipped bit in the log left a mixture of pages |
 | [founders-with-other-settings-look-healthy](founders-with-other-settings-look-healthy.md) | Founders with different charters looked healthy |
 | [full-disks-take-latest-away](full-disks-take-latest-away.md) | Full disks took `latest` away |
@@ -226,6 +228,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [low-id-stays-pending-past-the-deadline](low-id-stays-pending-past-the-deadline.md) | A low ID stayed pending past its deadline |
 | [low-root-published-and-kept](low-root-published-and-kept.md) | One rule for accepting a root |
 | [low-root-with-every-plant-at-qmax](low-root-with-every-plant-at-qmax.md) | A low root with every plant at QMAX |
+| [lower-branch-published-after-a-unit-trips](lower-branch-published-after-a-unit-trips.md) | A lower root was published after a unit tripped |
 | [lower-root-short-of-a-right-angle](lower-root-short-of-a-right-angle.md) | A lower root was published short of a right angle |
 | [machines-never-learn-of-a-moved-replica](machines-never-learn-of-a-moved-replica.md) | Commands on a replica's machine went to old addresses |
 | [malformed-message-stops-replicas](malformed-message-stops-replicas.md) | One malformed message stopped every replica that got it |
@@ -242,6 +245,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [mishaps-in-the-history-checker](mishaps-in-the-history-checker.md) | An operator's mishaps in the history checker |
 | [misnamed-study-files-skipped](misnamed-study-files-skipped.md) | Files with another extension were skipped |
 | [model-in-force-only-in-the-archive](model-in-force-only-in-the-archive.md) | The model in force lived only in the archive |
+| [near-nose-feeder-hides-a-lower-root](near-nose-feeder-hides-a-lower-root.md) | A feeder near its nose hid another's lower root |
 | [neighbours-disk-is-taken-for-own](neighbours-disk-is-taken-for-own.md) | A replica ran on another center's data folder |
 | [new-disk-restarted-twice-extends-the-deadline](new-disk-restarted-twice-extends-the-deadline.md) | A new disk that was restarted while it waited extended a deadline |
 | [new-federation-adopts-a-leftover-disk](new-federation-adopts-a-leftover-disk.md) | A new federation adopted the history of one leftover disk |
@@ -256,6 +260,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [one-read-exhausts-memory](one-read-exhausts-memory.md) | One read exhausted the memory |
 | [one-regulating-unit-base-case-refused](one-regulating-unit-base-case-refused.md) | Few units with little reactive range got solvable cases refused |
 | [one-slow-clock-refuses-a-snapshot](one-slow-clock-refuses-a-snapshot.md) | One slow clock refused a snapshot |
+| [open-line-with-charging-refuses-snapshot](open-line-with-charging-refuses-snapshot.md) | A line opened by its reactance got every snapshot refused |
 | [operators-folder-never-gets-the-charter](operators-folder-never-gets-the-charter.md) | The operator's folder never learned an adopted charter |
 | [outage-angles-out-by-four-tolerances](outage-angles-out-by-four-tolerances.md) | Solved outages were four tolerances out at the far end of a long area |
 | [outage-inexact-on-low-voltage-feeders](outage-inexact-on-low-voltage-feeders.md) | Outages on a low-voltage feeder were 17 tolerances out |
@@ -291,6 +296,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [resealed-solution-dropped-as-duplicate](resealed-solution-dropped-as-duplicate.md) | A solution that was sealed again was dropped as a duplicate |
 | [reserve-feed-escapes-the-narrow-tolerance](reserve-feed-escapes-the-narrow-tolerance.md) | A board on its reserve cable was 50 tolerances out |
 | [reserve-tie-escapes-the-narrow-tolerance](reserve-tie-escapes-the-narrow-tolerance.md) | A feeder left on a neighbour's cable was solved 0.005 pu from exact |
+| [resistive-branch-beside-a-shifter-refuses-snapshot](resistive-branch-beside-a-shifter-refuses-snapshot.md) | A weak resistive branch beside a shifter got a snapshot refused |
 | [restart-puts-a-replaced-model-back](restart-puts-a-replaced-model-back.md) | A restart put a replaced model back |
 | [restore-marks-missing-blobs-as-held](restore-marks-missing-blobs-as-held.md) | `restore` left missing blobs marked as held |
 | [restored-center-confirms-other-readings](restored-center-confirms-other-readings.md) | A restored center confirmed other readings for a published ID |

@@ -35,6 +35,16 @@ By the oracle's own rule that is a switchback, but its search does not find it i
 Tests: `HardOutages.OfAModestNetworkCollapseOnlyWhereLockstepDoes`, `HardOutages.OfAModestNetworkKeepALastStateThatLiesBeforeTheNose` and
 `HardOutages.OfALargeNetworkWithFewTiesAreSolvedInLockstepIfNothingElseDecides`.
 
+## Lower roots whose twins lie above 1.5 pu
+
+`branch-19` of the kept case 311718 was published at 0.598 pu as twinless. One attempt had found its twin, at 1.83 pu, and dropped it as implausible. Now such a twin
+is published in its place if it has headroom, and otherwise the outage is `undetermined`. Whether Newton's method found it depended on the borders, so a third start closes the lifted buses'
+angles toward the base case's. With that start alone 311718 came back again, so all three are tried. Test: `NetworkOfAnySize.PublishesNoLowerRootThoughItsTwinIsImplausible`.
+
+A twin above 2.12 pu, whose nose is above 1.5, still leaves the lower root standing. Refusing those is no way out: every central solver gives them for four outages of `strained-62k`
+and `europe-13k`, and the acceptance check demands them. The oracle, which had passed any twin above 1.5 pu, now has the same bound. It then faulted `busbar-19` of 170098126,
+whose twin at 1.75 pu no lift reaches, nor one that is half as high again. That outage has moved from its kept case to the open bug's test.
+
 ## What is left
 
 - A few faults of small networks that only the stricter audit shows, which [validation](../docs/validation.md#known-misses) lists. None was traced, or tried.

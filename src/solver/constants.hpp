@@ -221,10 +221,15 @@ inline constexpr double countermove = 0.3;
 inline constexpr double low_vm_pu = 0.7;
 /// A bus that falls from below this is taken to be on the lower branch with no further test.
 inline constexpr double sunk_vm_pu = 0.8;
+/// On the upper branch such a bus rises at least in proportion to its voltage. Far down the lower one it may hardly
+/// move, so less than this part of that is a sign too.
+inline constexpr double least_low_rise = 0.75;
 /// A line that is past its nose shows the lower branch if its angle opens by this part of the setpoints' rise.
 inline constexpr double slight_opening_rad = 0.01;
 /// A line with hardly any reactance has its nose at next to no angle, and is not tested below this one.
 inline constexpr double least_nose_angle_rad = 0.1;
+/// The angles round a ring add up to its shifts, or to a whole turn more or less. A sum of over 225 degrees is that.
+inline constexpr double circulating_rad = 3.93;
 /// A root that may be on the lower branch has its load halved up to twice. Each takes about six exchanges.
 inline constexpr int most_unloadings = 2;
 inline constexpr int unloading_exchanges = 16;
@@ -332,6 +337,8 @@ inline constexpr double outage_tie_tolerance_pu = 1e-5;
 /// only where the curve leads to them.
 inline constexpr double lowest_plausible_vm_pu = 0.25;
 inline constexpr double highest_plausible_vm_pu = 1.5;
+/// An upper root stands up to 1.41 times as high as its nose, so a twin above this has no plausible nose either.
+inline constexpr double highest_twin_vm_pu = 2.12;
 
 /// Among several roots, one with all voltages this close to 1 pu ends the search.
 inline constexpr double ordinary_deviation_pu = 0.12;

@@ -1,6 +1,5 @@
 #include "solver/island_solver.hpp"
 
-#include "solver/area/circulation.hpp"
 #include "solver/area/pieces.hpp"
 #include "solver/area/saved_state.hpp"
 
@@ -50,12 +49,7 @@ PathPoint IslandCase::start(const peer::Scope& scope, const peer::PathStart& sta
   boundary.insert(boundary.end(), {0, 0});
   area.place(boundary);
   if (!problem->ramped) {
-    Interior relieved = area.restarted();
-    if (std::optional<State> calmer = without_circulating_flows(relieved.problem())) {
-      problem->start = std::move(*calmer);
-      relieved = Interior(problem).restarted();
-    }
-    return {std::move(relieved)};
+    return {area.restarted()};
   }
   area.evaluate();
   return {std::move(area)};

@@ -14,7 +14,7 @@ from verdicts import NETWORKS, claims_nothing, collapses_at, is_solved_at, spans
 
 from harness.checker import Assessment
 
-BASE_SPANS_PU = {63404630: (0.995, 1.053), 65100904: (0.930, 1.040)}
+BASE_SPANS_PU = {65100904: (0.930, 1.040)}
 OUTAGE_SPANS_PU = {80685945: {"generator-1": (0.987, 1.077)}, 84000248: {"busbar-325": (0.995, 1.086)}}
 MARGINS = {84000273: {"branch-79": 0.779, "branch-82": 0.795, "busbar-163": 0.729}}
 
@@ -47,12 +47,21 @@ def test_no_verdict_is_wrong(program, tmp_path):
     promised(not found, found)
 
 
+def is_published_at(program, folder, kept_case, outage, span_pu):
+    """`outage` has the rows of the branches that are lost."""
+    shutil.copy(Path(__file__).parents[1] / "solver/cases" / kept_case, folder / "case.m")
+    (folder / "contingencies.csv").write_text("id,kind,element\n" + "".join(f"lost,branch,{row}\n" for row in outage))
+    with Deployment(program, folder, folder, "--replicas", 1, "--no-q-limits").running() as federation:
+        return is_solved_at(publish(federation, 1), "lost", span_pu)
+
+
+def test_no_outage_is_solved_below_a_twin_that_is_implausible(program, tmp_path):
+    """A bus at 0.598 pu falls by 1.9 times a rise of the setpoints. Its twin on the upper branch is at 1.83 pu."""
+    assert not is_published_at(program, tmp_path, "shortfall-only-at-another-root/311718.m", [19], (0.598, 1.039))
+
+
 @open_bug("wrong-verdicts-on-random-networks")
 def test_no_outage_is_solved_on_the_lower_branch(program, tmp_path):
-    """A bus at 0.598 pu falls by 1.9 times a rise of the setpoints. Its twin on the upper branch is at 1.83 pu."""
-    case = Path(__file__).parents[1] / "solver/cases/shortfall-only-at-another-root/311718.m"
-    shutil.copy(case, tmp_path / "case.m")
-    (tmp_path / "contingencies.csv").write_text("id,kind,element\nbranch-19,branch,19\n")
-    with Deployment(program, tmp_path, tmp_path, "--replicas", 1, "--no-q-limits").running() as federation:
-        assessment = publish(federation, 1)
-        promised(not is_solved_at(assessment, "branch-19", (0.598, 1.039)), assessment.outages["branch-19"])
+    """A bus at 1.03 pu falls as the setpoints rise, and sinks with less load. Its twin is at 1.75 pu."""
+    kept_case = "base-case-at-an-overvoltage/170098126.m"
+    promised(not is_published_at(program, tmp_path, kept_case, [9, 11, 14, 17], (1.011, 1.039)), "busbar-19")

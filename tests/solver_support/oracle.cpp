@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <numbers>
 #include <ranges>
 #include <utility>
@@ -9,12 +10,17 @@
 namespace tieline::solver::testing {
 namespace {
 
-/// If the buses that fall are lifted, whether Newton's method leads back to the root, or to a twin above 1.5 pu, and
-/// never to another plausible one.
-bool comes_back(Newton& newton, const CentralState& root) {
+/// If the buses that fall are lifted, whether Newton's method leads back to the root, or to a twin so high that the
+/// nose between them is above 1.5 pu, and never to another.
+bool comes_back(const WholeNetwork& network, Newton& newton, const CentralState& root) {
   std::vector<double> turns;
   const std::vector<double> rises = newton.rises(root, turns);
-  if (std::ranges::min(rises) >= 0) {
+  // The curve turns where such a plant takes up its voltage again.
+  const auto falls_at_q_max = [&](std::size_t bus) {
+    return rises[bus] < 0 && root.limit[bus] > 0 && network.sites[bus].q_min < network.sites[bus].q_max;
+  };
+  if (std::ranges::min(rises) >= 0 ||
+      std::ranges::any_of(std::views::iota(std::size_t{0}, rises.size()), falls_at_q_max)) {
     return false;
   }
   const double deepest = 1 - std::ranges::min(rises);
@@ -27,10 +33,12 @@ bool comes_back(Newton& newton, const CentralState& root) {
     const bool is_solved = newton.solve_with_limits(state);
     const auto is_same = [](double one, double other) { return std::abs(one - other) < 1e-3; };
     const bool is_root = std::ranges::equal(state.vm, root.vm, is_same);
-    if (is_solved && state.is_plausible() && !is_root) {
+    const auto bus = std::ranges::min_element(rises) - rises.begin();
+    const bool is_far_above = state.vm[bus] > 1.5 * std::numbers::sqrt2;
+    if (is_solved && !is_root && (state.is_plausible() || (state.vm[bus] > 1.5 && !is_far_above))) {
       return false;
     }
-    has_come_back = is_solved && (is_root || state.vm[std::ranges::min_element(rises) - rises.begin()] > 1.5);
+    has_come_back = is_solved && (is_root || is_far_above);
   }
   return has_come_back;
 }
@@ -45,9 +53,7 @@ double angle_across(const grid::Branch& branch, const CentralState& state) {
 bool shows_lower_branch(const grid::Grid& grid, Newton& newton, const CentralState& root, double slight_fall) {
   std::vector<double> turns;
   const std::vector<double> rises = newton.rises(root, turns);
-  // Near a nose, a bus beside a series capacitor moves against those that rise far.
-  const double allowed = slight_fall * std::max(1.0, std::ranges::max(rises) - 1);
-  const auto falls = [&](std::size_t bus) { return !(rises[bus] > -(root.vm[bus] < 0.7 ? 1 : 3) * allowed); };
+  const auto falls = [&](std::size_t bus) { return !(rises[bus] > -(root.vm[bus] < 0.7 ? 1 : 3) * slight_fall); };
   const auto opens = [&](const grid::Branch& branch) {
     const double across = angle_across(branch, root);
     const double nose = std::atan2(std::abs(branch.circuit.x_pu), std::abs(branch.circuit.r_pu));
@@ -62,6 +68,7 @@ bool shows_lower_branch(const grid::Grid& grid, Newton& newton, const CentralSta
 bool is_upper_with_less_load(const grid::Grid& grid, const WholeNetwork& loaded, CentralState state,
                              double slight_fall) {
   const std::vector<Phasor> made = loaded.generation(state.voltages());
+  const std::vector<double> loaded_vm = state.vm;
   WholeNetwork network = loaded;
   Newton newton(network, {});
   for (const double share : {0.999, 0.99, 0.96, 0.9, 0.8, 0.7, 0.6, 0.5, 0.4, 0.3, 0.25}) {
@@ -69,7 +76,8 @@ bool is_upper_with_less_load(const grid::Grid& grid, const WholeNetwork& loaded,
       const Phasor load = loaded.sites[bus].load;
       network.sites[bus].load = state.energised[bus] ? load + (1 - share) * (made[bus] - load) : load;
     }
-    if (!newton.solve(state) || std::ranges::min(state.vm) < (share <= 0.5 ? 0.8 : 0.25)) {
+    const auto has_sunk = [&](double vm, double before) { return vm < (share <= 0.5 ? std::min(0.8, before) : 0.25); };
+    if (!newton.solve(state) || !std::ranges::equal(state.vm, loaded_vm, std::not_fn(has_sunk))) {
       return false;
     }
     if (share <= 0.5 && !shows_lower_branch(grid, newton, state, slight_fall)) {
@@ -118,7 +126,8 @@ Quality quality_of(const grid::Grid& grid, Physics physics, const CentralState& 
   }
   if (shows_lower_branch(grid, newton, lit, slight_fall) &&
       !(is_regulated(grid, physics, lit) && is_upper_with_less_load(grid, network, lit, slight_fall))) {
-    const bool is_only_root = lit.is_plausible() && is_regulated(grid, physics, lit) && comes_back(newton, lit);
+    const bool is_only_root =
+        lit.is_plausible() && is_regulated(grid, physics, lit) && comes_back(network, newton, lit);
     return is_only_root ? Quality::twinless : Quality::lower_branch;
   }
   const auto is_past_right_angle = [&](const grid::Branch& branch) { return std::cos(angle_across(branch, lit)) < 0; };

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/malformed.hpp"
+#include "solver/area/circulation.hpp"
 #include "solver/area/drawn_start.hpp"
 #include "solver/constants.hpp"
 
@@ -375,6 +376,13 @@ Interior Interior::restarted(std::uint64_t draw) const {
   problem->start = state_;
   problem->start.slack = 0;
   draw == 0 ? relieve(*problem) : relieve_in_drawn_states(*problem, draw);
+  // Where the networks are ramped, only the first has angles that no solve has given.
+  if (draw == 0 && (!problem_->ramped || ramp_ == 0)) {
+    if (std::optional<State> calmer = without_circulating_flows(*problem)) {
+      problem->start = std::move(*calmer);
+      relieve(*problem);
+    }
+  }
   Interior start(std::move(problem));
   start.set_ramp(0);
   start.evaluate();

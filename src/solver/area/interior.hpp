@@ -117,12 +117,14 @@ class Interior {
   [[nodiscard]] std::vector<double> reactive_after(std::span<const Pair> step, double share_step) const;
   /// Likewise, the voltage that the regulator sees, after a `step` by node, if any, and one of the share.
   [[nodiscard]] std::vector<double> regulated_after(std::span<const Pair> step, double share_step) const;
-  /// The start of a path from here to the true equations, evaluated. A `draw` other than 0 decides the limit states.
+  /// The start of a path from here to the true equations, evaluated, and without flows that only circulate. A `draw`
+  /// other than 0 decides the limit states.
   [[nodiscard]] Interior restarted(std::uint64_t draw = 0) const;
 
   /// From now on every bus injects half of what it does at this state, and every plant stays in its limit state.
   /// `evaluate` must follow.
   void unload();
+  [[nodiscard]] bool is_unloaded() const { return loaded_ != nullptr; }
   /// The bus stands lower than before it was last unloaded.
   [[nodiscard]] bool has_sunk_with_load(Node bus) const { return loaded_ && state_.vm[bus] < loaded_->vm[bus]; }
 

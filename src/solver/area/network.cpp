@@ -38,6 +38,8 @@ Line line_of(Node from, Node to, const grid::Circuit& circuit, Complex series, C
           .y_ft = -series * turn / circuit.tap,
           .y_tf = -series * std::conj(turn) / circuit.tap,
           .y_tt = series + to_shunt,
+          .tap = static_cast<float>(circuit.tap),
+          .shift_rad = static_cast<float>(std::remainder(circuit.shift_deg, 360) * std::numbers::pi / 180),
           .live = circuit.in_service};
 }
 

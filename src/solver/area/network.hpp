@@ -36,6 +36,8 @@ struct Line {
   Node from = 0;
   Node to = 0;
   Complex y_ff, y_ft, y_tf, y_tt;
+  float tap = 1;  ///< With the shift, it tells the voltage behind the transformer. The admittances include both.
+  float shift_rad = 0;
   bool live = false;  ///< Closed and energised.
 };
 

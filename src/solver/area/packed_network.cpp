@@ -1,6 +1,7 @@
 #include "solver/area/packed_network.hpp"
 
 #include <cmath>
+#include <numbers>
 
 namespace tieline::solver {
 namespace {
@@ -17,7 +18,7 @@ void add_lines(const Network& network, PackedNetwork& packed) {
       packed.own[line.from] += line.y_ff;
       packed.own[line.to] += line.y_tt;
       largest_square = std::max(largest_square, std::norm(line.y_tt));
-      if (const Complex turn = -line.y_ft * std::conj(line.y_tt); !(std::abs(turn.imag()) < turn.real())) {
+      if (std::abs(line.shift_rad) > std::numbers::pi / 4) {
         packed.shifting_lines.push_back(index);
       }
     }

@@ -14,9 +14,8 @@ constexpr int most_spreading_sweeps = 50;
 void carry_over(const Line& line, bool to_end, State& state) {
   const Node known = to_end ? line.from : line.to;
   const Node other = to_end ? line.to : line.from;
-  const Complex ratio = to_end ? -line.y_tf / line.y_tt : -line.y_tt / line.y_tf;
-  state.vm[other] = state.vm[known] * std::clamp(std::abs(ratio), 0.5, 2.0);
-  state.va[other] = state.va[known] + std::arg(ratio);
+  state.vm[other] = state.vm[known] * std::clamp(to_end ? 1.0 / line.tap : line.tap, 0.5, 2.0);
+  state.va[other] = state.va[known] + (to_end ? -line.shift_rad : line.shift_rad);
 }
 
 void seed_x_nodes(const Network& network, State& state) {

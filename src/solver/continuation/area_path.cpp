@@ -7,6 +7,7 @@
 
 #include "base/digest.hpp"
 #include "base/malformed.hpp"
+#include "solver/area/line_angles.hpp"
 #include "solver/constants.hpp"
 #include "solver/continuation/linear_step.hpp"
 #include "solver/continuation/lockstep.hpp"
@@ -241,8 +242,7 @@ float sag_of(const Interior& area) {
 
 bool has_line_past_right_angle(const Interior& area) {
   const auto is_past = [&](int index) {
-    const Line& line = area.network().lines[index];
-    return (area.voltages()[line.from] * std::conj(line.y_ft / line.y_tt * area.voltages()[line.to])).real() > 0;
+    return std::abs(angle_across(area.network().lines[index], area.state())) > std::numbers::pi / 2;
   };
   const std::vector<double>& va = area.state().va;
   for (int line = 0; const auto [from, to] : area.packed().ends) {

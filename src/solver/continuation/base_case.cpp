@@ -210,8 +210,8 @@ class BaseCase {
     }
     // An area that resonates with its half ties can end that curve, but not a relaxation from the same flat voltages.
     if (!best_.is_sound()) {
-      const CheckedPoint flat = co_await begin(unloaded->at, true);
-      co_await relax_from(flat);
+      flat_ = co_await begin(unloaded->at, true);
+      co_await relax_from(flat_);
     }
     co_return true;
   }
@@ -224,11 +224,17 @@ class BaseCase {
     co_return true;
   }
 
+  /// A model whose angles leave out the vector groups has lines past a right angle, and is no start for Newton's
+  /// method.
+  [[nodiscard]] const CheckedPoint& plain_start() const {
+    return flat_ && origin_ && origin_.any(&Answer::implausible) ? flat_ : origin_;
+  }
+
   Task<bool> fall_back(int exchanges) {
     coordinator_.set_budget(coordinator_.exchanges() + exchanges);
     std::vector<CheckedPoint> starts(1);
     starts[0] = co_await coordinator_.begin(problem_.start(Start::MODEL));
-    starts.insert(starts.end(), {loaded_, origin_});
+    starts.insert(starts.end(), {loaded_, plain_start()});
     std::erase_if(starts, [](const CheckedPoint& start) { return !start; });
     if (!starts.empty()) {
       const Search search{.starts = std::move(starts),
@@ -245,7 +251,7 @@ class BaseCase {
   Task<bool> solve_as_textbook() {
     if (origin_) {
       coordinator_.set_budget(coordinator_.exchanges() + continuation::base_fallback_exchanges);
-      consider(co_await solve_as_central_solver(coordinator_, origin_, base_tolerance, rank_as_base_case));
+      consider(co_await solve_as_central_solver(coordinator_, plain_start(), base_tolerance, rank_as_base_case));
     }
     co_return true;
   }
@@ -268,6 +274,7 @@ class BaseCase {
   Coordinator coordinator_;
   CheckedPoint origin_;  ///< The model's start or, once that has been tried, the last solution's.
   CheckedPoint loaded_;  ///< Where the curve from no load has ended.
+  CheckedPoint flat_;    ///< At 1 pu, and the angles of the vector groups.
   Verdict best_;
   Verdict lower_;  ///< The last root on the lower branch that may have a twin.
   bool ran_out_ = false;

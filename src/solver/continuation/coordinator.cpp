@@ -214,6 +214,7 @@ bool Coordinator::must_restart_at(const Position& position) const {
 }
 
 Task<CheckedPoint> Coordinator::begin(Position position, bool restarts, std::uint64_t draw) {
+  start_ = std::make_shared<const std::vector<double>>(position.boundary);
   slack_range_.reset();
   stops_at_set_points_ = false;
   Request request{.move = plain_move(), .only_unknown = !restarts};
@@ -281,7 +282,12 @@ Task<CheckedPoint> Coordinator::step_in_lockstep(const CurvePoint& from, double 
   }
   for (int row = 1; row + 2 < step.rises_size(); row += 2) {
     // A dead X-node is in no equation, so nothing would bring it back.
-    position.boundary[row] += step.rises(row) == 0 ? 0 : lift_of(step, step.rises(row));
+    if (step.rises(row) != 0) {
+      const double opened_rad = step.closes() ? position.boundary[row - 1] - start_->at(row - 1) : 0;
+      const Pair move = lift_of(step, step.rises(row), position.boundary[row], opened_rad);
+      position.boundary[row - 1] += move.p;
+      position.boundary[row] += move.q;
+    }
   }
   if (double& slack = position.boundary.rbegin()[1]; step.droops()) {
     slack = slack_range_.value().toward(from->at.boundary.rbegin()[1], slack);

@@ -65,6 +65,7 @@ class Coordinator {
 
   [[nodiscard]] Channel& channel() const { return *channel_; }
   [[nodiscard]] const std::shared_ptr<const Parties>& parties() const { return parties_; }
+  [[nodiscard]] bool is_of_outage() const { return outage_ != OutageKey{}; }
   [[nodiscard]] int exchanges() const { return exchanges_; }
   /// The count of exchanges at which it stops.
   [[nodiscard]] int budget() const { return budget_; }
@@ -165,6 +166,7 @@ class Coordinator {
   SharedHaste haste_;
   Haste last_haste_{};
   Haste last_haste_in_a_search_{};
+  std::shared_ptr<const std::vector<double>> start_;  ///< The boundary at which the last path began.
   std::optional<SlackRange> slack_range_;
   bool stops_at_set_points_ = false;
   bool wants_whole_jacobians_ = false;

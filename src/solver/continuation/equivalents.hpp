@@ -27,6 +27,7 @@ struct Parties {
     std::vector<int> x_nodes;
     std::optional<int> voltage_exponent;  ///< Set if its questions and answers travel rounded.
     int guessed_buses = 0;
+    std::vector<std::uint32_t> pieces;  ///< In a base case: behind each of its X-nodes.
   };
 
   std::vector<Party> others;

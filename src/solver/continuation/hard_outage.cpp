@@ -61,6 +61,8 @@ Task<Verdict> on_upper_branch(Coordinator& coordinator, CheckedPoint start, Verd
     const bool is_twinless = found.standing == Standing::twinless;
     if (is_twinless) {
       verdict.standing = Standing::twinless;
+    } else if (found.standing == Standing::implausible && found.reason == peer::REASON_NONE) {
+      verdict = found;
     }
     if (!found.is_sound()) {
       found = co_await seek_sound_root(coordinator, start, !is_twinless);

@@ -29,6 +29,7 @@ class TiedIsland {
         const peer::Half& half = outline.halves(place);
         if (half.breaker() == peer::Half::CLOSED && x_nodes.contains(half.id())) {
           halves_.push_back({center, place, party.x_nodes.emplace_back(x_nodes.at(half.id()))});
+          party.pieces.push_back(half.piece());
         }
       }
     }

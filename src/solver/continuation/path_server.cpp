@@ -32,7 +32,7 @@ Reply PathServer::answer(const peer::PathQuestion& question, AnswerId id) const 
     }
     if (!question.rises().empty() && !answer.failed()) {
       const std::vector<double> rises(question.rises().begin(), question.rises().end());
-      test_branch(point->area, rises, answer);
+      test_branch(point->area, rises, question.outage() == 0, answer);
     }
     if (question.concludes() && is_solved(answer)) {
       peer::PathQuestion whole = question;

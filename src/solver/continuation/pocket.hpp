@@ -8,7 +8,7 @@
 namespace tieline::solver {
 
 /// Whether the buses that fall at this root are a pocket of the conductor's own area, with no plant that could switch,
-/// and Newton's method comes back to the root from each lift. If not, nothing is shown.
+/// and Newton's method comes back to the root from each lift, or ends out of reach. If not, nothing is shown.
 bool is_twinless_pocket(const Verdict& lower);
 
 }  // namespace tieline::solver

@@ -66,6 +66,11 @@ class Attempt {
     return step;
   }
 
+  [[nodiscard]] bool is_wanted(Standing standing) const {
+    return (standing != Standing::lower_branch || search_.gives_lower_roots) &&
+           (standing != Standing::implausible || search_.gives_implausible_roots);
+  }
+
   /// All plants that break a rule switch or, while that fails or goes round in a circle, the worst quarter of those.
   Task<Verdict> switch_from(CheckedPoint last) {
     const bool is_brief = search_.effort == Search::brief;
@@ -77,10 +82,10 @@ class Attempt {
     }
     Places passed;
     for (int failures = 0; last;) {
-      if (here && search_.tolerance.is_met_at(here, search_.share) && !here.any(&Answer::implausible)) {
+      if (here && search_.tolerance.is_met_at(here, search_.share) &&
+          (search_.gives_implausible_roots || !here.any(&Answer::implausible))) {
         Verdict verdict = co_await with_standing(coordinator_, verdict_at_root(std::move(here)));
-        co_return verdict.standing == Standing::lower_branch && !search_.gives_lower_roots ? Verdict{}
-                                                                                           : std::move(verdict);
+        co_return is_wanted(verdict.standing) ? std::move(verdict) : Verdict{};
       }
       const bool goes_on = here && here.any(&Answer::wants_switching);
       last = goes_on ? here : last;

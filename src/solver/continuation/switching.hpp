@@ -27,6 +27,7 @@ struct Search {
   int drawing_exchanges = 0;
   bool tries_flat_start = false;  ///< The last attempt does, since the base case may itself lie on a lower branch.
   bool gives_lower_roots = false;
+  bool gives_implausible_roots = false;
 };
 
 /// Of the X-nodes and the conductor's own buses. It takes in 1 pu.

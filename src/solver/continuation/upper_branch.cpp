@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numbers>
 
 #include "base/malformed.hpp"
+#include "solver/area/line_angles.hpp"
 #include "solver/constants.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/pocket.hpp"
@@ -38,49 +40,26 @@ std::vector<Pair> node_rises(const Interior& area, std::span<const double> bound
 
 /// A load at V on its lower branch falls by about V over the gap to its upper root, which gives the lift. It is
 /// rounded up coarsely, since a peer is told it.
-float lift_for(double vm, double fall) {
+float lift_for(double vm, double fall, bool meets_limit) {
   const double lift_pu = std::min(continuation::lifted_gaps * vm / fall, continuation::highest_plausible_vm_pu - vm);
   if (!(lift_pu > 0)) {
     return 0;
   }
   // A bus that stands high has little room for a lift, which must not be taken for a steep fall.
-  const double lift = std::max<double>(lift_pu / (1 + fall), fall < steep_fall ? least_twinless_lift : 0);
+  double lift = std::max<double>(lift_pu / (1 + fall), fall < steep_fall ? least_twinless_lift : 0);
+  lift = meets_limit ? std::min(lift, least_twinless_lift / std::numbers::sqrt2) : lift;
   return static_cast<float>(std::exp2(std::ceil(2 * std::log2(lift)) / 2));
 }
 
-/// Between buses that hold their voltages no magnitude can fall. A line delivers most at the angle of its impedance,
-/// and beyond that its angle opens as the setpoints rise. An area sees only its half of a tie, and so of the angle.
-/// Where that is half a right angle, less load must show whether the other half adds to it or, as a capacitor, takes it
-/// back.
-bool has_line_past_its_nose(const Interior& area, std::span<const Pair> rises) {
-  const Network& network = area.network();
-  const std::vector<double>& va = area.state().va;
-  for (int index = 0; index < std::ssize(network.lines); ++index) {
-    const Line& line = network.lines[index];
-    const double turn = rises[line.from].p - rises[line.to].p;
-    const bool is_half = index >= network.branch_count;
-    const double part = is_half ? 0.5 : 1;
-    const bool turns = std::abs(turn) > part * continuation::slight_opening_rad;
-    if (!line.live || !(turns || is_half)) {
-      continue;
-    }
-    // The two mutual admittances differ by twice the shift, which leaves that open by a half turn.
-    const double shift = std::arg(line.y_ft / line.y_tf) / 2;
-    const Complex series = line.y_ft * std::polar(1.0, -shift);
-    const double nose = std::atan2(std::abs(series.imag()), std::abs(series.real()));
-    const bool is_reversed = (series / line.y_tt).real() > 0;
-    const double across = std::remainder(va[line.from] - va[line.to] - shift + (is_reversed ? std::numbers::pi : 0),
-                                         2 * std::numbers::pi);
-    const bool opens = turns && across * turn > 0;
-    if ((opens && std::abs(across) > part * std::max(nose, continuation::least_nose_angle_rad)) ||
-        (is_half && std::abs(across) > std::numbers::pi / 4)) {
-      return true;
-    }
-  }
-  return false;
+/// A plant at QMAX that is lifted soon holds its voltage again. The curve turns there, however gently its buses fall.
+bool lifts_plant_off_limit(const Interior& area, std::span<const Pair> rises) {
+  return std::ranges::any_of(area.packed().regulators, [&](const PackedNetwork::Regulator& each) {
+    return area.state().modes[each.bus] == Mode::at_q_max && each.plant.q_min < each.plant.q_max &&
+           rises[each.bus].q < 0.5;
+  });
 }
 
-/// Sets `lift` and `has_sunk`. The X-nodes do not count, since they are wherever the borders run.
+/// Sets `lift`, `has_sunk` and `is_doubtful`. The X-nodes do not count, since they are wherever the borders run.
 void look_for_falls(const Interior& area, std::span<const Pair> rises, Answer& answer) {
   const double most = std::ranges::max(rises, {}, &Pair::q).q;
   std::optional<Node> worst;
@@ -89,16 +68,42 @@ void look_for_falls(const Interior& area, std::span<const Pair> rises, Answer& a
     const double share = vm < continuation::low_vm_pu ? continuation::slight_fall : continuation::countermove;
     const bool is_low = vm < continuation::sunk_vm_pu && area.network().energised[bus] != 0;
     // A rise that is no number counts as a fall. So does a low voltage that has sunk as the load went.
-    if (!(rises[bus].q > -share * std::max(1.0, most - 1)) || (is_low && area.has_sunk_with_load(bus))) {
+    const bool has_sunk = is_low && area.has_sunk_with_load(bus);
+    const bool lags = is_low && rises[bus].q < continuation::least_low_rise * vm;
+    if (!(rises[bus].q > -share) || has_sunk || lags) {
       worst = worst && !(rises[bus].q < rises[*worst].q) ? worst : bus;
-      answer.set_has_sunk(answer.has_sunk() || is_low);
+      // A bus may only move against one that rises far. Less load must show whether the two have to do with each other.
+      const bool falls_far = !(rises[bus].q > -share * std::max(1.0, most - 1));
+      answer.set_has_sunk(answer.has_sunk() || has_sunk || (is_low && falls_far));
     }
   }
   if (worst) {
-    answer.set_lift(lift_for(area.state().vm[*worst], -rises[*worst].q));
-  } else if (has_line_past_its_nose(area, rises)) {
-    answer.set_lift(0);
+    const double fall = std::max(-rises[*worst].q, continuation::slight_fall);
+    answer.set_lift(lift_for(area.state().vm[*worst], fall, lifts_plant_off_limit(area, rises)));
+    return;
   }
+  // Between buses that hold their voltages no magnitude can fall. With less load any line delivers little.
+  const Opening opening = worst_opening(area.network(), area.state(), rises);
+  if (opening >= (area.is_unloaded() ? Opening::past_nose : Opening::strained)) {
+    answer.set_lift(0);
+    answer.set_is_doubtful(opening != Opening::past_right_angle);
+  }
+}
+
+/// The areas have told what the angles between their X-nodes leave out. The rest cancels round any ring.
+bool circulates_through_ties(const Parties& parties, const CheckedPoint& tested) {
+  Rings rings(parties.x_count);
+  for (std::size_t party = 0; party < parties.others.size(); ++party) {
+    const auto& [x_nodes, pieces] = std::tie(parties.others[party].x_nodes, parties.others[party].pieces);
+    const auto& turns = tested.others()[party]->answer.quarter_turns();
+    require(turns.empty() || std::ssize(x_nodes) == turns.size(), "the turns cover the area's live halves");
+    std::map<std::uint32_t, int> firsts;
+    for (int place = 0; place < std::ssize(pieces); ++place) {
+      rings.join(x_nodes[place], firsts.try_emplace(pieces[place], x_nodes[place]).first->second,
+                 turns.empty() ? 0 : turns[place] * std::numbers::pi / 2);
+    }
+  }
+  return rings.circulates();
 }
 
 struct Response {
@@ -127,6 +132,8 @@ struct Signs {
   bool shows_lower_branch = false;
   bool in_another_area = false;
   bool has_sunk = false;
+  bool is_doubtful = false;
+  bool circulates = false;
   std::optional<peer::NewtonStep> lift;
 };
 
@@ -143,7 +150,10 @@ Task<Signs> signs_at(Coordinator& coordinator, CheckedPoint root, bool injects) 
   Signs signs{.in_another_area = tested.any(&Answer::has_lift)};
   if (root->at.area) {
     look_for_falls(*root->at.area, response.own_nodes, tested.own);
+    tested.own.set_circulates(rings_of(root->at.area->network(), root->at.area->state()).circulates());
   }
+  signs.circulates = tested.any(&Answer::circulates) || circulates_through_ties(*coordinator.parties(), tested);
+  signs.is_doubtful = tested.all([](const Answer& answer) { return !answer.has_lift() || answer.is_doubtful(); });
   signs.shows_lower_branch = tested.any(&Answer::has_lift);
   signs.has_sunk = tested.any(&Answer::has_sunk);
   (void)tested.any([&](const Answer& answer) {
@@ -197,12 +207,20 @@ std::vector<double> flows_by_set_points(const Interior& area) {
   return with_support(area, false).flows(ReducedArea::by_share);
 }
 
-void test_branch(const Interior& area, std::span<const double> rises, Answer& answer) {
+void test_branch(const Interior& area, std::span<const double> rises, bool is_base_case, Answer& answer) {
   look_for_falls(area, node_rises(area, rises), answer);
+  Rings rings = rings_of(area.network(), area.state());
+  answer.set_circulates(rings.circulates());
+  if (is_base_case) {
+    const std::vector<int> turns = quarter_turns_of(area.network(), area.state(), rings);
+    answer.mutable_quarter_turns()->Assign(turns.begin(), turns.end());
+  }
 }
 
-double lift_of(const peer::NewtonStep& step, double rise) {
-  return step.lift() * std::max(0.0, 1 - rise);
+Pair lift_of(const peer::NewtonStep& step, double rise, double vm, double opened_rad) {
+  const double lift_pu = step.lift() * std::max(0.0, 1 - rise);
+  // The same power crosses a reactance at an angle that falls with the voltage, and faster from near a right angle.
+  return {step.closes() ? opened_rad * (std::pow(vm / (vm + lift_pu), 2) - 1) : 0, lift_pu};
 }
 
 void lift(Interior& area, const peer::NewtonStep& step) {
@@ -211,7 +229,9 @@ void lift(Interior& area, const peer::NewtonStep& step) {
   }
   std::vector<Pair> moves = node_rises(area, {step.rises().data(), step.rises().data() + step.rises_size()});
   for (Node node = 0; node < std::ssize(moves); ++node) {
-    moves[node] = {0, area.network().energised[node] != 0 ? lift_of(step, moves[node].q) : 0};
+    const double opened_rad = area.state().va[node] - area.problem().start.va[node];
+    moves[node] =
+        area.network().energised[node] != 0 ? lift_of(step, moves[node].q, area.state().vm[node], opened_rad) : Pair{};
   }
   area.take(moves, 1);
   area.drop_tangent();
@@ -244,9 +264,10 @@ Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict, bool trus
     coordinator.catch_up(unloading.exchanges());
     verdict.lift = signs.shows_lower_branch ? verdict.lift : std::nullopt;
   }
+  const bool is_implausible = root.any(&Answer::implausible) || signs.circulates;
   if (signs.shows_lower_branch) {
-    verdict.standing = Standing::lower_branch;
-  } else if (root.any(&Answer::implausible)) {
+    verdict.standing = signs.is_doubtful && !is_implausible ? Standing::doubtful : Standing::lower_branch;
+  } else if (is_implausible) {
     verdict.standing = Standing::implausible;
   } else {
     verdict.standing = is_regulated ? Standing::sound : Standing::unregulated;
@@ -254,10 +275,18 @@ Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict, bool trus
   co_return verdict;
 }
 
-std::array<peer::NewtonStep, 2> lifts_of(const Verdict& lower) {
-  std::array steps{lower.lift.value(), lower.lift.value()};
+std::vector<peer::NewtonStep> lifts_of(const Verdict& lower, bool is_outage) {
+  std::vector steps(2, lower.lift.value());
   steps[0].set_lift(continuation::first_lift * steps[0].lift());
+  // At the lower root's angles Newton's method often comes back. A base case's start may have no better ones.
+  if (is_outage) {
+    steps.emplace_back(lower.lift.value()).set_closes(true);
+  }
   return steps;
+}
+
+bool is_out_of_reach(const Position& twin) {
+  return voltage_range_of(twin).max > continuation::highest_twin_vm_pu;
 }
 
 bool may_be_twinless(const Verdict& lower) {
@@ -269,26 +298,39 @@ Task<Verdict> upper_twin_of(Coordinator& coordinator, Verdict lower, Tolerance t
     co_return Verdict{};
   }
   coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
-  Verdict found;
-  for (const peer::NewtonStep& step : lifts_of(lower)) {
-    Search search{
-        .attempts = 2, .tolerance = tolerance, .rank = [](const Verdict&) { return 1.0; }, .gives_lower_roots = true};
+  const auto rank = [](const Verdict& root) {
+    if (root.standing == Standing::lower_branch || is_out_of_reach(root.point->at)) {
+      return 0.0;
+    }
+    return root.standing == Standing::implausible ? 0.5 : 1;
+  };
+  Verdict implausible;
+  bool has_come_back = false;
+  for (const peer::NewtonStep& step : lifts_of(lower, coordinator.is_of_outage())) {
+    Search search{.attempts = 2, .tolerance = tolerance, .rank = rank, .gives_lower_roots = true};
+    search.gives_implausible_roots = true;
     const CheckedPoint start = co_await coordinator.step_in_lockstep(lower.point.point, 1, step);
     if (!start) {
-      co_return Verdict{};
+      has_come_back = has_come_back && step.closes();
+      break;
     }
     search.starts = {start};
-    found = co_await switch_between_solves(coordinator, search);
-    if (found.is_root() && found.standing != Standing::lower_branch) {
+    const Verdict found = co_await switch_between_solves(coordinator, search);
+    if (found.is_root() && rank(found) == 1) {
       co_return found;
     }
+    implausible = found.is_root() && rank(found) > 0 ? found : implausible;
+    if (!step.closes()) {
+      has_come_back =
+          found.is_root() && (is_out_of_reach(found.point->at) ||
+                              distance_between(found.point->at, lower.point->at) < continuation::same_place);
+    }
   }
-  if (!found.is_root() || !may_be_twinless(lower) ||
-      distance_between(found.point->at, lower.point->at) > continuation::same_place) {
-    co_return Verdict{};
+  if (implausible.is_root() || !has_come_back || !may_be_twinless(lower)) {
+    co_return implausible;
   }
-  found.standing = Standing::twinless;
-  co_return found;
+  lower.standing = Standing::twinless;
+  co_return lower;
 }
 
 }  // namespace tieline::solver

@@ -6,7 +6,7 @@
 // voltage falls. Where no plant holds a voltage the setpoints move nothing, so reactive power is injected instead,
 // which must raise the voltages too.
 
-#include <array>
+#include <vector>
 
 #include "solver/continuation/continuation.hpp"
 
@@ -15,11 +15,11 @@ namespace tieline::solver {
 /// Into an area's live halves, if all its setpoints rose by 1 and its boundary stood still.
 std::vector<double> flows_by_set_points(const Interior& area);
 
-/// Says in `answer` if one of its buses falls then, while its boundary moves by `rises`.
-void test_branch(const Interior& area, std::span<const double> rises, peer::PathAnswer& answer);
+/// Says in `answer` if one of its buses falls then, while its boundary moves by `rises`, and what its angles show.
+void test_branch(const Interior& area, std::span<const double> rises, bool is_base_case, peer::PathAnswer& answer);
 
-/// How far `step` lifts a node that `rises` so far with the setpoints.
-double lift_of(const peer::NewtonStep& step, double rise);
+/// How `step` moves a node that `rises` so far with the setpoints, and whose angle has opened so far since the start.
+Pair lift_of(const peer::NewtonStep& step, double rise, double vm, double opened_rad);
 
 /// The area's buses take that step.
 void lift(Interior& area, const peer::NewtonStep& step);
@@ -33,14 +33,17 @@ bool falls_with_support(const Position& position);
 Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict, bool trusts_pockets = false);
 
 /// The steps from a lower root with a `lift` to where its twin is sought, the nearer first.
-std::array<peer::NewtonStep, 2> lifts_of(const Verdict& lower);
+std::vector<peer::NewtonStep> lifts_of(const Verdict& lower, bool is_outage);
 
-/// Its buses fall too gently for a nose to be near.
+/// It stands so high that even the nose below it is at no voltage that a grid could have.
+bool is_out_of_reach(const Position& twin);
+
+/// Its buses fall too gently for a nose to be near, and no plant among them could leave a limit.
 bool may_be_twinless(const Verdict& lower);
 
 /// A root on the lower branch has a twin on the upper one, across the nose. This starts Newton's method near there, and
-/// then far above, with a budget of its own. If that comes down to the same root there is no nose, and it gives that
-/// root as `twinless`. It gives nothing if it finds neither, or for any other verdict.
+/// then far above, with a budget of its own. If that only leads to the same root or out of reach, it gives
+/// that root as `twinless`. It gives nothing if it finds neither, or for any other verdict.
 Task<Verdict> upper_twin_of(Coordinator& coordinator, Verdict lower, Tolerance tolerance);
 
 }  // namespace tieline::solver

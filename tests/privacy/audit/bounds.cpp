@@ -73,6 +73,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"PathAnswer.by_share", 2 * halves},
       {"PathAnswer.by_set_points", 2 * halves},
       {"PathAnswer.end_flows", 2 * halves},
+      {"PathAnswer.quarter_turns", halves},
       {"PathAnswer.overloaded_ties", halves},
       {"JacobianUpdate.scales", 2 * halves},
       {"Jacobian.values", 2 * halves * (2 * halves + 1)},
