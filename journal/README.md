@@ -144,8 +144,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [branch-into-itself-kills-a-center](branch-into-itself-kills-a-center.md) | A branch into itself killed every replica of a center |
 | [browsers-trust-a-retired-key](browsers-trust-a-retired-key.md) | Browsers trust a retired key |
 | [capacitor-across-the-border-refused-again](capacitor-across-the-border-refused-again.md) | A series capacitor across the border got a snapshot refused |
-| [catch-up-crawls-beside-a-hanging-disk](catch-up-crawls-beside-a-hanging-disk.md) | A start crawled beside a hanging disk |
 | [card-carries-no-dc-lines](card-carries-no-dc-lines.md) | A card carried no DC lines |
+| [catch-up-crawls-beside-a-hanging-disk](catch-up-crawls-beside-a-hanging-disk.md) | A start crawled beside a hanging disk |
 | [catch-up-never-ends-on-a-slow-link](catch-up-never-ends-on-a-slow-link.md) | Catching up never ended on a slow link |
 | [circulating-flow-published](circulating-flow-published.md) | A state with power circulating round a ring was published |
 | [client-leads](client-leads.md) | Leads on the clients |
@@ -263,6 +263,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [open-line-with-charging-refuses-snapshot](open-line-with-charging-refuses-snapshot.md) | A line opened by its reactance got every snapshot refused |
 | [operators-folder-never-gets-the-charter](operators-folder-never-gets-the-charter.md) | The operator's folder never learned an adopted charter |
 | [outage-angles-out-by-four-tolerances](outage-angles-out-by-four-tolerances.md) | Solved outages were four tolerances out at the far end of a long area |
+| [outage-inexact-behind-a-reserve-tie](outage-inexact-behind-a-reserve-tie.md) | A bus that hangs on weak ties was solved 5e-4 pu from exact |
 | [outage-inexact-on-low-voltage-feeders](outage-inexact-on-low-voltage-feeders.md) | Outages on a low-voltage feeder were 17 tolerances out |
 | [outage-inexact-with-little-headroom](outage-inexact-with-little-headroom.md) | A solved outage was inexact where one unit had all the headroom |
 | [outage-unreadable-beside-a-dummy-branch](outage-unreadable-beside-a-dummy-branch.md) | Outages could not be read beside a dummy branch |

@@ -77,9 +77,9 @@ std::vector<double> impedances_of(const Owner& owner) {
   };
   std::vector<double> impedances(owner.halves.size(), move_of(steps.rows() - 1) * owner.interconnection->move_by_slack);
   for (int row = 0; row + 1 < steps.rows(); ++row) {
-    // The middle of a long tie moves far by itself, which no bus feels.
+    // The middle of a long tie moves far by itself, which no bus feels: through its two halves in parallel.
     impedances[row / 2] =
-        std::max(impedances[row / 2], move_of(row) - 1 / owner.interconnection->x_nodes[row / 2].admittance_pu);
+        std::max(impedances[row / 2], move_of(row) - 0.5 / owner.interconnection->x_nodes[row / 2].admittance_pu);
   }
   return impedances;
 }
