@@ -7,10 +7,10 @@ solution was three hours old. `Client.contingencies()` had no age either.
 
 **Cause.** The API wrote `null` only for voltages. `export` and the client dropped the fields that tell.
 
-**Fix.** Every power at an unsolved bus is `null`, in an area and among the public ties, and `show` and the console call such a tie
+**Fix.** A public tie says whether it is `unsolved`, and `show` and the console call such a tie
 unsolved. `export` prints the age and `show`'s warnings, writes `solution.csv` and `unsolved_buses.csv`, and heads a case with both. The
 client's frame has `attrs`.
 
-**Cost.** Programs must allow for `null` powers.
+The first fix made every power in such an island `null`. That broke a checker written against `3433e12`, and the interface promises numbers, so it was undone.
 
 **Test.** `test_an_island_with_no_solution_has_no_powers_and_an_export_says_so`.

@@ -11,7 +11,7 @@ import pandas as pd
 COLUMNS = {
     "areas": "center model_version measured_at partial",
     "tie_flows": "id from_center to_center p_from_mw q_from_mvar p_to_mw q_to_mvar mismatch_pu from_closed to_closed "
-    "energised base_limit_mva outage_limit_mva",
+    "energised base_limit_mva outage_limit_mva unsolved",
     "outages": "key center status reason margin unstudied islanding max_tie_mismatch_pu overloaded_ties",
     "buses": "bus vm_pu va_deg",
     "generators": "element p_mw q_mvar",

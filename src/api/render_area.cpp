@@ -61,18 +61,8 @@ class AreaWriter {
     }
   }
 
-  /// Nothing is known of a power at buses whose island has no solution.
-  void power(std::string_view p_name, std::string_view q_name, std::complex<double> mva,
-             std::initializer_list<grid::BusIndex> buses) {
-    const bool is_known = !std::ranges::all_of(buses, [&](auto bus) { return report_.buses.at(bus).unsolved; });
-    const auto if_known = [&](double value) { return is_known ? std::optional(value) : std::nullopt; };
-    json_.field(p_name, if_known(mva.real())).field(q_name, if_known(mva.imag()));
-  }
-
-  /// Lists a table of the report, each row beside the model's.
-  void list_beside(std::string_view name, const auto& reported, const auto& modelled, const auto& fields) {
-    list(name, std::views::iota(std::size_t{0}, reported.size()),
-         [&](std::size_t row) { fields(reported[row], modelled.at(row)); });
+  void power(std::string_view p_name, std::string_view q_name, std::complex<double> mva) {
+    json_.field(p_name, mva.real()).field(q_name, mva.imag());
   }
 
   void write_state() {
@@ -80,23 +70,22 @@ class AreaWriter {
       const auto if_energised = [&](double value) { return bus.energised ? std::optional(value) : std::nullopt; };
       json_.field("bus", bus.bus).field("vm_pu", if_energised(bus.vm_pu)).field("va_deg", if_energised(bus.va_deg));
     });
-    const grid::Grid& model = solver_.model().grid;
-    list_beside("generators", report_.generators, model.generators, [&](const auto& generator, const auto& row) {
+    list("generators", report_.generators, [&](const solver::GeneratorReport& generator) {
       json_.field("element", generator.element);
-      power("p_mw", "q_mvar", generator.power_mva, {row.bus});
+      power("p_mw", "q_mvar", generator.power_mva);
     });
-    list_beside("branches", report_.branches, model.branches, [&](const auto& branch, const auto& row) {
+    list("branches", report_.branches, [&](const solver::BranchReport& branch) {
       json_.field("element", branch.element);
-      power("p_from_mw", "q_from_mvar", branch.from_mva, {row.from, row.to});
-      power("p_to_mw", "q_to_mvar", branch.to_mva, {row.from, row.to});
+      power("p_from_mw", "q_from_mvar", branch.from_mva);
+      power("p_to_mw", "q_to_mvar", branch.to_mva);
     });
-    list_beside("ties", report_.ties, model.ties, [&](const auto& tie, const auto& row) {
+    list("ties", report_.ties, [&](const solver::TieReport& tie) {
       json_.field("id", raw(tie.id));
-      power("p_mw", "q_mvar", tie.power_mva, {row.bus});
+      power("p_mw", "q_mvar", tie.power_mva);
     });
-    list_beside("dc_terminals", report_.dc_terminals, model.dc_terminals, [&](const auto& terminal, const auto& row) {
+    list("dc_terminals", report_.dc_terminals, [&](const solver::DcTerminalReport& terminal) {
       json_.field("line", terminal.line).field("bus", terminal.bus).field("running", terminal.running);
-      power("p_mw", "q_mvar", terminal.power_mva, {row.bus});
+      power("p_mw", "q_mvar", terminal.power_mva);
     });
     list("unsolved_buses", report_.buses | std::views::filter(&solver::BusReport::unsolved),
          [&](const solver::BusReport& bus) { json_.field("bus", bus.bus); });

@@ -43,7 +43,6 @@ void write_tie(JsonWriter& json, const peer::TieFlow& tie, const node::Solution&
     return !island.de_energised() && island.no_solution() != peer::REASON_NONE &&
            std::ranges::count(island.ties(), tie.id()) > 0;
   });
-  const auto if_solved = [&](double value) { return is_unsolved ? std::nullopt : std::optional(value); };
   // An open tie may lead to a center that had no part in the solution, and whose name comes with a later charter.
   const auto name = [&](std::uint32_t center) {
     const bool took_part = std::ranges::count(record.areas(), center, &peer::SealedArea::center) > 0;
@@ -53,16 +52,17 @@ void write_tie(JsonWriter& json, const peer::TieFlow& tie, const node::Solution&
   json.field("id", tie.id())
       .field("from_center", name(tie.from_center()))
       .field("to_center", name(tie.to_center()))
-      .field("p_from_mw", if_solved(tie.p_from_mw()))
-      .field("q_from_mvar", if_solved(tie.q_from_mvar()))
-      .field("p_to_mw", if_solved(tie.p_to_mw()))
-      .field("q_to_mvar", if_solved(tie.q_to_mvar()))
+      .field("p_from_mw", tie.p_from_mw())
+      .field("q_from_mvar", tie.q_from_mvar())
+      .field("p_to_mw", tie.p_to_mw())
+      .field("q_to_mvar", tie.q_to_mvar())
       .field("mismatch_pu", tie.mismatch_pu())
       .field("from_closed", tie.from_closed())
       .field("to_closed", tie.to_closed())
       .field("energised", tie.energised())
       .field("base_limit_mva", limit(tie.base_limit_mva()))
-      .field("outage_limit_mva", limit(tie.outage_limit_mva()));
+      .field("outage_limit_mva", limit(tie.outage_limit_mva()))
+      .field("unsolved", is_unsolved);
 }
 
 void write_island(JsonWriter& json, const peer::Island& island, const Membership& membership) {

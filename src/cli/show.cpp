@@ -208,7 +208,7 @@ void print_ties(const Json& solution, std::size_t rows) {
       return std::hypot(tie.at(p).get<double>(), tie.at(q).get<double>());
     };
     const Json& limit = tie.at("base_limit_mva");
-    return limit.is_null() || tie.at("p_from_mw").is_null()
+    return limit.is_null() || tie.at("unsolved") == true
                ? -1
                : 100 * std::max(mva("p_from_mw", "q_from_mvar"), mva("p_to_mw", "q_to_mvar")) / limit.get<double>();
   };
@@ -217,9 +217,9 @@ void print_ties(const Json& solution, std::size_t rows) {
     const int closed = (tie->at("from_closed") == true ? 1 : 0) + (tie->at("to_closed") == true ? 1 : 0);
     table.add({text_of(tie->at("id")), text_of(tie->at("from_center")), text_of(tie->at("to_center")),
                fixed(tie->at("p_from_mw"), 1), fixed(tie->at("q_from_mvar"), 1),
-               tie->at("p_from_mw").is_null() ? "unsolved"
-               : loading(*tie) < 0            ? "unrated"
-                                              : fmt::format("{:.0f}%", loading(*tie)),
+               tie->at("unsolved") == true ? "unsolved"
+               : loading(*tie) < 0         ? "unrated"
+                                           : fmt::format("{:.0f}%", loading(*tie)),
                std::array{"open", "OPEN AT ONE END", "closed"}.at(closed)});
   }
   table.print("Ties, most loaded first", rows);

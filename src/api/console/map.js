@@ -13,7 +13,7 @@ const room = { width: 150, height: 105 }; // Enough for a flow's arrow and label
 /** Percent of the base-case limit at the worse end, or -1 for an unrated or unsolved tie. */
 function loading(tie) {
   const mva = Math.max(Math.hypot(tie.p_from_mw, tie.q_from_mvar), Math.hypot(tie.p_to_mw, tie.q_to_mvar));
-  return tie.base_limit_mva === null || tie.p_from_mw === null ? -1 : (100 * mva) / tie.base_limit_mva;
+  return tie.base_limit_mva === null || tie.unsolved ? -1 : (100 * mva) / tie.base_limit_mva;
 }
 
 const levelOf = (percent) => (percent > 100 ? "alarm" : percent >= 90 ? "caution" : "");
@@ -25,7 +25,7 @@ const table = new Table(byId("ties"), {
     {
       title: "Loading", number: true, value: loading,
       cell: (tie) => html("span", { class: `${levelOf(loading(tie))}-text` },
-        tie.p_from_mw === null ? "unsolved" : loading(tie) < 0 ? "unrated" : `${fixed(loading(tie), 1)}%`),
+        tie.unsolved ? "unsolved" : loading(tie) < 0 ? "unrated" : `${fixed(loading(tie), 1)}%`),
     },
     { title: "Tie", value: (tie) => `${tie.id}` },
     { title: "From", value: (tie) => tie.from_center },
@@ -49,7 +49,7 @@ function corridorsOf(ties, names) {
       corridor.mw += ((from < to ? 1 : -1) * (tie.p_from_mw - tie.p_to_mw)) / 2;
       corridor.loading = Math.max(corridor.loading, loading(tie));
       corridor.ties += 1;
-      corridor.unsolved += tie.p_from_mw === null ? 1 : 0;
+      corridor.unsolved += tie.unsolved ? 1 : 0;
       corridors.set(`${ends}`, corridor);
     }
   }

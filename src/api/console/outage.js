@@ -44,7 +44,8 @@ function showTies(after, { solution, area }) {
   const before = new Map(area.ties.map((tie) => [tie.id, tie]));
   const peers =
     new Map(solution.ties.map((tie) => [tie.id, tie.from_center === area.center ? tie.to_center : tie.from_center]));
-  ties.show(after.ties.filter((tie) => tie.p_mw !== null).map((tie) => ({
+  const unsolved = new Set(solution.ties.filter((tie) => tie.unsolved).map((tie) => tie.id));
+  ties.show(after.ties.filter((tie) => !unsolved.has(tie.id)).map((tie) => ({
     ...tie, peer: peers.get(tie.id) ?? "–", before: before.get(tie.id), change: tie.p_mw - before.get(tie.id).p_mw,
   })));
 }
