@@ -7,8 +7,8 @@ find_package(absl REQUIRED)
 find_package(CURL REQUIRED)
 find_package(spdlog REQUIRED)
 
-add_executable(fuzz parsers.cpp ../src/base/check.cpp ../src/base/federation.cpp ../src/base/files.cpp ../src/api/http.cpp
-               ../src/api/json_writer.cpp)
+add_executable(fuzz parsers.cpp ../src/base/check.cpp ../src/base/federation.cpp ../src/base/files.cpp
+               ../src/base/malformed.cpp ../src/api/http.cpp ../src/api/json_writer.cpp)
 foreach(name arithmetic case_fields change_table csv csv_numbers csv_splits dc_lines fields foreign_formats islands
              mat_file mat_sizes matlab matpower_reader matpower_writer numbering outages review revision snapshot
              text unit_limits)
