@@ -13,6 +13,7 @@
 #include "solver/constants.hpp"
 #include "solver_support/kept_case.hpp"
 #include "solver_support/random_grids.hpp"
+#include "synth/synth.hpp"
 
 namespace tieline::solver::testing {
 namespace {
@@ -42,6 +43,41 @@ TEST(LastState, HoldsAtItsShareWhichLiesJustBeforeTheNose) {
       EXPECT_NEAR(bus_of(run->report("branch-2"), 2).vm_pu, root_pu((1 + share) * load_mw / 200, 0.1), 1.5e-3);
     });
   }
+}
+
+// Each center reads back its own end of a tie, and the voltage at the other end must fit that flow.
+TEST(LastState, IsInBalanceAtTheTies) {
+  synth::Options options{.areas = 4, .buses = 800, .ties = 60, .contingencies = 200};
+  options.collapse_share = 0.06;
+  const synth::Study study = synth::make_study(options);
+  const auto run = Federation(study.grid, study.outages).solve();
+  int collapses = 0;
+  for (const grid::Outage& outage : study.outages) {
+    if (run->outage(outage.id).no_solution() != peer::REASON_COLLAPSE) {
+      continue;
+    }
+    ++collapses;
+    const AreaReport last = run->report(outage.id);
+    const auto voltage_at = [&](int row) {
+      const BusReport bus = bus_of(last, static_cast<int>(study.grid.buses[row].number));
+      return std::polar(bus.vm_pu, bus.va_deg * std::numbers::pi / 180);
+    };
+    std::map<int, Complex> losses_mva;
+    for (const TieReport& end : last.ties) {
+      losses_mva[static_cast<int>(raw(end.id)) - 1] += end.power_mva;
+    }
+    for (const auto& [row, loss_mva] : losses_mva) {
+      const grid::Branch& tie = study.grid.branches.at(row);
+      if (tie.circuit.tap == 1 && tie.circuit.shift_deg == 0 && std::ranges::count(outage.branches, row) == 0) {
+        const Complex from = voltage_at(tie.from);
+        const Complex to = voltage_at(tie.to);
+        const Complex loss_pu = std::norm(from - to) / Complex(tie.circuit.r_pu, -tie.circuit.x_pu) -
+                                Complex(0, tie.circuit.b_pu / 2) * (std::norm(from) + std::norm(to));
+        EXPECT_LT(std::abs(loss_mva / 100.0 - loss_pu), 1.5e-3) << outage.id << ", tie " << row + 1;
+      }
+    }
+  }
+  EXPECT_GE(collapses, 10);
 }
 
 TEST(LastState, IsTheBaseSolutionWhereTheCurveEndsAtOnce) {

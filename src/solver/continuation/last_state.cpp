@@ -13,12 +13,14 @@ namespace {
 /// would move one as far. The second decides where a limit ends a curve that is all but flat.
 constexpr double largest_error_pu = 1e-3;
 constexpr double largest_share_error = 2.5e-3;
+/// Beside a short tie, that error of voltage would stand for a far larger one of power.
+constexpr double largest_mismatch_pu = 1e-3;
 /// Half of all collapses need none, and most of the others one.
 constexpr int most_exchanges = 6;
 
 bool holds(const CheckedPoint& point) {
   return point->at.parameter < 1 && point.all(is_solved) && point->length_of(0) < largest_error_pu &&
-         point->parameter_doubt() < largest_share_error;
+         point->parameter_doubt() < largest_share_error && point.mismatch_pu() < largest_mismatch_pu;
 }
 
 }  // namespace
