@@ -135,6 +135,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [approval-says-drop-while-it-adds](approval-says-drop-while-it-adds.md) | An approval said "drops" for an amendment that brought an authority back |
 | [archive-ledger-goes-back](archive-ledger-goes-back.md) | `archive` replaced its ledger with a shorter one |
 | [archive-under-an-old-replica](archive-under-an-old-replica.md) | archive took solutions away from a replica that still ran 0.3.0 |
+| [areas-on-references-of-their-own-refused](areas-on-references-of-their-own-refused.md) | Models whose angles had different references could be refused |
 | [backlog-of-refusals-is-late](backlog-of-refusals-is-late.md) | A backlog of refusals came late |
 | [backup-of-a-parted-replica-is-called-whole](backup-of-a-parted-replica-is-called-whole.md) | A backup of a parted replica was called whole |
 | [backup-of-a-replica-that-cannot-write](backup-of-a-replica-that-cannot-write.md) | A backup of a read-only disk was called whole |
@@ -212,6 +213,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [last-regulating-unit-lost-still-unsolved](last-regulating-unit-lost-still-unsolved.md) | Losing the last regulating unit still left outages unsolved |
 | [last-state-404-in-another-island](last-state-404-in-another-island.md) | A collapse's last state was 404 in another island |
 | [last-state-misreports-reactive-output](last-state-misreports-reactive-output.md) | A last state showed reserve that a plant lacked |
+| [last-state-out-of-balance-at-the-ties](last-state-out-of-balance-at-the-ties.md) | A collapse's last state was out of balance at the ties |
 | [last-state-share-null-at-a-dark-owner](last-state-share-null-at-a-dark-owner.md) | A last state had no share at its dark owner |
 | [late-refusal-forgets-its-stage](late-refusal-forgets-its-stage.md) | A refusal after a blackout blamed the submissions, and named nobody |
 | [leads-in-the-operators-commands](leads-in-the-operators-commands.md) | Leads in the operator's commands |

@@ -43,6 +43,8 @@ PathPoint IslandCase::start(const peer::Scope& scope, const peer::PathStart& sta
       spread_slack(part, *network);
       return part;
     };
+  } else {
+    turn_to_x_nodes(*network, boundary, problem->start);
   }
   fit_modes(*network, problem->start.modes);
   Interior area(problem);

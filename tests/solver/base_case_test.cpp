@@ -38,6 +38,17 @@ grid::Grid five_areas() {
   return synth::make_study(options).grid;
 }
 
+TEST(AreasOnReferencesOfTheirOwn, AreSolvedAsQuicklyAsOnOne) {
+  grid::Grid grid = five_areas();
+  const int usual = Federation(grid, {}).solve()->base_case.exchanges;
+  for (grid::Bus& bus : grid.buses) {
+    bus.va_deg += 70.0 * bus.area - 200;
+  }
+  const auto run = Federation(grid, {}).solve();
+  EXPECT_THAT(audit(*run, grid, {}, {}).faults, ::testing::IsEmpty());
+  EXPECT_LE(run->base_case.exchanges, usual + 2);
+}
+
 Conditions in_utmost_haste(Conditions conditions = {}) {
   conditions.haste = std::make_shared<std::atomic<Haste>>(Haste::ends_hard_outages);
   return conditions;

@@ -115,6 +115,25 @@ State no_load_state(const Network& network, std::span<const double> voltages) {
   return state;
 }
 
+double change_of_reference(std::span<const double> gaps_rad, double least_rad) {
+  Complex sum;
+  for (const double gap : gaps_rad) {
+    sum += std::polar(1.0, gap);
+  }
+  return std::abs(std::arg(sum)) > least_rad ? std::arg(sum) : 0;
+}
+
+void turn_to_x_nodes(const Network& network, std::span<const double> voltages, State& state) {
+  const std::vector<int> ties = live_ties(network);
+  std::vector<double> gaps;
+  for (std::size_t place = 0; place < ties.size() && 2 * place < voltages.size(); ++place) {
+    gaps.push_back(voltages[2 * place] - state.va[network.bus_count() + ties[place]]);
+  }
+  // An X-node lies halfway between its two ends.
+  const double turn = change_of_reference(gaps, least_change_of_reference_rad / 2);
+  std::ranges::for_each(state.va, [turn](double& va) { va += turn; });
+}
+
 void spread_slack(Network& network, const Network& full) {
   for (std::size_t unit = 0; unit < network.units.size(); ++unit) {
     network.units[unit].weight = 0;

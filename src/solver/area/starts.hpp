@@ -35,4 +35,13 @@ grid::Grid ramped(grid::Grid grid, const State& no_load, double share);
 /// Leaves no unit any headroom, so that all share the imbalance, in the proportions of `full`.
 void spread_slack(Network& network, const Network& full);
 
+/// Ties are seldom open by so much on average, so two areas whose angles say so have different references.
+inline constexpr double least_change_of_reference_rad = 0.5;
+
+/// The mean of the gaps between two sets of angles, or 0 if that is under `least_rad`.
+double change_of_reference(std::span<const double> gaps_rad, double least_rad);
+
+/// Turns the whole state, if these voltages of its live X-nodes are on another reference.
+void turn_to_x_nodes(const Network& network, std::span<const double> voltages, State& state);
+
 }  // namespace tieline::solver

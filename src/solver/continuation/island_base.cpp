@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/malformed.hpp"
+#include "solver/area/starts.hpp"
 #include "solver/constants.hpp"
 #include "solver/continuation/method.hpp"
 
@@ -78,17 +79,48 @@ class TiedIsland {
     return position;
   }
 
+  /// Its angle and magnitude, as the half's own area has them.
+  [[nodiscard]] std::pair<double, double> voltage_of(const Half& half, Start::Kind kind) const {
+    const peer::Outline& outline = outlines_.at(half.center);
+    const auto& given = kind == Start::LAST_SOLUTION ? outline.seeded_voltages() : outline.stored_voltages();
+    return {given.at(2 * half.place), given.at(2 * half.place + 1)};
+  }
+
+  /// A center's model may have its angles on a reference of its own. One area after another is turned to fit those
+  /// before it.
+  [[nodiscard]] PerCenter<double> turns_of_areas(Start::Kind kind) const {
+    PerCenter<double> turns;
+    std::map<int, double> placed;  // Angles, by X-node.
+    for (auto next = halves_.begin(); next != halves_.end();) {
+      const auto own = std::ranges::equal_range(halves_, next->center, {}, &Half::center);
+      std::vector<double> gaps;
+      for (const Half& half : own) {
+        if (placed.contains(half.x_node)) {
+          gaps.push_back(placed[half.x_node] - voltage_of(half, kind).first);
+        }
+      }
+      const double turn = turns[next->center] = change_of_reference(gaps, least_change_of_reference_rad);
+      for (const Half& half : own) {
+        placed.emplace(half.x_node, voltage_of(half, kind).first + turn);
+      }
+      next = std::ranges::find_if(
+          halves_, [&](const Half& half) { return !turns.contains(half.center) && placed.contains(half.x_node); });
+    }
+    return turns;
+  }
+
   /// An X-node is at the midpoint, so its voltage is the mean of what its two ends would give it.
   [[nodiscard]] std::vector<double> midpoint_voltages(Start::Kind kind) const {
     std::vector<double> voltages(2 * parties_->x_count);
-    for (const auto& [center, place, x_node] : halves_) {
-      const peer::Outline& outline = outlines_.at(center);
-      const auto& given = kind == Start::LAST_SOLUTION ? outline.seeded_voltages() : outline.stored_voltages();
-      double& va = voltages[2 * x_node];
-      double& vm = voltages[2 * x_node + 1];
-      const Complex end = std::polar(given.at(2 * place + 1), given.at(2 * place) - va);
+    PerCenter<double> turns = turns_of_areas(kind);
+    for (const Half& half : halves_) {
+      const auto [own_va, own_vm] = voltage_of(half, kind);
+      const double turned = own_va + turns[half.center];
+      double& va = voltages[2 * half.x_node];
+      double& vm = voltages[2 * half.x_node + 1];
+      const Complex end = std::polar(own_vm, turned - va);
       const Complex mean = (vm + end) / 2.0;
-      va = vm > 0 ? va + std::arg(mean) : given.at(2 * place);
+      va = vm > 0 ? va + std::arg(mean) : turned;
       vm = std::abs(vm > 0 ? mean : end);
     }
     return voltages;
