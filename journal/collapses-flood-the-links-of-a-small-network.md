@@ -16,8 +16,7 @@ neither ends by itself. Small networks had no limit on bytes, and no sum was kep
 - Every question is charged its bytes and an estimate of its CPU time (`continuation/work_budget.hpp`).
 - Each of the two searches has a fixed extent, in buses moved. Networks of a few dozen buses run out of exchanges first, as before.
   An extent of 3 MB was tried first. It lost roots in three kept cases, since a tiny network cut six ways sends as much in a question as `case300`.
-- One outage has a bound, and so have all that a replica conducts in a snapshot. An outage that either denies a question is `undetermined`,
-  unless it already has a sound root.
+- One outage has a bound, and so have all that a replica conducts in a snapshot. An outage that either denies a question is `undetermined`.
 - What follows an outage's first 40 questions has a tighter bound, so that searches cannot starve the outages that need a few.
 
 | Considered | Why not |

@@ -18,7 +18,7 @@ Since then, with the same seeds, ordinary snapshots took as long as the release'
 
 ## The fix
 
-Once both curves and both relaxations have failed, what is left may be [ended by the clock](long-searches-make-far-snapshots-late.md), three endings before the deadline, or
+Once both curves and both relaxations have failed, and the load is [many times too large](haste-publishes-a-solvable-island-as-unsolved.md), what is left may be [ended by the clock](long-searches-make-far-snapshots-late.md), three endings before the deadline, or
 sooner if a newer snapshot needs the time. The search from the last solution gets one more, since it is brief and names the suspects best. A solve that begins again for the slack's range keeps the refusal of the one before.
 
 | Considered | Why not |
@@ -27,10 +27,9 @@ sooner if a newer snapshot needs the time. The search from the last solution get
 | Refusing at the nose of the curve from no load | Series capacitors end that curve early in cases that have a solution |
 | Ending the curves by the clock too | `diverged` would then rest on nothing. Such a snapshot is `late` |
 
-## Cost
+## What it does not do
 
-A base case that only the fallback solves is refused as `diverged` if that takes more than about four fifths of the deadline. It is as little as half where the round trip
-is a hundredth of the deadline, or a newer snapshot waits. One of the two snapshots was then mostly `late` before.
+Readings that are only somewhat too heavy still get the whole search, of 100 to 300 exchanges. Where that outlasts the deadline they are `late`, which claims nothing.
 
 ## Tests
 

@@ -23,8 +23,8 @@ struct Mark {
   bool yields = false;    ///< It comes sooner for the sake of a snapshot that waits.
 };
 
-/// After a base case, another island's outages still need their turn. After the searches, so do the outages that have
-/// waited behind them.
+/// After the last resorts, the search from the last solution still needs its turn. After an outage's searches, so do
+/// the outages that have waited behind them.
 constexpr std::array marks{Mark{Haste::ends_last_resorts, 3, 0.5, true}, Mark{Haste::ends_searches, 2, 0.4, true},
                            Mark{Haste::ends_hard_outages, 1, 0.3, false}};
 

@@ -11,7 +11,7 @@ namespace tieline::solver {
 /// Each also ends what those before it end.
 enum class Haste : std::uint8_t {
   none,
-  ends_last_resorts,  ///< Of a base case in which no curve or relaxation has led to a solution.
+  ends_last_resorts,  ///< Of a base case whose load is many times what the network carries.
   ends_searches,      ///< All that follows a hard outage's first questions. Such an outage is undetermined.
   ends_hard_outages
 };

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "solver_support/audit.hpp"
+#include "solver_support/kept_case.hpp"
 #include "solver_support/random_grids.hpp"
 #include "synth/synth.hpp"
 
@@ -57,6 +58,23 @@ Conditions in_utmost_haste(Conditions conditions = {}) {
 TEST(Haste, RefusesNoBaseCaseThatACurveOrARelaxationSolves) {
   const auto [grid, outages, conditions] = random_study(71'000'093, 250);
   EXPECT_EQ(Federation(grid, {}, in_utmost_haste(conditions)).solve()->base().refusal(), peer::REASON_NONE);
+}
+
+// Only the last resorts solve several of the kept cases.
+TEST(Haste, ChangesNoResultOfABaseCaseThatHasASolution) {
+  for (const std::filesystem::path& file : kept_case_files(TIELINE_SOURCE_DIR "/tests/solver/cases")) {
+    const auto [grid, outages, conditions] = read_kept_case(file).study;
+    const peer::BaseResult whole = Federation(grid, {}, conditions).solve_base()->base();
+    if (whole.refusal() == peer::REASON_NONE) {
+      const peer::BaseResult hurried = Federation(grid, {}, in_utmost_haste(conditions)).solve_base()->base();
+      EXPECT_TRUE(std::ranges::equal(hurried.ties(), whole.ties(), {}, &peer::TieFlow::q_from_mvar,
+                                     &peer::TieFlow::q_from_mvar))
+          << file;
+      EXPECT_TRUE(std::ranges::equal(hurried.islands(), whole.islands(), {}, &peer::Island::no_solution,
+                                     &peer::Island::no_solution))
+          << file;
+    }
+  }
 }
 
 TEST(Haste, EndsTheLastResortsOfAHopelessBaseCaseAndKeepsItsSuspect) {

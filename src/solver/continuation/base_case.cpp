@@ -51,10 +51,19 @@ std::vector<CenterId> most_changed(const Parties& parties, const CheckedPoint& s
   return centers;
 }
 
+/// The curve from no load ends before a tenth of the load, and is steep from its start. Limits and series capacitors
+/// also end it where there is a solution, but its first tangent then moves no X-node by over 0.06 pu.
+bool is_overwhelmed(const CheckedPoint& unloaded, const Verdict& end) {
+  constexpr double most_share = 0.1;
+  constexpr double least_move_pu = 0.15;
+  return !end.is_root() && end.reason != peer::REASON_UNDETERMINED && end.margin < most_share &&
+         unloaded->top_speed() > least_move_pu;
+}
+
 class BaseCase {
  public:
-  BaseCase(Channel& channel, const IslandProblem& problem)
-      : problem_(problem), coordinator_(channel, problem.parties, {}) {}
+  BaseCase(Channel& channel, const IslandProblem& problem, SharedHaste haste)
+      : problem_(problem), haste_(std::move(haste)), coordinator_(channel, problem.parties, {}) {}
 
   /// Earlier snapshots must not choose among the roots, of which several may be sound. So the last solution has a say
   /// only if no start that is always the same leads to one.
@@ -63,7 +72,7 @@ class BaseCase {
     if (problem_.has_last_solution && !is_answer(best_)) {
       co_await search_from_last_solution();
     }
-    if (coordinator_.was_cut_short() && !is_answer(best_)) {
+    if (was_cut_short()) {
       co_return refusal();
     }
     if (best_.reason == peer::REASON_SHORTFALL && !origin_) {
@@ -78,12 +87,13 @@ class BaseCase {
     co_return best_;
   }
 
-  /// No curve or relaxation has led to a solution. What is left seldom does, and haste may end it.
-  void come_to_last_resorts() {
-    is_at_last_resorts_ = true;
-    coordinator_.heed(problem_.handover.haste, Haste::ends_last_resorts, Haste::ends_last_resorts);
+  /// The load is many times what the network carries, so haste may end the rest of the search.
+  void give_up_hope() {
+    is_hopeless_ = true;
+    coordinator_.heed(haste_, Haste::ends_last_resorts, Haste::ends_last_resorts);
   }
-  [[nodiscard]] bool is_at_last_resorts() const { return is_at_last_resorts_; }
+  [[nodiscard]] bool is_hopeless() const { return is_hopeless_; }
+  [[nodiscard]] bool has_met_a_solution() const { return best_.reason == peer::REASON_NONE; }
   [[nodiscard]] bool was_cut_short() const { return coordinator_.was_cut_short(); }
 
  private:
@@ -104,8 +114,8 @@ class BaseCase {
     if (!best_.is_sound()) {
       consider(co_await upper_twin_of(coordinator_, lower_, base_tolerance));
     }
-    if (best_.reason != peer::REASON_NONE && !problem_.parties->slack_ends.must_restart()) {
-      come_to_last_resorts();
+    if (is_overwhelmed_ && !has_met_a_solution() && !problem_.parties->slack_ends.must_restart()) {
+      give_up_hope();
     }
     if (problem_.is_small && !is_settled()) {
       co_await fall_back(std::max(continuation::lockstep_exchanges - (coordinator_.exchanges() - spent),
@@ -124,8 +134,8 @@ class BaseCase {
 
   /// That is brief and tells the suspects best, so it goes on for longer than the other last resorts.
   Task<bool> search_from_last_solution() {
-    if (is_at_last_resorts_) {
-      coordinator_.heed(problem_.handover.haste, Haste::ends_searches, Haste::ends_searches);
+    if (is_hopeless_) {
+      coordinator_.heed(haste_, Haste::ends_searches, Haste::ends_searches);
     }
     const Verdict warm = co_await solve_directly(Start::LAST_SOLUTION);
     consider(warm);
@@ -204,6 +214,7 @@ class BaseCase {
       co_return true;
     }
     const Verdict loaded = co_await follow_curve(coordinator_, unloaded, rough_tolerance);
+    is_overwhelmed_ = is_overwhelmed(unloaded, loaded);
     if (loaded.is_root()) {
       loaded_ = co_await begin(loaded.point->at, true);
       consider(co_await follow_from(loaded_, true), Standing::implausible);
@@ -271,6 +282,7 @@ class BaseCase {
   }
 
   const IslandProblem& problem_;
+  SharedHaste haste_;
   Coordinator coordinator_;
   CheckedPoint origin_;  ///< The model's start or, once that has been tried, the last solution's.
   CheckedPoint loaded_;  ///< Where the curve from no load has ended.
@@ -278,27 +290,35 @@ class BaseCase {
   Verdict best_;
   Verdict lower_;  ///< The last root on the lower branch that may have a twin.
   bool ran_out_ = false;
-  bool is_at_last_resorts_ = false;
+  bool is_overwhelmed_ = false;
+  bool is_hopeless_ = false;
   std::vector<CenterId> folded_;
 };
 
 }  // namespace
 
 Task<Verdict> solve_base_case(Channel& channel, const IslandProblem& problem) {
-  std::optional<Verdict> refusal;  // Of a solve that came to its last resorts, and then had to begin again.
+  SharedHaste haste = problem.handover.haste;
+  std::optional<Verdict> refusal;  // Of a solve that was hopeless, and then had to begin again.
   for (;;) {
-    BaseCase base_case(channel, problem);
+    BaseCase base_case(channel, problem, haste);
     if (refusal) {
-      base_case.come_to_last_resorts();
+      base_case.give_up_hope();
     }
     const Verdict verdict = co_await base_case.solve();
-    if (refusal && base_case.was_cut_short() && verdict.reason != peer::REASON_NONE) {
-      co_return *refusal;
-    }
-    if (!problem.parties->slack_ends.restart()) {
+    const bool restarts = problem.parties->slack_ends.restart();
+    if (base_case.has_met_a_solution()) {
+      // Only the whole search may choose among the solutions.
+      haste.reset();
+      refusal.reset();
+      if (!base_case.was_cut_short() && !restarts) {
+        co_return verdict;
+      }
+    } else if (base_case.was_cut_short()) {
+      co_return refusal.value_or(verdict);
+    } else if (!restarts) {
       co_return verdict;
-    }
-    if (base_case.is_at_last_resorts() && verdict.reason != peer::REASON_NONE) {
+    } else if (base_case.is_hopeless()) {
       refusal = verdict;
     }
   }

@@ -431,7 +431,7 @@ Task<PerCenter<peer::Answer>> Coordinator::exchange(const EquivalentList& areas,
 }
 
 Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer own) {
-  if (must_restart_at(position) || !(has_budget() || request.is_last) || own.failed()) {
+  if (must_restart_at(position) || !(request.is_last || has_budget()) || own.failed()) {
     co_return failure_among(own, {}).value_or(CheckedPoint{});
   }
   const Equivalents& before = equivalents_at(position);

@@ -103,7 +103,8 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
   if (problem.is_modest || verdict.standing != Standing::twinless) {
     verdict = co_await on_upper_branch(coordinator, start, std::move(verdict), problem);
   }
-  if (coordinator.was_cut_short() && (verdict.reason != peer::REASON_NONE || !verdict.is_sound())) {
+  // Even a sound root need not be the one that the whole search would have chosen.
+  if (coordinator.was_cut_short()) {
     co_return Verdict{};
   }
   // Where no unit can move either way, the headroom has ended before any nose.

@@ -97,6 +97,10 @@ class BaseConductor final : public ScriptedConductor {
       const std::size_t main = co_await main_part(survey, energised_);
       if (outcomes_[main].refusal() != peer::REASON_NONE) {
         result = outcomes_[main];
+      } else if (has_reached(haste_, Haste::ends_last_resorts)) {
+        // An island is published as having no solution only after the whole search.
+        BaseConductor unhurried(outlines_, physics_, {});
+        co_return co_await unhurried.script(channel);
       }
     }
     step.base = std::move(result);
