@@ -47,6 +47,10 @@ Six tests in `tests/bugs` that had been rewritten were also run in their old for
 | The open test of steering fields no longer forbids `stored_voltages` | Every base case needs them now, and `privacy.md` says so | **Looser** on that field, which still crosses. It forbids three others instead |
 | Three tests of the large networks' method have more idle buses | Yes. Lockstep now reaches further | The same assertions. No test holds networks between the two sizes to those costs any more |
 | `test_margin_of_a_large_network_passes_a_turn` | No | Stricter: one case lost its mark, and the open one is no race |
+| The oracle lost its allowance for a steep rise, and takes fewer roots for twinless | Yes, it passed lower roots | Stricter. **Looser** in one point: with less load, a bus under 0.8 pu counts only if it has sunk |
+| `busbar-19` left the kept case `170098126` | The stricter oracle shows that its answer is wrong | It is now the test of an open bug, so the miss is not hidden. The test that it replaces has lost its mark |
+| `test_wrong_verdicts_on_random_networks` no longer demands that 63404630 is solved | By its author's reckoning, the state that it demanded is past a limit. That was not computed again | **Looser** by one case |
+| `test_islands.py` takes 0 in place of `null` for an unsolved island's powers | Yes. Programs written for 0.4.0 need numbers | As exact, and it demands the mark `unsolved`. An area's rows again show a 0 that means nothing |
 
 Two changes are the reader's own, and so are not judged here: an unknown tie gets a remark in place of 400 in `test_http.py`, and the ties follow their buses in
 `Departures.ElementsAreMatchedByNumberAcrossModels`.
