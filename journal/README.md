@@ -198,6 +198,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [going-back-past-a-new-authority](going-back-past-a-new-authority.md) | Backups from before a change of authority did not bring the federation back |
 | [growth-waits-for-one-dead-replica](growth-waits-for-one-dead-replica.md) | A growth waited for one dead replica |
 | [haste-publishes-a-solvable-island-as-unsolved](haste-publishes-a-solvable-island-as-unsolved.md) | A search that the clock had ended passed for a whole one |
+| [heavy-readings-end-as-late](heavy-readings-end-as-late.md) | Readings that are only somewhat too heavy are refused as `late` |
 | [huge-angle-makes-outages-unreadable](huge-angle-makes-outages-unreadable.md) | A huge reference angle made outages unreadable |
 | [huge-pmax-loses-its-room-down](huge-pmax-loses-its-room-down.md) | A unit with a huge PMAX lost its room to go down |
 | [hung-disk-stays-healthy-and-never-answers](hung-disk-stays-healthy-and-never-answers.md) | A replica whose disk hung never answered a read |
