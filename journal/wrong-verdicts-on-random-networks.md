@@ -47,8 +47,17 @@ whose twin at 1.75 pu no lift reaches, nor one that is half as high again. That 
 
 ## What is left
 
-- A few faults of small networks that only the stricter audit shows, which [validation](../docs/validation.md#known-misses) lists. None was traced, or tried.
+- The faults that [validation](../docs/validation.md#known-misses) lists. The other legal states, the shortfalls and the margins were not traced.
+- 198014168 has a loop whose reactances cancel, and three sound roots. The curve from the flat model leads to one with 26 degrees across the loop and about 100 MW of losses.
+  Preferring the root with the least losses should cure it, and was not tried.
+- `branch-9` of 2393 with `--narrow-ranges` is solved in a small network. In a larger one the trials of plants miss that state.
+  A relaxation and the central solver's attempts after them were tried, and missed it too.
+- 84000225 was only reproduced: its outages end after six and eight exchanges on the general path.
 - [A large network can pass over a turn](margin-of-a-large-network-passes-a-turn.md).
-- The base case of 65100904 is still refused, and `generator-1` of 80685945 still ends in another state than plain Newton's.
+- The base case of 65100904 is still refused. Its loading folds at 0.75, and the oracle's root has the current round a resonant loop reversed. No cure was tried.
+- `generator-1` of 80685945 still ends in another state than plain Newton's. The audit passes it.
+
+The test no longer demands that 63404630 be solved. With its loads times 1.0001, an independent Newton solver finds a sound state with one plant regulating.
+At 0.9999, 0.999 and 0.99 its limits do not settle. At 1 its answer could not be refined in the same limit states, and the oracle takes it for a lower root.
 
 `tests/bugs/test_wrong_verdicts_on_random_networks.py` stays marked as expected to fail.

@@ -4,9 +4,11 @@ networks/random.tar.xz has what `solve_study --random SEED 1 --write` gives, fro
 """
 
 import shutil
+import subprocess
 import tarfile
 from pathlib import Path
 
+import pytest
 from deployment import Deployment
 from open_bugs import open_bug, promised
 from steps import publish
@@ -65,3 +67,22 @@ def test_no_outage_is_solved_on_the_lower_branch(program, tmp_path):
     """A bus at 1.03 pu falls as the setpoints rise, and sinks with less load. Its twin is at 1.75 pu."""
     kept_case = "base-case-at-an-overvoltage/170098126.m"
     promised(not is_published_at(program, tmp_path, kept_case, [9, 11, 14, 17], (1.011, 1.039)), "busbar-19")
+
+
+@open_bug("wrong-verdicts-on-random-networks", is_race=True)
+@pytest.mark.parametrize(
+    "options",
+    [
+        pytest.param("198014168 1 --outages 0", id="a resonant loop carries a current for nothing"),
+        pytest.param("84000225 1 --more-buses 250 --only generator-151", id="an outage is inexact"),
+        pytest.param("2393 1 --narrow-ranges --idle-buses 120", id="a root beyond a nose is missed"),
+        pytest.param("320007158 1 --only branch-8", id="an outage ends in another legal state"),
+        pytest.param("330001363 1 --only busbar-102", id="a collapse is called a shortfall"),
+    ],
+)
+def test_the_audit_finds_no_fault(program, options):
+    """The processor's rounding may spare any one of these."""
+    command = [program.path.with_name("solve_study"), "--random", *options.split()]
+    audit = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert "solved by both" in audit.stdout, audit.stderr
+    promised("FAULT" not in audit.stdout, audit.stdout)
