@@ -13,8 +13,14 @@ since `1,050` has become 1 and 50.
 commas throughout, a status of `1,0000` was that proof. As for a file, it now counts only against thousands, and only if it has the same form. The same
 tester found that the check raised `TypeError` on categorical columns; it now works on plain objects.
 
-**What remains.** If every other row has a whole number as its remark, a frame cannot tell `1,104.00` in a row without one from a value and a remark.
+**A second try** still took `1,104.00` where every other row had a whole number as its remark, since as floats 104 and 104.00 are the same.
+Such a remark now counts as whole only if the frame shows that: as text, or in a column of `int64`. Nullable integers do not, since `convert_dtypes` makes them from floats.
 
-**Cost.** A frame is also refused if only some rows have remarks, and one of them is a number below 1,000 after a whole value below 1,000. The message says to drop the column.
+**What remains.** As in a file, `1,104` without decimals is a value and a remark if every other row has a whole number as its remark.
 
-**Test.** `test_a_number_that_a_comma_has_split_is_not_taken_from_a_dataframe`.
+**Cost.** A frame is also refused if only some rows have remarks, and one of them is a number below 1,000 after a whole value below 1,000. So is one in which
+all have, if that number is a whole float, as in `110,239` read by pandas' defaults. The message says to drop the column.
+
+**Tests.** `test_a_number_that_a_comma_has_split_is_not_taken_from_a_dataframe` and
+`test_whole_remarks_are_taken_only_from_a_dataframe_that_shows_their_spelling`. The first used to demand that `110,239` be taken from floats too, which
+no client can do while it refuses `110,239.00`. The second demands it of every frame that can tell them apart.

@@ -32,9 +32,15 @@ def _has_point(cell: object) -> bool:
     return "." in cell if isinstance(cell, str) else isinstance(cell, float) and not cell.is_integer()
 
 
-def _refuse_split_numbers(rows: pd.DataFrame, columns: list[str]) -> None:
+def _shows_its_form(cells: pd.Series) -> pd.Series:
+    """Whether `_has_point` is certain. 104 and 104.00 give the same float, and the same nullable integer."""
+    return cells.astype(object).map(lambda cell: isinstance(cell, str) or _has_point(cell)) | (cells.dtype == "int64")
+
+
+def _refuse_split_numbers(typed: pd.DataFrame, columns: list[str]) -> None:
     """An unquoted comma, as in 1,104.00 or 233,8, moves the rest of a row on into a column of remarks. The center tells
     that by how a file spells its numbers and fills its rows, which a DataFrame has lost."""
+    rows = typed.astype(object)
     for column in ("element", "value"):
         later = columns[columns.index(column) + 1 :]
         remark = next((each for each in later if each not in SNAPSHOT_COLUMNS), None)
@@ -48,7 +54,7 @@ def _refuse_split_numbers(rows: pd.DataFrame, columns: list[str]) -> None:
             # Where every row has a remark, a split one has a cell too many for pandas.
             if (rows[remark].astype("string").fillna("") != "").all():
                 has_point = rows[remark].map(_has_point)
-                suspects &= ~has_point.isin(has_point[has_remark & ~suspects])
+                suspects &= ~(has_point.isin(has_point[has_remark & ~suspects]) & _shows_its_form(typed[remark]))
         if suspects.any():
             row = rows[suspects].iloc[0]
             raise ValueError(
@@ -75,6 +81,6 @@ def snapshot_text(readings: pd.DataFrame, complete: bool) -> bytes:
         )
     rows = named.loc[~is_end, SNAPSHOT_COLUMNS + others]
     if named.columns.is_unique:  # The center refuses any other.
-        _refuse_split_numbers(rows.astype(object), [column for column in named if column in rows])
+        _refuse_split_numbers(rows, [column for column in named if column in rows])
     rows = rows.assign(element=pd.Series(map(_element_cell, rows["element"]), index=rows.index, dtype=object))
     return f"{rows.to_csv(index=False)}end,,,\n".encode()

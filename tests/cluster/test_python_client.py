@@ -119,7 +119,7 @@ def test_a_dataframes_text_is_judged_as_a_files_is(clients):
         ("element,field,value", ["7,pd,233.8,checked", "39,pd,1,104.5 ", "8,pd,5.5"], True),
         ("element,field,value", ["7,pd,233.8,207", "39,pd,1,104.5"], True),
         ("field,element,value", ["pd,7,233.8", "pd,1,039,12.5"], True),
-        ("element,field,value", ["7,pd,233.8,207", "39,pd,110,239"], False),
+        ("element,field,value", ["7,pd,233.8,207", "39,pd,1,104.00"], True),
         ("element,field,value", ["7,pd,233.8,5", "39,pd,1104,5"], False),
         ("element,field,value", ["7,pd,233.8", "39,pd,1104,239", "4,status,1,204", "8,pd,12,B8"], False),
     ],
@@ -128,6 +128,19 @@ def test_a_number_that_a_comma_has_split_is_not_taken_from_a_dataframe(header, r
     text = "".join([f"table,{header},comment\n", *(f"bus,{row}\n" for row in rows), "end,,,\n"])
     with pytest.raises(ValueError, match="a comma has split") if is_split else nullcontext():
         snapshot_text(pd.read_csv(io.StringIO(text), **options), complete=False)
+
+
+def test_whole_remarks_are_taken_only_from_a_dataframe_that_shows_their_spelling():
+    """As floats, or as nullable integers made from those, 239 and 239.00 are the same."""
+    text = "table,element,field,value,comment\nbus,7,pd,233.8,207\nbus,39,pd,110,239\n"
+    closed = f"{text}end,,,\n"
+    for options in {"dtype": str}, {"dtype": "category"}, {"keep_default_na": False}:
+        assert b"bus,39,pd,110,239\n" in snapshot_text(pd.read_csv(io.StringIO(closed), **options), complete=False)
+    assert b"bus,39,pd,110.0,239\n" in snapshot_text(pd.read_csv(io.StringIO(text)), complete=True)
+    floats = pd.read_csv(io.StringIO(closed))
+    for readings in floats, floats.convert_dtypes():
+        with pytest.raises(ValueError, match="a comma has split"):
+            snapshot_text(readings, complete=False)
 
 
 def test_a_dataframe_from_a_file_that_was_cut_off_is_refused(clients):
