@@ -172,6 +172,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [dataframe-rows-after-end](dataframe-rows-after-end.md) | A DataFrame with rows after its end was taken |
 | [dataframe-skips-file-rules](dataframe-skips-file-rules.md) | A DataFrame's text was not judged as a file's |
 | [debug-switch-turns-the-tolerances-off](debug-switch-turns-the-tolerances-off.md) | A stray switch turned the narrow tolerances off |
+| [delayed-registration-puts-an-old-model-back](delayed-registration-puts-an-old-model-back.md) | A delayed registration puts an old model back |
 | [ditto-marks-swallow-rows](ditto-marks-swallow-rows.md) | Ditto marks swallowed rows |
 | [down-center-locked-out-by-new-authorities](down-center-locked-out-by-new-authorities.md) | A center that missed the new authorities of all others could not rejoin by itself |
 | [down-replica-locked-out-by-new-authority](down-replica-locked-out-by-new-authority.md) | A replica that missed a change of authority could never return |
@@ -198,6 +199,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [going-back-past-a-new-authority](going-back-past-a-new-authority.md) | Backups from before a change of authority did not bring the federation back |
 | [growth-waits-for-one-dead-replica](growth-waits-for-one-dead-replica.md) | A growth waited for one dead replica |
 | [haste-publishes-a-solvable-island-as-unsolved](haste-publishes-a-solvable-island-as-unsolved.md) | A search that the clock had ended passed for a whole one |
+| [hdf5-mat-file-with-many-names-refused](hdf5-mat-file-with-many-names-refused.md) | A MAT file of version 7.3 with many names is refused |
 | [heavy-readings-end-as-late](heavy-readings-end-as-late.md) | Readings that are only somewhat too heavy are refused as `late` |
 | [huge-angle-makes-outages-unreadable](huge-angle-makes-outages-unreadable.md) | A huge reference angle made outages unreadable |
 | [huge-pmax-loses-its-room-down](huge-pmax-loses-its-room-down.md) | A unit with a huge PMAX lost its room to go down |
@@ -352,6 +354,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [tokens-behind-a-link-are-not-followed](tokens-behind-a-link-are-not-followed.md) | Dropped tokens went on working behind a symbolic link |
 | [unsaved-charter-is-never-retried](unsaved-charter-is-never-retried.md) | A charter that met a full disk was never saved again |
 | [up-stops-a-replica-over-a-stale-model](up-stops-a-replica-over-a-stale-model.md) | `up` stopped a healthy replica over a model that was no longer used |
+| [up-undoes-a-rollback-over-http](up-undoes-a-rollback-over-http.md) | `up` undoes a rollback that was made over HTTP |
 | [upgrade-reads-an-old-outage-on-a-twin-root](upgrade-reads-an-old-outage-on-a-twin-root.md) | After an upgrade, an outage read back on a twin root |
 | [upgrade-registers-a-second-model](upgrade-registers-a-second-model.md) | An upgrade gave a center a second model |
 | [verify-passes-a-lost-blob](verify-passes-a-lost-blob.md) | `verify` passed a lost blob |

@@ -20,8 +20,8 @@ Of the 110 MAT files in SciPy's and pandapower's packages, only SciPy's two corr
 **A wrong guess.** Flipping bits in a small file found a second place, which took 1 GB. I took it for the length of one
 field name, but that test passed without a fix. It was the length of the block of names.
 
-**What remains.** A flipped bit in a number of a file without checksums cannot be seen. matio takes over a minute for the 70,000 bus names of
-a sound file of version 7.3, which is then refused with the advice to save it with `-v7`.
+**What remains.** A flipped bit in a number of a file without checksums cannot be seen. A sound file of version 7.3 with thousands of
+names is refused: [hdf5-mat-file-with-many-names-refused](hdf5-mat-file-with-many-names-refused.md).
 
 **Cost.** Each variable is inflated once more: 1.6 s in place of 1.35 for 70,000 buses.
 

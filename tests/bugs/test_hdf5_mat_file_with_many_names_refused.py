@@ -1,0 +1,52 @@
+"""A MAT file of version 7.3 is read, however many of its buses have names."""
+
+import ctypes
+import ctypes.util
+import os
+import signal
+import subprocess
+
+import numpy as np
+from open_bugs import open_bug, promised, within
+
+BUSES = 10_000
+VERSION_7_3 = 0x200
+CELL, TEXT, DOUBLE = (1, 21), (4, 2), (6, 9)  # matio's class and type.
+TABLES = {
+    "baseMVA": [[100]],
+    "bus": [[bus, 3 if bus == 1 else 1, 0, 0, 0, 0, 1, 1, 0, 400, 1, 1.1, 0.9] for bus in range(1, BUSES + 1)],
+    "gen": [[1, 0, 0, 99, -99, 1, 100, 1, 200, 0]],
+    "branch": [[bus, bus + 1, 0, 0.1, 0, 0, 0, 0, 0, 0, 1] for bus in range(1, BUSES)],
+}
+
+
+def write_case(file, names):
+    """SciPy does not write this version."""
+    matio = ctypes.CDLL(ctypes.util.find_library("matio"))
+    matio.Mat_CreateVer.restype = matio.Mat_VarCreate.restype = ctypes.c_void_p
+
+    def variable(name, kind, shape, cells):
+        return ctypes.c_void_p(matio.Mat_VarCreate(name, *kind, 2, (ctypes.c_size_t * 2)(*shape), cells, 0))
+
+    tables = {name.encode(): np.array(rows, float) for name, rows in TABLES.items()}
+    variables = [variable(name, DOUBLE, table.shape, table.tobytes("F")) for name, table in tables.items()]
+    cells = (ctypes.c_void_p * len(names))(*(variable(None, TEXT, (1, len(name)), name) for name in names))
+    variables.append(variable(b"bus_name", CELL, (len(names), 1), cells))
+    written = ctypes.c_void_p(matio.Mat_CreateVer(bytes(file), None, VERSION_7_3))
+    for each in variables:
+        assert matio.Mat_VarWrite(written, each, 0) == 0
+        matio.Mat_VarFree(each)
+    assert matio.Mat_Close(written) == 0
+    return file
+
+
+@open_bug("hdf5-mat-file-with-many-names-refused")
+def test_the_names_of_ten_thousand_buses_are_passed_over(program, tmp_path):
+    """The refusal comes after a minute, which this does not wait for."""
+    names = [b"bus %d" % bus for bus in range(BUSES)]
+    program.succeed("check", write_case(tmp_path / "few.mat", names[:10]))
+    file = write_case(tmp_path / "all.mat", names)
+    with subprocess.Popen([program.path, "check", file], start_new_session=True) as check:
+        if not within(5, lambda: check.poll() is not None):
+            os.killpg(check.pid, signal.SIGKILL)  # A child of it does the reading.
+    promised(check.returncode == 0, f"it ended with {check.returncode}")
