@@ -144,6 +144,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [branch-into-itself-corrupts-the-heap](branch-into-itself-corrupts-the-heap.md) | A branch into itself wrote past a heap block |
 | [branch-into-itself-kills-a-center](branch-into-itself-kills-a-center.md) | A branch into itself killed every replica of a center |
 | [browsers-trust-a-retired-key](browsers-trust-a-retired-key.md) | Browsers trust a retired key |
+| [busy-replica-falls-behind-its-sockets](busy-replica-falls-behind-its-sockets.md) | A busy replica read too few frames, and its center seemed to have no majority |
 | [capacitor-across-the-border-refused-again](capacitor-across-the-border-refused-again.md) | A series capacitor across the border got a snapshot refused |
 | [card-carries-no-dc-lines](card-carries-no-dc-lines.md) | A card carried no DC lines |
 | [catch-up-crawls-beside-a-hanging-disk](catch-up-crawls-beside-a-hanging-disk.md) | A start crawled beside a hanging disk |

@@ -95,6 +95,7 @@ class Station {
   [[nodiscard]] Link<wire::CenterEnvelope>& siblings() const { return transport_->siblings(); }
   [[nodiscard]] const Metrics& metrics() const { return metrics_; }
   void send(ReplicaId to, const std::string& payload) const { peers().send(to, wrap<wire::PeerEnvelope>(payload)); }
+  void post(Task task) { runtime_.post(std::move(task)); }
   [[nodiscard]] bool reaches(ReplicaId peer) const {
     return eventually([&] { return peers().connected(peer); });
   }

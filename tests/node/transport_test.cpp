@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <atomic>
+#include <future>
 #include <mutex>
 
 #include "base/check.hpp"
@@ -127,6 +129,47 @@ TEST_F(TransportTest, APeerThatStallsWithAFullWindowLosesNothing) {
     sender.send(b1, std::to_string(number) + std::string(1 << 20, ' '));
   }
   EXPECT_EQ(mail[b1].await(letters + 1).size(), letters + 1);
+}
+
+TEST_F(TransportTest, ABusyReplicaReadsAllThatHasArrivedInAFewTurns) {
+  constexpr std::size_t letters = 100;
+  std::promise<void> all_sent;
+  std::atomic<bool> stalled = false;
+  std::atomic<int> turns = 0;
+  std::size_t heard = 0;
+  std::function<void()> take_turn;
+  const auto keep = mail[b1].slot();
+  Station receiver(scratch.config(b1), [&](ReplicaId from, bool from_sibling, const std::string& payload) {
+    if (heard++ == 0) {
+      stalled = true;
+      all_sent.get_future().wait_for(std::chrono::seconds(30));
+      take_turn();
+    }
+    keep(from, from_sibling, payload);
+  });
+  take_turn = [&] {
+    if (heard < letters) {  // The last may still be on its way.
+      ++turns;
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+      receiver.post(take_turn);
+    }
+  };
+  const Station& sender = start(a0);
+  ASSERT_TRUE(sender.reaches(b1));
+  sender.send(b1, "stall");
+  ASSERT_TRUE(eventually([&] { return stalled.load(); }));
+  // Each leaves before the next is sent, and so has a frame to itself.
+  for (std::size_t number = 1; number <= letters; ++number) {
+    sender.send(b1, std::to_string(number));
+    ASSERT_TRUE(eventually([&] { return sender.metrics().federation_sent_messages.Value() > number; }));
+  }
+  all_sent.set_value();
+  const std::vector<Letter> arrived = mail[b1].await(letters + 1);
+  ASSERT_EQ(arrived.size(), letters + 1);
+  for (std::size_t number = 1; number <= letters; ++number) {
+    EXPECT_EQ(arrived[number].payload, std::to_string(number));
+  }
+  EXPECT_LT(turns, letters / 4);
 }
 
 TEST_F(TransportTest, AMulticastReachesLowerAndHigherReplicasAndTheSender) {

@@ -1,5 +1,6 @@
 #include "node/transport/conduit.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace tieline::node {
@@ -12,6 +13,9 @@ constexpr Duration keep_while_down = std::chrono::seconds(1);
 /// A living peer sends something at least every second tick. Ticks, unlike a clock, stop while this replica is paused.
 constexpr int most_quiet_ticks = 4;
 constexpr Duration far_round_trip = std::chrono::milliseconds(5);
+/// What one peer may have read before the others and the timers have their turn.
+constexpr std::size_t bytes_per_turn = piece_bytes;
+constexpr std::size_t least_frame_weight = 256;
 
 }  // namespace
 
@@ -155,10 +159,26 @@ void Conduit::transmit(const wire::Frame& frame) {
 }
 
 void Conduit::read(const std::shared_ptr<Session>& session) {
-  session->connection->read([this, session](auto frame) { take_frame(session, std::move(frame)); });
+  session->connection->read([this, session](auto frame) { take_frames(session, std::move(frame)); });
 }
 
-void Conduit::take_frame(const std::shared_ptr<Session>& session, std::optional<wire::Frame> frame) {
+// A busy loop takes long over each turn. At one frame a turn, it would fall ever further behind a peer that is less
+// busy.
+void Conduit::take_frames(const std::shared_ptr<Session>& session, std::optional<wire::Frame> first) {
+  std::size_t bytes = 0;
+  for (auto frame = std::move(first);; frame = session->connection->take_frame()) {
+    bytes += frame ? std::max(least_frame_weight, frame->ByteSizeLong()) : 0;
+    if (!take_frame(session, std::move(frame))) {
+      return;
+    }
+    if (bytes >= bytes_per_turn || !session->connection->has_frame()) {
+      read(session);
+      return;
+    }
+  }
+}
+
+bool Conduit::take_frame(const std::shared_ptr<Session>& session, std::optional<wire::Frame> frame) {
   const bool current = frame && session == session_;
   if (current && frame->ping_us() != 0) {
     echo(microseconds(frame->ping_us()));
@@ -174,12 +194,12 @@ void Conduit::take_frame(const std::shared_ptr<Session>& session, std::optional<
       close();
     }
     session->ended();
-    return;
+    return false;
   }
   for (std::string& envelope : *envelopes) {
     events_.received(std::move(envelope));
   }
-  read(session);
+  return true;
 }
 
 }  // namespace tieline::node

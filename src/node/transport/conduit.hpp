@@ -83,7 +83,9 @@ class Conduit {
   };
 
   void read(const std::shared_ptr<Session>& session);
-  void take_frame(const std::shared_ptr<Session>& session, std::optional<wire::Frame> frame);
+  void take_frames(const std::shared_ptr<Session>& session, std::optional<wire::Frame> first);
+  /// Whether the session goes on.
+  bool take_frame(const std::shared_ptr<Session>& session, std::optional<wire::Frame> frame);
   void echo(Duration ping);
   void take_echo(Duration echo);
   void write(const wire::Frame& frame);

@@ -111,6 +111,7 @@ void Connection::handshake(asio::ssl::stream_base::handshake_type side, Done don
     set_tcp_option(TCP_KEEPINTVL, 1);
   }
   error_code gone;
+  std::ignore = socket().non_blocking(true, gone);  // For `has_frame`.
   peer_address_ = socket().remote_endpoint(gone).address().to_string();
   stream_.async_handshake(side, [self = shared_from_this(), done = std::move(done)](error_code failed) {
     if (failed) {
@@ -123,7 +124,9 @@ void Connection::handshake(asio::ssl::stream_base::handshake_type side, Done don
 }
 
 void Connection::fail(const error_code& error) {
-  failure_ = tls_failure(*stream_.native_handle(), error);
+  if (!std::exchange(has_failed_, true)) {
+    failure_ = tls_failure(*stream_.native_handle(), error);
+  }
   close();
 }
 
@@ -132,26 +135,53 @@ void Connection::close() {
   std::ignore = socket().close(ignored);
 }
 
-void Connection::read(Read done) {
+std::size_t Connection::first_frame_bytes() const {
   Length length(0);
   if (unread_.size() >= sizeof length) {
     std::memcpy(length.data(), unread_.data(), sizeof length);
   }
-  const std::size_t end = sizeof length + length.value();
-  if (length.value() <= longest_frame_bytes && unread_.size() < end) {
-    unread_.reserve(end);
-    read_more(std::move(done));
-    return;
+  return length.value();
+}
+
+bool Connection::has_frame() {
+  while (first_frame_bytes() <= longest_frame_bytes && unread_.size() < sizeof(Length) + first_frame_bytes()) {
+    unread_.reserve(sizeof(Length) + first_frame_bytes());
+    error_code failed;
+    const std::size_t bytes = stream_.read_some(asio::buffer(record_), failed);
+    if (failed) {
+      if (failed != asio::error::would_block) {
+        fail(failed);
+      }
+      return false;
+    }
+    keep_record(bytes);
   }
+  return true;
+}
+
+std::optional<wire::Frame> Connection::take_frame() {
+  const std::size_t bytes = first_frame_bytes();
   std::optional<wire::Frame> frame(std::in_place);
-  if (length.value() > longest_frame_bytes ||
-      !frame->ParseFromArray(unread_.data() + sizeof length, static_cast<int>(length.value()))) {
+  if (bytes > longest_frame_bytes || !frame->ParseFromArray(unread_.data() + sizeof(Length), static_cast<int>(bytes))) {
     frame.reset();
     close();
   }
-  unread_.erase(0, end).shrink_to_fit();
+  unread_.erase(0, sizeof(Length) + bytes).shrink_to_fit();
+  return frame;
+}
+
+void Connection::keep_record(std::size_t bytes) {
+  quiet_ticks_ = 0;
+  unread_.append(record_.data(), bytes);
+}
+
+void Connection::read(Read done) {
+  if (!has_frame()) {
+    read_more(std::move(done));
+    return;
+  }
   asio::post(socket().get_executor(),
-             [done = std::move(done), frame = std::move(frame)]() mutable { done(std::move(frame)); });
+             [done = std::move(done), frame = take_frame()]() mutable { done(std::move(frame)); });
 }
 
 void Connection::read_more(Read done) {
@@ -162,8 +192,7 @@ void Connection::read_more(Read done) {
       done(std::nullopt);
       return;
     }
-    self->quiet_ticks_ = 0;
-    self->unread_.append(self->record_.data(), bytes);
+    self->keep_record(bytes);
     self->read(std::move(done));
   });
 }

@@ -55,6 +55,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] const std::string& peer_address() const { return peer_address_; }
 
   void read(Read done);
+  /// Whether a whole frame has arrived, and `take_frame` may be called. It never waits. Not while a read is under way.
+  [[nodiscard]] bool has_frame();
+  /// Nothing if the frame is malformed.
+  std::optional<wire::Frame> take_frame();
   void write(const wire::Frame& frame, Done done);
   void close();
 
@@ -69,6 +73,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   int tick() { return ++quiet_ticks_; }
 
  private:
+  [[nodiscard]] std::size_t first_frame_bytes() const;
+  void keep_record(std::size_t bytes);
   void read_more(Read done);
   void fail(const boost::system::error_code& error);
   void set_tcp_option(int option, int value);
@@ -80,6 +86,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::string peer_address_;
   std::optional<std::string> failure_;
   int quiet_ticks_ = 0;
+  bool has_failed_ = false;
   bool peer_stalled_ = false;
 };
 
