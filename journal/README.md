@@ -147,6 +147,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [busy-replica-falls-behind-its-sockets](busy-replica-falls-behind-its-sockets.md) | A busy replica read too few frames, and its center seemed to have no majority |
 | [capacitor-across-the-border-refused-again](capacitor-across-the-border-refused-again.md) | A series capacitor across the border got a snapshot refused |
 | [card-carries-no-dc-lines](card-carries-no-dc-lines.md) | A card carried no DC lines |
+| [case145-at-light-load-refused](case145-at-light-load-refused.md) | `case145` with less than its load is refused |
 | [catch-up-crawls-beside-a-hanging-disk](catch-up-crawls-beside-a-hanging-disk.md) | A start crawled beside a hanging disk |
 | [catch-up-never-ends-on-a-slow-link](catch-up-never-ends-on-a-slow-link.md) | Catching up never ended on a slow link |
 | [circulating-flow-published](circulating-flow-published.md) | A state with power circulating round a ring was published |
@@ -227,6 +228,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [leaver-that-was-down-goes-on-serving](leaver-that-was-down-goes-on-serving.md) | A center that was down when it left went on serving |
 | [ledger-fetches-flood-a-slow-link](ledger-fetches-flood-a-slow-link.md) | Fetches of the ledger flooded a slow link |
 | [light-load-outage-called-a-collapse](light-load-outage-called-a-collapse.md) | At light load, an outage that raises the voltages was called a collapse |
+| [lockstep-at-noses-fills-the-cycle](lockstep-at-noses-fills-the-cycle.md) | Lockstep at doubtful noses fills the cycle |
 | [long-full-minority-refuses-snapshots](long-full-minority-refuses-snapshots.md) | Disks that stayed full got snapshots refused |
 | [long-searches-make-far-snapshots-late](long-searches-make-far-snapshots-late.md) | One outage's search could cost the whole snapshot |
 | [losses-listed-under-a-collapse](losses-listed-under-a-collapse.md) | A collapse listed part of its dark load |
