@@ -13,4 +13,4 @@ client's frame has `attrs`.
 
 The first fix made every power in such an island `null`. That broke a checker written against `3433e12`, and the interface promises numbers, so it was undone.
 
-**Test.** `test_an_island_with_no_solution_has_no_powers_and_an_export_says_so`.
+**Test.** `test_an_island_with_no_solution_is_marked_and_an_export_says_so`.

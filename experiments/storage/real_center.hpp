@@ -77,7 +77,8 @@ class RealCenter {
                               {.healthy = [this] { healthy.set_value(); },
                                .confirmed = [](SnapshotId, const Digest&) {},
                                .unconfirmed = [](SnapshotId) {},
-                               .model = [](const Digest&) {}});
+                               .model = [](const Digest&) {}},
+                              self.index);
       });
     }
     ~Replica() override {

@@ -55,7 +55,7 @@ struct Run {
   node::NodeConfig config;
   std::optional<center::LogCursor> stored_before;  ///< See Vault::hand_over.
   bool inherits_seat = false;
-  std::vector<std::uint64_t> lineage;
+  ledger::Lineage lineage;
 };
 
 /// Runs until a signal, or until the ledger adopts a charter. It then gives the next run.

@@ -94,10 +94,10 @@ class Replica final : public Ledger {
   }
   void override_wait() override { context_.override_given = true; }
   void inherit_seat() override { context_.heir = true; }
-  void descend_from(std::vector<std::uint64_t> lineage) override {
+  void descend_from(Lineage lineage) override {
     lineage_ = std::move(lineage);
-    if (!lineage_.empty()) {
-      lineage_.push_back(raw(context_.boot));
+    if (!lineage_.boots.empty()) {
+      lineage_.boots.push_back(raw(context_.boot));
     }
   }
   void catch_up() override { follower_.ask_around(); }
@@ -109,7 +109,7 @@ class Replica final : public Ledger {
 
   [[nodiscard]] bool enrolled() const override { return enrolled_ && context_.in_force(); }
   [[nodiscard]] bool bequeaths_seat() const override { return was_seated_ && !context_.displaced && !context_.forked; }
-  [[nodiscard]] std::vector<std::uint64_t> lineage() const override { return lineage_; }
+  [[nodiscard]] Lineage lineage() const override { return lineage_; }
   [[nodiscard]] Instant awake_since() const override {
     return context_.runtime.now() - ticked_at_ > 2 * tick_interval ? context_.runtime.now() : awake_since_;
   }
@@ -268,14 +268,15 @@ class Replica final : public Ledger {
 
   /// A boot takes a seat only after it has seen the holder take it. So the two have run at the same time.
   void watch_seat() {
-    const BootId holder = context_.log.seat(context_.self).boot;
+    const auto [holder, since] = context_.log.seat(context_.self);
     if (holder == context_.boot) {
       was_seated_ = true;
-      if (lineage_.empty()) {
-        lineage_.push_back(raw(holder));
+      if (lineage_.boots.empty()) {
+        lineage_ = {{raw(holder)}, since};
       }
-    } else if (!lineage_.empty() && holder != BootId{} && std::ranges::count(lineage_, raw(holder)) == 0 &&
-               !std::exchange(context_.displaced, true) && events_.displaced) {
+    } else if (!lineage_.boots.empty() && holder != BootId{} && since > lineage_.since &&
+               std::ranges::count(lineage_.boots, raw(holder)) == 0 && !std::exchange(context_.displaced, true) &&
+               events_.displaced) {
       events_.displaced();
     }
   }
@@ -334,7 +335,7 @@ class Replica final : public Ledger {
   Tally tally_{context_};
   bool enrolled_ = false;
   bool was_seated_ = false;
-  std::vector<std::uint64_t> lineage_;
+  Lineage lineage_;
   Instant ticked_at_ = context_.runtime.now();
   Instant awake_since_ = ticked_at_;
   std::optional<Request> early_request_;  ///< For a slot that is not open here yet.

@@ -33,6 +33,12 @@ enum class Kinship {
   other_history,
 };
 
+/// The boots of one process's runs, from the first that held the replica's seat. It has none if none has.
+struct Lineage {
+  std::vector<std::uint64_t> boots;
+  Slot since = 0;  ///< Where the first took it. A run that has lost its disk learns of the earlier holders again.
+};
+
 /// The federation's one log of decisions, at one replica.
 ///
 /// It keeps its own rules in every slot: an ID has one outcome for good, and published IDs increase strictly.
@@ -79,8 +85,9 @@ class Ledger {
   virtual void override_wait() = 0;
   /// Before any message: the run before this one, in the same process, bequeaths its seat.
   virtual void inherit_seat() = 0;
-  /// Before any message: the `lineage` of the run before this one. Any other boot that takes the seat displaces this.
-  virtual void descend_from(std::vector<std::uint64_t> lineage) = 0;
+  /// Before any message: the `lineage` of the run before this one. Any other boot that has taken the seat since
+  /// displaces this.
+  virtual void descend_from(Lineage lineage) = 0;
   /// Asks other replicas for entries beyond `position()`, when the caller has heard that there are some.
   virtual void catch_up() = 0;
   /// Fetches from a replica that the caller has heard to be at this position, if that is ahead.
@@ -89,8 +96,7 @@ class Ledger {
   [[nodiscard]] virtual bool enrolled() const = 0;
   /// For a run that is superseded: it was the last to hold its replica's seat, and has cast no vote since.
   [[nodiscard]] virtual bool bequeaths_seat() const = 0;
-  /// The boots of this process's runs, from the first that held the replica's seat. Empty if none has.
-  [[nodiscard]] virtual std::vector<std::uint64_t> lineage() const = 0;
+  [[nodiscard]] virtual Lineage lineage() const = 0;
   /// Its start, or the end of its last pause of over a second or two.
   [[nodiscard]] virtual Instant awake_since() const = 0;
   /// False once its disk has taken no entry for so long that it learns no more, and so can have nothing decided.

@@ -49,17 +49,25 @@ def test_no_verdict_is_wrong(program, tmp_path):
     promised(not found, found)
 
 
-def is_published_at(program, folder, kept_case, outage, span_pu):
+def is_published_at(program, folder, kept_case, outage, span_pu, judge=is_solved_at):
     """`outage` has the rows of the branches that are lost."""
     shutil.copy(Path(__file__).parents[1] / "solver/cases" / kept_case, folder / "case.m")
     (folder / "contingencies.csv").write_text("id,kind,element\n" + "".join(f"lost,branch,{row}\n" for row in outage))
     with Deployment(program, folder, folder, "--replicas", 1, "--no-q-limits").running() as federation:
-        return is_solved_at(publish(federation, 1), "lost", span_pu)
+        return judge(publish(federation, 1), "lost", span_pu)
 
 
 def test_no_outage_is_solved_below_a_twin_that_is_implausible(program, tmp_path):
     """A bus at 0.598 pu falls by 1.9 times a rise of the setpoints. Its twin on the upper branch is at 1.83 pu."""
-    assert not is_published_at(program, tmp_path, "shortfall-only-at-another-root/311718.m", [19], (0.598, 1.039))
+
+    def is_twin_or_undetermined(assessment, outage, highest_pu):
+        if claims_nothing(assessment, outage):
+            return True
+        voltages = [bus["vm_pu"] or 0 for area in assessment.areas_after(outage) for bus in area["buses"]]
+        return abs(max(voltages) - highest_pu) < 0.01
+
+    kept_case = "shortfall-only-at-another-root/311718.m"
+    assert is_published_at(program, tmp_path, kept_case, [19], 1.83, is_twin_or_undetermined)
 
 
 @open_bug("wrong-verdicts-on-random-networks")

@@ -86,7 +86,7 @@ def test_an_island_with_no_solution_is_shown_to_everyone(start, program):
         WebDriverWait(browser, PATIENCE_S).until(lambda _: alarm in browser.find_element(By.ID, "alarms").text)
 
 
-def test_an_island_with_no_solution_has_no_powers_and_an_export_says_so(start, program, tmp_path):
+def test_an_island_with_no_solution_is_marked_and_an_export_says_so(start, program, tmp_path):
     """Areas 2 and 3 are parted from area 1, and their unit is too small."""
     buses = [Bus(1, REFERENCE), Bus(1, pd=200), Bus(2, REFERENCE), Bus(3, pd=100), Bus(3, pd=30)]
     lines = [Line(), Line(2, 3, status=0), Line(3, 4), Line(4, 5)]

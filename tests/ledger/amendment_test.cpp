@@ -95,6 +95,19 @@ TEST_F(Amendment, AReplicaThatHungThroughItLeavesTheSeatToItsReplacement) {
   EXPECT_EQ(cluster.history().size(), slots);
 }
 
+TEST_F(Amendment, ANextRunThatHasLostItsDiskTakesNoEarlierProcessForItsSuccessor) {
+  const ReplicaId damaged = replica(1, 1);
+  cluster.machine(damaged).restart();
+  ASSERT_TRUE(cluster.settle(5s));
+  const Lineage lineage = cluster.ledger(damaged).lineage();
+  ASSERT_EQ(lineage.boots.size(), 1);
+  cluster.swap_disk(damaged);
+  cluster.machine(damaged).restart();
+  cluster.ledger(damaged).descend_from(lineage);
+  cluster.world().run_for(10s);
+  EXPECT_TRUE(cluster.ledger(damaged).enrolled());
+}
+
 TEST_F(Amendment, ApprovalsOfRivalsDoNotAddUpAndTheLoserLapses) {
   const peer::Amendment one = cluster.draft(centers);
   const peer::Amendment other = cluster.draft(centers);

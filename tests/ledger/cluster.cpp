@@ -112,7 +112,7 @@ void Cluster::superseded(ReplicaId id) {
                    if (ledger(id).bequeaths_seat()) {
                      heirs_.insert(id);
                    }
-                   std::vector<std::uint64_t> lineage = ledger(id).lineage();
+                   Lineage lineage = ledger(id).lineage();
                    machine(id).restart();
                    ledger(id).descend_from(std::move(lineage));
                  }

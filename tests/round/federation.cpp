@@ -128,7 +128,7 @@ void Federation::take_new_charter(ReplicaId id) {
     if (machine(id).life() == life) {
       amended_.insert(id);
       const bool inherits = replica(id)->ledger().bequeaths_seat();
-      std::vector<std::uint64_t> lineage = replica(id)->ledger().lineage();
+      ledger::Lineage lineage = replica(id)->ledger().lineage();
       machine(id).restart();
       replica(id)->ledger().descend_from(std::move(lineage));
       if (inherits) {
