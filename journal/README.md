@@ -184,6 +184,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [emptied-replica-copies-a-strays-ledger](emptied-replica-copies-a-strays-ledger.md) | An emptied replica copied the ledger of a stray |
 | [event-stream-opens-without-an-id](event-stream-opens-without-an-id.md) | A stream that broke before its first event lost outcomes |
 | [events-stall-at-parted-replica](events-stall-at-parted-replica.md) | The event stream went silent at a parted replica |
+| [every-collapse-seeks-a-root-beyond](every-collapse-seeks-a-root-beyond.md) | Most collapses of a large network were searched for a root beyond |
 | [export-exit-codes](export-exit-codes.md) | export gave the wrong exit codes |
 | [export-hides-age-and-unsolved-island](export-hides-age-and-unsolved-island.md) | export hid a solution's age, and an island with no solution |
 | [export-with-iron-losses-solves-elsewhere](export-with-iron-losses-solves-elsewhere.md) | An export with iron losses solved to other voltages |

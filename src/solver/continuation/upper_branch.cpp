@@ -59,22 +59,29 @@ bool lifts_plant_off_limit(const Interior& area, std::span<const Pair> rises) {
   });
 }
 
+double slightest_fall_at(double vm) {
+  return vm < continuation::low_vm_pu ? continuation::slight_fall : continuation::countermove;
+}
+
+/// By more than a bus may move against one that rises by `most`.
+bool falls_far(double vm, double rise, double most) {
+  return !(rise > -slightest_fall_at(vm) * std::max(1.0, most - 1));
+}
+
 /// Sets `lift`, `has_sunk` and `is_doubtful`. The X-nodes do not count, since they are wherever the borders run.
 void look_for_falls(const Interior& area, std::span<const Pair> rises, Answer& answer) {
   const double most = std::ranges::max(rises, {}, &Pair::q).q;
   std::optional<Node> worst;
   for (Node bus = 0; bus < area.network().bus_count(); ++bus) {
     const double vm = area.state().vm[bus];
-    const double share = vm < continuation::low_vm_pu ? continuation::slight_fall : continuation::countermove;
     const bool is_low = vm < continuation::sunk_vm_pu && area.network().energised[bus] != 0;
     // A rise that is no number counts as a fall. So does a low voltage that has sunk as the load went.
     const bool has_sunk = is_low && area.has_sunk_with_load(bus);
     const bool lags = is_low && rises[bus].q < continuation::least_low_rise * vm;
-    if (!(rises[bus].q > -share) || has_sunk || lags) {
+    if (!(rises[bus].q > -slightest_fall_at(vm)) || has_sunk || lags) {
       worst = worst && !(rises[bus].q < rises[*worst].q) ? worst : bus;
       // A bus may only move against one that rises far. Less load must show whether the two have to do with each other.
-      const bool falls_far = !(rises[bus].q > -share * std::max(1.0, most - 1));
-      answer.set_has_sunk(answer.has_sunk() || has_sunk || (is_low && falls_far));
+      answer.set_has_sunk(answer.has_sunk() || has_sunk || (is_low && falls_far(vm, rises[bus].q, most)));
     }
   }
   if (worst) {
@@ -238,11 +245,19 @@ void lift(Interior& area, const peer::NewtonStep& step) {
 }
 
 bool falls_with_support(const Position& position) {
-  Answer signs;
-  if (position.area) {
-    look_for_falls(*position.area, response_at(position, true).own_nodes, signs);
+  if (!position.area) {
+    return false;
   }
-  return signs.has_lift();
+  // The slighter signs need less load to mean anything, and most large areas show one somewhere.
+  const Interior& area = *position.area;
+  const std::vector<Pair> rises = response_at(position, true).own_nodes;
+  const double most = std::ranges::max(rises, {}, &Pair::q).q;
+  for (Node bus = 0; bus < area.network().bus_count(); ++bus) {
+    if (falls_far(area.state().vm[bus], rises[bus].q, most)) {
+      return true;
+    }
+  }
+  return worst_opening(area.network(), area.state(), rises) >= Opening::past_nose;
 }
 
 Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict, bool trusts_pockets) {
