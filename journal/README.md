@@ -366,7 +366,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [wait-stays-pending-at-parted-replica](wait-stays-pending-at-parted-replica.md) | A parted replica called a published snapshot pending |
 | [waiting-reads-leak-at-a-stop](waiting-reads-leak-at-a-stop.md) | Waiting reads leaked at a stop |
 | [what-is-lost-at-units](what-is-lost-at-units.md) | Losses left out what is lost at units |
-| [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes of 0.5.0 cost |
+| [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes cost |
 | [where-to-look-misses-a-mistake-in-the-model](where-to-look-misses-a-mistake-in-the-model.md) | Where to look missed a mistake in a model |
 | [whole-backup-does-not-restore](whole-backup-does-not-restore.md) | A whole backup did not restore |
 | [woken-old-machine-ousts-its-successor](woken-old-machine-ousts-its-successor.md) | A machine that hung through an amendment ousted its successor |

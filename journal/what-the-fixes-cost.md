@@ -1,4 +1,6 @@
-# What the fixes of 0.5.0 cost
+# What the fixes cost
+
+## 0.5.0
 
 `3433e12` and `4e276ee` ran alternately, three times each, on 32 cores of an otherwise idle machine: `tieline split`, `up`, and
 `replay --period 0 --count 5`. Each figure is the slowest publish latency after the first snapshot, in seconds.
@@ -17,3 +19,17 @@ Every snapshot was published, with the same counts by both. The slowest first sn
 whole run rose by 16%. The fixes were not timed one by one, and the answers of these runs were not audited. The bad day `peak`,
 `continent-250k` and wide-area links were not measured. The last two matter most: that study was at its deadline already, and
 the fixes add exchanges.
+
+## 0.6.0
+
+The same method, with two snapshots. Each figure is the slower of the two, the cold start included, in seconds.
+
+| Study | `3433e12` | `c33bdd3` |
+|---|---|---|
+| `continent-250k` | 25.4, 17.2, 17.1 | 26.2, 23.3, 23.6 |
+| `stitched-62k` | 1.00, 0.87, 0.87 | 0.96, 0.96, 0.96 |
+| `strained-62k` | 1.64, 1.50, 1.46 | 2.11, 1.85, 1.88 |
+
+All were published, and CPU time rose by 28%. In the first pair of runs the host was busy. `continent-250k` has one outage fewer solved in each snapshot.
+`europe-13k` took 3.0 to 3.3 s against 1.9 to 2.2 at `c2781f8`, which [searched too many collapses](every-collapse-seeks-a-root-beyond.md). The bad days `peak` and `busbars`
+took up to 6.6 and 5.6 s there, against 1.1 and 1.7, and were not timed again. Wide-area links were not measured.
