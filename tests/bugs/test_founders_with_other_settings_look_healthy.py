@@ -38,4 +38,10 @@ def test_a_center_with_another_charter_is_refused_by_name(program, study, tmp_pa
         for file in files:
             file.write_text(federation.charter.read_text())
         federation.restart(odd)
+
+        def has_greeted_all():
+            centers = witness.get("/v1/status")["centers"]
+            return all(next(each for each in centers if each["center"] == "area-2")["replicas_connected"])
+
+        assert within(20, has_greeted_all)  # They are healthy with a quorum, which need not include the witness.
         assert not disputes()
