@@ -51,6 +51,7 @@ Six tests in `tests/bugs` that had been rewritten were also run in their old for
 | `busbar-19` left the kept case `170098126` | The stricter oracle shows that its answer is wrong | It is now the test of an open bug, so the miss is not hidden. The test that it replaces has lost its mark |
 | `test_wrong_verdicts_on_random_networks` no longer demands that 63404630 is solved | By its author's reckoning, the state that it demanded is past a limit. That was not computed again | **Looser** by one case |
 | `test_islands.py` takes 0 in place of `null` for an unsolved island's powers | Yes. Programs written for 0.4.0 need numbers | As exact, and it demands the mark `unsolved`. An area's rows again show a 0 that means nothing |
+| `test_a_number_that_a_comma_has_split...` no longer demands that `110,239` is taken under pandas' defaults. Another model read this one | Yes. As floats that row is `110,239.00`, a split number | Stricter on refusals. The row must still be taken from every frame that shows its spelling |
 
 Two changes are the reader's own, and so are not judged here: an unknown tie gets a remark in place of 400 in `test_http.py`, and the ties follow their buses in
 `Departures.ElementsAreMatchedByNumberAcrossModels`.

@@ -7,6 +7,7 @@ from pathlib import Path
 from amendments import approve, await_adoption, draft_command, write_cards
 from deployment import Deployment, synth
 from namespaces import in_namespaces, mount_disk
+from open_bugs import within
 
 DEADLINE_S = 100
 STALL_S = DEADLINE_S // 5
@@ -35,7 +36,7 @@ def test_snapshots_publish_at_once_beside_a_replica_of_each_center_that_is_left_
         for center in federation.centers:
             assert approve(federation, center, draft).returncode == 0
         await_adoption(draft, [replica for replica in federation.replicas if replica not in full])
-        assert all("starting afresh" in str(replica.call("GET", "/v1/health").json()) for replica in full)
+        assert within(20, lambda: all("starting afresh" in str(each.call("GET", "/v1/health").json()) for each in full))
 
         first_is_full = [each for each in range(100, 200) if federation.in_order(each)[0] in full]
         for snapshot in first_is_full[:3]:

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <iostream>
 #include <regex>
 
@@ -35,6 +36,25 @@ void clear_digests(google::protobuf::Message& message) {
     } else if (field->message_type() != nullptr && !field->is_map()) {
       for (int index = 0; index < reflection.FieldSize(message, field); ++index) {
         clear_digests(*reflection.MutableRepeatedMessage(&message, field, index));
+      }
+    }
+  }
+}
+
+/// Every value of that field, at any depth.
+void collect(const google::protobuf::Message& message, std::string_view name, std::vector<double>& values) {
+  const auto& reflection = *message.GetReflection();
+  std::vector<const Field*> fields;
+  reflection.ListFields(message, &fields);
+  for (const Field* field : fields) {
+    if (field->name() == name) {
+      values.push_back(field->type() == Field::TYPE_FLOAT ? reflection.GetFloat(message, field)
+                                                          : reflection.GetDouble(message, field));
+    } else if (field->message_type() != nullptr && !field->is_repeated()) {
+      collect(reflection.GetMessage(message, field), name, values);
+    } else if (field->message_type() != nullptr) {
+      for (int index = 0; index < reflection.FieldSize(message, field); ++index) {
+        collect(reflection.GetRepeatedMessage(message, field, index), name, values);
       }
     }
   }
@@ -129,6 +149,25 @@ TEST(Traffic, HasNoLoadsUnlessTheInterconnectionSplits) {
   EXPECT_FALSE(run.audit().seen().contains("Answer.survey"));
   run.split_and_lose_reference();
   EXPECT_TRUE(run.audit().seen().contains("Answer.survey"));
+}
+
+TEST(Traffic, PlacesALimitOrANoseInFewBits) {
+  const MarkedStudy study(buses);
+  TappedRun run(study, 1);
+  run.strain();
+  for (const auto& [field, bits] : {std::pair{"allowed_part", 24}, std::pair{"nose", 16}}) {
+    std::vector<double> values;
+    for (const wire::PeerEnvelope& envelope : run.traffic()) {
+      collect(envelope, field, values);
+    }
+    EXPECT_FALSE(values.empty()) << field << " never crossed";
+    int unrounded = 0;
+    for (const double value : values) {
+      const double steps = std::ldexp(value, bits);
+      unrounded += static_cast<int>(steps != std::round(steps));
+    }
+    EXPECT_EQ(unrounded, 0) << field;
+  }
 }
 
 TEST(Traffic, GivesOneOutageNameADifferentKeyAtEachCenter) {
