@@ -128,6 +128,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 |---|---|
 | [a-blob-takes-the-reserve](a-blob-takes-the-reserve.md) | A blob took the rows' reserve |
 | [abandoned-work-locks-out-submissions](abandoned-work-locks-out-submissions.md) | Work for refused snapshots locked out submissions |
+| [absent-sibling-seconds-a-fast-clock](absent-sibling-seconds-a-fast-clock.md) | An absent sibling seconds a fast clock |
 | [amendment-beside-damage-ends-the-replica](amendment-beside-damage-ends-the-replica.md) | A replica that lost its database at an amendment took itself for replaced |
 | [amendment-stops-a-center-whose-survivors-were-both-excused](amendment-stops-a-center-whose-survivors-were-both-excused.md) | An amendment stopped a center whose dead replica had excused both siblings |
 | [amendment-stops-a-center-with-one-dead-replica](amendment-stops-a-center-with-one-dead-replica.md) | An amendment stopped a center whose dead replica had excused a sibling |
@@ -354,6 +355,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [table-passed-over-and-never-named](table-passed-over-and-never-named.md) | A table was passed over and never named |
 | [tapped-series-compensated-line-refused](tapped-series-compensated-line-refused.md) | The signs of the lower branch, checked under less load |
 | [tests-side-by-side](tests-side-by-side.md) | Running the Python tests side by side, and keeping open bugs in them |
+| [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Tests that failed by chance |
 | [thousands-separator-read-as-comment](thousands-separator-read-as-comment.md) | 1,104.00 MW was read as 1 MW |
 | [tied-rival-is-confirmed-afterwards](tied-rival-is-confirmed-afterwards.md) | A rival that was told "tied" was confirmed afterwards |
 | [tokens-behind-a-link-are-not-followed](tokens-behind-a-link-are-not-followed.md) | Dropped tokens went on working behind a symbolic link |

@@ -29,7 +29,7 @@ late end. A slow answer that agrees with a sharp earlier one does not blur it.
 Intervals are kept against the monotonic clock, so a jump of the own wall clock is corrected with no delay. That clock stands
 still in a suspended machine, so readings of peers that are no longer connected may make the time later and never earlier.
 
-For the center's median, a sibling that was never heard counts as agreeing. Without that, a restarted replica that had so far
+For the center's median, a sibling that was never heard counts as agreeing ([with the federation](absent-sibling-seconds-a-fast-clock.md)). Without that, a restarted replica that had so far
 met only the sibling with the fast clock would take the later of the two.
 
 ## What it costs, and misses

@@ -35,14 +35,16 @@ void AgreedClock::note_disconnected(ReplicaId peer) {
   }
 }
 
-std::vector<AgreedClock::Interval> AgreedClock::clocks(const Local& local, std::optional<CenterId> center) const {
+std::vector<AgreedClock::Interval> AgreedClock::clocks(const Local& local, std::optional<CenterId> center,
+                                                       Interval presumed) const {
   const Duration own = local.wall.time_since_epoch() - local.monotonic.time_since_epoch();
   std::vector<Interval> found(1);
   for (const auto& [id, peer] : peers_) {
     if (!center || id.center == *center) {
       // The monotonic clock stands still while a machine is suspended. So an old reading never makes the time earlier.
-      const Duration least = peer.connected ? Duration::min() : Duration::zero();
-      found.push_back({std::max(least, peer.to_monotonic.low - own), std::max(least, peer.to_monotonic.high - own)});
+      const Interval least = peer.connected ? Interval{Duration::min(), Duration::min()} : presumed;
+      found.push_back(
+          {std::max(least.low, peer.to_monotonic.low - own), std::max(least.high, peer.to_monotonic.high - own)});
     }
   }
   return found;
@@ -57,7 +59,7 @@ AgreedClock::Interval AgreedClock::ranked(std::vector<Interval> clocks, std::siz
 }
 
 AgreedClock::Interval AgreedClock::median(const Local& local) const {
-  const std::vector<Interval> all = clocks(local, std::nullopt);
+  const std::vector<Interval> all = clocks(local, std::nullopt, {});
   return ranked(all, all.size() / 2);
 }
 
@@ -66,10 +68,13 @@ WallTime AgreedClock::now(const Local& local) const {
     return agreed.low <= Duration::zero() && agreed.high >= Duration::zero() ? Duration::zero() : agreed.high;
   };
   const std::scoped_lock lock(mutex_);
-  std::vector<Interval> own_center = clocks(local, center_.id);
-  own_center.resize(center_.replicas);  // A sibling that was never heard counts as agreeing.
+  // A sibling out of reach is presumed to have the federation's time. With this machine's, it would second a wrong
+  // clock.
+  const Interval federation = median(local);
+  std::vector<Interval> own_center = clocks(local, center_.id, federation);
+  own_center.resize(center_.replicas, federation);
   return local.wall +
-         std::max(correction(median(local)), correction(ranked(own_center, center_.replicas - center_.majority())));
+         std::max(correction(federation), correction(ranked(own_center, center_.replicas - center_.majority())));
 }
 
 Duration AgreedClock::offset(const Local& local) const {

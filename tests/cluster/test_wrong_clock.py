@@ -42,6 +42,22 @@ def test_a_replica_with_a_wrong_clock_judges_time_as_its_peers_do(program, feder
         assert not any("clock" in each for each in other.get("/v1/status")["warnings"])
 
 
+@pytest.mark.parametrize("was_heard", [False, True])
+def test_a_fast_clock_admits_no_future_time_while_a_sibling_is_down(federation, tmp_path, was_heard):
+    replica, _, sibling = federation.centers["area-1"]
+    federation.kill(replica)
+    if not was_heard:
+        federation.kill(sibling)
+    federation.restart([replica], wrong_clock(3600, tmp_path))
+    wait_until(lambda: replica.metric("connected_peers") == 7 + was_heard, "it has met all that run")
+    assert federation.publish(1, federation.snapshot_files(1), federation.one_per_center()).solution
+    federation.kill(sibling)
+    wait_until(lambda: replica.metric("connected_peers") == 7, "it has lost its sibling")
+    readings = federation.snapshot_files(1)[replica.center]
+    assert replica.call("PUT", f"/v1/snapshots/2?measured_at={in_seconds(1800)}", readings).status == 400
+    assert replica.get("/v1/solutions/latest")["age_s"] < 1800
+
+
 def test_a_replica_that_is_left_alone_still_understates_no_age(federation, tmp_path):
     replica, *others = federation.replicas
     federation.kill(replica)

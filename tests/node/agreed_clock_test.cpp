@@ -67,6 +67,16 @@ TEST_F(AgreedClockTest, OneSiblingThatIsAheadDoesNotPassForTheCenter) {
   EXPECT_EQ(error_if_own_is_wrong_by(0s), 0s);
 }
 
+TEST_F(AgreedClockTest, SiblingsThatAreOutOfReachDoNotSideWithAFastClock) {
+  hear_another_center();
+  EXPECT_EQ(error_if_own_is_wrong_by(1h), 1ms);
+  hear({own, 1}, 0s);
+  EXPECT_EQ(error_if_own_is_wrong_by(1h), 1ms);
+  hear({own, 2}, 0s);
+  clock.note_disconnected({own, 2});
+  EXPECT_EQ(error_if_own_is_wrong_by(1h), 1ms);
+}
+
 TEST_F(AgreedClockTest, AnswersThatWereHeldUpNeitherMoveARightClockNorBlurAGoodReading) {
   hear({own, 1}, 0s, 8s);
   hear({own, 2}, 0s, 8s);

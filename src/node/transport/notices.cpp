@@ -75,7 +75,15 @@ void Notices::connection_changed(ReplicaId peer, bool connected) {
   }
 }
 
-void Notices::receive(ReplicaId from, const wire::Notice& notice) {
+void Notices::sibling_connection_changed(ReplicaId sibling, Conduit& conduit) {
+  if (conduit.connected()) {
+    conduit.notify(clock_question());
+  } else if (!conduits_.at(sibling).connected()) {
+    clock_.note_disconnected(sibling);
+  }
+}
+
+void Notices::receive(ReplicaId from, Conduit& conduit, const wire::Notice& notice) {
   if (notice.clock_answer_us() != 0) {
     clock_.note(from, WallTime(microseconds(notice.unix_us())), began_at_ + microseconds(notice.clock_answer_us()),
                 std::chrono::steady_clock::now());
@@ -87,7 +95,7 @@ void Notices::receive(ReplicaId from, const wire::Notice& notice) {
     wire::Notice answer;
     answer.set_clock_answer_us(notice.clock_question_us());
     answer.set_unix_us(std::chrono::system_clock::now().time_since_epoch() / microseconds(1));
-    conduits_.at(from).notify(answer);
+    conduit.notify(answer);
   }
   for (const std::string& pem : notice.certificates()) {
     certificates_.note(pem);

@@ -23,7 +23,9 @@ class Notices {
           Metrics& metrics);
 
   void connection_changed(ReplicaId peer, bool connected);
-  void receive(ReplicaId from, const wire::Notice& notice);
+  /// Of the center's own service. A sibling's clock is then read before its word can make this replica healthy.
+  void sibling_connection_changed(ReplicaId sibling, Conduit& conduit);
+  void receive(ReplicaId from, Conduit& conduit, const wire::Notice& notice);
   void announce_certificates();
   void tick();
 

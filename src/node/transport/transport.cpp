@@ -154,6 +154,8 @@ class ServiceLink final : public Link<Envelope> {
       if (connected) {
         wiring_.admission.connected(peer);
       }
+    } else {
+      wiring_.notices->sibling_connection_changed(peer, conduits_.at(peer));
     }
   }
 
@@ -179,7 +181,8 @@ class ServiceLink final : public Link<Envelope> {
     return {.changed = [this, peer](bool connected) { note_change(peer, connected); },
             .moved = [this, peer](bool far, Duration round_trip) { note_move(peer, far, round_trip); },
             .received = [this, peer](std::string serialised) { deliver(peer, std::move(serialised)); },
-            .noticed = [this, peer](const wire::Notice& notice) { wiring_.notices->receive(peer, notice); },
+            .noticed = [this, peer](
+                           const wire::Notice& notice) { wiring_.notices->receive(peer, conduits_.at(peer), notice); },
             .sent = [this, peer](const wire::Frame& frame) { count_sent(peer, frame); },
             .dropped = [this](std::size_t envelopes) { wiring_.metrics.dropped_messages.Increment(envelopes); },
             .waiting = [this](Conduit& conduit) { wiring_.uplink.offer(conduit); }};
