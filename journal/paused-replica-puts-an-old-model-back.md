@@ -17,7 +17,7 @@ sending it, for a client that does not send B again. A rank is now also at least
 
 **Cost.** A client that closes its sending side and then waits gets 503. Each write holds a second file descriptor.
 
-**What remains.** A proxy that keeps the connection open for a client that has gone, or a frozen machine that never gets the client's close, hides that:
+**What remains.** A proxy that keeps the connection open for a client that has gone, or a frozen machine that never gets the client's close, hides that from a call without a `rank`:
 [delayed-registration-puts-an-old-model-back](delayed-registration-puts-an-old-model-back.md).
 The tie needs two replicas' clocks to differ by less than the time from one draw to the next.
 

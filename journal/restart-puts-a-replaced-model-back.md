@@ -11,7 +11,7 @@ newest and says so. It also says when it does put an earlier model back. `submit
 
 **A first try** noted only the model in force. A second model tester showed that A, B, A passed it, as `restart-undoes-a-rollback`.
 
-**What remains.** A program that registers a folder's files over HTTP and rolls back, leaving the list exactly as it was, has them put back by `up`, which says so:
+**What that left.** A program that registered a folder's files over HTTP and rolled back, leaving the list exactly as it was, had them put back by `up`:
 [up-undoes-a-rollback-over-http](up-undoes-a-rollback-over-http.md).
 
 **Cost.** In that case `up` reads the files itself, to learn their version.

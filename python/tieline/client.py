@@ -22,6 +22,7 @@ File = str | PathLike[str]
 SolutionId = int | Literal["latest"]
 
 MODEL_SILENCE_S = 60
+RANKS_SILENCE_S = 15
 
 
 def _case_text(file: Path) -> str:
@@ -113,11 +114,24 @@ class Client:
         body = {"case": _case_text(Path(case)), "case_name": Path(case).name}
         if contingencies is not None:
             body |= {"contingencies": _outage_text(Path(contingencies)), "contingencies_name": Path(contingencies).name}
-        answer = self._replicas.open("POST", "/v1/models", body=json.dumps(body).encode(), silence_s=MODEL_SILENCE_S)
+        # Every try has the same rank, so one that is given up and arrives late passes no later registration.
+        place = {"rank": self._next_rank()}
+        answer = self._replicas.open(
+            "POST", "/v1/models", place, body=json.dumps(body).encode(), silence_s=MODEL_SILENCE_S
+        )
         saved = Registration.of(answer.json())
         for remark in saved.remarks:
             warnings.warn(f"{case}: {remark}", stacklevel=2)
         return saved
+
+    def _next_rank(self) -> int | None:
+        """None from a center that runs a release before 0.6.0."""
+        try:
+            return int(self._replicas.open("GET", "/v1/models/ranks", silence_s=RANKS_SILENCE_S).json()["next_rank"])
+        except Refused as refusal:
+            if refusal.error != "not_found":
+                raise
+            return None
 
     def submit(
         self,

@@ -171,9 +171,16 @@ void Calls::status(Request& /*request*/, const Respond& respond) {
   });
 }
 
+void Calls::model_ranks(Request& /*request*/, const Respond& respond) {
+  desk_.model_ranks(or_refuse<store::RankedModels>(
+      respond, [respond](const store::RankedModels& models) { respond({.start = render_ranks(models)}); }));
+}
+
 void Calls::register_model(Request& request, const Respond& respond) {
   auto answer = [respond](const node::Registration& saved) { respond({.start = render_registration(saved)}); };
-  auto save = [self = shared_from_this(), respond, answer, wanted = request.wanted](node::ModelFiles files) {
+  auto save = [self = shared_from_this(), respond, answer, wanted = request.wanted,
+               rank = request.query.count("rank")](node::ModelFiles files) {
+    files.rank = rank;
     files.wanted = wanted;
     self->desk_.register_model(std::move(files), or_refuse<node::Registration>(respond, answer));
   };

@@ -180,6 +180,18 @@ std::string render_status(const node::Overview& overview, const Identity& identi
   return json.take();
 }
 
+std::string render_ranks(const store::RankedModels& models) {
+  JsonWriter json;
+  json.object([&] {
+    json.field("next_rank", models.next_rank).key("ranks").object([&] {
+      for (std::size_t place = 0; place < models.digests.size(); ++place) {
+        json.field(round::model_version(models.digests[place]), models.ranks[place]);
+      }
+    });
+  });
+  return json.take();
+}
+
 std::string render_registration(const node::Registration& saved) {
   JsonWriter json;
   json.object([&] {

@@ -29,6 +29,7 @@ std::string render_status(const node::Overview& overview, const Identity& identi
                           const std::vector<std::string>& machine_warnings,
                           const std::optional<node::DiskOutlook>& disk);
 
+std::string render_ranks(const store::RankedModels& models);
 std::string render_registration(const node::Registration& saved);
 
 }  // namespace tieline::api

@@ -152,7 +152,9 @@ const std::vector<Route>& routes() {
       {"GET", "/v1/health", std::nullopt, {}, 0, &Calls::health, std::nullopt},
       {"GET", "/v1/status", Role::read, {}, 0, &Calls::status},
       {"GET", "/v1/charter", Role::read, {}, 0, &Calls::charter},
-      {"POST", "/v1/models", Role::admin, {}, most_model_bytes, &Calls::register_model, CallKind::write},
+      // A registration's first step, which readers must not crowd out.
+      {"GET", "/v1/models/ranks", Role::admin, {}, 0, &Calls::model_ranks, CallKind::write},
+      {"POST", "/v1/models", Role::admin, {"rank"}, most_model_bytes, &Calls::register_model, CallKind::write},
       {"POST", "/v1/approvals", Role::admin, {"dry_run"}, most_charter_bytes, &Calls::approve, CallKind::write},
       {"POST", "/v1/recovery", Role::admin, {"accept_loss"}, 0, &Calls::recover},
       {"POST", "/v1/certificates", Role::admin, {}, most_certificate_bytes, &Calls::retire, CallKind::write},

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <sstream>
 #include <vector>
 
@@ -52,15 +53,17 @@ Files files_in(const fs::path& center) {
 struct Note {
   std::string files;  ///< Their digest.
   std::string version;
-  std::string versions;  ///< The digest of the center's list.
+  std::string versions;    ///< The digest of the center's list.
+  std::uint64_t rank = 0;  ///< The highest in it.
 
   static Note read(const fs::path& center) {
     Note note;
-    std::istringstream(read_file_if_there(center / "last-up")) >> note.files >> note.version >> note.versions;
+    std::istringstream(read_file_if_there(center / "last-up")) >> note.files >> note.version >> note.versions >>
+        note.rank;
     return note;
   }
   void write(const fs::path& center) const {
-    node::replace_file(center / "last-up", fmt::format("{} {} {}\n", files, version, versions));
+    node::replace_file(center / "last-up", fmt::format("{} {} {} {}\n", files, version, versions, rank));
   }
   bool operator==(const Note&) const = default;
 };
@@ -72,6 +75,11 @@ std::string digest_of(const std::vector<std::string>& versions) {
 std::vector<std::string> registered_versions(Contact& contact, const std::function<bool()>& keep_trying) {
   const auto get = [](Client& client) { return client.get("/v1/status", std::chrono::seconds(5)); };
   return expect(contact.insist(get, keep_trying)).at("model_versions");
+}
+
+std::map<std::string, std::uint64_t> ranks_by_version(Contact& contact, const std::function<bool()>& keep_trying) {
+  const std::optional<Json> answer = read_ranks(contact, keep_trying);
+  return answer ? answer->at("ranks") : Json::object();
 }
 
 std::string register_files(Contact& contact, const Files& files, const std::function<bool()>& keep_trying) {
@@ -95,6 +103,8 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
   const Files files = files_in(center);
   const std::string digest = files.digest();
   std::vector<std::string> versions = registered_versions(contact, keep_trying);
+  std::map<std::string, std::uint64_t> ranks = ranks_by_version(contact, keep_trying);
+  const std::uint64_t highest_rank = versions.empty() ? 0 : ranks[versions.back()];
   const auto is_registered = [&](const std::string& version) { return std::ranges::count(versions, version) > 0; };
   const std::string name = center.filename().string();
   const auto keep_newest = [&] {
@@ -103,15 +113,16 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
   };
 
   const Note before = Note::read(center);
+  const bool is_same_list = before.versions == digest_of(versions);
+  const bool is_untouched = versions.empty() || (is_same_list && before.rank == highest_rank);
   std::string version;
   if (before.files == digest && is_registered(before.version)) {
     version = before.version;
   } else if (before.files.empty() && !versions.empty() && !files.are_newer_than(listed)) {
     version = versions.back();
     keep_newest();
-  } else if (const auto own =
-                 versions.empty() || before.versions == digest_of(versions) ? std::nullopt : files.version(center_key);
-             own && is_registered(*own)) {
+  } else if (const auto own = is_untouched ? std::nullopt : files.version(center_key);
+             own && is_registered(*own) && (!is_same_list || ranks[*own] > before.rank)) {
     // The center has registered these files itself, and may have replaced them since.
     version = *own;
     if (version != versions.back()) {
@@ -128,7 +139,7 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
     std::erase(versions, version);
     versions.push_back(version);
   }
-  if (const Note now{digest, version, digest_of(versions)}; now != before) {
+  if (const Note now{digest, version, digest_of(versions), highest_rank}; now != before) {
     now.write(center);
   }
   return version;

@@ -40,6 +40,12 @@ Response submit(Contact& contact, const Submission& submission, const std::funct
   return contact.insist(put, keep_trying);
 }
 
+std::optional<Json> read_ranks(Contact& contact, const std::function<bool()>& keep_trying) {
+  const Response response =
+      contact.insist([](Client& client) { return client.get("/v1/models/ranks", 15s); }, keep_trying);
+  return response.status == 404 ? std::nullopt : std::optional(expect(response));
+}
+
 Response register_model(Contact& contact, const std::filesystem::path& case_file,
                         const std::optional<std::filesystem::path>& outages_file,
                         const std::function<bool()>& keep_trying) {
@@ -55,8 +61,11 @@ Response register_model(Contact& contact, const std::filesystem::path& case_file
   }
   // Old case files have Latin-1 letters in their comments.
   const std::string body = files.dump(-1, ' ', false, Json::error_handler_t::replace);
-  return contact.insist(
-      [&](Client& client) { return client.send("POST", "/v1/models", "application/json", body, 2min); }, keep_trying);
+  // Every try has the same rank, so one that is given up and arrives late passes no later registration.
+  const std::optional<Json> ranks = read_ranks(contact, keep_trying);
+  const std::string path = ranks ? "/v1/models?rank=" + ranks->at("next_rank").dump() : "/v1/models";
+  return contact.insist([&](Client& client) { return client.send("POST", path, "application/json", body, 2min); },
+                        keep_trying);
 }
 
 }  // namespace tieline::cli

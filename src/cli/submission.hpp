@@ -22,6 +22,9 @@ struct Submission {
 
 Response submit(Contact& contact, const Submission& submission, const std::function<bool()>& keep_trying);
 
+/// The answer of `/v1/models/ranks`. None from replicas that still run a release before 0.6.0.
+std::optional<Json> read_ranks(Contact& contact, const std::function<bool()>& keep_trying);
+
 /// Needs the admin token. The answer has `model_version`. Throws InputError if a file cannot be read.
 Response register_model(Contact& contact, const std::filesystem::path& case_file,
                         const std::optional<std::filesystem::path>& outages_file,

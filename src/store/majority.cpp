@@ -57,9 +57,17 @@ void Majority::write_content(const std::string& name, Blob content, Vault::Done 
   write_until_final({name, std::move(content), std::move(done), context_.runtime.now()}, repeat);
 }
 
-void Majority::write_model(Blob model, std::function<bool()> is_awaited, Vault::Done done) {
+void Majority::write_model(Blob model, std::optional<std::uint64_t> rank, std::function<bool()> is_awaited,
+                           Vault::Done done) {
   const std::string name = name_of(model.digest);
-  write_until_final({name, std::move(model), std::move(done), context_.runtime.now(), std::move(is_awaited)}, false);
+  write_until_final({name, std::move(model), std::move(done), context_.runtime.now(), std::move(is_awaited), rank},
+                    false);
+}
+
+std::uint64_t Majority::rank_after(std::uint64_t highest) const {
+  const auto now =
+      std::chrono::duration_cast<std::chrono::microseconds>(context_.runtime.wall_time().time_since_epoch());
+  return std::max<std::uint64_t>(highest + 1, now.count());
 }
 
 void Majority::write_until_final(const ContentWrite& content, bool repeat) {
@@ -100,15 +108,12 @@ void Majority::write_once(const ContentWrite& content, bool repeat, Written done
   proposal.mutable_content()->add_seen(content.blob.digest.bytes());
   news.mutable_content()->set_confirmed(content.blob.digest.bytes());
   const auto fact = std::make_shared<Record>(std::move(news));
-  const auto at_majority = [this, fact, is_awaited = content.is_awaited](const Replies& replies) {
+  const auto at_majority = [this, fact, is_awaited = content.is_awaited, rank = content.rank](const Replies& replies) {
     if (snapshot_of(*fact)) {
       accepted_(*fact);
       calls_.tell_accepted(*fact);
     } else if (is_awaited()) {
-      // No sibling knows of the rank until the fact is sent. The clock puts one that is drawn meanwhile after it.
-      const auto now =
-          std::chrono::duration_cast<std::chrono::microseconds>(context_.runtime.wall_time().time_since_epoch());
-      fact->set_rank(std::max<std::uint64_t>(highest(replies, &Reply::highest_rank) + 1, now.count()));
+      fact->set_rank(rank.value_or(rank_after(highest(replies, &Reply::highest_rank))));
     }
     return *fact;
   };
@@ -159,21 +164,26 @@ void Majority::write_mark(SnapshotId snapshot, const std::optional<Bundle>& bund
   });
 }
 
-void Majority::list_models(std::function<void(std::optional<std::vector<Digest>>)> done) {
+void Majority::rank_models(std::function<void(std::optional<RankedModels>)> done) {
   Request request;
   request.set_list_models(true);
-  ask(std::move(request), [done = std::move(done)](const Replies& replies) {
+  ask(std::move(request), [this, done = std::move(done)](const Replies& replies) {
     std::set<std::pair<std::uint64_t, Digest>, std::greater<>> by_rank;
     for (const auto& [replica, reply] : replies) {
       for (const Record& model : reply.records()) {
         by_rank.emplace(model.rank(), to_digest(model.content().confirmed()));
       }
     }
-    std::vector<Digest> models;
+    RankedModels models{.next_rank = rank_after(by_rank.empty() ? 0 : by_rank.begin()->first)};
     std::set<Digest> listed;
-    std::ranges::copy_if(std::views::values(by_rank), std::back_inserter(models),
-                         [&](const Digest& model) { return listed.insert(model).second; });
-    std::ranges::reverse(models);
+    for (const auto& [rank, model] : by_rank) {
+      if (listed.insert(model).second) {
+        models.digests.push_back(model);
+        models.ranks.push_back(rank);
+      }
+    }
+    std::ranges::reverse(models.digests);
+    std::ranges::reverse(models.ranks);
     done(replies.empty() ? std::nullopt : std::optional(std::move(models)));
   });
 }

@@ -30,10 +30,10 @@ class Majority {
   /// they have synced that news, so that no restart can leave a saved submission in doubt.
   /// If the write is a `repeat`, only those that lack the content are sent it.
   void write_content(const std::string& name, Blob content, Vault::Done done, bool repeat = false);
-  void write_model(Blob model, std::function<bool()> is_awaited, Vault::Done done);
+  void write_model(Blob model, std::optional<std::uint64_t> rank, std::function<bool()> is_awaited, Vault::Done done);
   /// Writes `sealed` with a bundle, and `refused` without.
   void write_mark(SnapshotId snapshot, const std::optional<Bundle>& bundle, Vault::Done done);
-  void list_models(std::function<void(std::optional<std::vector<Digest>>)> done);
+  void rank_models(std::function<void(std::optional<RankedModels>)> done);
   void read_position(std::uint64_t known, Position done);
 
  private:
@@ -47,8 +47,12 @@ class Majority {
     Blob blob;
     Vault::Done done;
     Instant began_at;
-    std::function<bool()> is_awaited = nullptr;  ///< Of a model.
+    std::function<bool()> is_awaited = nullptr;        ///< Of a model.
+    std::optional<std::uint64_t> rank = std::nullopt;  ///< Likewise.
   };
+
+  /// No sibling knows of a rank until its fact is sent. The clock puts one that is drawn meanwhile after it.
+  [[nodiscard]] std::uint64_t rank_after(std::uint64_t highest) const;
 
   /// Asks for the votes again while they are stale, or give an answer that might yet change.
   void write_until_final(const ContentWrite& content, bool repeat);

@@ -126,12 +126,12 @@ class ReplicatedVault final : public Vault {
 
   void carry_on_from(const center::LogCursor& end) override { context_.carries_on = !catalog_.went_back_since(end); }
 
-  void add_model(Blob model, std::function<bool()> is_awaited, Done done) override {
-    majority_.write_model(std::move(model), std::move(is_awaited), std::move(done));
+  void add_model(Blob model, std::optional<std::uint64_t> rank, std::function<bool()> is_awaited, Done done) override {
+    majority_.write_model(std::move(model), rank, std::move(is_awaited), std::move(done));
   }
 
-  void list_models(std::function<void(std::optional<std::vector<Digest>>)> done) override {
-    majority_.list_models(std::move(done));
+  void rank_models(std::function<void(std::optional<RankedModels>)> done) override {
+    majority_.rank_models(std::move(done));
   }
 
   void submit(SnapshotId snapshot, Blob submission, Done done) override {

@@ -44,6 +44,13 @@ struct Wait {
   std::string obstacle;  ///< Why it cannot do without them, if it has found that.
 };
 
+/// A center's models, in the order in which each was last added.
+struct RankedModels {
+  std::vector<Digest> digests;
+  std::vector<std::uint64_t> ranks;
+  std::uint64_t next_rank = 0;  ///< What a model that is added now would get.
+};
+
 struct Retention {
   Duration detail_age = std::chrono::hours(24);
   std::uint64_t detail_bytes = std::uint64_t{8} << 30;
@@ -112,13 +119,19 @@ class Vault {
   virtual void carry_on_from(const center::LogCursor& end) = 0;
 
   /// It moves to the end of the list only if `is_awaited` still holds once a majority has said where that is. So it
-  /// never passes a model that was added after its client had given up.
-  virtual void add_model(Blob model, std::function<bool()> is_awaited, Done done) = 0;
+  /// never passes a model that was added after its client had given up. With a `rank`, it moves only up to that.
+  virtual void add_model(Blob model, std::optional<std::uint64_t> rank, std::function<bool()> is_awaited,
+                         Done done) = 0;
   void add_model(Blob model, Done done) {
-    add_model(std::move(model), [] { return true; }, std::move(done));
+    add_model(std::move(model), std::nullopt, [] { return true; }, std::move(done));
   }
-  /// Every model that a majority has confirmed, in the order in which each was last added. Nothing without a majority.
-  virtual void list_models(std::function<void(std::optional<std::vector<Digest>>)> done) = 0;
+  /// Every model that a majority has confirmed. Nothing without a majority.
+  virtual void rank_models(std::function<void(std::optional<RankedModels>)> done) = 0;
+  void list_models(std::function<void(std::optional<std::vector<Digest>>)> done) {
+    rank_models([done = std::move(done)](std::optional<RankedModels> models) {
+      done(models ? std::optional(std::move(models->digests)) : std::nullopt);
+    });
+  }
 
   virtual void submit(SnapshotId snapshot, Blob submission, Done done) = 0;
   /// How long this center has had a submission of an undecided snapshot, by the wall clock.

@@ -418,6 +418,31 @@ TEST_F(DeskTest, ARegistrationThatIsPausedOnceItHasItsRankDoesNotPassALaterOne) 
   }
 }
 
+TEST_F(DeskTest, ARegistrationWithARankPassesNoLaterOneEvenWhileTheClockIsBehind) {
+  const grid::Model& model = models.at(first.center);
+  const auto register_at = [&](std::uint64_t rank, const std::string& name) {
+    grid::Outage outage = model.outages.back();
+    outage.id = name;
+    return value(ask<Registration>(second, &Desk::register_model,
+                                   ModelFiles{.case_text = grid::write_matpower(model.grid, ""),
+                                              .outages_text = grid::write_outages(std::vector{outage}, model.grid),
+                                              .rank = rank}));
+  };
+  const auto next_rank = [&] { return value(ask<store::RankedModels>(first, &Desk::model_ranks)).next_rank; };
+  for (int round = 0; round < 8; ++round) {
+    if (round == 2) {
+      register_at(std::numeric_limits<std::int64_t>::max(), "from the future");
+      ASSERT_LT(next_rank(), std::uint64_t{1} << 53);
+    }
+    const std::uint64_t early = next_rank();
+    const Registration later = register_at(next_rank(), fmt::format("later-{}", round));
+    const Registration delayed = register_at(early, fmt::format("delayed-{}", round / 2));
+    EXPECT_EQ(overview(third).model_versions.value().back(), later.version) << round;
+    EXPECT_THAT(later.remarks, testing::IsEmpty());
+    EXPECT_THAT(delayed.remarks, ElementsAre(testing::HasSubstr(later.version)));
+  }
+}
+
 TEST_F(DeskTest, ARefusalAtTheDeadlineOutlastsTheSolutionBeforeItUnlessItsIdIsFarAhead) {
   publish(100);
   for (const std::uint64_t refused : {160, 9000}) {

@@ -18,6 +18,7 @@ class ScriptedDesk : public node::Desk {
   MOCK_METHOD(void, check_health, (std::function<void(std::optional<node::Hindrance>)>), (override));
   MOCK_METHOD(node::Answer<node::Override>, override_wait, (bool, const std::vector<ReplicaId>&), (override));
   MOCK_METHOD(void, overview, (std::function<void(node::Overview)>), (override));
+  MOCK_METHOD(void, model_ranks, (Answered<store::RankedModels>), (override));
   MOCK_METHOD(void, register_model, (node::ModelFiles, Answered<node::Registration>), (override));
   MOCK_METHOD(void, submit, (node::SnapshotFile, Answered<std::string>), (override));
   MOCK_METHOD(void, approve, (node::ApprovalRequest, Answered<std::vector<CenterId>>), (override));

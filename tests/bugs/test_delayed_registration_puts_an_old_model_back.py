@@ -1,12 +1,17 @@
 """A registration that its client gave up at a proxy does not pass those that the client made since."""
 
 import socket
-from contextlib import closing
+import threading
+from contextlib import closing, contextmanager
 from http.client import HTTPResponse
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import pytest
 from deployment import Deployment
 from open_bugs import open_bug, promised
 from tiny import Network
+
+import tieline
 
 
 def given_up_at_a_proxy(replica, case):
@@ -28,8 +33,51 @@ def pass_on(request, replica):
             return answer.status
 
 
+@contextmanager
+def proxy_that_holds_writes(replica):
+    """Gives its URL, and the paths and bodies of the writes on whose clients it has hung up."""
+    held = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            answer = replica.call("GET", self.path)
+            self.send_response(answer.status)
+            self.end_headers()
+            self.wfile.write(answer.body)
+
+        def do_POST(self):
+            held.append((self.path, self.rfile.read(int(self.headers["Content-Length"]))))
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{proxy.server_port}", held
+        finally:
+            proxy.shutdown()
+
+
+@pytest.mark.parametrize("client", ["python", "command"])
+def test_a_try_that_one_of_our_clients_gave_up_passes_no_later_registration(program, tmp_path, client):
+    with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
+        behind_proxy, sibling, _ = federation.centers["area-2"]
+        older, newer = (sibling.model().replace("\t1\t100\t", f"\t1\t{load}\t") for load in (101, 102))
+        (file := tmp_path / "older.m").write_text(older)
+        with proxy_that_holds_writes(behind_proxy) as (url, held):
+            if client == "python":
+                with tieline.Client([url, sibling.url], sibling.token) as admin:
+                    admin.register_model(file)
+            else:
+                token = sibling.folder / "keys/admin.token"
+                program.succeed("submit", f"{url},{sibling.url}", "--token-file", token, "--model", file)
+        newest = sibling.load_model(newer)
+
+        answer = behind_proxy.succeed("POST", *held[0]).json()
+        promised(sibling.get("/v1/status")["model_versions"][1:] == [answer["model_version"], newest], answer)
+        assert answer["remarks"] == [f"model {newest} was registered after this call began, and stays the newest"]
+
+
 @open_bug("delayed-registration-puts-an-old-model-back")
-def test_the_model_registered_last_stays_the_newest_behind_a_proxy(program, tmp_path):
+def test_a_request_without_a_rank_passes_no_later_registration(program, tmp_path):
     with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
         behind_proxy, sibling, _ = federation.centers["area-2"]
         older, newer = (sibling.model().replace("\t1\t100\t", f"\t1\t{load}\t") for load in (101, 102))

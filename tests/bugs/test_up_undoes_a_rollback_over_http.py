@@ -2,14 +2,13 @@
 
 import shutil
 
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from tiny import Line, Network
 
 import tieline
 from harness.federation import split
 
 
-@open_bug("up-undoes-a-rollback-over-http")
 def test_a_second_try_that_is_rolled_back_stays_so(program, tmp_path):
     study = Network(lines=[Line()] * 2, outages=["branch-1"]).write(tmp_path / "study")
     with split(program, study, tmp_path / "federation", "--replicas", 1).running() as federation:
@@ -27,3 +26,20 @@ def test_a_second_try_that_is_rolled_back_stays_so(program, tmp_path):
         federation.down()
         federation.up()
         promised(federation.replicas[0].get("/v1/status")["model_versions"] == versions, "the flawed list is in force")
+
+
+def test_files_that_are_put_back_are_loaded_though_a_program_has_repeated_the_newest(program, tmp_path):
+    study = Network(lines=[Line()] * 2, outages=["branch-1"]).write(tmp_path / "study")
+    with split(program, study, tmp_path / "federation", "--replicas", 1).running() as federation:
+        center = federation.folder / "centers/area-1"
+        outages = center / "contingencies.csv"
+        lists = [outages.read_text() + "branch-2,branch,2\n", outages.read_text()]
+        with tieline.Client.from_folder(center, "admin") as client:
+            newest = []
+            for text in lists * 2:
+                client.register_model(center / "model.m", outages)
+                outages.write_text(text)
+                federation.up()
+                newest.append(client.status()["model_versions"][-1])
+        assert newest[0] != newest[1]
+        assert newest == newest[:2] * 2

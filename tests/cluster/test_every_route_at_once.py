@@ -24,7 +24,7 @@ CALLERS = 8
 def calls_for(folder, snapshot, key):
     """Each is a method, a route of the OpenAPI document, what stands for its ID, a query and a body."""
     solution = "/v1/solutions/{id}"
-    reads = ["/v1/health", "/v1/status", "/v1/charter", "/v1/events", "/metrics"]
+    reads = ["/v1/health", "/v1/status", "/v1/charter", "/v1/models/ranks", "/v1/events", "/metrics"]
     views = [("", "allow_stale=true"), ("/contingencies", ""), ("/area", ""), ("/case", "")]
     views += [(view, f"contingency={key}") for view in ("/area", "/case")]
     return [

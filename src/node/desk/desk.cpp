@@ -115,6 +115,14 @@ class ReplicaDesk final : public Desk {
     });
   }
 
+  void model_ranks(Answered<store::RankedModels> done) override {
+    if (serving(done)) {
+      context_.vault.rank_models([done = std::move(done)](std::optional<store::RankedModels> models) {
+        models ? done(std::move(*models)) : done(no_majority());
+      });
+    }
+  }
+
   void register_model(ModelFiles files, Answered<Registration> done) override {
     if (serving(done)) {
       save_model(context_, std::move(files), std::move(done));

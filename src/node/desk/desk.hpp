@@ -57,6 +57,7 @@ struct ModelFiles {
   std::string case_name = "case";           ///< For messages.
   std::optional<std::string> outages_text;  ///< Without it, every single outage.
   std::string outages_name = "contingencies";
+  std::optional<std::uint64_t> rank;  ///< The `next_rank` of when its client began. Without it, that of its arrival.
   Wanted wanted = [] { return true; };
 };
 
@@ -221,6 +222,7 @@ class Desk {
   virtual Answer<Override> override_wait(bool dry_run, const std::vector<ReplicaId>& unvouched) = 0;
   virtual void overview(std::function<void(Overview)> done) = 0;
 
+  virtual void model_ranks(Answered<store::RankedModels> done) = 0;
   /// Both give the model's version, once a majority of the center has synced the write.
   virtual void register_model(ModelFiles files, Answered<Registration> done) = 0;
   virtual void submit(SnapshotFile file, Answered<std::string> done) = 0;

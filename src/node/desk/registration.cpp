@@ -13,6 +13,9 @@
 namespace tieline::node {
 namespace {
 
+/// How far a client's rank may be ahead of this replica's next: a sibling gave it, by its own clock.
+constexpr std::uint64_t most_rank_lead_us = 60'000'000;
+
 Refusal client_gone() {
   return {Obstacle::unavailable, "the client closed its side of the connection, so the model was not put in force"};
 }
@@ -28,7 +31,7 @@ class Registering : public std::enable_shared_from_this<Registering> {
     compute_answer(context_.runtime, Urgency::read, std::move(read),
                    then<Blob>(done_, [self = shared_from_this()](Blob blob) {
                      self->blob_ = std::move(blob);
-                     self->context_.vault.list_models(std::bind_front(&Registering::find_in_force, self));
+                     self->context_.vault.rank_models(std::bind_front(&Registering::find_in_force, self));
                    }));
   }
 
@@ -53,24 +56,40 @@ class Registering : public std::enable_shared_from_this<Registering> {
   }
 
   /// The newest model is in force, and so is that of the latest solution, which may be an older one that was put back.
-  void find_in_force(const std::optional<std::vector<Digest>>& models) {
-    if (!models) {
+  void find_in_force(const std::optional<store::RankedModels>& ranked) {
+    if (!ranked) {
       done_(no_majority());
       return;
     }
-    is_new_ = std::ranges::count(*models, blob_.digest) == 0;
-    if (!models->empty()) {
-      to_load_.push_back(models->back());
+    fit_rank(*ranked);
+    const std::vector<Digest>& models = ranked->digests;
+    is_new_ = std::ranges::count(models, blob_.digest) == 0;
+    if (!models.empty()) {
+      to_load_.push_back(models.back());
     }
     if (const std::optional<ledger::Entry> latest = context_.ledger.latest_published(); latest && is_new_) {
       for (const peer::SealedArea& area : latest->record.published().areas()) {
-        const auto used = std::ranges::find(*models, area.model(), &Digest::bytes);
-        if (CenterId{area.center()} == context_.self.center && used != models->end() && *used != models->back()) {
+        const auto used = std::ranges::find(models, area.model(), &Digest::bytes);
+        if (CenterId{area.center()} == context_.self.center && used != models.end() && *used != models.back()) {
           to_load_.push_back(*used);
         }
       }
     }
     load_from(0);
+  }
+
+  void fit_rank(const store::RankedModels& models) {
+    std::optional<std::uint64_t>& rank = files_.rank;
+    if (!rank) {
+      return;
+    }
+    rank = std::min(*rank, models.next_rank + most_rank_lead_us);
+    if (!models.digests.empty() && models.digests.back() != blob_.digest && models.ranks.back() >= *rank) {
+      // Two clients get the same rank while the clock is behind the highest.
+      rank = std::min(*rank, models.ranks.back() - 1);
+      case_.remarks.push_back(fmt::format("model {} was registered after this call began, and stays the newest",
+                                          round::model_version(models.digests.back())));
+    }
   }
 
   void load_from(std::size_t next) {
@@ -142,7 +161,7 @@ class Registering : public std::enable_shared_from_this<Registering> {
       done_(client_gone());
       return;
     }
-    context_.vault.add_model(blob_, files_.wanted,
+    context_.vault.add_model(blob_, files_.rank, files_.wanted,
                              [done = then<std::string>(done_, answer), digest = blob_.digest](store::Saved saved) {
                                done(receipt(saved, "the model", digest));
                              });
