@@ -149,7 +149,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [busy-replica-falls-behind-its-sockets](busy-replica-falls-behind-its-sockets.md) | A busy replica read too few frames, and its center seemed to have no majority |
 | [capacitor-across-the-border-refused-again](capacitor-across-the-border-refused-again.md) | A series capacitor across the border got a snapshot refused |
 | [card-carries-no-dc-lines](card-carries-no-dc-lines.md) | A card carried no DC lines |
-| [case145-at-light-load-refused](case145-at-light-load-refused.md) | `case145` with less than its load is refused |
+| [case145-at-light-load-refused](case145-at-light-load-refused.md) | `case145` with less than its load was refused |
 | [catch-up-crawls-beside-a-hanging-disk](catch-up-crawls-beside-a-hanging-disk.md) | A start crawled beside a hanging disk |
 | [catch-up-never-ends-on-a-slow-link](catch-up-never-ends-on-a-slow-link.md) | Catching up never ended on a slow link |
 | [circulating-flow-published](circulating-flow-published.md) | A state with power circulating round a ring was published |

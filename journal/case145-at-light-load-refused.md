@@ -1,18 +1,28 @@
-# `case145` with less than its load is refused
+# `case145` with less than its load was refused
 
-`case145-at-light-load-refused`. Open. A model tester of the solver's fixes found it.
+`case145-at-light-load-refused`. A model tester of the solver's fixes found it.
 
-**How it shows.** MATPOWER's `case145` in two areas, at 90% of its load and generation and with `--slack reference`, is refused as `diverged`. Its solution spans
-0.915 to 1.207 pu, and 40 steps of less load lead to it from the case's own with no change in the determinant's sign. 100% and 95% are published.
-With the default slack, 80% is refused.
+**How it showed.** MATPOWER's `case145` in two areas, at 90% of its load and generation and with `--slack reference`, was refused as `diverged`. Its solution spans
+0.915 to 1.207 pu, and 40 steps of less load lead to it from the case's own with no change in the determinant's sign. With the default slack, 80% was refused.
+3433e12 publishes the 90%. At the full load, the outages `generator-31` and `generator-48` were `undetermined` for the same cause.
 
-**A regression.** 3433e12 and 52d0b08 publish the 90%. By the code it comes from e24eea1, the fix of [a lower root after a unit tripped](lower-branch-published-after-a-unit-trips.md),
-which lets fewer roots pass as twinless. That was not bisected. The refusal at 80% is older: 52d0b08 has it too.
+**Cause.** Higher setpoints stand for less load only if the loads are of constant power. This dynamic equivalent has 70 GW in its shunts' conductances, which draw more as the
+setpoints rise. The slack sends that over weak lines, so bus 138 falls, which was taken for a sign of the lower branch. Half the load should have cleared the sign,
+but the shunts stayed whole while the units beside them were halved, and Newton's method failed.
 
-**Cause,** read and correlated but not traced. The case is a dynamic equivalent with large loads of constant admittance, which draw more over weak lines when the setpoints rise.
-So bus 138 falls, by 0.39 for each unit of rise, which is a sign of the lower branch. In a sweep of 40, just the snapshots with a fall of over 0.3 were refused. `with_half_the_load`
-should clear the sign, but halves only the loads of constant power, and that makes this fall steeper.
+**Fix.** Both steps now treat a conductance as a load. The rise of the setpoints makes up, at each bus, what its shunt would draw in addition, and less load halves the
+conductances too. The oracle had both mistakes, and has both cures. Nothing changes in a network without conductances.
 
-**No cure was tried.** The fix stays, because the bug that it cured was a wrong answer, and a refusal is not.
+| Cure | Least load that is published, with shared and reference slack | The two outages |
+|---|---|---|
+| None | 85% and 95% | `undetermined`, after 263 exchanges |
+| Halving the conductances | 75% and 80% | Solved, but the oracle, in its shorter steps, still sees `generator-31` fall at a quarter of the load |
+| That, and making up their draw | 70% and 80% | Solved by both |
 
-**Test.** `tests/bugs/test_case145_at_light_load_refused.py`, expected to fail. It passes with 52d0b08.
+The loads were tried in steps of 5% from 70%. Below 80% with the reference slack the oracle has no solution either. Halving the susceptances as well cleared the same signs
+in a central trial, and was left out: they cause none, and they set the voltages.
+
+**Cost.** None.
+
+**Tests.** `NetworkOfAnySize.TakesNoLoadsOfConstantAdmittanceForTheLowerBranch` and `tests/bugs/test_case145_at_light_load_refused.py`.
+`NetworkOfAnySize.LeavesALowerRootBesideALoadOfConstantAdmittance` guards the other side, and passed before too.

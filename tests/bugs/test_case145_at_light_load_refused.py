@@ -1,7 +1,7 @@
 """A snapshot is refused only if it has no solution. This one's is reached from the case's own by lowering the load."""
 
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from verdicts import public_case, scaled, spans
 
 from harness.case import write_case, write_outages
@@ -11,7 +11,6 @@ LOADING = 0.9
 SPAN_PU = (0.915, 1.207)
 
 
-@open_bug("case145-at-light-load-refused")
 def test_a_dynamic_equivalent_is_published_with_less_than_its_load(program, tmp_path):
     case = public_case("case145", "case145-in-two")
     write_case(scaled(scaled(case, "bus", pd=LOADING, qd=LOADING), "gen", pg=LOADING), tmp_path / "case.m")

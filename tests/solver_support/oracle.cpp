@@ -64,7 +64,8 @@ bool shows_lower_branch(const grid::Grid& grid, Newton& newton, const CentralSta
          std::ranges::any_of(grid.branches, opens);
 }
 
-/// Takes the injections away in short steps, which keep to the branch, until nothing shows the lower one any more.
+/// Takes the injections and the shunts' conductances away in short steps, which keep to the branch, until nothing shows
+/// the lower one any more.
 bool is_upper_with_less_load(const grid::Grid& grid, const WholeNetwork& loaded, CentralState state,
                              double slight_fall) {
   const std::vector<Phasor> made = loaded.generation(state.voltages());
@@ -75,6 +76,7 @@ bool is_upper_with_less_load(const grid::Grid& grid, const WholeNetwork& loaded,
     for (std::size_t bus = 0; bus < made.size(); ++bus) {
       const Phasor load = loaded.sites[bus].load;
       network.sites[bus].load = state.energised[bus] ? load + (1 - share) * (made[bus] - load) : load;
+      network.entries.rbegin()[bus].admittance.real(share * loaded.entries.rbegin()[bus].admittance.real());
     }
     const auto has_sunk = [&](double vm, double before) { return vm < (share <= 0.5 ? std::min(0.8, before) : 0.25); };
     if (!newton.solve(state) || !std::ranges::equal(state.vm, loaded_vm, std::not_fn(has_sunk))) {

@@ -394,6 +394,7 @@ void Interior::unload() {
   for (Node node = 0; node < network->bus_count(); ++node) {
     Bus& bus = network->buses[node];
     bus.load += network->energised[node] != 0 ? powers_[node] / 2.0 : 0.0;
+    bus.shunt.real(bus.shunt.real() / 2);  // A load of constant admittance.
     if (is_held(state_, node)) {
       bus.plant.q_max = std::numeric_limits<double>::infinity();
       bus.plant.q_min = -bus.plant.q_max;

@@ -121,8 +121,8 @@ class Interior {
   /// other than 0 decides the limit states.
   [[nodiscard]] Interior restarted(std::uint64_t draw = 0) const;
 
-  /// From now on every bus injects half of what it does at this state, and every plant stays in its limit state.
-  /// `evaluate` must follow.
+  /// From now on every bus injects half of what it does at this state, its shunt has half the conductance, and every
+  /// plant stays in its limit state. `evaluate` must follow.
   void unload();
   [[nodiscard]] bool is_unloaded() const { return loaded_ != nullptr; }
   /// The bus stands lower than before it was last unloaded.
