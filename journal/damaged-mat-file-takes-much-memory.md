@@ -21,7 +21,7 @@ Of the 110 MAT files in SciPy's and pandapower's packages, only SciPy's two corr
 field name, but that test passed without a fix. It was the length of the block of names.
 
 **What remains.** A flipped bit in a number of a file without checksums cannot be seen. A sound file of version 7.3 with thousands of
-names is refused: [hdf5-mat-file-with-many-names-refused](hdf5-mat-file-with-many-names-refused.md).
+names was refused: [hdf5-mat-file-with-many-names-refused](hdf5-mat-file-with-many-names-refused.md).
 
 **Cost.** Each variable is inflated once more: 1.6 s in place of 1.35 for 70,000 buses.
 

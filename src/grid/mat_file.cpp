@@ -17,6 +17,7 @@
 #include <span>
 
 #include "base/check.hpp"
+#include "grid/hdf5_paths.hpp"
 #include "grid/mat_sizes.hpp"
 #include "grid/text.hpp"
 
@@ -126,6 +127,7 @@ class MatReader {
     Mat_LogInitFunc("tieline", [](int level, char* /*message*/) {
       complained = complained || level <= (MATIO_LOG_LEVEL_CRITICAL);
     });
+    skip_paths_of_cells();
     const std::unique_ptr<mat_t, decltype(&Mat_Close)> file(Mat_Open(file_name_.c_str(), MAT_ACC_RDONLY), Mat_Close);
     if (!file) {
       fail(damaged);

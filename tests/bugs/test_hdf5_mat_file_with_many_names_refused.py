@@ -2,12 +2,9 @@
 
 import ctypes
 import ctypes.util
-import os
-import signal
-import subprocess
 
 import numpy as np
-from open_bugs import open_bug, promised, within
+from open_bugs import promised
 
 BUSES = 10_000
 VERSION_7_3 = 0x200
@@ -40,13 +37,9 @@ def write_case(file, names):
     return file
 
 
-@open_bug("hdf5-mat-file-with-many-names-refused")
 def test_the_names_of_ten_thousand_buses_are_passed_over(program, tmp_path):
-    """The refusal comes after a minute, which this does not wait for."""
     names = [b"bus %d" % bus for bus in range(BUSES)]
-    program.succeed("check", write_case(tmp_path / "few.mat", names[:10]))
-    file = write_case(tmp_path / "all.mat", names)
-    with subprocess.Popen([program.path, "check", file], start_new_session=True) as check:
-        if not within(5, lambda: check.poll() is not None):
-            os.killpg(check.pid, signal.SIGKILL)  # A child of it does the reading.
-    promised(check.returncode == 0, f"it ended with {check.returncode}")
+    with_few = program.succeed("check", write_case(tmp_path / "few.mat", names[:10]))
+    result = program.run("check", write_case(tmp_path / "all.mat", names))
+    promised(result.returncode == 0, result.stderr)
+    assert result.stdout == with_few.replace("few.mat", "all.mat")
