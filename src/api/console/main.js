@@ -13,6 +13,8 @@ const areaLists = "ties,contingencies,no_solution,losses,unsolved_buses";
 
 /** `latest` is the answer for the latest solution, with this center's `area` and the time `readAt`. */
 const view = { status: null, latest: null, problem: null };
+/** Since a solution was shown. It may be another federation's. */
+let hasNewToken = false;
 
 function tick() {
   const { status, latest } = view;
@@ -66,8 +68,20 @@ async function previousArea(snapshot) {
   return getIfAny(`/v1/solutions/${before.snapshot}/area?lists=violations&allow_stale=true`);
 }
 
+/** After a restore, or with another federation at this address. Only a stale answer can go back in one history. */
+function isOfAnotherHistory(latest, shown) {
+  if (latest?.solution.snapshot === shown.snapshot) {
+    return latest.solution.digest !== shown.digest;
+  }
+  return !latest || (latest.solution.snapshot < shown.snapshot && !latest.possibly_stale);
+}
+
 async function readLatest() {
   const latest = await getIfAny("/v1/solutions/latest?allow_stale=true");
+  if (view.latest && (hasNewToken || isOfAnotherHistory(latest, view.latest.solution))) {
+    location.reload(); // Nothing on the page can be kept, or compared with.
+    return;
+  }
   if (!latest || latest.solution.snapshot < view.latest?.solution.snapshot) {
     return;
   }
@@ -85,6 +99,7 @@ async function readLatest() {
 
 function askForToken(problem) {
   token.forget();
+  hasNewToken = view.latest !== null;
   document.querySelector("main").hidden = true;
   byId("sign-in").hidden = false;
   byId("sign-in-problem").textContent = problem;
