@@ -152,6 +152,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [case145-at-light-load-refused](case145-at-light-load-refused.md) | `case145` with less than its load was refused |
 | [catch-up-crawls-beside-a-hanging-disk](catch-up-crawls-beside-a-hanging-disk.md) | A start crawled beside a hanging disk |
 | [catch-up-never-ends-on-a-slow-link](catch-up-never-ends-on-a-slow-link.md) | Catching up never ended on a slow link |
+| [changelog-lacks-two-new-refusals](changelog-lacks-two-new-refusals.md) | The changelog lacked two new refusals |
 | [circulating-flow-published](circulating-flow-published.md) | A state with power circulating round a ring was published |
 | [client-leads](client-leads.md) | Leads on the clients |
 | [closed-tie-published-past-a-right-angle](closed-tie-published-past-a-right-angle.md) | A closed tie was published past a right angle |
@@ -162,6 +163,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [confirmed-submission-refused-after-amendment](confirmed-submission-refused-after-amendment.md) | An amendment made a confirmed submission invalid |
 | [connection-stuck-when-the-route-becomes-near](connection-stuck-when-the-route-becomes-near.md) | A connection stuck when its route became near |
 | [console-drops-the-refusal-banner](console-drops-the-refusal-banner.md) | The console dropped the banner of a refusal |
+| [console-keeps-another-historys-findings](console-keeps-another-historys-findings.md) | The console kept another history's findings |
 | [console-no-banner-for-dark-island](console-no-banner-for-dark-island.md) | The console had no banner for a dark island |
 | [continent-is-late-after-the-fixes](continent-is-late-after-the-fixes.md) | The fixes made `continent-250k` miss its deadline |
 | [converter-starts-to-hold-voltage](converter-starts-to-hold-voltage.md) | Outages ignored a DC setpoint that only the snapshot gave |
@@ -360,6 +362,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [tied-rival-is-confirmed-afterwards](tied-rival-is-confirmed-afterwards.md) | A rival that was told "tied" was confirmed afterwards |
 | [tokens-behind-a-link-are-not-followed](tokens-behind-a-link-are-not-followed.md) | Dropped tokens went on working behind a symbolic link |
 | [unsaved-charter-is-never-retried](unsaved-charter-is-never-retried.md) | A charter that met a full disk was never saved again |
+| [up-passes-over-changed-files](up-passes-over-changed-files.md) | `up` passed over changed files |
 | [up-stops-a-replica-over-a-stale-model](up-stops-a-replica-over-a-stale-model.md) | `up` stopped a healthy replica over a model that was no longer used |
 | [up-undoes-a-rollback-over-http](up-undoes-a-rollback-over-http.md) | `up` undoes a rollback that was made over HTTP |
 | [upgrade-reads-an-old-outage-on-a-twin-root](upgrade-reads-an-old-outage-on-a-twin-root.md) | After an upgrade, an outage read back on a twin root |

@@ -10,7 +10,7 @@ rolls back by registering A from elsewhere. The next `up` puts B in force, and s
 [operations page](../docs/operations.md) allows.
 
 **Fix.** `GET /v1/models/ranks` shows the rank of each model's last registration, and `last-up` notes the highest. If the changed files' model has
-a higher rank than that, the center has registered it since, and `up` keeps the newest and says so. It makes no difference who registered it.
+at least that rank, it has been in force since, and `up` keeps the newest and says so. It makes no difference who registered it.
 
 **Rejected.** If `up` never loaded a version that the center has, that operator's rollback would fail instead. So would it with one count for
 all models, once a program had repeated the newest. A note by the Python client would miss every other program.

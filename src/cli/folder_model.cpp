@@ -22,6 +22,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view note_file = "last-up";
+
 struct Files {
   fs::path model;
   std::optional<fs::path> outages;
@@ -53,24 +55,18 @@ Files files_in(const fs::path& center) {
 struct Note {
   std::string files;  ///< Their digest.
   std::string version;
-  std::string versions;    ///< The digest of the center's list.
-  std::uint64_t rank = 0;  ///< The highest in it.
+  std::uint64_t rank = 0;  ///< Of the model that was the newest.
 
   static Note read(const fs::path& center) {
     Note note;
-    std::istringstream(read_file_if_there(center / "last-up")) >> note.files >> note.version >> note.versions >>
-        note.rank;
+    std::istringstream(read_file_if_there(center / note_file)) >> note.files >> note.version >> note.rank;
     return note;
   }
   void write(const fs::path& center) const {
-    node::replace_file(center / "last-up", fmt::format("{} {} {} {}\n", files, version, versions, rank));
+    node::replace_file(center / note_file, fmt::format("{} {} {}\n", files, version, rank));
   }
   bool operator==(const Note&) const = default;
 };
-
-std::string digest_of(const std::vector<std::string>& versions) {
-  return Digest::of(fmt::format("{}", fmt::join(versions, " "))).hex();
-}
 
 std::vector<std::string> registered_versions(Contact& contact, const std::function<bool()>& keep_trying) {
   const auto get = [](Client& client) { return client.get("/v1/status", std::chrono::seconds(5)); };
@@ -104,30 +100,27 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
   const std::string digest = files.digest();
   std::vector<std::string> versions = registered_versions(contact, keep_trying);
   std::map<std::string, std::uint64_t> ranks = ranks_by_version(contact, keep_trying);
-  const std::uint64_t highest_rank = versions.empty() ? 0 : ranks[versions.back()];
   const auto is_registered = [&](const std::string& version) { return std::ranges::count(versions, version) > 0; };
   const std::string name = center.filename().string();
-  const auto keep_newest = [&] {
-    fmt::print("{} keeps its model {}. To put {} in force, use `tieline submit --model`.\n", name, versions.back(),
-               files.model.string());
+  const auto keep_newest_in_place_of = [&](const std::optional<std::string>& own) {
+    if (own != versions.back()) {
+      fmt::print("{} keeps its model {}. To put {} in force, use `tieline submit --model`.\n", name, versions.back(),
+                 files.model.string());
+    }
   };
 
   const Note before = Note::read(center);
-  const bool is_same_list = before.versions == digest_of(versions);
-  const bool is_untouched = versions.empty() || (is_same_list && before.rank == highest_rank);
   std::string version;
   if (before.files == digest && is_registered(before.version)) {
     version = before.version;
   } else if (before.files.empty() && !versions.empty() && !files.are_newer_than(listed)) {
     version = versions.back();
-    keep_newest();
-  } else if (const auto own = is_untouched ? std::nullopt : files.version(center_key);
-             own && is_registered(*own) && (!is_same_list || ranks[*own] > before.rank)) {
-    // The center has registered these files itself, and may have replaced them since.
+    keep_newest_in_place_of(files.version(center_key));
+  } else if (const auto own = versions.empty() ? std::nullopt : files.version(center_key);
+             own && is_registered(*own) && (*own == before.version || ranks[*own] >= before.rank)) {
+    // These files bring nothing that the center has not had in force, or passed over, since the last call.
     version = *own;
-    if (version != versions.back()) {
-      keep_newest();
-    }
+    keep_newest_in_place_of(own);
   } else {
     version = register_files(contact, files, keep_trying);
     if (!versions.empty() && !is_registered(version)) {
@@ -136,13 +129,18 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
     } else if (!versions.empty() && version != versions.back()) {
       fmt::print("{} has its earlier model {} in force again, from {}.\n", name, version, files.model.string());
     }
-    std::erase(versions, version);
     versions.push_back(version);
+    ranks = ranks_by_version(contact, keep_trying);
   }
-  if (const Note now{digest, version, digest_of(versions), highest_rank}; now != before) {
+  if (const Note now{digest, version, ranks[versions.back()]}; now != before) {
     now.write(center);
   }
   return version;
+}
+
+bool has_load_note(const fs::path& center) {
+  std::error_code unreadable;
+  return fs::exists(center / note_file, unreadable);
 }
 
 void note_registration(const fs::path& model, const std::optional<fs::path>& outages, const std::string& version) try {

@@ -113,7 +113,15 @@ void list_nodes(const UpOptions& options, const std::vector<Local>& locals, cons
                      .log = local.log(),
                      .model_version = local.model_version});
   }
+  const fs::path file = nodes_file(options.federation);
+  const bool keeps_age = !earlier.empty() && std::ranges::any_of(nodes, [&](const NodeEntry& each) {
+    return !has_load_note(node::center_folder(options.federation, each.center));
+  });
+  const fs::file_time_type written_at = keeps_age ? fs::last_write_time(file) : fs::file_time_type();
   write_nodes(options.federation, nodes);
+  if (keeps_age) {
+    fs::last_write_time(file, written_at);
+  }
 }
 
 void require_running(const Local& local) {

@@ -1,0 +1,66 @@
+"""`up` loads files that have changed since the last `up` of their center."""
+
+import os
+
+from open_bugs import promised
+from tiny import Bus, Line, Network
+
+from harness.case import REFERENCE
+from harness.federation import split
+
+
+def three_centers(program, tmp_path):
+    buses, lines = [Bus(1, REFERENCE), Bus(2, pd=100), Bus(3)], [Line(), Line(), Line(2, 3)]
+    study = Network(buses, lines=lines, outages=["branch-1"]).write(tmp_path / "study")
+    return split(program, study, tmp_path / "federation", "--replicas", 1)
+
+
+def list_named(name):
+    return f"id,kind,element\n{name},branch,1\n"
+
+
+def versions(federation):
+    return federation.centers["area-1"][0].get("/v1/status")["model_versions"]
+
+
+def test_an_edit_before_an_upgrade_is_loaded_though_other_centers_start_first(program, tmp_path):
+    with three_centers(program, tmp_path).running() as federation:
+        for note in federation.folder.glob("centers/*/last-up"):
+            note.unlink()  # An earlier release left none.
+        for file in federation.folder.glob("centers/*/*.*"):
+            os.utime(file, (1, 1))
+        os.utime(federation.folder / "nodes.json", (2, 2))
+        edited = federation.folder / "centers/area-1/contingencies.csv"
+        edited.write_text(list_named("edited"))
+        os.utime(edited, (3, 3))
+
+        of_unchanged_files = program.succeed("up", federation.folder, "--only", "area-2", "--only", "area-3")
+        said = program.succeed("up", federation.folder, "--only", "area-1")
+        promised(len(versions(federation)) == 2, said)
+        assert "keeps its model" not in of_unchanged_files
+
+
+def test_files_that_are_put_back_are_loaded_after_a_registration_from_elsewhere(program, tmp_path):
+    with three_centers(program, tmp_path).running() as federation:
+        center, fix = federation.folder / "centers/area-1", tmp_path / "fix.csv"
+        outages = center / "contingencies.csv"
+        (first,), first_list = versions(federation), outages.read_text()
+        outages.write_text(list_named("flawed"))
+        federation.up()
+        fix.write_text(list_named("fixed"))
+        program.succeed("submit", center, "--model", center / "model.m", "--contingencies", fix)
+        outages.write_text(first_list)
+        said = program.succeed("up", federation.folder)
+        promised(versions(federation)[-1] == first, said)
+
+
+def test_an_edit_that_leaves_the_same_model_does_not_undo_a_registration(program, tmp_path):
+    with three_centers(program, tmp_path).running() as federation:
+        center, fix = federation.folder / "centers/area-1", tmp_path / "fix.csv"
+        fix.write_text(list_named("fixed"))
+        program.succeed("submit", center, "--model", center / "model.m", "--contingencies", fix)
+        federation.up()
+        before = versions(federation)
+        (center / "model.m").write_text((center / "model.m").read_text() + "% Reviewed.\n")
+        said = program.succeed("up", federation.folder)
+        promised(versions(federation) == before, said)
