@@ -15,6 +15,8 @@ profile, and grows with the square of the cells. The child process that tries th
 **Rejected.** Answering "none" for every dataset, since matio closes a structure's fields and opens them again by path. A longer limit would mean hours for 70,000
 names. matio has no call that reads only some fields of a structure. A reader on HDF5 itself would have to be tried on damaged files anew.
 
+**Cost.** 10,000 names take 1.5 s. On a very busy machine 70,000 took 30 s and 880 MB, since matio holds every cell open.
+
 **What remains.** A cell that is itself a structure is still searched for, since matio uses a group's path. MATPOWER has no such field.
 
 **Test.** `tests/bugs/test_hdf5_mat_file_with_many_names_refused.py`, which was refused after 60 s without the fix. Files with nested cells and arrays of structures
