@@ -263,6 +263,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [neighbours-disk-is-taken-for-own](neighbours-disk-is-taken-for-own.md) | A replica ran on another center's data folder |
 | [new-disk-restarted-twice-extends-the-deadline](new-disk-restarted-twice-extends-the-deadline.md) | A new disk that was restarted while it waited extended a deadline |
 | [new-federation-adopts-a-leftover-disk](new-federation-adopts-a-leftover-disk.md) | A new federation adopted the history of one leftover disk |
+| [no-certificate-during-a-change-of-authority](no-certificate-during-a-change-of-authority.md) | No certificate can be issued while a new authority awaits adoption |
 | [no-warning-of-a-filling-disk](no-warning-of-a-filling-disk.md) | No warning of a filling disk |
 | [not-saved-submission-is-published](not-saved-submission-is-published.md) | A submission that was told "not saved" was published |
 | [octave-blocks-misread](octave-blocks-misread.md) | Octave's blocks were misread |
@@ -335,6 +336,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [sigterm-lost-at-an-amendment](sigterm-lost-at-an-amendment.md) | A SIGTERM was lost at an amendment |
 | [six-console-tabs-freeze](six-console-tabs-freeze.md) | Six tabs of the console froze |
 | [slack-range-gives-away-a-unit](slack-range-gives-away-a-unit.md) | The slack's range gave away a unit |
+| [snapshots-folder-with-a-capital-passed-over](snapshots-folder-with-a-capital-passed-over.md) | A folder named `Snapshots` is passed over |
 | [solutions-lost-digits](solutions-lost-digits.md) | Solutions were not in full precision |
 | [solvable-base-case-refused-between-two-roots](solvable-base-case-refused-between-two-roots.md) | A base case between two sound roots was refused |
 | [solvable-outage-left-undetermined](solvable-outage-left-undetermined.md) | A solvable outage was left undetermined among others |
@@ -360,6 +362,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Tests that failed by chance |
 | [thousands-separator-read-as-comment](thousands-separator-read-as-comment.md) | 1,104.00 MW was read as 1 MW |
 | [tied-rival-is-confirmed-afterwards](tied-rival-is-confirmed-afterwards.md) | A rival that was told "tied" was confirmed afterwards |
+| [token-link-ignored-by-an-open-tab](token-link-ignored-by-an-open-tab.md) | A link with a token does nothing in a tab that is already open |
 | [tokens-behind-a-link-are-not-followed](tokens-behind-a-link-are-not-followed.md) | Dropped tokens went on working behind a symbolic link |
 | [unsaved-charter-is-never-retried](unsaved-charter-is-never-retried.md) | A charter that met a full disk was never saved again |
 | [up-passes-over-changed-files](up-passes-over-changed-files.md) | `up` passed over changed files |

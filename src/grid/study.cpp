@@ -23,6 +23,17 @@ std::string first_name(const fs::path& file) {
   return name.substr(0, name.find('.'));
 }
 
+/// In any capitals. The exact name wins over another spelling beside it.
+std::optional<fs::path> entry_named(const fs::path& folder, std::string_view name) {
+  std::optional<fs::path> found;
+  for (const fs::path& entry : fs::directory_iterator(folder)) {
+    if (is_word(entry.filename().string(), name) && (!found || entry.filename() == name)) {
+      found = entry;
+    }
+  }
+  return found;
+}
+
 std::optional<SnapshotId> snapshot_named(std::string_view name) {
   std::int64_t number = 0;
   const auto [end, error] = std::from_chars(name.data(), name.data() + name.size(), number);
@@ -50,13 +61,7 @@ fs::path case_file(const fs::path& folder) {
 }
 
 std::optional<fs::path> outages_file(const fs::path& folder) {
-  std::optional<fs::path> found;
-  for (const fs::path& file : fs::directory_iterator(folder)) {
-    // The exact name wins over another spelling beside it.
-    if (is_word(file.filename().string(), "contingencies.csv") && (!found || file.filename() == "contingencies.csv")) {
-      found = file;
-    }
-  }
+  std::optional<fs::path> found = entry_named(folder, "contingencies.csv");
   for (const fs::path& file : fs::directory_iterator(folder)) {
     if (!found && is_word(first_name(file), "contingencies")) {
       throw InputError(
@@ -70,10 +75,11 @@ std::optional<fs::path> outages_file(const fs::path& folder) {
 
 std::map<SnapshotId, fs::path> snapshot_files(const fs::path& folder) {
   std::map<SnapshotId, fs::path> files;
-  if (!fs::exists(folder / "snapshots")) {
+  const std::optional<fs::path> snapshots = entry_named(folder, "snapshots");
+  if (!snapshots) {
     return files;
   }
-  for (const fs::path& file : fs::directory_iterator(folder / "snapshots")) {
+  for (const fs::path& file : fs::directory_iterator(*snapshots)) {
     const std::string stem = file.stem().string();
     if (!is_word(file.extension().string(), ".csv") || stem.starts_with('.')) {
       continue;
@@ -87,7 +93,7 @@ std::map<SnapshotId, fs::path> snapshot_files(const fs::path& folder) {
       throw InputError(fmt::format("{} and {} are both snapshot {}", other->second.string(), file.string(), raw(*id)));
     }
   }
-  for (const fs::path& file : fs::directory_iterator(folder / "snapshots")) {
+  for (const fs::path& file : fs::directory_iterator(*snapshots)) {
     if (const auto id = snapshot_named(first_name(file)); id && !files.contains(*id)) {
       throw InputError(fmt::format("{}: a snapshot must be CSV text named {}.csv; save it so, or move it away",
                                    file.string(), raw(*id)));

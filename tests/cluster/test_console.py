@@ -60,6 +60,15 @@ def identities(area):
     return {(found["contingency"], found["kind"], found["element"]) for found in area["violations"]}
 
 
+def test_a_link_with_a_token_signs_in_a_tab_that_is_already_open(federation, browser):
+    replica = federation.replicas[0]
+    publish(federation, 1, 1)
+    browser.get(replica.url)
+    browser.get(f"{replica.url}/#token={replica.token}")
+    see(browser, "#solution", "Solution 1,")
+    assert replica.token not in browser.current_url
+
+
 def test_an_operator_signs_in_follows_solutions_and_opens_an_outage_by_keyboard(federation, browser):
     before = publish(federation, 1, 1).areas
     index = max(range(len(before)), key=lambda each: len(before[each]["violations"]))

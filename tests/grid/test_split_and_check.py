@@ -101,6 +101,13 @@ def test_a_misnamed_snapshot_is_not_skipped(study: Path, federation: Path, name:
     assert cause in tieline("split", study, federation).stderr
 
 
+def test_a_folder_of_snapshots_is_read_whatever_its_capitals(study: Path, federation: Path) -> None:
+    (study / "snapshots/9.csv").write_text(HEADER + "bus,2,pd,77.5\n")
+    (study / "snapshots").rename(study / "Snapshots")
+    assert tieline("split", study, federation).returncode == 0
+    assert "bus,2,pd,77.5" in (federation / "centers/area-1/snapshots/9.csv").read_text()
+
+
 @pytest.mark.parametrize("name", ["contingencies.csv.txt", "Contingencies.xlsx", "snapshots/9.txt"])
 def test_a_file_with_another_extension_is_not_skipped(study: Path, federation: Path, name: str) -> None:
     (study / "contingencies.csv").unlink(missing_ok=True)

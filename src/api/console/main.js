@@ -173,9 +173,14 @@ byId("sign-in").addEventListener("submit", (event) => {
   byId("token").value = "";
 });
 
-// A link may carry the token after its #, which browsers never send.
-const given = new URLSearchParams(location.hash.slice(1)).get("token") ?? token.get();
-history.replaceState(null, "", location.pathname);
-given ? signIn(given) : askForToken("");
+/** A link may carry the token after its #, which browsers never send. */
+function followLink() {
+  const given = new URLSearchParams(location.hash.slice(1)).get("token") ?? token.get();
+  history.replaceState(null, "", location.pathname);
+  given ? signIn(given) : askForToken("");
+}
+
+followLink();
+addEventListener("hashchange", followLink);
 setInterval(refresh, pollMs);
 setInterval(tick, 500);
