@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <cerrno>
 #include <set>
 
 #include "base/check.hpp"
@@ -199,6 +200,12 @@ Archived move_to_archive(const Folders& folders, const fs::path& archive, std::s
     fs::permissions(to, fs::perms::owner_all);
   }
   const std::unique_ptr<File> lock = lock_folder(to);
+  const File own_lock(folders.data, O_RDONLY);
+  if (!own_lock.lock() && errno == EWOULDBLOCK) {
+    throw std::runtime_error("nothing was moved: this replica is being archived already");
+  }
+  // Another run may have taken the folder, or given this replica another, before the locks were held.
+  require_usable(folders, to, owner);
   prepare(folders.data, to, owner, require_same_ledger);
   // On a full disk the link may need the room that the first blobs leave. Until then the replica reads them elsewhere.
   try {

@@ -20,6 +20,13 @@ constexpr std::string_view owner_file = "backup-of";
 /// Long enough for a replica to read a sibling's log, and to copy what it has missed.
 constexpr Duration patience = std::chrono::seconds(10);
 
+void require_vacant(const fs::path& folder) {
+  if (!is_vacant(folder)) {
+    throw InputError(
+        fmt::format("{} is not empty, and nothing is ever overwritten: move its content aside", folder.string()));
+  }
+}
+
 /// `finish` is given the copy, before that has its name.
 Copied copy_whole(const CopyPlan& plan, const fs::path& destination,
                   const std::function<void(const fs::path&, const Copied&)>& finish) {
@@ -27,15 +34,16 @@ Copied copy_whole(const CopyPlan& plan, const fs::path& destination,
   const fs::path to = resolved(destination);
   // A folder that is there may be a mount point, which can be filled but not replaced.
   const bool in_place = fs::exists(to);
-  if (in_place && !is_vacant(to)) {
-    throw InputError(
-        fmt::format("{} is not empty, and nothing is ever overwritten: move its content aside", to.string()));
+  if (in_place) {
+    require_vacant(to);
   }
   require_outside(to, plan.from.data);
   create_synced_folders(to.parent_path());
   const std::unique_ptr<File> lock = in_place ? lock_folder(to) : nullptr;
   std::string draft = in_place ? (to / draft_name).string() : to.string() + ".unfinished-XXXXXX";
   if (in_place) {
+    // Another process may have filled it before the lock was held.
+    require_vacant(to);
     fs::remove_all(draft);
   }
   require(in_place ? mkdir(draft.c_str(), S_IRWXU) == 0 : mkdtemp(draft.data()) != nullptr, draft);

@@ -1,11 +1,11 @@
 """A replica stops on SIGTERM, also while it saves a new charter."""
 
 import os
-import subprocess
 
 from amendments import approve, draft_command, write_cards
 from deployment import Deployment
 from open_bugs import promised, within
+from shims import build_shim
 
 SIGNALS_AT_THE_RENAME = """
 #include <fcntl.h>
@@ -23,10 +23,7 @@ int rename(const char* from, const char* to) {
 
 
 def test_a_signal_that_comes_as_the_charter_is_saved_stops_the_replica(program, study, tmp_path):
-    library = tmp_path / "signals.so"
-    subprocess.run(
-        ["gcc", "-shared", "-fPIC", "-xc", "-o", library, "-"], input=SIGNALS_AT_THE_RENAME.encode(), check=True
-    )
+    library = build_shim(SIGNALS_AT_THE_RENAME, tmp_path)
     federation = Deployment(program, study, tmp_path)
     federation.move_to_own_folders("area-1")
     with federation.running():
