@@ -74,7 +74,7 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
   }
   node.replica().ledger().descend_from(run.lineage);
   const auto desk = node::Desk::create(node.replica());
-  StopSignals signals(node.runtime().context(), [&] { node.runtime().stop(); });
+  const StopSignals signals(node.runtime().context(), [&] { node.runtime().stop(); });
   std::optional<node::FederationConfig> next;
   const auto succeed = [&] {
     node.replica().vault().hand_over([&](std::optional<center::LogCursor> stored) {
@@ -118,7 +118,7 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
     node.runtime().stop();
   }});
   node.runtime().run();
-  const bool is_stopped = signals.release();
+  const bool is_stopped = StopSignals::release();
   if (displaced) {
     throw InputError("another process has started as this replica, and has taken its place in the federation");
   }

@@ -12,7 +12,7 @@ class Restart {
   /// On the main thread, at the start.
   explicit Restart(std::vector<std::string> arguments);
 
-  /// On any thread. Exits with code 1 if the program cannot be run.
+  /// On any thread. Exits with code 0 if the process has been told to stop, and 1 if the program cannot be run.
   [[noreturn]] void operator()() const;
 
  private:

@@ -10,9 +10,11 @@ namespace tieline::cli {
 namespace {
 
 /// It is never closed, since a handler may be running on another thread.
-std::atomic<int> event = -1;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+std::atomic<int> event = -1;             // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+std::atomic<bool> is_signalled = false;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
 void note_signal(int /*number*/) {
+  is_signalled = true;
   eventfd_write(event, 1);
 }
 
@@ -36,8 +38,7 @@ StopSignals::StopSignals(boost::asio::io_context& loop, std::function<void()> st
 bool StopSignals::release() {
   std::signal(SIGINT, SIG_DFL);
   std::signal(SIGTERM, SIG_DFL);
-  eventfd_t count = 0;
-  return eventfd_read(caught_.native_handle(), &count) == 0;
+  return is_signalled;
 }
 
 }  // namespace tieline::cli

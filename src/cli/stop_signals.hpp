@@ -14,8 +14,8 @@ class StopSignals {
   /// `stop` is called on the loop.
   StopSignals(boost::asio::io_context& loop, std::function<void()> stop);
 
-  /// From now on a signal ends the process at once. Says whether one has come before.
-  [[nodiscard]] bool release();
+  /// From now on a signal ends the process at once. Says whether one has ever come before. On any thread.
+  [[nodiscard]] static bool release();
 
  private:
   boost::asio::posix::stream_descriptor caught_;
