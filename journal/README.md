@@ -161,6 +161,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [collapses-flood-the-links-of-a-small-network](collapses-flood-the-links-of-a-small-network.md) | Nothing bounded the work of a snapshot's hard outages |
 | [comma-still-splits-a-number](comma-still-splits-a-number.md) | A comma still split a number |
 | [confirmed-submission-refused-after-amendment](confirmed-submission-refused-after-amendment.md) | An amendment made a confirmed submission invalid |
+| [conflict-becomes-a-tie](conflict-becomes-a-tie.md) | A 409 became a 410 |
 | [connection-stuck-when-the-route-becomes-near](connection-stuck-when-the-route-becomes-near.md) | A connection stuck when its route became near |
 | [console-drops-the-refusal-banner](console-drops-the-refusal-banner.md) | The console dropped the banner of a refusal |
 | [console-keeps-another-historys-findings](console-keeps-another-historys-findings.md) | The console kept another history's findings |
@@ -169,6 +170,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [converter-starts-to-hold-voltage](converter-starts-to-hold-voltage.md) | Outages ignored a DC setpoint that only the snapshot gave |
 | [cut-collapses-the-pace](cut-collapses-the-pace.md) | A cut to some peers collapsed the pace to all others |
 | [cut-off-center-stays-pending](cut-off-center-stays-pending.md) | A cut-off center showed an overdue snapshot as pending |
+| [damage-undoes-a-stop](damage-undoes-a-stop.md) | A replica that was told to stop restarted itself |
 | [damaged-blob-header-takes-two-gigabytes](damaged-blob-header-takes-two-gigabytes.md) | A damaged header took two gigabytes |
 | [damaged-center-key-goes-unnoticed](damaged-center-key-goes-unnoticed.md) | A replica with a damaged center key was healthy |
 | [damaged-mat-file-takes-much-memory](damaged-mat-file-takes-much-memory.md) | A damaged MAT file took much memory |
@@ -261,12 +263,14 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [model-in-force-only-in-the-archive](model-in-force-only-in-the-archive.md) | The model in force lived only in the archive |
 | [near-nose-feeder-hides-a-lower-root](near-nose-feeder-hides-a-lower-root.md) | A feeder near its nose hid another's lower root |
 | [neighbours-disk-is-taken-for-own](neighbours-disk-is-taken-for-own.md) | A replica ran on another center's data folder |
+| [new-disk-behind-a-link-counts-as-a-move](new-disk-behind-a-link-counts-as-a-move.md) | A new disk behind a symbolic link counted as a move |
 | [new-disk-restarted-twice-extends-the-deadline](new-disk-restarted-twice-extends-the-deadline.md) | A new disk that was restarted while it waited extended a deadline |
 | [new-federation-adopts-a-leftover-disk](new-federation-adopts-a-leftover-disk.md) | A new federation adopted the history of one leftover disk |
 | [no-certificate-during-a-change-of-authority](no-certificate-during-a-change-of-authority.md) | No certificate can be issued while a new authority awaits adoption |
 | [no-warning-of-a-filling-disk](no-warning-of-a-filling-disk.md) | No warning of a filling disk |
 | [not-saved-submission-is-published](not-saved-submission-is-published.md) | A submission that was told "not saved" was published |
 | [octave-blocks-misread](octave-blocks-misread.md) | Octave's blocks were misread |
+| [old-backup-revives-a-move](old-backup-revives-a-move.md) | A backup from before a sibling's move made that sibling wait again |
 | [old-charter-file-makes-latest-go-back](old-charter-file-makes-latest-go-back.md) | A folder from before a center grew made `latest` go back |
 | [old-solution-changes-when-a-center-joins](old-solution-changes-when-a-center-joins.md) | A solution read differently once a center joined |
 | [old-tokens-work-until-a-restart](old-tokens-work-until-a-restart.md) | Old tokens worked until a restart |
@@ -326,6 +330,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [returning-replica-never-vouched-for](returning-replica-never-vouched-for.md) | A replica that missed every change of authority takes no sibling |
 | [reused-roster-gives-false-410](reused-roster-gives-false-410.md) | A reused roster gave a false 410 |
 | [rival-submissions-both-fail](rival-submissions-both-fail.md) | Two rival submissions both failed |
+| [rivals-blame-one-full-disk](rivals-blame-one-full-disk.md) | Rival submissions got 507 beside one full disk |
 | [rows-above-the-header-dropped](rows-above-the-header-dropped.md) | Rows above the header were dropped |
 | [sanitizers](sanitizers.md) | Runs under the sanitizers |
 | [second-reading-of-changed-tests](second-reading-of-changed-tests.md) | A second reading of the tests changed since 6a32d80 |
@@ -333,6 +338,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [short-lines-and-no-constant-power-load](short-lines-and-no-constant-power-load.md) | Short lines were wrong where all load is shunts |
 | [shortfall-solved-in-a-small-island](shortfall-solved-in-a-small-island.md) | A small island that lacked power was solved |
 | [shown-solution-denied-by-healthy-siblings](shown-solution-denied-by-healthy-siblings.md) | A solution was shown, and healthy siblings denied it |
+| [siblings-share-one-archive](siblings-share-one-archive.md) | Siblings that archived at the same moment shared one archive |
 | [sigterm-lost-at-an-amendment](sigterm-lost-at-an-amendment.md) | A SIGTERM was lost at an amendment |
 | [six-console-tabs-freeze](six-console-tabs-freeze.md) | Six tabs of the console froze |
 | [slack-range-gives-away-a-unit](slack-range-gives-away-a-unit.md) | The slack's range gave away a unit |

@@ -108,6 +108,7 @@ DataConfig data_config(const fs::path& file, const TomlTable& table, std::option
   const Center& center = center_named_in(table, config.federation.membership);
   config.self = {center.id, static_cast<std::uint32_t>(table.integer("replica", 0, center.replicas - 1))};
   config.data_dir = table.path("data_dir");
+  config.named_data_dir = fs::canonical(fs::absolute(file).parent_path()) / table.text("data_dir");
   config.settings_file = fs::canonical(file);
   config.archive_link = fs::path(config.settings_file).replace_extension(".archive");
   config.center_key = read_secret(table, "center_key");

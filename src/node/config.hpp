@@ -23,6 +23,8 @@ struct DataConfig {
   std::filesystem::path settings_file;
   ReplicaId self;
   std::filesystem::path data_dir;
+  /// Before the links in its setting are followed, which may lead to another disk tomorrow.
+  std::filesystem::path named_data_dir;
   /// Beside the settings file, so that it outlasts the data folder. `tieline archive` makes it.
   std::filesystem::path archive_link;
   std::string center_key;

@@ -36,7 +36,7 @@ std::uint64_t host_of(const DataConfig& config) {
   const std::string description =
       fmt::format("host {} {} {} {} {} {}", store::read_whole("/etc/machine-id").bytes, addresses_of_network_cards(),
                   status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec,
-                  fs::absolute(config.data_dir).lexically_normal().lexically_relative(folder).string());
+                  config.named_data_dir.lexically_normal().lexically_relative(folder).string());
   return store::from_sortable(Digest::keyed(config.center_key, description).bytes().substr(0, sizeof(std::uint64_t)));
 }
 

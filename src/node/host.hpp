@@ -6,9 +6,9 @@
 
 namespace tieline::node {
 
-/// A fingerprint of the machine and the folders in which a replica runs. It outlasts a reboot and a new data disk. It
-/// changes with the machine, with a copy of the settings' folder, and with `data_dir`, so two processes that have the
-/// same one would meet at one data folder's lock.
+/// A fingerprint of the machine and the folders in which a replica runs. It outlasts a reboot and a new data disk,
+/// mounted or linked. It changes with the machine, with a copy of the settings' folder, and with `data_dir`, so two
+/// processes that have the same one would meet at one data folder's lock.
 std::uint64_t host_of(const DataConfig& config);
 
 }  // namespace tieline::node

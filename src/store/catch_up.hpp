@@ -38,6 +38,7 @@ class CatchUp {
   void advance();
   [[nodiscard]] Wait wait() const;
   void override_wait() { proof_.override_wait(); }
+  [[nodiscard]] bool rests_on_all_replicas() const { return proof_.rests_on_all_replicas(); }
   [[nodiscard]] bool rests_on_override() const { return proof_.rests_on_override(); }
 
  private:

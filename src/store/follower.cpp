@@ -38,6 +38,7 @@ void Follower::pull() {
   Calls::Call call{.targets = {sibling_}};
   *call.request.mutable_pull()->mutable_cursor() = cursor_;
   call.request.mutable_pull()->set_starting(!context_.healthy);
+  call.request.mutable_pull()->set_tenure(hosts_.tenure());
   if (!context_.healthy) {
     call.request.mutable_pull()->mutable_supplants()->Add(supplanted_.begin(), supplanted_.end());
   }

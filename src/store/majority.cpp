@@ -29,6 +29,21 @@ bool ended_unconfirmed(const Record& record) {
   return record.decided() && record.content().confirmed().empty();
 }
 
+bool is_contested(const Replies& replies) {
+  return count_of(replies, Reply::NO) + count_of(replies, Reply::MAY_CHANGE) + count_of(replies, Reply::TIED) > 0;
+}
+
+/// Among those that vote against. With more, the ID may yet end as tied.
+bool has_one_rival(const Replies& replies) {
+  std::set<std::string> rivals;
+  for (const auto& [replica, reply] : replies) {
+    for (const Record& record : reply.records()) {
+      rivals.insert(record.content().seen().begin(), record.content().seen().end());
+    }
+  }
+  return rivals.size() == 1;
+}
+
 center::StoredAttempt describe(const Bundle& bundle) {
   center::StoredAttempt attempt;
   attempt.set_seal(bundle.seal.digest.bytes());
@@ -88,7 +103,8 @@ void Majority::write_until_final(const ContentWrite& content, bool repeat) {
 bool Majority::is_final(Saved saved, const Replies& replies) const {
   if (saved == Saved::conflict) {
     // A bare majority's votes for a rival can be lost with a disk, until that is confirmed.
-    return count_of(replies, Reply::OVERRULED) > 0 || count_of(replies, Reply::NO) == context_.center.replicas;
+    return count_of(replies, Reply::OVERRULED) > 0 ||
+           (count_of(replies, Reply::NO) == context_.center.replicas && has_one_rival(replies));
   }
   if (saved == Saved::tied) {
     // One that has not called it a tie may hold earlier votes, and with an excuse it can confirm them.
@@ -97,7 +113,7 @@ bool Majority::is_final(Saved saved, const Replies& replies) const {
              context_.witness.declared(replica).excused.empty();
     });
   }
-  return saved != Saved::unwitnessed && (saved != Saved::unavailable || count_of(replies, Reply::MAY_CHANGE) == 0);
+  return saved != Saved::unwitnessed && (saved != Saved::unavailable || !is_contested(replies));
 }
 
 void Majority::write_once(const ContentWrite& content, bool repeat, Written done) {
@@ -210,8 +226,9 @@ void Majority::write(Record proposal, Calls::Call call, Written done) {
   *call.request.mutable_write() = std::move(proposal);
   call.enough = [this](const Replies& replies) { return result_of(replies).has_value(); };
   call.done = [this, done = std::move(done)](const Replies& replies) {
-    const Saved undecided = count_of(replies, Reply::DISK_FULL) > 0 ? Saved::disk_full : Saved::unavailable;
-    done(result_of(replies).value_or(undecided), replies);
+    // Rivals that split the votes beside a full minority settle without it.
+    const bool needs_room = count_of(replies, Reply::DISK_FULL) > 0 && !is_contested(replies);
+    done(result_of(replies).value_or(needs_room ? Saved::disk_full : Saved::unavailable), replies);
   };
   calls_.start_all(std::move(call));
 }

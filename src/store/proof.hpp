@@ -44,6 +44,7 @@ class Proof {
   /// Why the last of the checks above failed.
   [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
   void override_wait() { overridden_ = true; }
+  [[nodiscard]] bool rests_on_all_replicas() const { return ground_ == Ground::all_replicas; }
   [[nodiscard]] bool rests_on_override() const { return ground_ == Ground::operator_override; }
 
  private:

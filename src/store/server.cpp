@@ -76,8 +76,11 @@ void Server::write(std::uint32_t from, const Record& proposal, const std::vector
 
 void Server::accept(std::uint32_t from, const Record& proposal, const std::vector<Blob>& blobs,
                     const Respond& respond) {
-  Reply reply =
-      with_verdict(split_votes_.qualify(proposal, judge(catalog_.get(proposal.name()), proposal, context_.boot)));
+  const Record own = catalog_.get(proposal.name());
+  Reply reply = with_verdict(split_votes_.qualify(proposal, judge(own, proposal, context_.boot)));
+  if (reply.verdict() == Reply::NO) {
+    *reply.add_records() = own;
+  }
   if (reply.verdict() != Reply::YES && reply.verdict() != Reply::CHANGED_TO_YES) {
     context_.count(reply.verdict() == Reply::ABSTAINED ? "abstained" : "voted_against");
     rows_.flush(respond_once_synced(std::move(reply), respond));
@@ -130,7 +133,7 @@ void Server::pull(const Request::Pull& pull, const Respond& respond) {
   }
   Reply page = catalog_.page_after(pull.cursor());
   page.set_carries_on(context_.carries_on);
-  hosts_.add_to(page);
+  hosts_.add_to(page, pull);
   if (page.records().empty() && !went_back) {
     respond(std::move(page));
     return;

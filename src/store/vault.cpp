@@ -229,6 +229,7 @@ class ReplicatedVault final : public Vault {
 
   void become_healthy() {
     context_.healthy = true;
+    hosts_.begin_tenure(catch_up_.rests_on_all_replicas());
     catalog_.keep_ages();
     for (const Record& record : catalog_.undecided()) {
       changed({}, record);

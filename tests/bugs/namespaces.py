@@ -3,8 +3,10 @@
 import functools
 import importlib
 import pickle
+import shutil
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import isolated
@@ -32,6 +34,12 @@ def mount_disk(folder, options):
     folder.mkdir(parents=True, exist_ok=True)
     subprocess.run(["mount", "-t", "tmpfs", "-o", f"{options},mode=700", "tmpfs", folder], check=True)
     return folder
+
+
+def fill_disks(disks):
+    for disk in disks:
+        with suppress(OSError), (disk / "ballast").open("ab") as ballast:
+            ballast.write(bytes(shutil.disk_usage(disk).total))
 
 
 def _inside(module, name):

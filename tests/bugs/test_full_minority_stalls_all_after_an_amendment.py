@@ -1,23 +1,15 @@
 """A replica whose disk cannot take an amendment stays under the old charter. It must hold up no snapshot."""
 
-import shutil
-from contextlib import suppress
 from pathlib import Path
 
 from amendments import approve, await_adoption, draft_command, write_cards
 from deployment import Deployment, synth
-from namespaces import in_namespaces, mount_disk
+from namespaces import fill_disks, in_namespaces, mount_disk
 from open_bugs import within
 
 DEADLINE_S = 100
 STALL_S = DEADLINE_S // 5
 """After which a caller turns to a sibling."""
-
-
-def fill(disks):
-    for disk in disks:
-        with suppress(OSError), (disk / "ballast").open("ab") as ballast:
-            ballast.write(bytes(shutil.disk_usage(disk).total))
 
 
 @in_namespaces
@@ -29,7 +21,7 @@ def test_snapshots_publish_at_once_beside_a_replica_of_each_center_that_is_left_
     with federation.running():
         # Each fill also takes the reserve that the replica has given up since the last.
         for snapshot in range(1, 40):
-            fill(disks)
+            fill_disks(disks)
             federation.must_publish(snapshot, through)
         draft = tmp_path / "next.toml"
         program.succeed(*draft_command(federation, write_cards(federation), draft, "--deadline", DEADLINE_S + 1))

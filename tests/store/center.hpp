@@ -57,6 +57,8 @@ class SimulatedCenter {
   void set_retention(std::uint32_t index, const Retention& retention) { own_retention_[index] = retention; }
   /// From its next start on, the replica runs on another host.
   void move(std::uint32_t index) { ++hosts_[index]; }
+  /// Its hosts are numbered from 0.
+  void move(std::uint32_t index, std::uint64_t host) { hosts_[index] = host; }
   void isolate(std::uint32_t index);
   std::uint32_t holders(const Blob& blob);
 

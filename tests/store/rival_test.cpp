@@ -60,6 +60,16 @@ TEST_F(Rivals, OneIsTakenWhileTheThirdReplicaIsDown) {
   EXPECT_THAT(race(0, 1), one_is_taken());
 }
 
+TEST_F(Rivals, OneIsTakenWhileTheThirdReplicasDiskIsFull) {
+  center.disk(2).set_full(true);
+  EXPECT_THAT(race(0, 1), one_is_taken());
+}
+
+TEST_F(Rivals, OneIsTakenWhileTheThirdReplicaHasNoRoomForBlobs) {
+  center.disk(2).refuse_blobs();
+  EXPECT_THAT(race(0, 1), one_is_taken());
+}
+
 TEST_F(Rivals, TheOneThatIsTakenStaysSoWhenTheThirdReplicaWakesAndVotes) {
   center.machine(2).pause();
   send(0, first);
@@ -137,6 +147,34 @@ TEST_F(Rivals, AreNotCalledTiedWhileAnAbsentWriterCanConfirmOne) {
   center.world.heal();
   center.world.run_for(5s);
   EXPECT_EQ(center.submit(0, 1, first), Saved::yes);
+}
+
+TEST_F(Rivals, AThirdContentIsNotToldOfAConflictThatBecomesATie) {
+  center.ledger.cut_off = {0, 1, 2};
+  center.settle(1, std::nullopt);
+  center.network.drop_if([](ReplicaId, ReplicaId, const auto& message) { return message.request().has_pull(); });
+  center.isolate(2);
+  send(0, first);
+  send(2, second);
+  center.world.run_for(20ms);
+  center.world.heal();
+  const Blob third = submission_of(1, 2);
+  EXPECT_EQ(center.submit(0, 1, third), Saved::unavailable);
+  center.network.drop_if({});
+  center.world.run_for(15s);
+  EXPECT_EQ(center.submit(0, 1, third), Saved::tied);
+}
+
+TEST_F(Rivals, OneThatAllHaveTakenBeatsAnotherThoughItsWriterDiedAfterTheSnapshotsEnd) {
+  center.settle(1, std::nullopt);
+  center.network.drop_if([](ReplicaId, ReplicaId, const auto& message) { return message.has_reply(); });
+  send(0, first);
+  center.world.run_for(100ms);
+  center.machine(0).crash();
+  center.network.drop_if({});
+  ASSERT_TRUE(center.start_all(5s));
+  EXPECT_EQ(center.submit(1, 1, second), Saved::conflict);
+  EXPECT_EQ(center.submit(1, 1, first), Saved::yes);
 }
 
 TEST_F(Rivals, NoneIsToldOfAConflictWithVotesThatMayYetBeLost) {

@@ -280,6 +280,24 @@ TEST_F(Witnessed, AReplicaThatHasMovedWaitsForEverySiblingAndOnlyOnce) {
   EXPECT_TRUE(recovers_from_a_power_cut());
 }
 
+TEST_F(Witnessed, ASiblingsDiskFromBeforeAMoveDoesNotMakeItAnother) {
+  center.move(2);
+  center.restart_with(2, {});
+  ASSERT_TRUE(center.start_all(2s));
+  center.world.run_for(10s);
+  EXPECT_TRUE(recovers_from_a_power_cut());
+}
+
+TEST_F(Witnessed, AMoveStaysSettledThroughLostDisksOnBothHosts) {
+  for (const std::uint64_t host : {0, 0, 1, 1}) {
+    center.move(2, host);
+    center.restart_with(2, {});
+    ASSERT_TRUE(center.start_all(2s));
+    center.world.run_for(10s);
+  }
+  EXPECT_TRUE(recovers_from_a_power_cut());
+}
+
 TEST_F(Witnessed, ASiblingThatLostItsDiskLearnsWhereAnAbsentReplicaRan) {
   center.machine(0).pause();
   center.restart_with(2, {});
@@ -292,6 +310,36 @@ TEST_F(Witnessed, ASiblingThatLostItsDiskLearnsWhereAnAbsentReplicaRan) {
   EXPECT_THAT(center.vault(0).wait().obstacle, HasSubstr("another machine"));
   center.vault(0).override_wait();
   EXPECT_TRUE(center.await_healthy(0));
+}
+
+TEST_F(Witnessed, ASiblingThatLostItsDiskLearnsWhereThoseRunThatItPolls) {
+  center.machine(1).pause();
+  center.network.drop_if([](ReplicaId from, ReplicaId, const Message& message) {
+    return from.index == 0 && message.request().has_pull();
+  });
+  center.restart_with(2, {});
+  ASSERT_TRUE(center.await_healthy(2, 5s));
+  center.move(0);
+  center.restart_with(0, {});
+  center.network.drop_if({});
+  EXPECT_FALSE(center.await_healthy(0, 1min));
+  EXPECT_THAT(center.vault(0).wait().obstacle, HasSubstr("another machine"));
+}
+
+TEST_F(Witnessed, AReturnToAnEarlierHostIsAMoveAndSoIsTheNext) {
+  const auto run_on = [this](std::uint64_t host, const simulation::SimulatedDisk::Image& disk) {
+    center.move(0, host);
+    center.restart_with(0, disk);
+    const bool is_healthy = center.await_healthy(0, 1min);
+    center.world.run_for(10s);
+    return is_healthy;
+  };
+  ASSERT_TRUE(run_on(1, {}));
+  const auto disk_of_host_1 = center.disk(0).image();
+  ASSERT_TRUE(run_on(0, old_disk));
+  center.machine(1).pause();
+  EXPECT_FALSE(run_on(1, disk_of_host_1));
+  EXPECT_THAT(center.vault(0).wait().obstacle, HasSubstr("another machine"));
 }
 
 TEST_F(Witnessed, TheSiblingsOfAReplicaThatHasMovedIgnoreItsOldProcess) {
