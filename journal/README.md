@@ -372,6 +372,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [tokens-behind-a-link-are-not-followed](tokens-behind-a-link-are-not-followed.md) | Dropped tokens went on working behind a symbolic link |
 | [unsaved-charter-is-never-retried](unsaved-charter-is-never-retried.md) | A charter that met a full disk was never saved again |
 | [up-passes-over-changed-files](up-passes-over-changed-files.md) | `up` passed over changed files |
+| [unsolvable-minor-island-refuses-the-snapshot](unsolvable-minor-island-refuses-the-snapshot.md) | A minor island with no solution made the whole snapshot late |
 | [up-stops-a-replica-over-a-stale-model](up-stops-a-replica-over-a-stale-model.md) | `up` stopped a healthy replica over a model that was no longer used |
 | [up-undoes-a-rollback-over-http](up-undoes-a-rollback-over-http.md) | `up` undoes a rollback that was made over HTTP |
 | [upgrade-reads-an-old-outage-on-a-twin-root](upgrade-reads-an-old-outage-on-a-twin-root.md) | After an upgrade, an outage read back on a twin root |

@@ -10,4 +10,4 @@ somewhere, so their collapses each got some 48 more exchanges.
 
 **Fix.** That question has its earlier measure again: a bus that falls far, or a line past its nose.
 
-**Test.** There is none of its own. `solve_study --each` on `stitched-62k` showed 52 exchanges for its two collapses without the fix, and 5 with it.
+**Test.** `ALargeNetworkNearItsNose.SeeksNoRootBeyondItsOrdinaryCollapses`. Its 37 collapses take 1,912 exchanges without the fix, and under 200 with it.

@@ -442,13 +442,19 @@ inline constexpr Extent switchback_extent{.buses = 160'000, .bytes = 16'000'000}
 inline constexpr Extent search_extent{.buses = 80'000, .bytes = 16'000'000};
 /// For each curve of a base case, and half as many for a direct start. Most end within a dozen, but not near a nose.
 inline constexpr int base_path_exchanges = 56;
+/// A base case that has taken this many with no solution may have none. Its later searches then begin beside it.
+inline constexpr int doubtful_base_exchanges = 32;
 /// A small network's fallback has at least this many, for its rounds of switching and its draws.
 inline constexpr int base_fallback_exchanges = 80;
 /// The hard outages that leave a batch together form this many groups, of which each takes one thread. A group has this
 /// many under way at a time, since each holds a few factorisations of its owner's area.
 inline constexpr int hard_outage_groups = 8;
 inline constexpr int group_window = 3;
+inline constexpr int modest_group_window = 12;
 inline constexpr int small_group_window = 32;
+/// A replica runs only a few groups at once, and a modest area's collapse can hold one for a hundred exchanges. So
+/// there this many outages share a group, and leave room for those that leave their batches later.
+inline constexpr int modest_group_fill = 8;
 /// Up to this many buses in each area and ties in all, a network's work does not matter.
 inline constexpr int small_area_buses = 100;
 inline constexpr int small_network_ties = 100;

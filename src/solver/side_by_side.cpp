@@ -8,6 +8,9 @@
 namespace tieline::solver {
 namespace {
 
+/// So many are worth waking other threads for, however small the area.
+constexpr int least_shared_questions = 8;
+
 bool is_about_a_large_island(const peer::Question& question) {
   return std::ranges::any_of(question.path().moves(), &peer::Move::wants_updates);
 }
@@ -35,7 +38,7 @@ Reply answer_each(const peer::Question& question, AnswerId id,
   std::vector<Reply> parts(questions.size());
   for_each_index(
       questions.size(), [&](int index) { parts[index] = answer_each(questions[index], id, answer_one); },
-      std::ranges::any_of(questions, is_about_a_large_island));
+      questions.size() >= least_shared_questions || std::ranges::any_of(questions, is_about_a_large_island));
   for (Reply& part : parts) {
     part.answer.clear_id();
     *reply.answer.mutable_several()->add_each() = std::move(part.answer);

@@ -82,7 +82,13 @@ struct Channel {
     void await_resume() const {}
   };
 
+  struct Pause : Wait {
+    [[nodiscard]] static bool await_ready() { return false; }
+  };
+
   Wait exchange() { return {this}; }
+  /// Lets one exchange of the jobs beside this one pass. If none of them asks, it never comes back.
+  Pause pause() { return {{this}}; }
 };
 
 /// Runs a coroutine from one exchange on its channel to the next.

@@ -90,6 +90,29 @@ TEST(Haste, EndsTheLastResortsOfAHopelessBaseCaseAndKeepsItsSuspect) {
   EXPECT_LT(hurried->base_case.exchanges, whole->base_case.exchanges / 2);
 }
 
+// No haste ends such a search, and in a minor island the whole snapshot waits for it.
+TEST(ABaseCaseWithNoSolution, HasItsLaterSearchesBesideTheFirst) {
+  synth::Options options;
+  options.areas = 3;
+  options.buses = 900;
+  options.ties = 12;
+  options.contingencies = 1;
+  const grid::Grid grid = synth::make_study(options).grid;
+  int exchanges = 0;
+  for (const double growth : {4, 5, 6, 8}) {
+    const Federation federation(grid, {});
+    ASSERT_EQ(federation.solve(drifted(grid, {}, 1))->base().refusal(), peer::REASON_NONE);
+    grid::Snapshot heavy;
+    for (int bus = 0; bus < std::ssize(grid.buses); ++bus) {
+      heavy.readings.push_back({grid::Field::bus_qd, bus, growth * grid.buses[bus].qd_mvar});
+    }
+    const auto run = federation.solve(heavy);
+    EXPECT_EQ(run->base().refusal(), peer::REASON_DIVERGED);
+    exchanges += run->base_case.exchanges;
+  }
+  EXPECT_LE(exchanges, 460) << "one after another they take 537";
+}
+
 /// The lines with the largest angles across them, of the ties or of the others.
 std::vector<grid::Branch> most_opened(const grid::Grid& grid, bool ties, std::size_t count) {
   std::vector<grid::Branch> lines;

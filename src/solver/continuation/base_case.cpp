@@ -68,9 +68,15 @@ class BaseCase {
   /// Earlier snapshots must not choose among the roots, of which several may be sound. So the last solution has a say
   /// only if no start that is always the same leads to one.
   Task<Verdict> solve() {
-    co_await search_afresh();
+    consider(co_await solve_directly(Start::MODEL));
+    if (!is_settled() || (problem_.is_small && sag_of(best_.point) > 0)) {
+      co_await search_side_by_side();
+    }
     if (problem_.has_last_solution && !is_answer(best_)) {
-      co_await search_from_last_solution();
+      if (!warm_) {
+        co_await search_warm(coordinator_.channel());
+      }
+      take_over(*warm_);
     }
     if (was_cut_short()) {
       co_return refusal();
@@ -91,10 +97,11 @@ class BaseCase {
   void give_up_hope() {
     is_hopeless_ = true;
     coordinator_.heed(haste_, Haste::ends_last_resorts, Haste::ends_last_resorts);
+    hurry_warm_search();
   }
   [[nodiscard]] bool is_hopeless() const { return is_hopeless_; }
   [[nodiscard]] bool has_met_a_solution() const { return best_.reason == peer::REASON_NONE; }
-  [[nodiscard]] bool was_cut_short() const { return coordinator_.was_cut_short(); }
+  [[nodiscard]] bool was_cut_short() const { return was_warm_search_cut_short_ || coordinator_.was_cut_short(); }
 
  private:
   [[nodiscard]] static bool is_answer(const Verdict& verdict) {
@@ -104,9 +111,69 @@ class BaseCase {
   /// A small network can afford to look beyond a sound root, unless that is ordinary and has headroom.
   [[nodiscard]] bool is_settled() const { return best_.is_sound() && (!problem_.is_small || rank_of(best_) >= 1); }
 
+  /// Where there is no solution every search runs to its end, and one after another they would outlast the deadline
+  /// between distant centers. So those that need no earlier result begin early. Results count in their turn alone.
+  Task<bool> search_side_by_side() {
+    Channel& channel = coordinator_.channel();
+    bool has_ended = false;
+    bool is_warm_under_way = false;
+    const auto is_doubtful = [this] { return coordinator_.exchanges() >= continuation::doubtful_base_exchanges; };
+    const auto from_flat = [&](Channel& own) -> Task<bool> {
+      while (!is_doubtful() || best_.is_sound() || has_begun_from_flat_) {
+        co_await own.pause();
+      }
+      co_return co_await relax_ahead_from_flat(own);
+    };
+    const auto from_last_solution = [&](Channel& own) -> Task<bool> {
+      while (!is_doubtful() || is_answer(best_) || !problem_.has_last_solution) {
+        co_await own.pause();
+      }
+      is_warm_under_way = true;
+      co_await search_warm(own);
+      is_warm_under_way = false;
+      co_return true;
+    };
+    const auto afresh = [&](Channel& own) -> Task<bool> {
+      coordinator_ = coordinator_.on(own);
+      has_ended = co_await search_afresh();
+      co_return true;
+    };
+    // The last may wait for the first, and must see its end in the same turn.
+    std::vector<std::function<Task<bool>(Channel&)>> jobs{from_flat, from_last_solution, afresh};
+    const std::function<bool(const bool&)> is_enough = [&](bool) {
+      return has_ended && (is_answer(best_) || !is_warm_under_way);
+    };
+    co_await side_by_side<bool>(channel, std::move(jobs), is_enough);
+    coordinator_ = coordinator_.on(channel);
+    co_return true;
+  }
+
+  /// It keeps its results apart, since they may not count.
+  Task<bool> search_warm(Channel& channel) {
+    warm_ = std::make_unique<BaseCase>(channel, problem_, haste_);
+    warm_->coordinator_.conclude_only_on_demand();
+    hurry_warm_search();
+    return warm_->search_from_last_solution();
+  }
+
+  /// That is brief and tells the suspects best, so it goes on for longer than the other last resorts.
+  void hurry_warm_search() {
+    if (warm_ && is_hopeless_) {
+      warm_->coordinator_.heed(haste_, Haste::ends_searches, Haste::ends_searches);
+    }
+  }
+
+  void take_over(const BaseCase& warm) {
+    consider(warm.best_, Standing::implausible);
+    ran_out_ = ran_out_ || warm.ran_out_;
+    was_warm_search_cut_short_ = warm.was_cut_short();
+    if (warm.origin_) {
+      origin_ = warm.origin_;
+      folded_ = warm.folded_;
+    }
+  }
+
   Task<bool> search_afresh() {
-    const int spent = coordinator_.exchanges();
-    consider(co_await solve_directly(Start::MODEL));
     co_await search_from(Start::MODEL);
     if (!is_settled()) {
       co_await follow_from_no_load();
@@ -118,8 +185,8 @@ class BaseCase {
       give_up_hope();
     }
     if (problem_.is_small && !is_settled()) {
-      co_await fall_back(std::max(continuation::lockstep_exchanges - (coordinator_.exchanges() - spent),
-                                  continuation::base_fallback_exchanges));
+      co_await fall_back(
+          std::max(continuation::lockstep_exchanges - coordinator_.exchanges(), continuation::base_fallback_exchanges));
     } else if (problem_.is_small && sag_of(best_.point) > 0) {
       co_await fall_back(continuation::brief_search_exchanges);
     } else if (!is_settled()) {
@@ -132,11 +199,7 @@ class BaseCase {
     co_return true;
   }
 
-  /// That is brief and tells the suspects best, so it goes on for longer than the other last resorts.
   Task<bool> search_from_last_solution() {
-    if (is_hopeless_) {
-      coordinator_.heed(haste_, Haste::ends_searches, Haste::ends_searches);
-    }
     const Verdict warm = co_await solve_directly(Start::LAST_SOLUTION);
     consider(warm);
     if (warm.lift && !warm.point.any(&Answer::has_shifted)) {
@@ -198,18 +261,22 @@ class BaseCase {
     folded_ = verdict.folded;
     consider(verdict, Standing::implausible);
     if (!is_done()) {
-      co_await relax_from(origin_);
+      consider(co_await relaxed(origin_));
     }
     co_return true;
+  }
+
+  Task<CheckedPoint> begin_at_no_load() {
+    if (problem_.prepare_no_load) {
+      co_await problem_.prepare_no_load(coordinator_.channel());
+    }
+    co_return co_await begin(problem_.start(Start::NO_LOAD));
   }
 
   /// First with all units sharing the imbalance: losses grow with the square of the load, and one
   /// reference bus could not take the difference on the way.
   Task<bool> follow_from_no_load() {
-    if (problem_.prepare_no_load) {
-      co_await problem_.prepare_no_load();
-    }
-    const CheckedPoint unloaded = co_await begin(problem_.start(Start::NO_LOAD));
+    const CheckedPoint unloaded = co_await begin_at_no_load();
     if (!unloaded) {
       co_return true;
     }
@@ -222,17 +289,45 @@ class BaseCase {
     // An area that resonates with its half ties can end that curve, but not a relaxation from the same flat voltages.
     if (!best_.is_sound()) {
       flat_ = co_await begin(unloaded->at, true);
-      co_await relax_from(flat_);
+      co_await relax_from_flat();
     }
     co_return true;
   }
 
-  Task<bool> relax_from(CheckedPoint start) {
-    if (start) {
-      coordinator_.set_budget(coordinator_.exchanges() + relaxation::most_exchanges);
-      consider(co_await relax(coordinator_, std::move(start), base_tolerance));
+  Task<bool> relax_from_flat() {
+    if (!std::exchange(has_begun_from_flat_, true)) {
+      consider(co_await relaxed(flat_));
+      co_return true;
     }
+    while (!relaxed_ahead_) {
+      co_await coordinator_.channel().pause();
+    }
+    coordinator_.catch_up(coordinator_.exchanges() + relaxed_ahead_->exchanges);
+    consider(*relaxed_ahead_);
     co_return true;
+  }
+
+  Task<bool> relax_ahead_from_flat(Channel& channel) {
+    has_begun_from_flat_ = true;
+    BaseCase ahead(channel, problem_, {});
+    ahead.coordinator_ = coordinator_.on(channel);
+    ahead.coordinator_.conclude_only_on_demand();
+    CheckedPoint start = co_await ahead.begin_at_no_load();
+    if (start) {
+      start = co_await ahead.begin(start->at, true);
+    }
+    const int before = ahead.coordinator_.exchanges();
+    relaxed_ahead_ = co_await ahead.relaxed(std::move(start));
+    relaxed_ahead_->exchanges = ahead.coordinator_.exchanges() - before;
+    co_return true;
+  }
+
+  Task<Verdict> relaxed(CheckedPoint start) {
+    if (!start) {
+      co_return Verdict{};
+    }
+    coordinator_.set_budget(coordinator_.exchanges() + relaxation::most_exchanges);
+    co_return co_await relax(coordinator_, std::move(start), base_tolerance);
   }
 
   /// A model whose angles leave out the vector groups has lines past a right angle, and is no start for Newton's
@@ -288,7 +383,11 @@ class BaseCase {
   CheckedPoint loaded_;  ///< Where the curve from no load has ended.
   CheckedPoint flat_;    ///< At 1 pu, and the angles of the vector groups.
   Verdict best_;
-  Verdict lower_;  ///< The last root on the lower branch that may have a twin.
+  Verdict lower_;                         ///< The last root on the lower branch that may have a twin.
+  std::unique_ptr<BaseCase> warm_;        ///< The search from the last solution, once it has begun.
+  std::optional<Verdict> relaxed_ahead_;  ///< From flat voltages.
+  bool has_begun_from_flat_ = false;
+  bool was_warm_search_cut_short_ = false;
   bool ran_out_ = false;
   bool is_overwhelmed_ = false;
   bool is_hopeless_ = false;

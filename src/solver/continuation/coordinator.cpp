@@ -121,7 +121,7 @@ void describe_nose(const Linearisation& point, std::span<const int> x_nodes, pee
 
 bool Coordinator::has_budget() const {
   if (parties_->slack_ends.must_restart() || exchanges_ >= budget_ ||
-      (extent_ && (traffic_->buses > extent_->buses || traffic_->work.bytes > extent_->bytes))) {
+      (extent_ && (searched_->buses > extent_->buses || searched_->bytes > extent_->bytes))) {
     return false;
   }
   const bool is_over_bound = (outage_ != OutageKey{} && !traffic_->work.is_within(continuation::outage_work)) ||
@@ -137,6 +137,7 @@ bool Coordinator::is_searching() const {
 
 void Coordinator::spend(Work work) {
   traffic_->work = traffic_->work + work;
+  searched_->bytes += work.bytes;
   if (snapshot_budget_) {
     snapshot_budget_->spend(work, is_searching());
   }
@@ -150,7 +151,7 @@ void Coordinator::charge_question(const Position& position, const EquivalentList
     buses += asked[party] ? parties_->others[party].guessed_buses : 0;
   }
   ++traffic_->questions;
-  traffic_->buses += buses;
+  searched_->buses += buses;
   spend({.cpu_us = std::llround(areas * continuation::area_cpu_us + buses * continuation::bus_cpu_us +
                                 continuation::x_node_pair_cpu_us * parties_->x_count * parties_->x_count)});
 }
@@ -368,7 +369,7 @@ peer::PathQuestion Coordinator::question_for(std::size_t party, const Equivalent
   question.set_outage(raw(outage_));
   *question.mutable_scope() = parties_->others[party].scope;
   question.set_known_jacobian(area.part_id);
-  question.set_concludes(request.concludes);
+  question.set_concludes(request.concludes && (concludes_on_the_way_ || request.is_last));
   if (request.nose) {
     describe_nose(*request.nose, parties_->others[party].x_nodes, question);
   }

@@ -73,8 +73,11 @@ class Coordinator {
     budget_ = exchanges;
     extent_.reset();
   }
-  /// Until the next budget is set, it also stops after this much more.
-  void limit_search(Extent more) { extent_ = {traffic_->buses + more.buses, traffic_->work.bytes + more.bytes}; }
+  /// Until the next budget is set, it also stops after this much more. Its own jobs count, but none beside it.
+  void limit_search(Extent more) {
+    extent_ = more;
+    searched_ = std::make_shared<Extent>();
+  }
   /// Counts the exchanges of others that ran beside each other on its channel.
   void catch_up(int exchanges) { exchanges_ = exchanges; }
   /// Of exchanges and work. A solve that must restart, by the parties' `slack_ends`, has none.
@@ -98,6 +101,10 @@ class Coordinator {
   /// From now on, they send whole Jacobians. An update is true only along the last few steps, which is too little to
   /// locate a limit.
   void ask_for_whole_jacobians() { wants_whole_jacobians_ = true; }
+
+  /// From now on, only `conclude` has the areas conclude. Two jobs must not do that in one exchange, since an answer
+  /// names one state.
+  void conclude_only_on_demand() { concludes_on_the_way_ = false; }
 
   /// Asks the areas of which nothing is known yet, and learns the island's range of slack. `restarts` takes all areas
   /// to the start of a path to their true equations, in drawn limit states unless `draw` is 0.
@@ -138,8 +145,7 @@ class Coordinator {
   /// Of all coordinators that run beside each other. A question that is repeated for a replica does not count.
   struct Traffic {
     Work work;
-    std::int64_t buses = 0;  ///< Of the areas that have moved.
-    int questions = 0;       ///< Those to several areas at once count as one.
+    int questions = 0;  ///< Those to several areas at once count as one.
     bool was_cut_short = false;
   };
 
@@ -170,9 +176,11 @@ class Coordinator {
   std::optional<SlackRange> slack_range_;
   bool stops_at_set_points_ = false;
   bool wants_whole_jacobians_ = false;
+  bool concludes_on_the_way_ = true;
   int exchanges_ = 0;
   int budget_ = 0;
   std::optional<Extent> extent_;
+  std::shared_ptr<Extent> searched_ = std::make_shared<Extent>();
   std::shared_ptr<Traffic> traffic_ = std::make_shared<Traffic>();
   std::shared_ptr<bool> has_lost_voltage_control_ = std::make_shared<bool>();
 };

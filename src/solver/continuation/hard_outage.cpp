@@ -30,33 +30,69 @@ bool is_rising(const Linearisation& point) {
   return highest > -lowest;
 }
 
-/// A nose may end a curve that never was the upper branch, as when a remote plant is replaced by its fixed output. A
-/// small network has looked beyond every nose already.
-bool may_hide_sound_root(const IslandProblem& problem, const CheckedPoint& start, const Verdict& verdict) {
-  return !verdict.is_root() && verdict.reason != peer::REASON_UNDETERMINED && !problem.is_small &&
-         (problem.confirms_every_nose() || falls_with_support(start->at));
+/// Then the plants may find a state further down.
+bool runs_upward(const Verdict& verdict) {
+  return verdict.reason == peer::REASON_COLLAPSE && is_rising(*verdict.point.point);
 }
 
-/// Lets the plants move toward their setpoints and then, if it is `thorough`, starts as a central solver would.
-Task<Verdict> seek_sound_root(Coordinator& coordinator, CheckedPoint start, bool thorough) {
-  coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
-  const Verdict relaxed = co_await relax(coordinator, start, outage_tolerance);
-  if (relaxed.is_sound() || !thorough) {
-    co_return relaxed;
-  }
-  coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
-  co_return co_await solve_as_central_solver(coordinator, start, outage_tolerance, rank_of);
+/// A nose may end a curve that never was the upper branch, as when a remote plant is replaced by its fixed output. A
+/// small network has looked beyond every nose already.
+bool nose_may_hide_sound_root(const IslandProblem& problem, const CheckedPoint& start) {
+  return !problem.is_small && (problem.confirms_every_nose() || falls_with_support(start->at));
 }
+
+/// It needs only the start, so it can run ahead, beside the curve. No part of it runs twice.
+class SoundRootSearch {
+ public:
+  explicit SoundRootSearch(CheckedPoint start) : start_(std::move(start)) {}
+
+  /// Lets the plants move toward their setpoints and then, if it is `thorough`, starts as a central solver would.
+  Task<Verdict> run(Coordinator& coordinator, bool thorough) {
+    if (!relaxed_) {
+      coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
+      relaxed_ = co_await relax(coordinator, start_, outage_tolerance);
+    }
+    if (relaxed_->is_sound() || !thorough) {
+      co_return *relaxed_;
+    }
+    if (!central_) {
+      coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
+      central_ = co_await solve_as_central_solver(coordinator, start_, outage_tolerance, rank_of);
+    }
+    co_return *central_;
+  }
+
+  /// Tries plants as the one that holds its voltage, if the curve to that `end` may have left none. Long steps check no
+  /// point just where the last plant reaches its limit.
+  Task<Verdict> regain_control(Coordinator& coordinator, Verdict end, bool is_small) {
+    const bool may_lose_control =
+        !is_small && !end.is_root() && rests_on_few_plants(end.furthest ? end.furthest : start_);
+    if (!coordinator.has_lost_voltage_control() && !may_lose_control) {
+      co_return Verdict{};
+    }
+    if (!regained_) {
+      regained_ = co_await regain_voltage_control(coordinator, start_, outage_tolerance);
+    }
+    co_return *regained_;
+  }
+
+ private:
+  CheckedPoint start_;
+  std::optional<Verdict> relaxed_;
+  std::optional<Verdict> central_;
+  std::optional<Verdict> regained_;
+};
 
 /// The upper branch comes before the state that is connected to the base case.
 Task<Verdict> on_upper_branch(Coordinator& coordinator, CheckedPoint start, Verdict verdict,
-                              const IslandProblem& problem) {
+                              const IslandProblem& problem, SoundRootSearch& search) {
   verdict = co_await with_standing(coordinator, std::move(verdict));
   if (verdict.is_sound()) {
     co_return verdict;
   }
   Verdict found;
-  if (has_left_upper_branch(verdict) || may_hide_sound_root(problem, start, verdict)) {
+  const bool is_nose = !verdict.is_root() && verdict.reason != peer::REASON_UNDETERMINED;
+  if (has_left_upper_branch(verdict) || (is_nose && nose_may_hide_sound_root(problem, start))) {
     found = co_await upper_twin_of(coordinator, verdict, outage_tolerance);
     const bool is_twinless = found.standing == Standing::twinless;
     if (is_twinless) {
@@ -65,17 +101,13 @@ Task<Verdict> on_upper_branch(Coordinator& coordinator, CheckedPoint start, Verd
       verdict = found;
     }
     if (!found.is_sound()) {
-      found = co_await seek_sound_root(coordinator, start, !is_twinless);
+      found = co_await search.run(coordinator, !is_twinless);
     }
-  } else if (verdict.reason == peer::REASON_COLLAPSE && !problem.is_small && is_rising(*verdict.point.point)) {
-    // Where the voltages run upward, the plants may find a state further down.
-    found = co_await seek_sound_root(coordinator, start, false);
+  } else if (!problem.is_small && runs_upward(verdict)) {
+    found = co_await search.run(coordinator, false);
   }
-  // Long steps check no point just where the last plant reaches its limit.
-  const bool may_lose_control =
-      !problem.is_small && !verdict.is_root() && rests_on_few_plants(verdict.furthest ? verdict.furthest : start);
-  if (!found.is_sound() && (coordinator.has_lost_voltage_control() || may_lose_control)) {
-    found = co_await regain_voltage_control(coordinator, start, outage_tolerance);
+  if (!found.is_sound()) {
+    found = co_await search.regain_control(coordinator, verdict, problem.is_small);
   }
   if (found.is_sound() && (found.reason == peer::REASON_NONE || verdict.reason == peer::REASON_UNDETERMINED)) {
     co_return found;
@@ -93,15 +125,27 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
   if (!start) {
     co_return Verdict{};
   }
+  SoundRootSearch search(start);
+  const Foresight search_ahead = [&](Coordinator& each, Verdict proposed) -> Task<Verdict> {
+    const bool thorough = nose_may_hide_sound_root(problem, start);
+    Verdict found;
+    if (thorough || runs_upward(proposed)) {
+      found = co_await search.run(each, thorough);
+    }
+    if (!found.is_sound()) {
+      co_await search.regain_control(each, proposed, problem.is_small);
+    }
+    co_return Verdict{};
+  };
   Verdict verdict;
   if (problem.is_small) {
     verdict = co_await solve_in_lockstep(coordinator, problem, start);
   } else {
-    verdict = co_await solve_in_long_steps(coordinator, problem, start);
+    verdict = co_await solve_in_long_steps(coordinator, problem, start, search_ahead);
   }
   verdict = co_await with_standing(coordinator, std::move(verdict), !problem.is_modest);
   if (problem.is_modest || verdict.standing != Standing::twinless) {
-    verdict = co_await on_upper_branch(coordinator, start, std::move(verdict), problem);
+    verdict = co_await on_upper_branch(coordinator, start, std::move(verdict), problem, search);
   }
   // Even a sound root need not be the one that the whole search would have chosen.
   if (coordinator.was_cut_short()) {

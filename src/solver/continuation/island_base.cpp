@@ -42,7 +42,7 @@ class TiedIsland {
         std::ranges::all_of(parties_->others, [&](const auto& each) { return outlines_.at(each.center).is_small(); });
     IslandProblem problem{parties_, is_small, [this](Start::Kind kind) { return start(kind); }};
     problem.has_last_solution = midpoint_voltages(Start::LAST_SOLUTION) != midpoint_voltages(Start::MODEL);
-    problem.prepare_no_load = [&] { return learn_no_load_angles(channel); };
+    problem.prepare_no_load = [this](Channel& own) { return learn_no_load_angles(own); };
     problem.handover.haste = std::move(haste);
     const Verdict verdict = co_await solve_base_case(channel, problem);
     peer::BaseResult result;

@@ -29,7 +29,7 @@ struct IslandProblem {
   bool has_last_solution = false;    ///< Of a base case: that start is not just the model's.
 
   /// Comes before a start from no load, if that needs an exchange.
-  std::function<Task<bool>()> prepare_no_load;
+  std::function<Task<bool>(Channel&)> prepare_no_load;
 
   /// That takes tens of exchanges and some megabytes. Without a series capacitor a curve hardly ever doubles back.
   [[nodiscard]] bool confirms_every_nose() const { return is_modest && has_series_capacitor; }

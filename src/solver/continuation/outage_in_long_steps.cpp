@@ -74,8 +74,8 @@ bool shows_nothing(const Verdict& nose) {
 
 class OutageInLongSteps {
  public:
-  OutageInLongSteps(Coordinator& coordinator, const IslandProblem& problem, CheckedPoint start)
-      : coordinator_(coordinator), problem_(problem), start_(std::move(start)) {}
+  OutageInLongSteps(Coordinator& coordinator, const IslandProblem& problem, CheckedPoint start, Foresight foresight)
+      : coordinator_(coordinator), problem_(problem), start_(std::move(start)), foresight_(std::move(foresight)) {}
 
   Task<Verdict> solve() {
     coordinator_.set_budget(continuation::outage_exchanges - problem_.handover.exchanges);
@@ -83,6 +83,7 @@ class OutageInLongSteps {
     if (verdict.is_root() && !verdict.has_strayed) {
       co_return verdict;
     }
+    proposed_ = verdict;
     if (!problem_.confirms_every_nose() && verdict.is_root()) {
       verdict = co_await keep_to_curve(std::move(verdict), start_);
     } else if (!problem_.confirms_every_nose() && verdict.reason != peer::REASON_UNDETERMINED) {
@@ -107,7 +108,13 @@ class OutageInLongSteps {
   Task<Verdict> in_lockstep() {
     has_run_in_lockstep_ = true;
     coordinator_.ask_for_whole_jacobians();
-    return solve_in_lockstep(coordinator_, problem_, start_);
+    std::vector<Job<Verdict>> jobs{[this](Coordinator& each) { return solve_in_lockstep(each, problem_, start_); }};
+    if (!proposed_.is_root()) {
+      jobs.emplace_back([this](Coordinator& each) { return foresight_(each, proposed_); });
+    }
+    const std::function<bool(const Verdict&)> is_root = &Verdict::is_root;
+    std::vector<Verdict> found = co_await in_parallel(coordinator_, std::move(jobs), is_root);
+    co_return std::move(found.front());
   }
 
   Task<Verdict> follow_from(CheckedPoint point, double widest_share = 1) {
@@ -206,13 +213,16 @@ class OutageInLongSteps {
   Coordinator& coordinator_;
   const IslandProblem& problem_;
   CheckedPoint start_;
+  Foresight foresight_;
+  Verdict proposed_;  ///< By long steps.
   bool has_run_in_lockstep_ = false;
 };
 
 }  // namespace
 
-Task<Verdict> solve_in_long_steps(Coordinator& coordinator, const IslandProblem& problem, CheckedPoint start) {
-  OutageInLongSteps outage(coordinator, problem, std::move(start));
+Task<Verdict> solve_in_long_steps(Coordinator& coordinator, const IslandProblem& problem, CheckedPoint start,
+                                  Foresight foresight) {
+  OutageInLongSteps outage(coordinator, problem, std::move(start), std::move(foresight));
   co_return co_await outage.solve();
 }
 

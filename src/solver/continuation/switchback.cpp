@@ -117,24 +117,30 @@ bool leaps_past_headroom(const Verdict& nose, const Verdict& past) {
 
 Task<CheckedPoint> pass_in_lockstep(Coordinator& coordinator, Verdict verdict, bool searches) {
   const double share = std::min(1.0, verdict.furthest->nearest_parameter() + continuation::switchback_share);
-  const int budget = coordinator.budget();
-  const auto allow_one_stage = [&] {
-    coordinator.set_budget(std::min(coordinator.exchanges() + continuation::switchback_exchanges, budget));
+  coordinator.set_budget(std::min(coordinator.exchanges() + continuation::switchback_exchanges, coordinator.budget()));
+  const Job<WayRound> go_round = [&](Coordinator& each) -> Task<WayRound> {
+    if (verdict.reason == peer::REASON_UNDETERMINED) {
+      co_return WayRound{};
+    }
+    co_return co_await follow_round_nose(each, verdict, rough_tolerance, share);
   };
-  WayRound round;
-  if (verdict.reason != peer::REASON_UNDETERMINED) {
-    allow_one_stage();
-    round = co_await follow_round_nose(coordinator, verdict, rough_tolerance, share);
-  }
-  Verdict past = std::move(round.past);
+  Verdict nearest;
+  const Job<WayRound> search = [&](Coordinator& each) -> Task<WayRound> {
+    if (searches) {
+      each.limit_search(continuation::switchback_extent);
+      Switchback switchback(each, verdict.furthest, share);
+      nearest = co_await switchback.run();
+    }
+    co_return WayRound{};
+  };
   // A curve that runs far back in the share can pass by a nearer state.
-  if (searches && (!is_connected(past) || round.least_share < verdict.margin - continuation::margin_resolution / 4)) {
-    allow_one_stage();
-    coordinator.limit_search(continuation::switchback_extent);
-    Switchback switchback(coordinator, verdict.furthest, share);
-    Verdict nearest = co_await switchback.run();
-    past = is_connected(nearest) || !past.point ? std::move(nearest) : std::move(past);
-  }
+  const std::function<bool(const WayRound&)> suffices = [&](const WayRound& round) {
+    return is_connected(round.past) && round.least_share >= verdict.margin - continuation::margin_resolution / 4;
+  };
+  std::vector<Job<WayRound>> jobs{go_round, search};
+  const std::vector<WayRound> ways = co_await in_parallel(coordinator, std::move(jobs), suffices);
+  const WayRound& round = ways.front();
+  const Verdict& past = !suffices(round) && (is_connected(nearest) || !round.past.point) ? nearest : round.past;
   co_return past.point && !leaps_past_headroom(verdict, past) ? past.point : CheckedPoint{};
 }
 

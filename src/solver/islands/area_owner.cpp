@@ -51,35 +51,52 @@ class WholeBatch final : public Conductor {
   }
 };
 
+struct GroupSize {
+  std::size_t fill = 0;    ///< So many go into one group before another is formed.
+  std::size_t window = 0;  ///< So many of a group are under way at a time.
+};
+
+GroupSize group_size_of(const Network& network) {
+  if (!is_modest(network)) {
+    return {1, continuation::group_window};
+  }
+  return {continuation::modest_group_fill,
+          static_cast<std::size_t>(is_small(network) ? continuation::small_group_window
+                                                     : continuation::modest_group_window)};
+}
+
 /// Lets the hard outages that a conductor hands on share their exchanges, in a few groups that each take one thread.
 class Grouping final : public Conductor {
  public:
-  Grouping(std::shared_ptr<Conductor> batch, std::size_t window, Handover so_far)
-      : batch_(std::move(batch)), window_(window), so_far_(std::move(so_far)) {}
+  Grouping(std::shared_ptr<Conductor> batch, GroupSize size, Handover so_far)
+      : batch_(std::move(batch)), size_(size), so_far_(std::move(so_far)) {}
 
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override {
     Step step = batch_->advance(answers, own_id);
-    std::vector<std::vector<std::shared_ptr<Conductor>>> groups(continuation::hard_outage_groups);
     so_far_.exchanges += answers.empty() ? 0 : 1;
-    std::size_t hard = 0;
+    std::vector<std::shared_ptr<Conductor>> hard;
     for (std::shared_ptr<Conductor>& offshoot : std::exchange(step.offshoots, {})) {
       if (auto* outage = dynamic_cast<OutageConductor*>(offshoot.get())) {
         outage->set_handover(so_far_);
-        groups[hard++ % groups.size()].push_back(std::move(offshoot));
+        hard.push_back(std::move(offshoot));
       } else {
-        step.offshoots.push_back(std::make_shared<Grouping>(std::move(offshoot), window_, so_far_));
+        step.offshoots.push_back(std::make_shared<Grouping>(std::move(offshoot), size_, so_far_));
       }
     }
-    for (std::size_t group = 0; group < std::min(hard, groups.size()); ++group) {
-      step.offshoots.insert(step.offshoots.begin(),
-                            std::make_shared<ConductorGroup>(std::move(groups[group]), window_));
+    std::vector<std::vector<std::shared_ptr<Conductor>>> groups(
+        std::min<std::size_t>((hard.size() + size_.fill - 1) / size_.fill, continuation::hard_outage_groups));
+    for (std::size_t index = 0; index < hard.size(); ++index) {
+      groups[index % groups.size()].push_back(std::move(hard[index]));
+    }
+    for (std::vector<std::shared_ptr<Conductor>>& members : groups) {
+      step.offshoots.insert(step.offshoots.begin(), std::make_shared<ConductorGroup>(std::move(members), size_.window));
     }
     return step;
   }
 
  private:
   std::shared_ptr<Conductor> batch_;
-  std::size_t window_;
+  GroupSize size_;
   Handover so_far_;
 };
 
@@ -167,9 +184,7 @@ std::shared_ptr<Conductor> AreaOwner::conduct(std::size_t batch) const {
       (number >= first_untied_island ? whole->untied : whole->rest.offshoots).push_back(std::move(lanes));
     }
   }
-  const bool is_small = solver::is_small(*map_->area().whole().network);
-  return std::make_shared<Grouping>(std::move(whole),
-                                    is_small ? continuation::small_group_window : continuation::group_window,
+  return std::make_shared<Grouping>(std::move(whole), group_size_of(*map_->area().whole().network),
                                     Handover{.budget = budget_, .haste = haste_});
 }
 
