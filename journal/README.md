@@ -349,6 +349,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [solvable-outage-undetermined-by-the-cut](solvable-outage-undetermined-by-the-cut.md) | A solvable outage left undetermined by the cut |
 | [sound-peers-called-malformed](sound-peers-called-malformed.md) | Sound peers were called malformed |
 | [sound-snapshots-refused-for-ever](sound-snapshots-refused-for-ever.md) | Sound snapshots refused for ever |
+| [stale-charter-hides-why-a-restore-fails](stale-charter-hides-why-a-restore-fails.md) | A stale charter hides why a restore fails |
 | [stale-opinion-erases-solutions](stale-opinion-erases-solutions.md) | Two wrong limits that never met erased a solution |
 | [stalled-peer-is-dropped](stalled-peer-is-dropped.md) | A live peer that stalled for 5 s was dropped |
 | [standby-dc-line-with-swapped-limits](standby-dc-line-with-swapped-limits.md) | A standby DC line with swapped limits was published out of balance |

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/trim.hpp>
+#include <limits>
 
 #include "base/check.hpp"
 #include "base/files.hpp"
@@ -106,7 +107,12 @@ DataConfig data_config(const fs::path& file, const TomlTable& table, std::option
   DataConfig config{.federation_file = table.path("federation")};
   config.federation = charter ? std::move(*charter) : read_federation(config.federation_file);
   const Center& center = center_named_in(table, config.federation.membership);
-  config.self = {center.id, static_cast<std::uint32_t>(table.integer("replica", 0, center.replicas - 1))};
+  const std::int64_t index = table.integer("replica", 0, std::numeric_limits<std::int32_t>::max());
+  if (index >= center.replicas) {
+    table.refuse("replica", fmt::format("must be from 0 to {}; if the center has grown, {} is out of date",
+                                        center.replicas - 1, config.federation_file.string()));
+  }
+  config.self = {center.id, static_cast<std::uint32_t>(index)};
   config.data_dir = table.path("data_dir");
   config.named_data_dir = fs::canonical(fs::absolute(file).parent_path()) / table.text("data_dir");
   config.settings_file = fs::canonical(file);

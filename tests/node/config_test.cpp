@@ -107,7 +107,7 @@ TEST(Config, EachMistakeIsNamedWithItsFileAndLine) {
            {shared, "BEGIN CERT", "BEGIN", ":14: 'authority' is not a PEM certificate"},
            {own, "data_dir", "datadir", ":6: 'datadir' is not a setting"},
            {own, "replica = 0\n", "", "'replica' is missing"},
-           {own, "replica = 0", "replica = 2", ":5: 'replica' must be from 0 to 1"},
+           {own, "replica = 0", "replica = 2", ":5: 'replica' must be from 0 to 1; if the center has grown"},
            {own, "center = \"a\"", "center = \"c\"", ":4: 'center' names no center"},
            {own, "replica-0.pem", "replica-1.pem", ":8: 'certificate' was not issued to replica 0"},
            {own, "replica-0.key", "replica-1.key", ":9: 'private_key' is not the key of the certificate"},
