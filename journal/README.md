@@ -252,6 +252,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [margin-depends-on-the-last-snapshot](margin-depends-on-the-last-snapshot.md) | A margin of 0 for 0.41 |
 | [margin-of-a-large-network-passes-a-turn](margin-of-a-large-network-passes-a-turn.md) | A large network's long steps can pass over a turn |
 | [margin-out-without-a-series-capacitor](margin-out-without-a-series-capacitor.md) | An update of a Jacobian gave the determinant the wrong sign |
+| [margin-too-high-on-a-low-power-feeder](margin-too-high-on-a-low-power-feeder.md) | A feeder of little power got a margin past its nose |
+| [margin-too-low-in-long-steps](margin-too-low-in-long-steps.md) | A margin was cut to fit a last state far before the nose |
 | [margin-wrong-without-series-capacitors](margin-wrong-without-series-capacitors.md) | Long steps passed the first nose in networks of plain lines |
 | [meshed-feeders-all-take-the-general-path](meshed-feeders-all-take-the-general-path.md) | Rings of cables sent nearly every outage down the general path |
 | [metrics-mislead-after-a-start](metrics-mislead-after-a-start.md) | The metrics misled after a start |

@@ -13,4 +13,7 @@ the snapshot's bound would leave most of them `undetermined`.
 Up to 8,000 buses and about 100 ties, a doubtful nose [now gets lockstep](margin-wrong-without-series-capacitors.md), which cures the case with 1,500 idle buses. With 8,000
 at the owner, that bug's five lines of `case59` still give 0.76 for 0.517. Waypoints alone could show a turn there for one exchange, but not place it, and the largest study has no time for one more.
 
+Two cheaper signs were measured. How far the X-nodes have moved does not tell when to check waypoints: in that case it is 0.003 pu, as in most ordinary collapses.
+[A last state that does not hold](margin-too-low-in-long-steps.md) marks 3 of 203 collapses of the drawn studies. Lockstep for those would cost seconds in one snapshot of five, so their margins stand unconfirmed.
+
 Test: `tests/bugs/test_margin_of_a_large_network_passes_a_turn.py`.

@@ -24,10 +24,15 @@ def strained(name):
     return replace(case, bus=case.bus | {"area": np.array(list(strain["areas"]), float)})
 
 
+def check_collapse(program, folder, case, outage, margin, *options):
+    write_case(case, folder / "case.m")
+    write_outages({"outage": outage}, folder / "contingencies.csv")
+    with Deployment(program, folder, folder, "--replicas", 1, *options).running() as federation:
+        assessment = publish(federation, 1)
+        promised(collapses_at(assessment, "outage", margin), assessment.outages["outage"])
+
+
 def check_margin(program, folder, name, idle_buses, idle_row=0):
     strain = STRAINS[name]
-    write_case(with_idle_buses(strained(name), idle_buses, idle_row), folder / "case.m")
-    write_outages({"outage": list(map(tuple, strain["outage"]))}, folder / "contingencies.csv")
-    with Deployment(program, folder, folder, "--replicas", 1, *strain["options"]).running() as federation:
-        assessment = publish(federation, 1)
-        promised(collapses_at(assessment, "outage", strain["margin"]), assessment.outages["outage"])
+    case = with_idle_buses(strained(name), idle_buses, idle_row)
+    check_collapse(program, folder, case, list(map(tuple, strain["outage"])), strain["margin"], *strain["options"])

@@ -25,6 +25,11 @@ bool holds(const CheckedPoint& point) {
 
 }  // namespace
 
+bool bears_out(const CheckedPoint& last, double margin) {
+  return last && (last->at.parameter == 0 || holds(last)) &&
+         margin - last->at.parameter <= continuation::margin_accuracy;
+}
+
 Task<CheckedPoint> last_state_that_holds(Coordinator& coordinator, CheckedPoint start, Verdict collapse) {
   CheckedPoint here = collapse.point;
   CheckedPoint best = here;

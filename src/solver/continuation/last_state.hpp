@@ -11,4 +11,8 @@ namespace tieline::solver {
 /// curve. The curve began at `start`.
 Task<CheckedPoint> last_state_that_holds(Coordinator& coordinator, CheckedPoint start, Verdict collapse);
 
+/// That state does hold, and so near the margin that the margin needs no correction. Otherwise the points that
+/// bracketed the nose were further from the curve than they seemed.
+bool bears_out(const CheckedPoint& last, double margin);
+
 }  // namespace tieline::solver

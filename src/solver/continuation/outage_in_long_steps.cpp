@@ -145,8 +145,13 @@ class OutageInLongSteps {
   /// Long steps that have stumbled may have passed an earlier nose, and a probe looks only forward.
   Task<Verdict> judge_nose(Verdict nose) {
     bool needs_lockstep = can_afford_lockstep(problem_, start_);
+    std::optional<Verdict> held;
     if (needs_lockstep && !is_flat(nose) && !is_contested(nose)) {
-      needs_lockstep = co_await may_turn_sooner(coordinator_, start_, nose.margin);
+      held = co_await with_last_state(nose);
+      needs_lockstep = nose.reason == peer::REASON_COLLAPSE && !bears_out(held->point, nose.margin);
+      if (!needs_lockstep) {
+        needs_lockstep = co_await may_turn_sooner(coordinator_, start_, nose.margin);
+      }
     }
     if (needs_lockstep) {
       const Verdict exact = co_await in_lockstep();
@@ -154,17 +159,19 @@ class OutageInLongSteps {
         co_return exact;
       }
     }
-    co_return co_await test_nose(std::move(nose));
+    // The areas may drop the factors of a path that waits, and the last state should not depend on that.
+    if (!held) {
+      held = co_await with_last_state(nose);
+    }
+    co_return co_await test_nose(std::move(nose), std::move(*held));
   }
 
   /// A nose stands if it is steep and uncontested, or if a probe beyond it gives up by itself. A state beyond it may
   /// lead to a root. Anything else is undetermined.
-  Task<Verdict> test_nose(Verdict nose) {
+  Task<Verdict> test_nose(Verdict nose, Verdict held) {
     const double share = std::min(
         1.0, is_flat(nose) ? std::max(nose.furthest->nearest_parameter(), 0.0) + 2 * continuation::margin_accuracy
                            : nose.margin + continuation::margin_accuracy);
-    // The areas may drop the factors of a path that waits, and the last state should not depend on that.
-    const Verdict held = co_await with_last_state(nose);
     if (is_flat(nose) || is_contested(nose)) {
       coordinator_.set_budget(coordinator_.exchanges() + continuation::brief_search_exchanges);
       const Verdict past = co_await probe_beyond(nose, share);
