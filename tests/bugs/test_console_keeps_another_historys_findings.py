@@ -1,25 +1,14 @@
 """A console that stays open shows the history that its replica has now."""
 
 import pytest
+from console_page import comes_to_show
 from deployment import Deployment
-from open_bugs import promised, within
-from selenium.common.exceptions import WebDriverException
+from open_bugs import promised
 from tiny import Network
 
 from harness.browser import chromium
-from harness.replica import PATIENCE_S
 
 SHOWN = 5
-
-
-def comes_to_show(browser, section, holds):
-    def is_shown():
-        try:
-            return holds(browser.find_element("css selector", section).text)
-        except WebDriverException:  # The page is being drawn or loaded.
-            return False
-
-    return within(PATIENCE_S, is_shown)
 
 
 @pytest.mark.parametrize("published", [SHOWN, SHOWN - 1, None])

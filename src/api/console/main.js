@@ -34,12 +34,12 @@ function tick() {
   document.title = `${alarmed ? "⚠ " : ""}Tieline ${status?.center ?? ""}`;
 }
 
-/** Gives null where there is no such thing, or no longer, or it is too large. */
+/** Gives null where there is no such thing, or no longer. */
 async function getIfAny(path) {
   try {
     return await get(path);
   } catch (error) {
-    if ([404, 410, 413].includes(error.status)) {
+    if ([404, 410].includes(error.status)) {
       return null;
     }
     throw error;
@@ -60,12 +60,13 @@ async function readArea(snapshot) {
   }
 }
 
+/** It only marks what is new, so no failure to read it holds the latest solution back. */
 async function previousArea(snapshot) {
   const before = view.status.recent.find((state) => state.state === "published" && state.snapshot < snapshot);
   if (!before || before.snapshot === view.latest?.area.snapshot) {
     return view.latest?.area.unlisted ? null : view.latest?.area ?? null;
   }
-  return getIfAny(`/v1/solutions/${before.snapshot}/area?lists=violations&allow_stale=true`);
+  return get(`/v1/solutions/${before.snapshot}/area?lists=violations&allow_stale=true`).catch(() => null);
 }
 
 /** After a restore, or with another federation at this address. Only a stale answer can go back in one history. */
