@@ -139,6 +139,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [archive-under-an-old-replica](archive-under-an-old-replica.md) | archive took solutions away from a replica that still ran 0.3.0 |
 | [areas-on-references-of-their-own-refused](areas-on-references-of-their-own-refused.md) | Models whose angles had different references could be refused |
 | [backlog-of-refusals-is-late](backlog-of-refusals-is-late.md) | A backlog of refusals came late |
+| [backup-lacks-a-just-confirmed-model](backup-lacks-a-just-confirmed-model.md) | A backup lacked a model that had just been confirmed |
 | [backup-of-a-parted-replica-is-called-whole](backup-of-a-parted-replica-is-called-whole.md) | A backup of a parted replica was called whole |
 | [backup-of-a-replica-that-cannot-write](backup-of-a-replica-that-cannot-write.md) | A backup of a read-only disk was called whole |
 | [backup-takes-a-running-replica-for-stopped](backup-takes-a-running-replica-for-stopped.md) | `backup` took a replica that gave no answer for a stopped one |
@@ -166,6 +167,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [console-drops-the-refusal-banner](console-drops-the-refusal-banner.md) | The console dropped the banner of a refusal |
 | [console-keeps-another-historys-findings](console-keeps-another-historys-findings.md) | The console kept another history's findings |
 | [console-no-banner-for-dark-island](console-no-banner-for-dark-island.md) | The console had no banner for a dark island |
+| [console-withholds-a-solution-for-the-one-before](console-withholds-a-solution-for-the-one-before.md) | The console withheld a solution for the one before |
 | [continent-is-late-after-the-fixes](continent-is-late-after-the-fixes.md) | The fixes made `continent-250k` miss its deadline |
 | [converter-starts-to-hold-voltage](converter-starts-to-hold-voltage.md) | Outages ignored a DC setpoint that only the snapshot gave |
 | [cut-collapses-the-pace](cut-collapses-the-pace.md) | A cut to some peers collapsed the pace to all others |

@@ -126,8 +126,10 @@ void Calls::in_turn(node::Wanted wanted, node::Answered<Text> done, std::functio
   });
 }
 
-void Calls::health(Request& /*request*/, const Respond& respond) {
-  desk_.check_health([self = shared_from_this(), respond](std::optional<node::Hindrance> hindrance) {
+void Calls::health(Request& request, const Respond& respond) {
+  const auto check =
+      request.query.flag("synced").value_or(false) ? &node::Desk::check_synced : &node::Desk::check_health;
+  (desk_.*check)([self = shared_from_this(), respond](std::optional<node::Hindrance> hindrance) {
     Response response;
     if (hindrance) {
       response = failure(node::not_caught_up());

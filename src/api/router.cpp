@@ -149,7 +149,7 @@ class Router final : public Service {
 
 const std::vector<Route>& routes() {
   static const std::vector<Route> all = {
-      {"GET", "/v1/health", std::nullopt, {}, 0, &Calls::health, std::nullopt},
+      {"GET", "/v1/health", std::nullopt, {"synced"}, 0, &Calls::health, std::nullopt},
       {"GET", "/v1/status", Role::read, {}, 0, &Calls::status},
       {"GET", "/v1/charter", Role::read, {}, 0, &Calls::charter},
       // A registration's first step, which readers must not crowd out.

@@ -19,6 +19,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr int unknown_parameter = 400;
 constexpr int unavailable = 503;
 
 struct BackupOptions {
@@ -48,8 +49,7 @@ bool runs_unhealthy(const Response& health, const node::DataConfig& config) {
 
 /// A disk cannot tell what it has missed, but a replica that is healthy has just heard from a majority of its center.
 /// Gives the last answer, which has the status 0 if the replica gave none.
-Response await_health(const std::filesystem::path& file, const node::DataConfig& config) {
-  Client client({.url = url_of(file, config), .authority_pem = config.card().authority_pem});
+Response await_health(Client& client, const node::DataConfig& config) {
   const auto give_up = std::chrono::steady_clock::now() + 10s;
   while (true) {
     Response health = client.get("/v1/health", 10s);
@@ -75,6 +75,21 @@ void await_sync(const node::DataConfig& config, const Response& health) {
   }
 }
 
+std::runtime_error may_be_behind(const Response& health) {
+  return std::runtime_error(
+      fmt::format("no backup was made, since this replica may lack what its center has saved: {}. Back up a healthy "
+                  "sibling. If there is none, pass --allow-behind",
+                  health.message()));
+}
+
+/// A write that was confirmed without this replica reaches it only with its next poll of a sibling.
+void await_siblings_writes(Client& client) {
+  const Response synced = client.get("/v1/health?synced=true");
+  if (!synced.ok() && synced.status != unknown_parameter) {  // To a replica that still runs a release before 0.6.0.
+    throw may_be_behind(synced);
+  }
+}
+
 /// A draft is as large as the data, and nothing else would ever remove it. A second signal ends the process at once.
 void clean_up_on_signals() {
   struct sigaction action{};
@@ -86,15 +101,14 @@ void clean_up_on_signals() {
 
 void back_up(const BackupOptions& options) {
   const node::DataConfig config = node::read_data_config(options.config);
-  const Response health = await_health(options.config, config);
+  Client client({.url = url_of(options.config, config), .authority_pem = config.card().authority_pem});
+  const Response health = await_health(client, config);
   if (runs_unhealthy(health, config) && !options.allow_behind) {
-    throw std::runtime_error(
-        fmt::format("no backup was made, since this replica may lack what its center has saved: {}. Back up a healthy "
-                    "sibling. If there is none, pass --allow-behind",
-                    health.message()));
+    throw may_be_behind(health);
   }
   if (health.ok() && !options.allow_behind) {
     await_sync(config, health);
+    await_siblings_writes(client);
   }
   clean_up_on_signals();
   report(node::back_up(config, options.folder, options.allowed_incomplete), options.folder);

@@ -173,6 +173,11 @@ class ReplicatedVault final : public Vault {
     finder_.find(digest, Finder::Purpose::read, std::move(done));
   }
 
+  void sync_with_siblings(Done done) override {
+    std::ranges::for_each(followers_, &Follower::refresh);
+    await_polls({}, std::move(done));
+  }
+
   void read_position(std::uint64_t known, std::function<void(std::optional<std::uint64_t>)> done) override {
     majority_.read_position(std::max(known, catalog_.position()), std::move(done));
   }
@@ -188,6 +193,17 @@ class ReplicatedVault final : public Vault {
     std::ranges::for_each(followers_, &Follower::refresh);
     const Duration delay = std::clamp(waited / 4, first_look, longest_look);
     context_.runtime.after(delay, [=, this] { await_confirmation(snapshot, submission, waited + delay, done); });
+  }
+
+  void await_polls(Duration waited, Done done) {
+    if (std::ranges::count_if(followers_, &Follower::fresh) + 1 >= context_.center.majority()) {
+      rows_.flush([done = std::move(done)](bool synced) { done(synced ? Saved::yes : Saved::disk_full); });
+    } else if (waited >= context_.patience) {
+      done(Saved::unavailable);
+    } else {
+      const Duration delay = std::clamp(waited / 4, first_look, longest_look);
+      context_.runtime.after(delay, [=, this, done = std::move(done)] { await_polls(waited + delay, done); });
+    }
   }
 
   void accepted(const Record& submission) {

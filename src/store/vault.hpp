@@ -148,6 +148,9 @@ class Vault {
   /// From this disk, or else through a sibling. One that gives no sign of life is waited for during 2 s.
   virtual void fetch(const Digest& digest, std::function<void(Fetched)> done) = 0;
 
+  /// Reads a majority's logs to their ends, and syncs. This disk then has the record of all that was confirmed before.
+  virtual void sync_with_siblings(Done done) = 0;
+
   /// Raises the center's read position to at least `known`, and gives the highest one, once a majority has synced
   /// it. Nothing without a majority.
   virtual void read_position(std::uint64_t known, std::function<void(std::optional<std::uint64_t>)> done) = 0;

@@ -15,6 +15,7 @@ class ScriptedDesk : public node::Desk {
   MOCK_METHOD(void, refused, (SnapshotId), (override));
   MOCK_METHOD(void, finished, (const round::Timeline&), (override));
   MOCK_METHOD(bool, healthy, (), (const, override));
+  MOCK_METHOD(void, check_synced, (std::function<void(std::optional<node::Hindrance>)>), (override));
   MOCK_METHOD(void, check_health, (std::function<void(std::optional<node::Hindrance>)>), (override));
   MOCK_METHOD(node::Answer<node::Override>, override_wait, (bool, const std::vector<ReplicaId>&), (override));
   MOCK_METHOD(void, overview, (std::function<void(node::Overview)>), (override));

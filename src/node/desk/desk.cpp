@@ -83,6 +83,21 @@ class ReplicaDesk final : public Desk {
     });
   }
 
+  void check_synced(std::function<void(std::optional<Hindrance>)> done) override {
+    check_health([this, done = std::move(done)](std::optional<Hindrance> hindrance) {
+      if (hindrance) {
+        done(std::move(hindrance));
+        return;
+      }
+      context_.vault.sync_with_siblings([done](store::Saved saved) {
+        const char* cause = saved == store::Saved::disk_full
+                                ? "this replica's disk takes no writes"
+                                : "this replica could not read to the end what its siblings have saved";
+        done(saved == store::Saved::yes ? std::nullopt : std::optional(Hindrance{cause}));
+      });
+    });
+  }
+
   Answer<Override> override_wait(bool dry_run, const std::vector<ReplicaId>& unvouched) override {
     return node::override_wait(context_, dry_run, unvouched);
   }

@@ -217,6 +217,8 @@ class Desk {
   [[nodiscard]] virtual bool healthy() const = 0;
   /// Gives nothing if it is healthy and, with a majority of its center, sure of the latest solution.
   virtual void check_health(std::function<void(std::optional<Hindrance>)> done) = 0;
+  /// The same, once its disk also has the record of every write that its center confirmed before the call.
+  virtual void check_synced(std::function<void(std::optional<Hindrance>)> done) = 0;
   /// Lets this start go on without the absent siblings, at the risk of what only they hold.
   /// The `unvouched` siblings answer, and will be let in.
   virtual Answer<Override> override_wait(bool dry_run, const std::vector<ReplicaId>& unvouched) = 0;
