@@ -365,6 +365,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [stray-disk-overwrites-the-charter](stray-disk-overwrites-the-charter.md) | A stray disk wrote a foreign charter over federation.toml |
 | [stray-disk-poisons-its-siblings](stray-disk-poisons-its-siblings.md) | A stray disk erased its siblings' solutions |
 | [submissions-wait-behind-too-much-work](submissions-wait-behind-too-much-work.md) | Submissions waited behind a snapshot that was too much work |
+| [survey-gives-away-an-exact-pmax](survey-gives-away-an-exact-pmax.md) | A survey gives away an exact PMAX |
 | [suspected-losses-in-the-store](suspected-losses-in-the-store.md) | Suspected losses in the store |
 | [switchback-in-a-large-area-is-a-collapse](switchback-in-a-large-area-is-a-collapse.md) | In a large network, a switchback can still pass for a nose |
 | [table-passed-over-and-never-named](table-passed-over-and-never-named.md) | A table was passed over and never named |
