@@ -6,8 +6,8 @@
 
 **Cause.** It reads the solution before to mark what is new, and a 503 for that failed the whole read.
 
-**Fix.** Any failure of that read now only leaves the marks out. The page also takes a link with a token when it is already open, which the tester had seen it ignore.
+**Fix.** Any failure of that read now only leaves the marks out.
 
 **Cost.** None. The latest solution still waits for that answer, for 15 s at most.
 
-**Tests.** `tests/bugs/test_console_withholds_a_solution_for_the_one_before.py`. Both failed without the fix.
+**Test.** `tests/bugs/test_console_withholds_a_solution_for_the_one_before.py`, which failed without the fix.

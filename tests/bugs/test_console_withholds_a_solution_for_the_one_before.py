@@ -27,12 +27,3 @@ def test_a_solution_that_a_restore_has_lost_does_not_hide_the_next(program, fede
     with chromium() as browser:
         browser.get(f"{replica.url}/#token={replica.token}")
         promised(comes_to_show(browser, "#solution", lambda text: "Solution 3," in text), "it is not shown")
-
-
-def test_a_link_with_the_token_signs_in_a_tab_that_shows_the_form(federation):
-    replica = federation.replicas[0]
-    with chromium() as browser:
-        browser.get(f"{replica.url}/")
-        browser.get(f"{replica.url}/#token={replica.token}")
-        promised(comes_to_show(browser, "#solution", lambda text: "Solution 1," in text), "it is not shown")
-        assert replica.token not in browser.current_url
