@@ -201,6 +201,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [first-of-two-joined-files-dropped](first-of-two-joined-files-dropped.md) | The first of two joined files was dropped |
 | [flat-model-with-a-dy5-transformer-refused](flat-model-with-a-dy5-transformer-refused.md) | A flat model with a vector group and a phase shifter was refused |
 | [flipped-log-bit-after-a-checkpoint-gives-404](flipped-log-bit-after-a-checkpoint-gives-404.md) | A flipped bit in the log left a mixture of pages |
+| [folder-emptied-under-a-running-replica](folder-emptied-under-a-running-replica.md) | A replica whose folder was emptied under it stayed healthy, and empty |
 | [founders-with-other-settings-look-healthy](founders-with-other-settings-look-healthy.md) | Founders with different charters looked healthy |
 | [full-disks-take-latest-away](full-disks-take-latest-away.md) | Full disks took `latest` away |
 | [full-disks-that-differ-never-restart](full-disks-that-differ-never-restart.md) | Disks that filled a snapshot apart never became healthy again |

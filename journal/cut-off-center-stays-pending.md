@@ -16,5 +16,8 @@ A second attempt looked at forbidding that seal: a start that goes without a sib
 start cannot tell this case from a plain power cut, so it would refuse snapshots that are published today. And if the submission
 too was only on those two disks, nobody knows the ID, and its client may send it again. No rule is left but to wait.
 
+A third looked at making a seal wait for every replica that is not excused, as a submission does. The pair that starts without the
+mark reaches the ledger, and so excuses the one that has it. Nothing is gained.
+
 **Tests.** `Refusal.CenterThatSealedStaysPendingWhileCutOff`, `tests/bugs/test_cut_off_center_stays_pending.py`, and for what is
 open `tests/bugs/test_cut_off_center_cannot_refuse.py`.

@@ -125,11 +125,19 @@ std::vector<Disk::Presence> look_for_files(const fs::path& folder, std::span<con
   return found;
 }
 
+std::vector<fs::path> blob_folders(const fs::path& folder) {
+  std::vector<fs::path> folders;
+  for (const char digit : std::string_view("0123456789abcdef")) {
+    folders.push_back(folder / std::string(1, digit));
+  }
+  return folders;
+}
+
 void create_blob_folders(const fs::path& folder) {
   fs::create_directory(folder);
   fs::permissions(folder, fs::perms::owner_all);
-  for (const char digit : std::string_view("0123456789abcdef")) {
-    fs::create_directory(folder / std::string(1, digit), folder);
+  for (const fs::path& each : blob_folders(folder)) {
+    fs::create_directory(each, folder);
   }
   require(sync_path(folder), folder);
 }

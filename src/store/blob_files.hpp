@@ -11,6 +11,8 @@
 namespace tieline::store {
 
 void create_blob_folders(const std::filesystem::path& folder);
+/// Those that it creates in `folder`.
+std::vector<std::filesystem::path> blob_folders(const std::filesystem::path& folder);
 std::filesystem::path blob_path(const std::filesystem::path& folder, const Digest& digest);
 /// What a blob's file holds, named by the digest that it really has.
 std::optional<Blob> unpack_blob(std::string_view packed);

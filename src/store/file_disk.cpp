@@ -11,11 +11,13 @@
 #include <boost/asio/thread_pool.hpp>
 #include <cerrno>
 #include <mutex>
+#include <optional>
 #include <system_error>
 
 #include "base/check.hpp"
 #include "store/blob_files.hpp"
 #include "store/data_folder.hpp"
+#include "store/file_watch.hpp"
 #include "store/patrol.hpp"
 #include "store/reserve.hpp"
 
@@ -42,6 +44,11 @@ class FileDisk final : public Disk {
         files_(folder / "blobs", folder / "damaged"),
         reserve_(folder / "reserve"),
         patrol_(folder / "rows.db", [this](const Damaged& damage) { stop(damage); }, patrol_interval) {
+    if (rows_failed_) {
+      std::vector<fs::path> needed = blob_folders(folder / "blobs");
+      needed.insert(needed.end(), {folder / "rows.db", folder / "rows.db-wal", folder / "lock"});
+      watch_.emplace(needed, rows_failed_);
+    }
     require(sync_path(folder), folder);
     for (int first_byte = 0; first_byte < 256; ++first_byte) {
       strands_.emplace_back(blob_pool_.get_executor());
@@ -210,6 +217,7 @@ class FileDisk final : public Disk {
   BlobFiles files_;
   Reserve reserve_;
   Patrol patrol_;
+  std::optional<FileWatch> watch_;
   std::mutex group_mutex_;
   Group group_;
   asio::thread_pool row_pool_{1};

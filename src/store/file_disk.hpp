@@ -12,7 +12,7 @@ namespace tieline::store {
 
 /// The open database has proved damaged, or a read of it has failed. A replica cannot go on without rows that it has
 /// promised to keep, so this must end its run. It is called on any thread. If it is empty or returns, the process
-/// aborts.
+/// aborts. If it is given, it is also called when somebody has removed the database or the blobs' folders.
 using RowsFailed = std::function<void(const std::runtime_error&)>;
 
 constexpr Duration daily = std::chrono::hours(24);

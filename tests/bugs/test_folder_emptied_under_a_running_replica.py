@@ -1,0 +1,44 @@
+"""A replica whose data folder is emptied copies it from its siblings, also if nobody has stopped it first."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from deployment import Deployment
+from open_bugs import promised, within
+
+
+@pytest.fixture
+def federation(program, study, tmp_path):
+    with Deployment(program, study, tmp_path).running() as started:
+        started.must_publish(1)
+        yield started
+
+
+def names(replica):
+    return {blob.name for blob in replica.blobs()}
+
+
+def has_refilled(federation):
+    replica, sibling, _ = federation.centers["area-1"]
+    replica.hang_up()
+    return replica.is_healthy() and names(replica) >= names(sibling) > set()
+
+
+@pytest.mark.parametrize("removed", ["*", "rows.db-wal", "lock"])
+def test_it_restarts_and_refills_with_no_call(federation, removed):
+    replica = federation.replicas[0]
+    replica.pause()
+    for entry in list(Path(replica.data_dir).glob(removed)):
+        shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+    replica.resume()
+    promised(within(20, lambda: "event=restarting" in federation.log(replica)), "it has not noticed")
+    assert within(60, lambda: has_refilled(federation))
+    federation.must_publish(2)
+
+
+def test_it_makes_its_folders_for_blobs_anew(federation, tmp_path):
+    replica = federation.replicas[0]
+    Path(replica.data_dir, "blobs").rename(tmp_path / "elsewhere")
+    assert replica.get("/v1/solutions/1/area")
+    promised(within(60, lambda: has_refilled(federation)), "it copies nothing back")
