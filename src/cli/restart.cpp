@@ -38,7 +38,8 @@ void Restart::operator()() const {
   std::this_thread::sleep_until(began_at_ + shortest_run);
   // After an amendment, the main thread may have begun to catch signals anew.
   end_if_stopped();
-  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  // The other threads go on opening descriptors. Those stay in a table that ends with them.
+  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE | CLOSE_RANGE_CLOEXEC);
   try {
     replace_this_process(command_);
   } catch (const std::system_error& error) {
