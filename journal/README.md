@@ -152,6 +152,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [card-carries-no-dc-lines](card-carries-no-dc-lines.md) | A card carried no DC lines |
 | [case145-at-light-load-refused](case145-at-light-load-refused.md) | `case145` with less than its load was refused |
 | [catch-up-crawls-beside-a-hanging-disk](catch-up-crawls-beside-a-hanging-disk.md) | A start crawled beside a hanging disk |
+| [catch-up-loops-beside-a-disk-that-begins-to-hang](catch-up-loops-beside-a-disk-that-begins-to-hang.md) | A start went round in circles beside a disk that had just begun to hang |
 | [catch-up-never-ends-on-a-slow-link](catch-up-never-ends-on-a-slow-link.md) | Catching up never ended on a slow link |
 | [changelog-lacks-two-new-refusals](changelog-lacks-two-new-refusals.md) | The changelog lacked two new refusals |
 | [circulating-flow-published](circulating-flow-published.md) | A state with power circulating round a ring was published |
@@ -323,6 +324,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [reserve-tie-escapes-the-narrow-tolerance](reserve-tie-escapes-the-narrow-tolerance.md) | A feeder left on a neighbour's cable was solved 0.005 pu from exact |
 | [resistive-branch-beside-a-shifter-refuses-snapshot](resistive-branch-beside-a-shifter-refuses-snapshot.md) | A weak resistive branch beside a shifter got a snapshot refused |
 | [restart-puts-a-replaced-model-back](restart-puts-a-replaced-model-back.md) | A restart put a replaced model back |
+| [restart-strands-a-connection](restart-strands-a-connection.md) | A replica that restarted itself left a client waiting for ever |
 | [restore-marks-missing-blobs-as-held](restore-marks-missing-blobs-as-held.md) | `restore` left missing blobs marked as held |
 | [restored-center-confirms-other-readings](restored-center-confirms-other-readings.md) | A restored center confirmed other readings for a published ID |
 | [restored-center-waits-at-every-later-start](restored-center-waits-at-every-later-start.md) | After a restore, every start without a sibling waited |

@@ -114,6 +114,14 @@ CatchUp::Present CatchUp::present() const {
   return boots;
 }
 
+/// Only an answered poll counts. One whose disk hangs still hands out blobs, and new polls would wait for it in vain.
+bool CatchUp::a_sibling_has_returned() const {
+  const Present now = present();
+  return std::ranges::any_of(parts_.followers, [&](const Follower& follower) {
+    return !present_.contains(follower.sibling()) && now.contains(follower.sibling()) && follower.fresh();
+  });
+}
+
 Proof::Polled CatchUp::polled() const {
   const Present now = present();
   Proof::Polled polled{.replicas = {context_.self.index}};
@@ -183,7 +191,7 @@ void CatchUp::copy(Wants wants, const std::string& survey_after) {
     return;
   }
   // All that a silent sibling holds has looked scarce, and on a slow link a sibling is often silent for a while.
-  if (const Present now = present(); !std::ranges::includes(std::views::keys(present_), std::views::keys(now))) {
+  if (a_sibling_has_returned()) {
     begin_again(watch_interval);
     return;
   }
@@ -222,7 +230,7 @@ bool CatchUp::can_go_without(const Want& want, const Finder::Found& found) {
 }
 
 void CatchUp::finish() {
-  if (present() != present_) {
+  if (!std::ranges::includes(present(), present_) || a_sibling_has_returned()) {
     begin_again(watch_interval);
     return;
   }

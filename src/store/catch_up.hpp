@@ -52,6 +52,7 @@ class CatchUp {
   void begin_again(Duration delay);
   [[nodiscard]] bool heard_lately(std::uint32_t sibling) const;
   [[nodiscard]] Present present() const;
+  [[nodiscard]] bool a_sibling_has_returned() const;
   [[nodiscard]] Proof::Polled polled() const;
   void check_holdings();
   void survey(const std::string& after);

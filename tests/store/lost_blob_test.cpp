@@ -140,6 +140,18 @@ TEST_F(LostBlobs, AStartCopiesAtFullPaceFromASiblingWhoseDiskHangs) {
   EXPECT_TRUE(center.await_healthy(1, 10s));
 }
 
+TEST_F(LostBlobs, AStartEndsUnderLoadBesideADiskThatHasJustBegunToHang) {
+  center.disk(0).hang_writes(true);
+  ASSERT_EQ(center.submit(2, solutions + 1, submission_of(solutions + 1)), Saved::yes);
+  center.machine(1).restart();
+  center.world.conditions().within_center = {10ms, 11ms};
+  for (std::uint64_t second = 1; second <= 5; ++second) {
+    center.vault(2).submit(SnapshotId{solutions + 1 + second}, submission_of(solutions + 1 + second), [](Saved) {});
+    center.world.run_for(1s);
+  }
+  EXPECT_TRUE(center.healthy(1));
+}
+
 TEST_F(LostBlobs, AFullReplicaFetchesNothingTwiceAndCatchesUpOnceItHasRoom) {
   center.disk(0).refuse_blobs();
   for (std::uint64_t snapshot = solutions + 1; snapshot <= solutions + 20; ++snapshot) {
