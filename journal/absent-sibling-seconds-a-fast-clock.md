@@ -11,6 +11,10 @@ never been heard counted as having this machine's time, and so did a lost one. S
 **Fix.** An absent sibling is presumed to have the federation's time. That alone would refuse true times for a moment after the start of a center whose clocks are all ahead,
 since the siblings' own service can connect, and make the replica healthy, before the one that read the clocks. So clocks are now also read as that service connects.
 
+**The same mistake elsewhere.** A model tester of this fix found `fast-clock-seconded-by-other-centers-absent`: the federation's median also gave lost peers this machine's time, which
+decided it with two centers that each lacked a replica. They now get the median of the clocks in reach, if that is earlier. `NorDoTheLostReplicasOfOtherCenters` failed without that.
+With only one other clock in reach, the later of the two still counts.
+
 **Cost.** Two small frames for each connection to a sibling.
 
 **Tests.** `test_a_fast_clock_admits_no_future_time_while_a_sibling_is_down` failed in both its cases without the fix. `SiblingsThatAreOutOfReachDoNotSideWithAFastClock` adds the

@@ -36,13 +36,14 @@ void AgreedClock::note_disconnected(ReplicaId peer) {
 }
 
 std::vector<AgreedClock::Interval> AgreedClock::clocks(const Local& local, std::optional<CenterId> center,
-                                                       Interval presumed) const {
+                                                       std::optional<Interval> presumed) const {
   const Duration own = local.wall.time_since_epoch() - local.monotonic.time_since_epoch();
   std::vector<Interval> found(1);
   for (const auto& [id, peer] : peers_) {
-    if (!center || id.center == *center) {
+    if ((!center || id.center == *center) && (peer.connected || presumed)) {
       // The monotonic clock stands still while a machine is suspended. So an old reading never makes the time earlier.
-      const Interval least = peer.connected ? Interval{Duration::min(), Duration::min()} : presumed;
+      const Interval least =
+          peer.connected ? Interval{Duration::min(), Duration::min()} : presumed.value_or(Interval());
       found.push_back(
           {std::max(least.low, peer.to_monotonic.low - own), std::max(least.high, peer.to_monotonic.high - own)});
     }
@@ -59,7 +60,11 @@ AgreedClock::Interval AgreedClock::ranked(std::vector<Interval> clocks, std::siz
 }
 
 AgreedClock::Interval AgreedClock::median(const Local& local) const {
-  const std::vector<Interval> all = clocks(local, std::nullopt, {});
+  const std::vector<Interval> in_reach = clocks(local, std::nullopt, std::nullopt);
+  const Interval present = ranked(in_reach, in_reach.size() / 2);
+  // Lost peers side with this machine's clock only as far as those in reach bear it out.
+  const Interval presumed{std::min(present.low, Duration::zero()), std::min(present.high, Duration::zero())};
+  const std::vector<Interval> all = clocks(local, std::nullopt, presumed);
   return ranked(all, all.size() / 2);
 }
 

@@ -46,9 +46,9 @@ class AgreedClock {
   };
 
   /// Against this machine's wall clock, which is among them: the clocks of `center`, or of all. A peer that is no
-  /// longer connected counts as no earlier than `presumed`.
+  /// longer connected counts as no earlier than `presumed`, and without that not at all.
   [[nodiscard]] std::vector<Interval> clocks(const Local& local, std::optional<CenterId> center,
-                                             Interval presumed) const;
+                                             std::optional<Interval> presumed) const;
   /// Bounds on the clock that is at `rank`, counting from the earliest.
   static Interval ranked(std::vector<Interval> clocks, std::size_t rank);
   [[nodiscard]] Interval median(const Local& local) const;

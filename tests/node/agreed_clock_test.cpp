@@ -77,6 +77,27 @@ TEST_F(AgreedClockTest, SiblingsThatAreOutOfReachDoNotSideWithAFastClock) {
   EXPECT_EQ(error_if_own_is_wrong_by(1h), 1ms);
 }
 
+TEST_F(AgreedClockTest, NorDoTheLostReplicasOfOtherCenters) {
+  for (const ReplicaId peer : {ReplicaId{own, 1}, {own, 2}, {other, 0}, {other, 1}, {other, 2}}) {
+    hear(peer, 0s);
+  }
+  for (const ReplicaId lost : {ReplicaId{own, 2}, {other, 2}, {other, 1}, {other, 0}}) {
+    clock.note_disconnected(lost);
+    const bool is_outvoted = lost != ReplicaId{other, 0};
+    EXPECT_EQ(error_if_own_is_wrong_by(1h), is_outvoted ? Duration(1ms) : 1h);
+    EXPECT_EQ(clock.warning({moment, truth + 1h}).has_value(), is_outvoted);
+  }
+}
+
+TEST_F(AgreedClockTest, LostPeersDoNotSideWithAFastSiblingEither) {
+  hear_another_center();
+  hear({own, 1}, 1h);
+  for (std::uint32_t index = 0; index < 5; ++index) {
+    clock.note_disconnected({other, index});
+  }
+  EXPECT_EQ(error_if_own_is_wrong_by(0s), 0s);
+}
+
 TEST_F(AgreedClockTest, AnswersThatWereHeldUpNeitherMoveARightClockNorBlurAGoodReading) {
   hear({own, 1}, 0s, 8s);
   hear({own, 2}, 0s, 8s);
