@@ -203,6 +203,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [flat-model-with-a-dy5-transformer-refused](flat-model-with-a-dy5-transformer-refused.md) | A flat model with a vector group and a phase shifter was refused |
 | [flipped-log-bit-after-a-checkpoint-gives-404](flipped-log-bit-after-a-checkpoint-gives-404.md) | A flipped bit in the log left a mixture of pages |
 | [folder-emptied-under-a-running-replica](folder-emptied-under-a-running-replica.md) | A replica whose folder was emptied under it stayed healthy, and empty |
+| [forgotten-tenure-makes-a-move-again](forgotten-tenure-makes-a-move-again.md) | A tenure that a start could not learn was never ended |
 | [founders-with-other-settings-look-healthy](founders-with-other-settings-look-healthy.md) | Founders with different charters looked healthy |
 | [full-disks-take-latest-away](full-disks-take-latest-away.md) | Full disks took `latest` away |
 | [full-disks-that-differ-never-restart](full-disks-that-differ-never-restart.md) | Disks that filled a snapshot apart never became healthy again |
@@ -380,8 +381,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [token-link-ignored-by-an-open-tab](token-link-ignored-by-an-open-tab.md) | A link with a token does nothing in a tab that is already open |
 | [tokens-behind-a-link-are-not-followed](tokens-behind-a-link-are-not-followed.md) | Dropped tokens went on working behind a symbolic link |
 | [unsaved-charter-is-never-retried](unsaved-charter-is-never-retried.md) | A charter that met a full disk was never saved again |
-| [up-passes-over-changed-files](up-passes-over-changed-files.md) | `up` passed over changed files |
 | [unsolvable-minor-island-refuses-the-snapshot](unsolvable-minor-island-refuses-the-snapshot.md) | A minor island with no solution made the whole snapshot late |
+| [up-passes-over-changed-files](up-passes-over-changed-files.md) | `up` passed over changed files |
 | [up-stops-a-replica-over-a-stale-model](up-stops-a-replica-over-a-stale-model.md) | `up` stopped a healthy replica over a model that was no longer used |
 | [up-undoes-a-rollback-over-http](up-undoes-a-rollback-over-http.md) | `up` undoes a rollback that was made over HTTP |
 | [upgrade-reads-an-old-outage-on-a-twin-root](upgrade-reads-an-old-outage-on-a-twin-root.md) | After an upgrade, an outage read back on a twin root |

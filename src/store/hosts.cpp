@@ -31,9 +31,12 @@ bool Hosts::admit(std::uint32_t sibling, const center::VaultMessage& message) {
   last_boots_[{sibling, message.host()}] = message.boot();
   if (message.request().has_pull()) {
     Known known = known_;
-    // One that has caught up has had its predecessors fenced.
+    // One that has caught up has had its predecessors fenced. Its earlier tenures on this host are kept for a move to
+    // end, since a start that is told none takes a new one.
     if (!pull.starting()) {
-      known.stays.erase(sibling);
+      std::erase_if(known.stays[sibling], [&](const Stay& stay) {
+        return stay.host != message.host() || stay.tenure == 0 || known.ended_tenures.contains(stay.tenure);
+      });
     }
     known.stays[sibling].insert({message.host(), known.ended_tenures.contains(pull.tenure()) ? 0 : pull.tenure()});
     keep(std::move(known));

@@ -298,6 +298,20 @@ TEST_F(Witnessed, AMoveStaysSettledThroughLostDisksOnBothHosts) {
   EXPECT_TRUE(recovers_from_a_power_cut());
 }
 
+TEST_F(Witnessed, AMoveAlsoEndsATenureThatAStartCouldNotLearn) {
+  center.machine(1).crash();
+  center.restart_with(0, {});
+  center.machine(2).restart();
+  ASSERT_TRUE(center.await_healthy(2, 10s));
+  ASSERT_TRUE(center.start_all(10s));
+  center.world.run_for(10s);
+  center.move(2);
+  center.restart_with(2, {});
+  ASSERT_TRUE(center.start_all(2s));
+  center.world.run_for(10s);
+  EXPECT_TRUE(recovers_from_a_power_cut());
+}
+
 TEST_F(Witnessed, ASiblingThatLostItsDiskLearnsWhereAnAbsentReplicaRan) {
   center.machine(0).pause();
   center.restart_with(2, {});
