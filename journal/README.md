@@ -339,6 +339,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [reused-roster-gives-false-410](reused-roster-gives-false-410.md) | A reused roster gave a false 410 |
 | [rival-submissions-both-fail](rival-submissions-both-fail.md) | Two rival submissions both failed |
 | [rivals-blame-one-full-disk](rivals-blame-one-full-disk.md) | Rival submissions got 507 beside one full disk |
+| [rollback-at-an-upgrade-is-passed-over](rollback-at-an-upgrade-is-passed-over.md) | A rollback at an upgrade was passed over |
 | [rows-above-the-header-dropped](rows-above-the-header-dropped.md) | Rows above the header were dropped |
 | [sanitizers](sanitizers.md) | Runs under the sanitizers |
 | [second-reading-of-changed-tests](second-reading-of-changed-tests.md) | A second reading of the tests changed since 6a32d80 |

@@ -12,9 +12,8 @@ list made every model that it ever had count as one that it had replaced meanwhi
 digest, and changed files are passed over only if their model has at least that rank, or is the one that they gave before. `up` no longer says
 that it keeps a model if the files give that very one, so the line now means something.
 
-**Not changed.** At the first `up` after an upgrade, a changed file with a time before the last `up` cannot be told from one that the new program reads
-differently. `up` keeps the center's model, and says so. The inode's time would show it, but would also show every folder that was copied.
+**What that left.** [rollback-at-an-upgrade-is-passed-over](rollback-at-an-upgrade-is-passed-over.md).
 
 **Cost.** `up` reads changed files itself, before the center does.
 
-**Tests.** `tests/bugs/test_up_passes_over_changed_files.py`. All three failed without the fix.
+**Tests.** `tests/bugs/test_up_passes_over_changed_files.py`. All failed without the fix.

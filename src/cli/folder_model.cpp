@@ -1,8 +1,10 @@
 #include "cli/folder_model.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <chrono>
 #include <map>
 #include <sstream>
 #include <vector>
@@ -24,6 +26,15 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view note_file = "last-up";
 
+/// The end of time if the file is not there.
+std::chrono::system_clock::time_point inode_changed_at(const fs::path& file) {
+  using Time = std::chrono::system_clock::time_point;
+  struct stat status{};
+  return ::stat(file.c_str(), &status) == 0
+             ? Time(std::chrono::seconds(status.st_ctim.tv_sec) + std::chrono::nanoseconds(status.st_ctim.tv_nsec))
+             : Time::max();
+}
+
 struct Files {
   fs::path model;
   std::optional<fs::path> outages;
@@ -41,9 +52,18 @@ struct Files {
     return std::nullopt;
   }
 
+  /// A file that `cp -p` or `mv` has put here keeps its time, and only its inode's is new. That says nothing if the
+  /// whole folder was copied, as the center's key shows.
   [[nodiscard]] bool are_newer_than(const fs::path& file) const {
-    return fs::exists(file) && std::max(fs::last_write_time(model), fs::last_write_time(outages.value_or(model))) >
-                                   fs::last_write_time(file);
+    if (!fs::exists(file)) {
+      return false;
+    }
+    const auto since = std::chrono::file_clock::to_sys(fs::last_write_time(file));
+    const bool was_copied = inode_changed_at(model.parent_path() / "keys/center.key") > since;
+    const auto is_newer = [&](const fs::path& each) {
+      return fs::last_write_time(each) > fs::last_write_time(file) || (!was_copied && inode_changed_at(each) > since);
+    };
+    return is_newer(model) || (outages && is_newer(*outages));
   }
 };
 
@@ -95,7 +115,7 @@ std::string register_files(Contact& contact, const Files& files, const std::func
 }  // namespace
 
 std::string load_folder_model(Contact& contact, const fs::path& center, std::string_view center_key,
-                              const fs::path& listed, const std::function<bool()>& keep_trying) {
+                              const Listing& listed, const std::function<bool()>& keep_trying) {
   const Files files = files_in(center);
   const std::string digest = files.digest();
   std::vector<std::string> versions = registered_versions(contact, keep_trying);
@@ -110,14 +130,17 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
   };
 
   const Note before = Note::read(center);
+  const Note last = before.files.empty() ? Note{.version = listed.version, .rank = ranks[listed.version]} : before;
+  const bool is_unchanged = last.files == digest && is_registered(last.version);
+  const auto own = is_unchanged || versions.empty() ? std::nullopt : files.version(center_key);
+  const bool is_known = own && is_registered(*own);
   std::string version;
-  if (before.files == digest && is_registered(before.version)) {
-    version = before.version;
-  } else if (before.files.empty() && !versions.empty() && !files.are_newer_than(listed)) {
+  if (is_unchanged) {
+    version = last.version;
+  } else if (last.files.empty() && !versions.empty() && !is_known && !files.are_newer_than(listed.file)) {
     version = versions.back();
-    keep_newest_in_place_of(files.version(center_key));
-  } else if (const auto own = versions.empty() ? std::nullopt : files.version(center_key);
-             own && is_registered(*own) && (*own == before.version || ranks[*own] >= before.rank)) {
+    keep_newest_in_place_of(own);
+  } else if (is_known && (*own == last.version || ranks[*own] >= last.rank)) {
     // These files bring nothing that the center has not had in force, or passed over, since the last call.
     version = *own;
     keep_newest_in_place_of(own);

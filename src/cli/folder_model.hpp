@@ -11,16 +11,20 @@
 
 namespace tieline::cli {
 
+/// What stands in for the note that an earlier release's `up` did not keep.
+struct Listing {
+  std::filesystem::path file;  ///< The folder's `nodes.json`, whose age tells a change.
+  std::string version;         ///< What it lists for the center, if anything.
+};
+
 /// Registers the files if the center has no model, or if they have changed since the last call for this folder. A
 /// restart must not: the center may have moved on, and a newer program may read the same files as another model, after
 /// which every submission has to name its version. Nor does it put changed files back in force whose model the center
 /// has replaced since that call. Gives the version that stands for the files.
-///
-/// `listed` is the folder's `nodes.json`, whose age tells a change where the last `up` kept no note.
 std::string load_folder_model(Contact& contact, const std::filesystem::path& center, std::string_view center_key,
-                              const std::filesystem::path& listed, const std::function<bool()>& keep_trying);
+                              const Listing& listed, const std::function<bool()>& keep_trying);
 
-/// Whether `load_folder_model` can do without the age of `listed`.
+/// Whether `load_folder_model` can do without a Listing.
 bool has_load_note(const std::filesystem::path& center);
 
 /// If these are the files of a center's folder, `up` need not register them again.

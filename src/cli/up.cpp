@@ -159,7 +159,7 @@ void await_health(const std::vector<Local>& locals, const std::function<bool()>&
 }
 
 /// Through any of one center's replicas.
-void load_model(std::span<Local> replicas, const fs::path& listed, const std::function<bool()>& keep_trying) {
+void load_model(std::span<Local> replicas, const Listing& listed, const std::function<bool()>& keep_trying) {
   std::vector<Endpoint> endpoints;
   std::ranges::transform(replicas, std::back_inserter(endpoints),
                          [](const Local& each) { return each.endpoint(node::Role::admin); });
@@ -171,11 +171,15 @@ void load_model(std::span<Local> replicas, const fs::path& listed, const std::fu
   }
 }
 
-void load_models(std::vector<Local>& locals, const fs::path& listed, const std::function<bool()>& keep_trying) {
+void load_models(std::vector<Local>& locals, const fs::path& file, const std::vector<NodeEntry>& earlier,
+                 const std::function<bool()>& keep_trying) {
   std::vector<std::future<void>> loads;
   for (auto next = locals.begin(); next != locals.end();) {
     const std::span<Local> replicas = std::ranges::equal_range(
         locals, next->config.self.center, {}, [](const Local& local) { return local.config.self.center; });
+    const auto last =
+        std::ranges::find(earlier.rbegin(), earlier.rend(), next->config.center().name, &NodeEntry::center);
+    const Listing listed{file, last == earlier.rend() ? "" : last->model_version};
     loads.push_back(std::async(std::launch::async, load_model, replicas, listed, keep_trying));
     next += std::ssize(replicas);
   }
@@ -202,7 +206,7 @@ void up(const UpOptions& options) {
     }
     fmt::print("Replicas started: {}. Already running: {}.\n", started.size(), locals.size() - started.size());
     await_health(locals, keep_trying);
-    load_models(locals, nodes_file(options.federation), keep_trying);
+    load_models(locals, nodes_file(options.federation), earlier, keep_trying);
     list_nodes(options, locals, earlier);
   } catch (...) {
     stop(started);

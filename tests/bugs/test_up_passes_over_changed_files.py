@@ -2,6 +2,7 @@
 
 import os
 
+import pytest
 from open_bugs import promised
 from tiny import Bus, Line, Network
 
@@ -52,6 +53,36 @@ def test_files_that_are_put_back_are_loaded_after_a_registration_from_elsewhere(
         outages.write_text(first_list)
         said = program.succeed("up", federation.folder)
         promised(versions(federation)[-1] == first, said)
+
+
+@pytest.mark.parametrize("keeps_its_time", [False, True])
+def test_files_that_are_put_back_before_an_upgrade_are_loaded(program, tmp_path, keeps_its_time):
+    with three_centers(program, tmp_path).running() as federation:
+        outages = federation.folder / "centers/area-1/contingencies.csv"
+        (first,), first_list = versions(federation), outages.read_text()
+        outages.write_text(list_named("flawed"))
+        federation.up()
+        outages.with_name("last-up").unlink()
+        outages.write_text(first_list)
+        if keeps_its_time:
+            os.utime(outages, (1, 1))
+        said = program.succeed("up", federation.folder)
+        promised(versions(federation)[-1] == first, said)
+
+
+@pytest.mark.parametrize("was_folder_copied", [False, True])
+def test_a_file_with_an_old_time_is_loaded_at_an_upgrade_unless_all_were_copied(program, tmp_path, was_folder_copied):
+    with three_centers(program, tmp_path).running() as federation:
+        outages = federation.folder / "centers/area-1/contingencies.csv"
+        federation.down()
+        outages.with_name("last-up").unlink()
+        while outages.stat().st_ctime_ns <= (federation.folder / "nodes.json").stat().st_mtime_ns:
+            outages.write_text(list_named("copied in"))
+        os.utime(outages, (1, 1))
+        if was_folder_copied:
+            os.utime(outages.parent / "keys/center.key")
+        federation.up()
+        promised(len(versions(federation)) == (1 if was_folder_copied else 2), versions(federation))
 
 
 def test_an_edit_that_leaves_the_same_model_does_not_undo_a_registration(program, tmp_path):
