@@ -303,6 +303,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [paused-replica-extends-the-deadline](paused-replica-extends-the-deadline.md) | A paused replica gave a snapshot a new deadline |
 | [paused-replica-puts-an-old-model-back](paused-replica-puts-an-old-model-back.md) | A paused replica put an old model back |
 | [pending-snapshot-solved-with-swapped-limits](pending-snapshot-solved-with-swapped-limits.md) | An amendment put senseless limits of a pending snapshot in use |
+| [propped-up-low-bus-refused](propped-up-low-bus-refused.md) | A low bus that a plant props up was taken for the lower branch |
 | [python-mat-drops-fields](python-mat-drops-fields.md) | The Python client dropped a MAT file's fields |
 | [python-wait-blames-the-healthy-centers](python-wait-blames-the-healthy-centers.md) | The Python client blamed the healthy centers |
 | [read-error-at-a-start-erases-the-store](read-error-at-a-start-erases-the-store.md) | One failed read at a start erased the store |

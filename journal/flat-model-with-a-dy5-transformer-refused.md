@@ -17,5 +17,4 @@ angles got only a relaxation, and without the removal of circulating flows that 
 | The fix, with those angles | 1 |
 | The fix | 0 |
 
-**Test.** `VectorGroups.ChangeNoMagnitudeOfAFlatModelWithPhaseShifters`, on four of those five. The fifth, seed 95, takes 185 exchanges even without vector groups,
-and is refused with them again since [a low bus that lags is a sign](lower-branch-published-after-a-unit-trips.md). That was not traced.
+**Test.** `VectorGroups.ChangeNoMagnitudeOfAFlatModelWithPhaseShifters`, on those five. Seed 95 was refused again for a while, by [another cause](propped-up-low-bus-refused.md).

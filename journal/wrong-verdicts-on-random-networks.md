@@ -43,21 +43,53 @@ angles toward the base case's. With that start alone 311718 came back again, so 
 
 A twin above 2.12 pu, whose nose is above 1.5, still leaves the lower root standing. Refusing those is no way out: every central solver gives them for four outages of `strained-62k`
 and `europe-13k`, and the acceptance check demands them. The oracle, which had passed any twin above 1.5 pu, now has the same bound. It then faulted `busbar-19` of 170098126,
-whose twin at 1.75 pu no lift reaches, nor one that is half as high again. That outage has moved from its kept case to the open bug's test.
+whose twin at 1.75 pu no lift reaches, nor one that is half as high again.
+
+A lift of twice the height does reach it, and so does the old one with the angles turned against their response. That turn would distort a large network everywhere, so a root now passes as
+twinless only after a last start 2.5 times as high, in a pocket too. A failure from there shows nothing. That start at once published 2.81 pu for a root of 0.88, on the cut where the conductor
+saw only an X-node below 2.12 pu. So each area now says itself whether a bus is out of reach, in one more bit. It costs up to 20 exchanges for a twinless root outside a pocket.
+Test: `NetworkOfAnySize.PublishesNoLowerRootWhoseTwinOnlyAHigherLiftFinds`.
+
+## An outage that was 4.5e-4 pu out
+
+In `generator-151` of 84000225, the losses of the reference unit's own area take 99% of what it adds. A tie mismatch of 4e-6 pu then stands for 4e-4 pu of slack, and the next step moves no X-node.
+The step of the slack was not tested, and now must be under 3e-5. Test: `SlackError.DoesNotHideBehindTheLossesOfItsOwnArea`.
+
+## Other legal states
+
+Of the five that were known, two came from the fast path, which hands a small area with a series capacitor on only if a voltage has moved by 0.05 pu. In both a plant had gone from one limit to the other.
+
+| An outage is also handed on if | Of those two, still wrong | Solved on the general path, in 200 networks | In case300, cut six ways |
+|---|--:|--:|--:|
+| Never | 2 | 7,298 | 47 |
+| A plant switches and a voltage moves by 0.02 pu | 1 | 7,441 | 62 |
+| The same, by 0.01 pu | 0 | 7,683 | 80 |
+| Any plant switches | 0 | 8,555 | 142 |
+| A plant crosses its range, which was chosen | 0 | 7,333 | 47 |
+
+In 5,000 small networks no count of the audit changed. In 30 with 250 more buses, one outage of 19,500 became `undetermined`, in a snapshot whose collapses had used up its bound on work.
+Tests: the kept cases in `plant-crosses-its-range-in-the-lanes`.
+
+In the other three the curve turns back at a limit. In 320007158 and 340002590 lockstep jumps by 0.009 and 0.014 pu, and the oracle goes on in other limit states. In 198004343 lockstep follows the curve round its turn, and
+the oracle, which cannot, jumps. No rule says which jump is the connected one, so neither was changed.
+
+`generator-1` of 80685945 was wrongly listed. Trying all its limit states centrally gives three legal ones. Plain Newton's, from 0.987 to 1.077 pu, has its only plant at QMIN, and sinks to 0.32 pu with a tenth of the load.
+The one that is published, from 0.941 to 1.029 pu, has the plant regulating and every voltage rising, so it is the answer. The test now demands it.
 
 ## What is left
 
-- The faults that [validation](../docs/validation.md#known-misses) lists. The other legal states, the shortfalls and the margins were not traced.
-- 198014168 has a loop whose reactances cancel, and three sound roots. The curve from the flat model leads to one with 26 degrees across the loop and about 100 MW of losses.
-  Preferring the root with the least losses should cure it, and was not tried.
+- The faults that [validation](../docs/validation.md#known-misses) lists.
+- Where a `shortfall` should be a `collapse`, five of the six known outages do have a sound root that lacks the headroom. Lockstep leaves their curve undetermined, and the search's root then gives the verdict.
+  The sixth, 98014664, passes the oracle's nose by a switchback of 0.006 pu. Neither verdict claims a solution, and no cure was tried.
+- 198014168 has a loop whose reactances cancel, and three sound roots. The flat model's determinant has the other sign than the right root's, so the direct solve stops at a fold, and the curve leads to a root with 26 degrees across the loop.
+  Running the central solver's five attempts as well, to prefer the root with the least losses, was tried. All five end at the same root.
+- The base case of 65100904, which has such a loop too, is solved or refused by the cut and the last digits of its loads. An independent Newton solver
+  found no root from 100 starts.
 - `branch-9` of 2393 with `--narrow-ranges` is solved in a small network. In a larger one the trials of plants miss that state.
   A relaxation and the central solver's attempts after them were tried, and missed it too.
-- 84000225 was only reproduced: its outages end after six and eight exchanges on the general path.
 - [A large network can pass over a turn](margin-of-a-large-network-passes-a-turn.md).
-- The base case of 65100904 is still refused. Its loading folds at 0.75, and the oracle's root has the current round a resonant loop reversed. No cure was tried.
-- `generator-1` of 80685945 still ends in another state than plain Newton's. The audit passes it.
 
 The test no longer demands that 63404630 be solved. With its loads times 1.0001, an independent Newton solver finds a sound state with one plant regulating.
 At 0.9999, 0.999 and 0.99 its limits do not settle. At 1 its answer could not be refined in the same limit states, and the oracle takes it for a lower root.
 
-`tests/bugs/test_wrong_verdicts_on_random_networks.py` stays marked as expected to fail.
+These stay in `tests/bugs/test_wrong_verdicts_on_random_networks.py`, marked as expected to fail.

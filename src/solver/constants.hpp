@@ -224,6 +224,8 @@ inline constexpr double sunk_vm_pu = 0.8;
 /// On the upper branch such a bus rises at least in proportion to its voltage. Far down the lower one it may hardly
 /// move, so less than this part of that is a sign too.
 inline constexpr double least_low_rise = 0.75;
+/// As the load goes, a lower root falls ever more steeply. One that goes on rising by this part is only in doubt.
+inline constexpr double least_clear_rise = 0.25;
 /// A line that is past its nose shows the lower branch if its angle opens by this part of the setpoints' rise.
 inline constexpr double slight_opening_rad = 0.01;
 /// A line with hardly any reactance has its nose at next to no angle, and is not tested below this one.
@@ -238,6 +240,8 @@ inline constexpr int unloading_exchanges = 16;
 /// nose.
 inline constexpr float first_lift = 0.375F;
 inline constexpr double lifted_gaps = 4;
+/// Before a root passes as twinless, this many times the lift takes a bus from 1 pu to above any twin that counts.
+inline constexpr float last_lift = 2.5F;
 /// A nose is bracketed to this share of the outage. The middle is then good to 0.05, with room for the equivalents.
 inline constexpr double margin_resolution = 0.08;
 /// A margin claims no more than this beyond the last state that held.
@@ -330,6 +334,9 @@ inline constexpr double least_contraction = 0.2;
 /// of the X-nodes.
 inline constexpr double last_interior_step = 1e-6;
 inline constexpr double last_boundary_step = 3e-6;
+/// The slack may move this many times as far. Where losses take nearly all that its unit adds, no X-node shows its
+/// error.
+inline constexpr double slack_per_step = 10;
 inline constexpr double base_tie_tolerance_pu = 5e-7;
 inline constexpr double outage_tie_tolerance_pu = 1e-5;
 

@@ -17,7 +17,8 @@ from verdicts import NETWORKS, claims_nothing, collapses_at, is_solved_at, spans
 from harness.checker import Assessment
 
 BASE_SPANS_PU = {65100904: (0.930, 1.040)}
-OUTAGE_SPANS_PU = {80685945: {"generator-1": (0.987, 1.077)}, 84000248: {"busbar-325": (0.995, 1.086)}}
+# Plain Newton ends 0.05 pu higher in the first, where no plant holds a voltage and less load lowers them all.
+OUTAGE_SPANS_PU = {80685945: {"generator-1": (0.941, 1.029)}, 84000248: {"busbar-325": (0.995, 1.086)}}
 MARGINS = {84000273: {"branch-79": 0.779, "branch-82": 0.795, "busbar-163": 0.729}}
 
 
@@ -39,13 +40,14 @@ def faults(program, seed, study):
                     yield f"{outage} should give {answer}, not {assessment.outages[outage]}"
 
 
-@open_bug("wrong-verdicts-on-random-networks")
-def test_no_verdict_is_wrong(program, tmp_path):
-    """One test for all, since the processor's rounding may spare any one network."""
+SPARED_BY_CHANCE = open_bug("wrong-verdicts-on-random-networks", is_race=True)
+
+
+@pytest.mark.parametrize("seed", [*OUTAGE_SPANS_PU, *MARGINS, pytest.param(*BASE_SPANS_PU, marks=SPARED_BY_CHANCE)])
+def test_no_verdict_is_wrong(program, tmp_path, seed):
     with tarfile.open(NETWORKS / "random.tar.xz") as archive:
         archive.extractall(tmp_path)
-    seeds = BASE_SPANS_PU | OUTAGE_SPANS_PU | MARGINS
-    found = [(seed, fault) for seed in seeds for fault in faults(program, seed, tmp_path / str(seed))]
+    found = list(faults(program, seed, tmp_path / str(seed)))
     promised(not found, found)
 
 
@@ -70,19 +72,17 @@ def test_no_outage_is_solved_below_a_twin_that_is_implausible(program, tmp_path)
     assert is_published_at(program, tmp_path, kept_case, [19], 1.83, is_twin_or_undetermined)
 
 
-@open_bug("wrong-verdicts-on-random-networks")
 def test_no_outage_is_solved_on_the_lower_branch(program, tmp_path):
     """A bus at 1.03 pu falls as the setpoints rise, and sinks with less load. Its twin is at 1.75 pu."""
     kept_case = "base-case-at-an-overvoltage/170098126.m"
     promised(not is_published_at(program, tmp_path, kept_case, [9, 11, 14, 17], (1.011, 1.039)), "busbar-19")
 
 
-@open_bug("wrong-verdicts-on-random-networks", is_race=True)
+@SPARED_BY_CHANCE
 @pytest.mark.parametrize(
     "options",
     [
         pytest.param("198014168 1 --outages 0", id="a resonant loop carries a current for nothing"),
-        pytest.param("84000225 1 --more-buses 250 --only generator-151", id="an outage is inexact"),
         pytest.param("2393 1 --narrow-ranges --idle-buses 120", id="a root beyond a nose is missed"),
         pytest.param("320007158 1 --only branch-8", id="an outage ends in another legal state"),
         pytest.param("330001363 1 --only busbar-102", id="a collapse is called a shortfall"),

@@ -14,6 +14,14 @@ TEST(SlackError, DoesNotShowAtTheFarEndOfALongArea) {
   solve(grid, outages, conditions);
 }
 
+// Of what the reference unit adds, a hundredth reaches the ties.
+TEST(SlackError, DoesNotHideBehindTheLossesOfItsOwnArea) {
+  auto [grid, outages, conditions] = random_study(84000225, 250);
+  std::erase_if(outages, [](const grid::Outage& each) { return each.id != "generator-151"; });
+  ASSERT_EQ(outages.size(), 1);
+  solve(grid, outages, conditions);
+}
+
 TEST(SlackError, DoesNotShowAtTheOneUnitWithHeadroom) {
   for (int seed = 1; seed <= 4; ++seed) {
     SCOPED_TRACE(seed);

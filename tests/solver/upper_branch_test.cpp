@@ -131,6 +131,16 @@ TEST_P(NetworkOfAnySize, PublishesNoLowerRootThoughItsTwinIsImplausible) {
   }
 }
 
+// The curve ends at 1.03 pu, where a bus falls by a third of the setpoints' rise. Newton's method comes back from 1.5
+// pu.
+TEST_P(NetworkOfAnySize, PublishesNoLowerRootWhoseTwinOnlyAHigherLiftFinds) {
+  RandomStudy study = random_study(170'098'126);
+  std::erase_if(study.outages, [](const grid::Outage& outage) { return outage.id != "busbar-19"; });
+  enlarge(study.grid, 0, GetParam());
+  const auto run = Federation(study.grid, study.outages, study.conditions).solve();
+  EXPECT_THAT(survey(*run, study.grid, study.outages, study.conditions).faults, ::testing::IsEmpty());
+}
+
 // A large interconnection has dozens of these, and each exchange has every area solve.
 TEST(APocketInALargeNetwork, IsShownToHaveNoTwinWithoutAnExchange) {
   SmallGrid grid = one_line(140, 3);
@@ -253,6 +263,19 @@ TEST_P(NetworkOfAnySize, LeavesALowerRootBesideALoadOfConstantAdmittance) {
   grid.bus(2).va_deg = -68.58;
   for_every_cut(grid, [](const SmallGrid& cut) {
     EXPECT_NEAR(bus_of(solve(enlarged(cut, 1))->report(), 2).vm_pu, 0.78669, 1e-4);
+  });
+}
+
+// The plant at QMAX holds bus 2 above the third of a pu that its reactor would leave it. No nose lies on the way there.
+TEST_P(NetworkOfAnySize, KeepsTheOnlyRootOfALowBusThatAPlantPropsUp) {
+  SmallGrid grid = one_line(10);
+  grid.branches[0].circuit.x_pu = 1;
+  grid.bus(2).bs_mvar = -200;
+  grid.unit(2, 0).qmax_mvar = 80;
+  for_every_cut(grid, [](const SmallGrid& cut) {
+    const auto run = solve(enlarged(cut, 1));
+    ASSERT_EQ(run->base().refusal(), peer::REASON_NONE);
+    EXPECT_NEAR(bus_of(run->report(), 2).vm_pu, 0.707, 0.002);
   });
 }
 

@@ -33,11 +33,13 @@ void add_vector_groups(grid::Grid& grid, Dice& dice) {
 
 // In these networks the curve from no load fails.
 TEST(VectorGroups, ChangeNoMagnitudeOfAFlatModelWithPhaseShifters) {
-  for (const int seed : {163, 212, 236, 325}) {
+  for (const int seed : {95, 163, 212, 236, 325}) {
     RandomStudy study = random_study(seed, 0);
     Dice dice(seed);
     add_phase_shifters(study.grid, dice);
-    const AreaReport plain = Federation(study.grid, {}, study.conditions).solve()->report();
+    const auto unturned = Federation(study.grid, {}, study.conditions).solve();
+    ASSERT_EQ(unturned->base().refusal(), peer::REASON_NONE) << seed;
+    const AreaReport plain = unturned->report();
     add_vector_groups(study.grid, dice);
     const auto turned = Federation(study.grid, {}, study.conditions).solve();
     ASSERT_EQ(turned->base().refusal(), peer::REASON_NONE) << seed;

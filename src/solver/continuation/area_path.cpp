@@ -318,6 +318,7 @@ void describe_state(const Interior& area, Answer& answer) {
   }
   answer.set_implausible(lowest_pu < continuation::lowest_plausible_vm_pu ||
                          highest_pu > continuation::highest_plausible_vm_pu || has_line_past_right_angle(area));
+  answer.set_is_out_of_reach(highest_pu > continuation::highest_twin_vm_pu);
   answer.set_has_shifted(area.distance_from_mark() > continuation::longest_switchback);
   answer.set_is_balanced(area.is_balanced() && !area.droops());
   answer.set_wants_switching(area.droops() ? !area.droops()->is_at_rest() : !area.breaches().empty());

@@ -211,10 +211,10 @@ class BaseCase {
 
   /// Only a curve vouches for a root at implausible voltages.
   void consider(Verdict verdict, Standing least = Standing::twinless) {
+    if (verdict.lift && verdict.standing != Standing::twinless) {
+      lower_ = verdict;
+    }
     if (verdict.is_root() && verdict.standing < least) {
-      if (verdict.lift) {
-        lower_ = std::move(verdict);
-      }
       return;
     }
     ran_out_ = ran_out_ || verdict.reason == peer::REASON_SHORTFALL;

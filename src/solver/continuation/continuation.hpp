@@ -14,7 +14,7 @@ enum class Standing : std::uint8_t {
   lower_branch,  ///< It is never published.
   implausible,   ///< No grid runs in such a state. A curve must lead to it or its twin, and no better be found.
   twinless,      ///< A bus falls, but its curve has no other branch. It counts if no sound one is found.
-  doubtful,      ///< A line is past its nose, as a weak one in a mesh may be. It counts if no sound one is found.
+  doubtful,      ///< A line is past its nose, or low buses lag. It counts if no sound one is found.
   unregulated,   ///< No plant holds a voltage. It counts if no sound one is found.
   sound
 };

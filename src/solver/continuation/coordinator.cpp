@@ -108,7 +108,7 @@ double CheckedPoint::mismatch_pu() const {
 bool Tolerance::is_met_at(const CheckedPoint& point, double share) const {
   const std::vector<double>& next = point->corrector.boundary;
   return point->at.parameter == share && point.all(is_solved) && point.mismatch_pu() < mismatch_pu &&
-         point->length_of(0) < step &&
+         point->length_of(0) < step && std::abs(next.rbegin()[1]) < continuation::slack_per_step * step &&
          std::all_of(next.begin(), next.end() - 2, [this](double each) { return std::abs(each) < step; });
 }
 

@@ -76,6 +76,7 @@ bool falls_far(double vm, double rise, double most) {
 void look_for_falls(const Interior& area, std::span<const Pair> rises, Answer& answer) {
   const double most = std::ranges::max(rises, {}, &Pair::q).q;
   std::optional<Node> worst;
+  bool all_rise = true;
   for (Node bus = 0; bus < area.network().bus_count(); ++bus) {
     const double vm = area.state().vm[bus];
     const bool is_low = vm < continuation::sunk_vm_pu && area.network().energised[bus] != 0;
@@ -83,18 +84,20 @@ void look_for_falls(const Interior& area, std::span<const Pair> rises, Answer& a
     const bool has_sunk = is_low && area.has_sunk_with_load(bus);
     const bool lags = is_low && rises[bus].q < continuation::least_low_rise * vm;
     if (!(rises[bus].q > -slightest_fall_at(vm)) || has_sunk || lags) {
+      all_rise = all_rise && rises[bus].q > continuation::least_clear_rise * vm;
       worst = worst && !(rises[bus].q < rises[*worst].q) ? worst : bus;
       // A bus may only move against one that rises far. Less load must show whether the two have to do with each other.
       answer.set_has_sunk(answer.has_sunk() || has_sunk || (is_low && falls_far(vm, rises[bus].q, most)));
     }
   }
+  const Opening opening = worst_opening(area.network(), area.state(), rises);
   if (worst) {
     const double fall = std::max(-rises[*worst].q, continuation::slight_fall);
     answer.set_lift(lift_for(area.state().vm[*worst], fall, lifts_plant_off_limit(area, rises)));
+    answer.set_is_doubtful(all_rise && opening == Opening::ordinary);
     return;
   }
   // Between buses that hold their voltages no magnitude can fall. With less load any line delivers little.
-  const Opening opening = worst_opening(area.network(), area.state(), rises);
   if (opening >= (area.is_unloaded() ? Opening::past_nose : Opening::strained)) {
     answer.set_lift(0);
     answer.set_is_doubtful(opening != Opening::past_right_angle);
@@ -147,6 +150,8 @@ struct Signs {
   bool is_doubtful = false;
   bool circulates = false;
   std::optional<peer::NewtonStep> lift;
+
+  [[nodiscard]] bool only_lags() const { return is_doubtful && lift; }
 };
 
 Task<Signs> signs_at(Coordinator& coordinator, CheckedPoint root, bool injects) {
@@ -166,6 +171,9 @@ Task<Signs> signs_at(Coordinator& coordinator, CheckedPoint root, bool injects) 
   }
   signs.circulates = tested.any(&Answer::circulates) || circulates_through_ties(*coordinator.parties(), tested);
   signs.is_doubtful = tested.all([](const Answer& answer) { return !answer.has_lift() || answer.is_doubtful(); });
+  // Without a held voltage there is no test with less load, so only a line may be in doubt.
+  signs.is_doubtful =
+      signs.is_doubtful && !(injects && tested.any([](const Answer& answer) { return answer.lift() > 0; }));
   signs.shows_lower_branch = tested.any(&Answer::has_lift);
   signs.has_sunk = tested.any(&Answer::has_sunk);
   (void)tested.any([&](const Answer& answer) {
@@ -198,19 +206,49 @@ Task<CheckedPoint> with_half_the_load(Coordinator& coordinator, CheckedPoint roo
 }
 
 /// A branch ends only at a nose. So the signs of the lower one stay as the load is taken away, while a fall that a
-/// heavy current causes beside a series capacitor goes.
-Task<bool> loses_signs_with_less_load(Coordinator& coordinator, CheckedPoint root) {
+/// heavy current causes beside a series capacitor goes. Low buses that lag may just be propped up by reactive power
+/// against a reactor or a loop flow. They sink with less of that, but never fall as the setpoints rise.
+Task<Signs> signs_after_less_load(Coordinator& coordinator, CheckedPoint root, Signs signs) {
+  const bool is_doubtful_line = signs.is_doubtful && !signs.lift;
+  bool only_lags = signs.only_lags();
   for (int unloadings = 0; unloadings < continuation::most_unloadings; ++unloadings) {
     root = co_await with_half_the_load(coordinator, root);
     if (!root) {
+      only_lags = false;
       break;
     }
-    const Signs signs = co_await signs_at(coordinator, root, false);
-    if (!signs.shows_lower_branch || signs.has_sunk) {
-      co_return !signs.shows_lower_branch;
+    const Signs unloaded = co_await signs_at(coordinator, root, false);
+    if (!unloaded.shows_lower_branch) {
+      co_return Signs{.circulates = signs.circulates};
+    }
+    only_lags = only_lags && unloaded.only_lags();
+    if (unloaded.has_sunk && !only_lags) {
+      break;
     }
   }
-  co_return false;
+  signs.is_doubtful = is_doubtful_line || only_lags;
+  co_return signs;
+}
+
+double rank_as_twin(const Verdict& root) {
+  if (!root.is_root() || root.standing == Standing::lower_branch || root.lift ||
+      root.point.any(&Answer::is_out_of_reach)) {
+    return 0;
+  }
+  return root.standing == Standing::implausible ? 0.5 : 1;
+}
+
+/// Nothing, if not even the lift can be made.
+Task<std::optional<Verdict>> root_after_lift(Coordinator& coordinator, Verdict lower, peer::NewtonStep step,
+                                             Tolerance tolerance) {
+  const CheckedPoint start = co_await coordinator.step_in_lockstep(lower.point.point, 1, step);
+  if (!start) {
+    co_return std::nullopt;
+  }
+  Search search{
+      .starts = {start}, .attempts = 2, .tolerance = tolerance, .rank = rank_as_twin, .gives_lower_roots = true};
+  search.gives_implausible_roots = true;
+  co_return co_await switch_between_solves(coordinator, search);
 }
 
 }  // namespace
@@ -272,7 +310,7 @@ Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict, bool trus
   const CheckedPoint& root = verdict.point;
   const bool is_regulated = root.any(&Answer::holds_voltage);
   Signs signs = co_await signs_at(coordinator, root, !is_regulated);
-  verdict.lift = std::move(signs.lift);
+  verdict.lift = signs.lift;
   verdict.falls_in_another_area = signs.in_another_area;
   if (trusts_pockets && is_twinless_pocket(verdict)) {
     verdict.standing = Standing::twinless;
@@ -280,9 +318,9 @@ Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict, bool trus
   }
   if (signs.shows_lower_branch && !signs.has_sunk && is_regulated) {
     Coordinator unloading = coordinator;
-    signs.shows_lower_branch = !co_await loses_signs_with_less_load(unloading, root);
+    signs = co_await signs_after_less_load(unloading, root, std::move(signs));
     coordinator.catch_up(unloading.exchanges());
-    verdict.lift = signs.shows_lower_branch ? verdict.lift : std::nullopt;
+    verdict.lift = signs.lift;
   }
   const bool is_implausible = root.any(&Answer::implausible) || signs.circulates;
   if (signs.shows_lower_branch) {
@@ -305,8 +343,10 @@ std::vector<peer::NewtonStep> lifts_of(const Verdict& lower, bool is_outage) {
   return steps;
 }
 
-bool is_out_of_reach(const Position& twin) {
-  return voltage_range_of(twin).max > continuation::highest_twin_vm_pu;
+peer::NewtonStep highest_lift_of(const Verdict& lower) {
+  peer::NewtonStep step = lower.lift.value();
+  step.set_lift(continuation::last_lift * step.lift());
+  return step;
 }
 
 bool may_be_twinless(const Verdict& lower) {
@@ -318,36 +358,31 @@ Task<Verdict> upper_twin_of(Coordinator& coordinator, Verdict lower, Tolerance t
     co_return Verdict{};
   }
   coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
-  const auto rank = [](const Verdict& root) {
-    if (root.standing == Standing::lower_branch || is_out_of_reach(root.point->at)) {
-      return 0.0;
-    }
-    return root.standing == Standing::implausible ? 0.5 : 1;
-  };
   Verdict implausible;
   bool has_come_back = false;
   for (const peer::NewtonStep& step : lifts_of(lower, coordinator.is_of_outage())) {
-    Search search{.attempts = 2, .tolerance = tolerance, .rank = rank, .gives_lower_roots = true};
-    search.gives_implausible_roots = true;
-    const CheckedPoint start = co_await coordinator.step_in_lockstep(lower.point.point, 1, step);
-    if (!start) {
+    const std::optional<Verdict> found = co_await root_after_lift(coordinator, lower, step, tolerance);
+    if (!found) {
       has_come_back = has_come_back && step.closes();
       break;
     }
-    search.starts = {start};
-    const Verdict found = co_await switch_between_solves(coordinator, search);
-    if (found.is_root() && rank(found) == 1) {
-      co_return found;
+    if (rank_as_twin(*found) == 1) {
+      co_return *found;
     }
-    implausible = found.is_root() && rank(found) > 0 ? found : implausible;
+    implausible = rank_as_twin(*found) > 0 ? *found : implausible;
     if (!step.closes()) {
       has_come_back =
-          found.is_root() && (is_out_of_reach(found.point->at) ||
-                              distance_between(found.point->at, lower.point->at) < continuation::same_place);
+          found->is_root() && (found->point.any(&Answer::is_out_of_reach) ||
+                               distance_between(found->point->at, lower.point->at) < continuation::same_place);
     }
   }
   if (implausible.is_root() || !has_come_back || !may_be_twinless(lower)) {
     co_return implausible;
+  }
+  coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges / 2);
+  const std::optional<Verdict> far = co_await root_after_lift(coordinator, lower, highest_lift_of(lower), tolerance);
+  if (far && rank_as_twin(*far) > 0) {
+    co_return *far;
   }
   lower.standing = Standing::twinless;
   co_return lower;

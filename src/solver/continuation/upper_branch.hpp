@@ -35,8 +35,8 @@ Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict, bool trus
 /// The steps from a lower root with a `lift` to where its twin is sought, the nearer first.
 std::vector<peer::NewtonStep> lifts_of(const Verdict& lower, bool is_outage);
 
-/// It stands so high that even the nose below it is at no voltage that a grid could have.
-bool is_out_of_reach(const Position& twin);
+/// Newton's method often fails from so high, which shows nothing. But it may find a twin that the others fall short of.
+peer::NewtonStep highest_lift_of(const Verdict& lower);
 
 /// Its buses fall too gently for a nose to be near, and no plant among them could leave a limit.
 bool may_be_twinless(const Verdict& lower);

@@ -144,6 +144,14 @@ class Group {
     if (!is_small(network) || each.correction.switches().empty() || !has_series_capacitor(network)) {
       return false;
     }
+    // That is how a curve doubles back, and the state on its other side may hardly differ from the base case's.
+    const auto has_crossed_its_range = [this](const Correction::Switch& change) {
+      const auto [low, high] = std::minmax(tables_.regulators[change.plant].mode, change.mode);
+      return low == Mode::at_q_min && high == Mode::at_q_max && change.q_min < change.q_max;
+    };
+    if (std::ranges::any_of(each.correction.switches(), has_crossed_its_range)) {
+      return true;
+    }
     const std::vector<Complex> voltages = voltages_of(lane);
     return std::ranges::any_of(std::views::iota(0, tables_.bus_count), [&](Node bus) {
       return network.energised[bus] != 0 && !each.is_dark(area_.position_of(bus)) &&
