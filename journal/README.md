@@ -260,6 +260,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [margin-too-high-on-a-low-power-feeder](margin-too-high-on-a-low-power-feeder.md) | A feeder of little power got a margin past its nose |
 | [margin-too-low-in-long-steps](margin-too-low-in-long-steps.md) | A margin was cut to fit a last state far before the nose |
 | [margin-wrong-without-series-capacitors](margin-wrong-without-series-capacitors.md) | Long steps passed the first nose in networks of plain lines |
+| [mat-73-with-cells-of-structures-refused](mat-73-with-cells-of-structures-refused.md) | A MAT file of version 7.3 with cells of structures was refused |
 | [meshed-feeders-all-take-the-general-path](meshed-feeders-all-take-the-general-path.md) | Rings of cables sent nearly every outage down the general path |
 | [metrics-mislead-after-a-start](metrics-mislead-after-a-start.md) | The metrics misled after a start |
 | [metrics-scrape-crashes-replica](metrics-scrape-crashes-replica.md) | A scrape of /metrics crashed the replica |

@@ -127,7 +127,7 @@ class MatReader {
     Mat_LogInitFunc("tieline", [](int level, char* /*message*/) {
       complained = complained || level <= (MATIO_LOG_LEVEL_CRITICAL);
     });
-    skip_paths_of_cells();
+    open_cells_by_path();
     const std::unique_ptr<mat_t, decltype(&Mat_Close)> file(Mat_Open(file_name_.c_str(), MAT_ACC_RDONLY), Mat_Close);
     if (!file) {
       fail(damaged);

@@ -4,6 +4,7 @@ import ctypes
 import ctypes.util
 
 import numpy as np
+import pytest
 from open_bugs import promised
 
 BUSES = 10_000
@@ -17,17 +18,26 @@ TABLES = {
 }
 
 
-def write_case(file, names):
+def write_case(file, names, in_structures):
     """SciPy does not write this version."""
     matio = ctypes.CDLL(ctypes.util.find_library("matio"))
-    matio.Mat_CreateVer.restype = matio.Mat_VarCreate.restype = ctypes.c_void_p
+    matio.Mat_CreateVer.restype = matio.Mat_VarCreate.restype = matio.Mat_VarCreateStruct.restype = ctypes.c_void_p
 
     def variable(name, kind, shape, cells):
         return ctypes.c_void_p(matio.Mat_VarCreate(name, *kind, 2, (ctypes.c_size_t * 2)(*shape), cells, 0))
 
+    def cell(name):
+        text = variable(None, TEXT, (1, len(name)), name)
+        if not in_structures:
+            return text
+        fields = (ctypes.c_char_p * 1)(b"name")
+        structure = ctypes.c_void_p(matio.Mat_VarCreateStruct(None, 2, (ctypes.c_size_t * 2)(1, 1), fields, 1))
+        matio.Mat_VarSetStructFieldByName(structure, b"name", ctypes.c_size_t(0), text)
+        return structure
+
     tables = {name.encode(): np.array(rows, float) for name, rows in TABLES.items()}
     variables = [variable(name, DOUBLE, table.shape, table.tobytes("F")) for name, table in tables.items()]
-    cells = (ctypes.c_void_p * len(names))(*(variable(None, TEXT, (1, len(name)), name) for name in names))
+    cells = (ctypes.c_void_p * len(names))(*map(cell, names))
     variables.append(variable(b"bus_name", CELL, (len(names), 1), cells))
     written = ctypes.c_void_p(matio.Mat_CreateVer(bytes(file), None, VERSION_7_3))
     for each in variables:
@@ -37,9 +47,10 @@ def write_case(file, names):
     return file
 
 
-def test_the_names_of_ten_thousand_buses_are_passed_over(program, tmp_path):
+@pytest.mark.parametrize("in_structures", [False, True])
+def test_the_names_of_ten_thousand_buses_are_passed_over(program, tmp_path, in_structures):
     names = [b"bus %d" % bus for bus in range(BUSES)]
-    with_few = program.succeed("check", write_case(tmp_path / "few.mat", names[:10]))
-    result = program.run("check", write_case(tmp_path / "all.mat", names))
+    with_few = program.succeed("check", write_case(tmp_path / "few.mat", names[:10], in_structures))
+    result = program.run("check", write_case(tmp_path / "all.mat", names, in_structures))
     promised(result.returncode == 0, result.stderr)
     assert result.stdout == with_few.replace("few.mat", "all.mat")
