@@ -344,6 +344,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [rollback-at-an-upgrade-is-passed-over](rollback-at-an-upgrade-is-passed-over.md) | A rollback at an upgrade was passed over |
 | [rows-above-the-header-dropped](rows-above-the-header-dropped.md) | Rows above the header were dropped |
 | [sanitizers](sanitizers.md) | Runs under the sanitizers |
+| [seal-request-overtakes-a-manifest](seal-request-overtakes-a-manifest.md) | A seal's request overtook a manifest |
 | [second-reading-of-changed-tests](second-reading-of-changed-tests.md) | A second reading of the tests changed since 6a32d80 |
 | [series-compensated-line-taken-for-the-lower-branch](series-compensated-line-taken-for-the-lower-branch.md) | A series-compensated line was taken for the lower branch |
 | [short-lines-and-no-constant-power-load](short-lines-and-no-constant-power-load.md) | Short lines were wrong where all load is shunts |

@@ -19,11 +19,12 @@ void Copyist::take(center::RelayedManifest relayed) {
 }
 
 void Copyist::rebuild(store::Rebuilt done) {
-  if (complete()) {
-    bundle_.when([done = std::move(done)](const auto& bundle) { done(*bundle); });
-  } else {
-    done(nullptr);
-  }
+  // The vault's request may overtake the last manifest, which left just before it.
+  constexpr Duration patience = std::chrono::milliseconds(5);
+  const auto answer = [this, done = std::move(done)] {
+    complete() ? bundle_.when([done](const auto& bundle) { done(*bundle); }) : done(nullptr);
+  };
+  complete() ? answer() : solve_.scope.after(patience, answer);
 }
 
 }  // namespace tieline::round

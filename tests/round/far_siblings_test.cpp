@@ -33,6 +33,19 @@ TEST(FarSiblings, BuildTheSealThemselves) {
   EXPECT_EQ(sent, 0);
 }
 
+TEST(FarSiblings, BuildItAlsoIfTheRequestOvertakesAManifest) {
+  Federation federation(1, busy);
+  scatter(federation);
+  federation.publish(1);
+  federation.world().conditions().within_center = {20ms, 24ms};
+  int sent = 0;
+  watch_seals(federation, sent, [](ReplicaId, ReplicaId, const auto&) { return false; });
+  for (std::uint64_t snapshot = 2; snapshot < 8; ++snapshot) {
+    federation.publish(snapshot);
+  }
+  EXPECT_EQ(sent, 0);
+}
+
 TEST(FarSiblings, BuildItAlsoIfTheyUsedToBeNear) {
   Federation federation(1, busy);
   federation.publish(1);
