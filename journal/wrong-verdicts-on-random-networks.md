@@ -46,7 +46,8 @@ and `europe-13k`, and the acceptance check demands them. The oracle, which had p
 whose twin at 1.75 pu no lift reaches, nor one that is half as high again.
 
 A lift of twice the height does reach it, and so does the old one with the angles turned against their response. That turn would distort a large network everywhere, so a root now passes as
-twinless only after a last start 2.5 times as high, in a pocket too. A failure from there shows nothing. That start at once published 2.81 pu for a root of 0.88, on the cut where the conductor
+twinless only after a last start 2.5 times as high. A failure from there shows nothing. In every pocket of `continent-250k` that took 40 CPU-s for its solved
+hard outages in place of 29, so a pocket gets it only if no bus falls from below 0.8 pu. That start at once published 2.81 pu for a root of 0.88, on the cut where the conductor
 saw only an X-node below 2.12 pu. So each area now says itself whether a bus is out of reach, in one more bit. It costs up to 20 exchanges for a twinless root outside a pocket.
 Test: `NetworkOfAnySize.PublishesNoLowerRootWhoseTwinOnlyAHigherLiftFinds`.
 

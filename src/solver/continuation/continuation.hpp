@@ -34,6 +34,7 @@ struct Verdict {
   /// On the lower branch, if a voltage is held: the step that lifts the buses that fall to near their upper roots.
   std::optional<peer::NewtonStep> lift;
   bool falls_in_another_area = false;  ///< Than the conductor's own.
+  bool has_sunk = false;               ///< A bus falls from a low voltage.
 
   /// Of a collapse, whose margin then claims little more than that state shows. Without one, nothing was shown.
   void set_last_state(CheckedPoint last);

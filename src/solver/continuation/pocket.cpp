@@ -50,8 +50,10 @@ bool is_twinless_pocket(const Verdict& lower) {
   const auto finds_twin = [&](const peer::NewtonStep& step) {
     return ending_of(root, step, true) == Ending::twin || ending_of(root, step, false) == Ending::twin;
   };
+  // A large interconnection has dozens of pockets that have sunk, and the other lifts already double their voltages.
   return may_be_twinless(lower) && !lower.falls_in_another_area &&
-         std::ranges::all_of(lifts_of(lower, true), comes_back) && !finds_twin(highest_lift_of(lower));
+         std::ranges::all_of(lifts_of(lower, true), comes_back) &&
+         (lower.has_sunk || !finds_twin(highest_lift_of(lower)));
 }
 
 }  // namespace tieline::solver

@@ -312,6 +312,7 @@ Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict, bool trus
   Signs signs = co_await signs_at(coordinator, root, !is_regulated);
   verdict.lift = signs.lift;
   verdict.falls_in_another_area = signs.in_another_area;
+  verdict.has_sunk = signs.has_sunk;
   if (trusts_pockets && is_twinless_pocket(verdict)) {
     verdict.standing = Standing::twinless;
     co_return verdict;
