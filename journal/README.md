@@ -314,6 +314,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [refusals-starve-new-snapshots](refusals-starve-new-snapshots.md) | Old refusals starved new snapshots |
 | [refused-model-keeps-full-replicas-from-starting](refused-model-keeps-full-replicas-from-starting.md) | A model that got 507 kept full replicas from starting |
 | [remote-plants-trip-called-a-collapse](remote-plants-trip-called-a-collapse.md) | The trip of a remote plant was called a collapse |
+| [renewal-shuts-out-a-running-replica](renewal-shuts-out-a-running-replica.md) | A renewal shuts out a replica that is still running |
 | [repeat-refused-under-new-settings](repeat-refused-under-new-settings.md) | A repeat was refused under new settings |
 | [replaced-machine-returns](replaced-machine-returns.md) | A replaced machine came back, and voted beside its replacement |
 | [replaced-machine-serves-an-old-latest](replaced-machine-serves-an-old-latest.md) | A machine that was replaced while cut off gives an old `latest` |

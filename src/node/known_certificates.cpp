@@ -55,8 +55,9 @@ std::optional<KnownCertificates::Standing> KnownCertificates::note(const std::st
   return Standing{replica};
 }
 
-void KnownCertificates::retire_absent(const std::function<bool(ReplicaId)>& connected) {
+bool KnownCertificates::retire_absent(const std::function<bool(ReplicaId)>& is_absent) {
   std::uint32_t up_to_date = 0;
+  bool is_one_spared = false;
   std::vector<std::string> absent;
   for (const ReplicaId replica : config_.federation.membership.replicas_of(config_.self.center)) {
     const auto on_file = config_.center_certificates.find(replica.index);
@@ -65,13 +66,16 @@ void KnownCertificates::retire_absent(const std::function<bool(ReplicaId)>& conn
     const auto known = newest_.find(replica);
     if (known != newest_.end() && (!filed || filed->recency <= known->second.recency)) {
       up_to_date += filed ? 1 : 0;
-    } else if (filed && !connected(replica)) {
+    } else if (filed && is_absent(replica)) {
       absent.push_back(std::move(pem));
+    } else if (filed) {
+      is_one_spared = true;
     }
   }
   if (up_to_date >= config_.center().majority()) {
     std::ranges::for_each(absent, [this](const std::string& pem) { note(pem); });
   }
+  return is_one_spared;
 }
 
 void KnownCertificates::hear(ReplicaId peer, const std::vector<std::string>& certificates) {

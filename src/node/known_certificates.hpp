@@ -32,9 +32,10 @@ class KnownCertificates {
   void trust(const FederationConfig& approved) { approved_.push_back(approved); }
   /// `changed` is told whose certificate is new.
   void subscribe(std::function<void(ReplicaId)> changed) { subscribers_.push_back(std::move(changed)); }
-  /// Notes the siblings' certificates in the keys folder, for those that are not `connected`, once a majority of the
-  /// center has taken up its own. So a renewal also retires the key of a replica that never starts again.
-  void retire_absent(const std::function<bool(ReplicaId)>& connected);
+  /// Notes the siblings' certificates in the keys folder, for those that are absent, once a majority of the
+  /// center has taken up its own. So a renewal also retires the key of a replica that never starts again. Gives whether
+  /// a sibling that is not absent has yet to take up its own.
+  bool retire_absent(const std::function<bool(ReplicaId)>& is_absent);
   /// Notes a peer's word on this center's certificates.
   void hear(ReplicaId peer, const std::vector<std::string>& certificates);
   /// A sibling's key may have been retired while this replica was down, and its holder would not say so. It counts

@@ -143,12 +143,23 @@ void Node::watch_long_snapshots(SnapshotId oldest, int seconds) {
   });
 }
 
+void Node::retire_absent_keys(Duration patience) {
+  constexpr Duration gap = std::chrono::milliseconds(250);
+  const bool may_wait = patience > Duration::zero();
+  const auto is_absent = [&](ReplicaId sibling) {
+    return !replica_.connected(sibling) && (!may_wait || replica_.stopped(sibling));
+  };
+  if (certificates_.retire_absent(is_absent) && may_wait) {
+    runtime_.after(gap, [=, this] { retire_absent_keys(patience - gap); });
+  }
+}
+
 Replica::Observer Node::reporter() {
   return {
       .ready =
           [this] {
             spdlog::info("event=ready slot={}", replica_.ledger().position());
-            certificates_.retire_absent(std::bind_front(&Replica::connected, &replica_));
+            retire_absent_keys(std::chrono::seconds(10));
           },
       .decided =
           [this](const ledger::Entry& entry) {

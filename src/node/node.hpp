@@ -42,6 +42,8 @@ class Node {
   [[nodiscard]] Transport::Delivery delivery();
   [[nodiscard]] Replica::Observer reporter();
   void review_heap();
+  /// A start can be over before a running sibling has connected. So one that has not stopped is given `patience`.
+  void retire_absent_keys(Duration patience);
   /// Once a second. `oldest` was pending the last time, and had been so for `seconds`.
   void watch_long_snapshots(SnapshotId oldest, int seconds);
 
