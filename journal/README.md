@@ -275,6 +275,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [new-disk-restarted-twice-extends-the-deadline](new-disk-restarted-twice-extends-the-deadline.md) | A new disk that was restarted while it waited extended a deadline |
 | [new-federation-adopts-a-leftover-disk](new-federation-adopts-a-leftover-disk.md) | A new federation adopted the history of one leftover disk |
 | [no-certificate-during-a-change-of-authority](no-certificate-during-a-change-of-authority.md) | No certificate can be issued while a new authority awaits adoption |
+| [no-replica-fit-to-combine](no-replica-fit-to-combine.md) | With no replica fit to combine, one was read from past the end of the list |
 | [no-warning-of-a-filling-disk](no-warning-of-a-filling-disk.md) | No warning of a filling disk |
 | [not-saved-submission-is-published](not-saved-submission-is-published.md) | A submission that was told "not saved" was published |
 | [octave-blocks-misread](octave-blocks-misread.md) | Octave's blocks were misread |

@@ -37,7 +37,8 @@ bool Work::can_combine(ReplicaId replica) const {
 }
 
 ReplicaId Work::first_fit() const {
-  return *std::ranges::find_if(context_.order, [this](ReplicaId replica) { return can_combine(replica); });
+  const auto first = std::ranges::find_if(context_.order, [this](ReplicaId replica) { return can_combine(replica); });
+  return first == context_.order.end() ? site_.self : *first;
 }
 
 std::optional<ReplicaId> Work::standby() const {

@@ -55,6 +55,7 @@ class Work {
   };
 
   [[nodiscard]] bool can_combine(ReplicaId replica) const;
+  /// This replica, if none is.
   [[nodiscard]] ReplicaId first_fit() const;
   /// The second that is fit, where it has a machine of its own and so takes no cores from the first.
   [[nodiscard]] std::optional<ReplicaId> standby() const;
