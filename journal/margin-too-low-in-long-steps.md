@@ -17,6 +17,15 @@ to 0.05 beyond that state, and published. In the first case the bracket was righ
 
 Also doubting every nose whose last point is over 0.003 pu from the curve cured no more, and was left out.
 
-**Cost.** About one collapse in a hundred more takes lockstep's exchanges. [The largest networks](margin-of-a-large-network-passes-a-turn.md) are as they were.
+The largest networks cannot afford lockstep, so the search's own failures were cured too:
 
-**Test.** `tests/bugs/test_margin_too_low_in_long_steps.py`.
+- It took a step to another share for a correction that had failed, if that crossed a limit and ended further from the curve. Now only a correction in place counts, and there are ten attempts, not six.
+- From a point at the nose itself, every step back threw another area off its curve, and that point was published, past the nose. After two such failures it now comes from the start.
+- The other two networks had [stale Jacobians on a feeder](margin-too-high-on-a-low-power-feeder.md).
+
+With lockstep turned off, these take the testers' networks from 24 faults to none. The cut to 0.05 beyond the last state stays.
+Left over, also with lockstep off: in 2 of 421 random collapses the bracket was nearly 0.08 wide, and the last state lay 0.085 before the nose.
+
+**Cost.** About one collapse in a hundred more takes lockstep's exchanges.
+
+**Test.** `tests/bugs/test_margin_too_low_in_long_steps.py` and `tests/solver/last_state_test.cpp`.

@@ -14,8 +14,17 @@ LOADING = 1.45
 MARGIN = 0.263
 
 
+def loaded(loading, capacity):
+    case = scaled(read_case(PUBLIC_CASES / "case57.m"), "bus", pd=loading, qd=loading)
+    case = replace(case, bus=case.bus | {"area": np.array(list(AREAS), float)})
+    return scaled(case, "gen", pg=loading, pmax=capacity)
+
+
 @pytest.mark.parametrize("idle_buses", [0, 120])
 def test_the_margin_is_the_same_in_long_steps(program, tmp_path, idle_buses):
-    case = scaled(read_case(PUBLIC_CASES / "case57.m"), "bus", pd=LOADING, qd=LOADING)
-    case = scaled(replace(case, bus=case.bus | {"area": np.array(list(AREAS), float)}), "gen", pg=LOADING, pmax=4)
-    check_collapse(program, tmp_path, with_idle_buses(case, idle_buses), [("generator", 7)], MARGIN)
+    check_collapse(program, tmp_path, with_idle_buses(loaded(LOADING, 4), idle_buses), [("generator", 7)], MARGIN)
+
+
+def test_that_holds_where_the_network_is_too_large_for_lockstep(program, tmp_path):
+    case = with_idle_buses(loaded(1.01 * LOADING, 4.04), 8100, row=11)
+    check_collapse(program, tmp_path, case, [("generator", 7)], 0.239)

@@ -24,6 +24,11 @@ using Counts = std::vector<double>;
 constexpr int most_direction_count = 63;
 constexpr int most_flow_count = 8191;
 
+/// Behind a high impedance, an area that is less stiff than the first sends its Jacobian whole once that has changed by
+/// the second part.
+constexpr double feeder_stiffness_pu = continuation::weak_surroundings_pu / 2;
+constexpr double negligible_on_feeder = 0.01;
+
 /// Gives the unit of the counts.
 double add_rounded(std::span<const double> values, int most_count, Counts& counts) {
   const auto size = [](double value) { return std::abs(value); };
@@ -54,6 +59,12 @@ Matrix without_turns(Matrix directions) {
   return directions;
 }
 
+/// The largest entry that ties the flows of the X-node at `row` to its own voltage.
+double own_block_of(const Matrix& jacobian, int row) {
+  return std::max({std::abs(jacobian[row][row]), std::abs(jacobian[row][row + 1]), std::abs(jacobian[row + 1][row]),
+                   std::abs(jacobian[row + 1][row + 1])});
+}
+
 /// Finds the dominant invariant subspace of Z E by subspace iteration, a block of directions at a time.
 class Directions {
  public:
@@ -71,6 +82,18 @@ class Directions {
   [[nodiscard]] int count() const { return static_cast<int>(found_.size()) - 1; }
 
   [[nodiscard]] double largest_change() const { return std::abs(change_[stiffest_row()][stiffest_row()]); }
+
+  /// Z takes the surroundings to be far stiffer than those of a feeder, where it would pass over every change.
+  [[nodiscard]] bool has_changed_on_feeder(const Interior& area) const {
+    const Network& network = area.network();
+    return std::ranges::any_of(std::views::iota(0, size_ / 2), [&](int x_node) {
+      const Line& tie = network.lines[network.branch_count + area.ties()[x_node]];
+      const bool is_weak = std::abs(tie.y_tt) * lanes::firm_impedance_pu < 1 || area.packed().impedance.is_high();
+      const double stiffness_pu = own_block_of(known_.exact, 2 * x_node);
+      return is_weak && stiffness_pu < feeder_stiffness_pu &&
+             own_block_of(change_, 2 * x_node) > negligible_on_feeder * stiffness_pu;
+    });
+  }
 
   /// A plant that switches changes one direction by far more than the weak surroundings of a nose could hide. The
   /// subspace does not hold that direction, and an update without it can give the determinant the wrong sign.
@@ -192,11 +215,11 @@ class Directions {
   std::minstd_rand random_;  // NOLINT(cert-msc32-c,cert-msc51-cpp): replicas draw the same.
 };
 
-/// False if it would cost more than the whole matrix.
+/// False if it would cost more than the whole matrix, or miss too much of it.
 bool find_update(const ReducedArea& area, const KnownJacobian& known, UpdateHistory& history,
                  peer::JacobianUpdate& update) {
   Directions directions(area, known);
-  if (directions.largest_change() > continuation::stiffest_update_pu) {
+  if (directions.largest_change() > continuation::stiffest_update_pu || directions.has_changed_on_feeder(area.area())) {
     return false;
   }
   const std::shared_ptr<const BorderedLu>& factors = area.area().tangent().factors;

@@ -1,6 +1,7 @@
 #include "solver/continuation/last_state.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "solver/constants.hpp"
 #include "solver/continuation/area_path.hpp"
@@ -16,7 +17,7 @@ constexpr double largest_share_error = 2.5e-3;
 /// Beside a short tie, that error of voltage would stand for a far larger one of power.
 constexpr double largest_mismatch_pu = 1e-3;
 /// Half of all collapses need none, and most of the others one.
-constexpr int most_exchanges = 6;
+constexpr int most_exchanges = 10;
 
 bool holds(const CheckedPoint& point) {
   return point->at.parameter < 1 && point.all(is_solved) && point->length_of(0) < largest_error_pu &&
@@ -33,6 +34,7 @@ bool bears_out(const CheckedPoint& last, double margin) {
 Task<CheckedPoint> last_state_that_holds(Coordinator& coordinator, CheckedPoint start, Verdict collapse) {
   CheckedPoint here = collapse.point;
   CheckedPoint best = here;
+  CurvePoint failed_from;
   // Newton's method is slow at the nose itself, so it keeps some way off, and further after each failure.
   double clearance = resolution_at(collapse.margin) / 8;
   double share = std::min(collapse.margin, here->nearest_parameter() - here->parameter_doubt() / 2) - clearance;
@@ -54,13 +56,18 @@ Task<CheckedPoint> last_state_that_holds(Coordinator& coordinator, CheckedPoint 
       checked = co_await coordinator.check_before_nose(leg.last);
     }
     const bool is_usable = checked && checked->sign == here->sign && checked.all(is_solved);
-    if (!is_usable || checked->distance > continuation::least_contraction * here->distance) {
+    // A step to another share may cross a limit, and end further from the curve however far off the nose is.
+    if (!is_usable || (checked->at.parameter == here->at.parameter &&
+                       checked->distance > continuation::least_contraction * here->distance)) {
       share -= clearance;
       clearance *= 2;
     }
     if (is_usable) {
       here = std::move(checked);
       best = holds(here) || here->distance < best->distance || best->at.parameter == 1 ? here : best;
+    } else if (std::exchange(failed_from, here.point) == here.point) {
+      // At the nose itself, the tangent throws another area's voltages the further off the longer the way back is.
+      here = start;
     }
   }
   co_return is_found() || least_share > 0 ? best : start;
