@@ -98,6 +98,11 @@ class Federation:
         self.start(replicas, environment)
         wait_until(lambda: all(replica.is_healthy() for replica in replicas), "the restarted replicas are healthy")
 
+    def await_in_step(self, center: str) -> None:
+        """A replica that was late for a write is excused for a while. Until then a start may need every sibling."""
+        replicas = self.centers[center]
+        wait_until(lambda: not any(each.get("/v1/status")["excused"] for each in replicas), "all are in step")
+
     def snapshot_files(self, number: int) -> dict[str, bytes]:
         """By center."""
         return {

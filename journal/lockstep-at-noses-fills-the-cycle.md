@@ -1,6 +1,6 @@
 # Lockstep at doubtful noses fills the cycle
 
-`lockstep-at-noses-fills-the-cycle`. A model tester of the solver's fixes found it.
+`lockstep-at-noses-fills-the-cycle`. A model tester of the solver's fixes found it. It is cured at 100 ms, and open between more distant centers.
 
 **How it shows.** `case6470rte` in two areas with 55 ties, at 1.09 times its load, has 37 collapses among 1,530 outages. The tester measured this on four cores of a busy machine:
 
@@ -45,6 +45,12 @@ Time chooses nothing, and 2,500 random networks gave the same results as before.
 56 MB for 14, since it dropped factors that those outages still needed. A search that turns out not to be needed has cost its bytes.
 
 **What remains.** A confirmed collapse still takes many times the release's exchanges. At 200 ms and more, or where dozens of them pass the bound on a snapshot's bytes,
-as in `case1888rte` within 1% of its nose, some are `undetermined`.
+as in `case1888rte` within 1% of its nose, some are `undetermined`. `case300` in two areas has 54 collapses. One run of each, on a busy machine:
+
+| Round trip | 3433e12 | 2274f0d |
+|--:|---|---|
+| 200 ms | All 54 in 5 s | 2 `undetermined`, after 24 s |
+| 400 ms | All 54 in 11 s | 22 `undetermined`, after 30 s |
 
 **Tests.** `tests/solver/collapse_effort_test.cpp` counts exchanges. It replaces a test that raced the clock.
+`tests/bugs/test_lockstep_at_noses_fills_the_cycle.py` has the case at 400 ms, and is expected to fail.

@@ -16,4 +16,6 @@ at the owner, that bug's five lines of `case59` still give 0.76 for 0.517. Waypo
 Two cheaper signs were measured. How far the X-nodes have moved does not tell when to check waypoints: in that case it is 0.003 pu, as in most ordinary collapses.
 [A last state that does not hold](margin-too-low-in-long-steps.md) marks 3 of 203 collapses of the drawn studies. Lockstep for those would cost seconds in one snapshot of five, so their margins stand unconfirmed.
 
+The same margin of long steps is published in a smaller network if lockstep ends `undetermined` and the nose then passes its probe. That was read from `judge_nose`, and has no case of its own.
+
 Test: `tests/bugs/test_margin_of_a_large_network_passes_a_turn.py`.

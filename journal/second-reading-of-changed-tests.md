@@ -55,3 +55,39 @@ Six tests in `tests/bugs` that had been rewritten were also run in their old for
 
 Two changes are the reader's own, and so are not judged here: an unknown tie gets a remark in place of 400 in `test_http.py`, and the ties follow their buses in
 `Departures.ElementsAreMatchedByNumberAcrossModels`.
+
+## Changed since c6fd42d
+
+Another model read these, up to 2274f0d.
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| `generator-1` of 80685945 must span 0.941 to 1.029 pu, in place of 0.987 to 1.077 | Yes, as shown below | Yes, to the same 0.002 pu |
+| `test_no_verdict_is_wrong` is one test for each seed, and 65100904 may pass | It hid three seeds behind the failure of one | Stricter: those three must now pass. Rounding decides 65100904, which did pass here |
+| 84000225 left the open audit for `SlackError.DoesNotHideBehindTheLossesOfItsOwnArea`; `busbar-19` is back in 170098126; seed 95 is back in `VectorGroups` | No | Stricter: each must now pass |
+| The oracle counts a shunt's conductance as load, in the rise of the setpoints and with less load | Yes. It refused `case145` at 90%, which an independent solver reaches from the full load in ten steps, at 0.915 to 1.207 pu | **Looser** where there are conductances, and the solver has the same rule, so the audit cannot find a flaw in it. `LeavesALowerRootBesideALoadOfConstantAdmittance` holds the other side to a fixed number. The random networks have no conductances |
+| The open test of `case6470rte` at 200 ms became `collapse_effort_test.cpp` | No, but it raced the clock. It passes in its old form, in 15 s | Stricter on that case: all 37 must be collapses, with bounded exchanges. **Looser** in that no real link was left, and the bug lost its line in the README though `case300` still shows it at 200 ms. Both are back, with [that case](lockstep-at-noses-fills-the-cycle.md) |
+| The test of many names in a MAT file waits for `check` to end, in place of 5 s | Yes, a busy machine could fail it | It was **looser**: 59 s would have passed. It now allows 10 CPU-s, and takes about 3. It also compares the output, and has cells of structures |
+| `test_a_center_with_another_charter_is_refused_by_name` waits for the witness's connections | Yes, it raced a redial | The same demand |
+| `test_full_minority_stalls_all_after_an_amendment` waits up to 20 s for "starting afresh" | Yes. It had waited only for the other replicas | The same, and that only sets the scene |
+| The open test of a delayed registration has another name | No | Its body is the same. Tieline's own clients have a new one that must pass |
+| The store's workload forbids that a conflict becomes a tie; `config_test` demands a longer message; three lists of routes have the ranks | No | Stricter, with the same draws |
+| `fill_disks`, `build_shim` and `check_collapse` moved to shared files | No | The same code |
+
+### `generator-1` of 80685945
+
+One plant is left after this outage, so there are three limit states. The acceptance check's reference solver, which shares no code with Tieline or its oracle,
+was started 150 times in each. It found one root in each, and all three obey the limit rules.
+
+| The plant | Span, pu | Voltages, as its setpoint or its reactive output rises | With a tenth of the load, pu |
+|---|---|---|---|
+| Regulates, at -4.7 Mvar | 0.941 to 1.029 | All rise, by 1.00 to 1.07 | 0.974 to 1.050 |
+| At QMIN | 0.987 to 1.077 | All fall, by 0.84 to 0.91 | 0.31 to 0.34 |
+| At QMAX | 0.598 to 0.700 | All fall, by 0.54 to 0.67 | 0.19 to 0.22 |
+
+A limit was scaled with the load. The old value is on the lower branch, and no plant holds a voltage in it. Either rules it out while an ordinary state exists.
+The curve from the base case does not lead to it: the voltages fall, and the curve turns back at the plant's limit at a share of 0.13. Left to itself, that solver
+gives 0.941 to 1.029 pu, from the base solution and from flat voltages. So the new value is right, and the script of the original find is wrong in this entry.
+
+That script also demands 0.995 to 1.053 pu for the base case of 63404630, which the last reading did not compute again. The same solver does end there, but with all five plants
+at QMIN, one of them 6e-7 pu on the wrong side of its setpoint. Every voltage falls as reactive power is fed in, so that state is on the lower branch too.

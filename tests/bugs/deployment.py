@@ -76,6 +76,13 @@ class Installed(Replica):
     def pause(self):
         os.kill(self.pid, signal.SIGSTOP)
 
+    def is_paused(self):
+        """Its threads run on until one of them has been scheduled to take the signal."""
+        try:
+            return all("\nState:\tT" in each.read_text() for each in Path(f"/proc/{self.pid}/task").glob("*/status"))
+        except OSError:  # A thread has ended meanwhile.
+            return False
+
     def resume(self):
         os.kill(self.pid, signal.SIGCONT)
 

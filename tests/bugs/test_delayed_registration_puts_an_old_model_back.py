@@ -40,7 +40,7 @@ def proxy_that_holds_writes(replica):
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
-            answer = replica.call("GET", self.path)
+            answer = replica.succeed("GET", self.path)  # After a 503 the client would write to the sibling.
             self.send_response(answer.status)
             self.end_headers()
             self.wfile.write(answer.body)

@@ -2,12 +2,15 @@
 
 import ctypes
 import ctypes.util
+import os
 
 import numpy as np
 import pytest
 from open_bugs import promised
 
 BUSES = 10_000
+MOST_CPU_S = 10
+"""A search of the file for each name takes minutes."""
 VERSION_7_3 = 0x200
 CELL, TEXT, DOUBLE = (1, 21), (4, 2), (6, 9)  # matio's class and type.
 TABLES = {
@@ -47,10 +50,18 @@ def write_case(file, names, in_structures):
     return file
 
 
+def cpu_of_children_s():
+    times = os.times()
+    return times.children_user + times.children_system
+
+
 @pytest.mark.parametrize("in_structures", [False, True])
 def test_the_names_of_ten_thousand_buses_are_passed_over(program, tmp_path, in_structures):
     names = [b"bus %d" % bus for bus in range(BUSES)]
     with_few = program.succeed("check", write_case(tmp_path / "few.mat", names[:10], in_structures))
+    before_s = cpu_of_children_s()
     result = program.run("check", write_case(tmp_path / "all.mat", names, in_structures))
+    spent_s = cpu_of_children_s() - before_s
     promised(result.returncode == 0, result.stderr)
+    promised(spent_s < MOST_CPU_S, f"it took {spent_s:.0f} CPU-s")
     assert result.stdout == with_few.replace("few.mat", "all.mat")

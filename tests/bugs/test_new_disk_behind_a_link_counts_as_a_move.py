@@ -8,7 +8,7 @@ from open_bugs import promised, within
 
 def test_a_link_to_a_new_disk_needs_no_absent_sibling(program, study, tmp_path):
     federation = Deployment(program, study, tmp_path)
-    replica, sibling, dead = center = federation.centers["area-1"]
+    replica, sibling, dead = federation.centers["area-1"]
     link = Path(replica.data_dir)
 
     def attach(disk):
@@ -20,7 +20,7 @@ def test_a_link_to_a_new_disk_needs_no_absent_sibling(program, study, tmp_path):
     attach(tmp_path / "old-disk")
     with federation.running():
         federation.must_publish(1)
-        assert within(30, lambda: not any(each.get("/v1/status")["excused"] for each in center))
+        federation.await_in_step("area-1")
         federation.kill(replica, dead)
         attach(tmp_path / "new-disk")
         federation.start([replica])

@@ -11,6 +11,7 @@ def test_a_sibling_that_is_slow_to_connect_keeps_its_key(program, tmp_path):
         program.succeed("renew", federation.center_folder("area-1"))
         federation.kill(first)
         federation.restart([first])
+        federation.await_in_step("area-1")
         last.pause()
         federation.kill(second)
         federation.restart([second])

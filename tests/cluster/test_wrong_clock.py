@@ -45,6 +45,7 @@ def test_a_replica_with_a_wrong_clock_judges_time_as_its_peers_do(program, feder
 @pytest.mark.parametrize("was_heard", [False, True])
 def test_a_fast_clock_admits_no_future_time_while_a_sibling_is_down(federation, tmp_path, was_heard):
     replica, _, sibling = federation.centers["area-1"]
+    federation.await_in_step("area-1")
     federation.kill(replica)
     if not was_heard:
         federation.kill(sibling)
