@@ -6,15 +6,17 @@ set(CMAKE_CXX_STANDARD 20)
 find_package(absl REQUIRED)
 find_package(CURL REQUIRED)
 find_package(spdlog REQUIRED)
+find_path(HDF5_HEADERS hdf5.h PATH_SUFFIXES hdf5/serial REQUIRED)
 
 add_executable(fuzz parsers.cpp ../src/base/check.cpp ../src/base/federation.cpp ../src/base/files.cpp
                ../src/base/malformed.cpp ../src/api/http.cpp ../src/api/json_writer.cpp)
-foreach(name arithmetic case_fields change_table csv csv_numbers csv_splits dc_lines fields foreign_formats islands
-             mat_file mat_sizes matlab matpower_reader matpower_writer numbering outages review revision snapshot
+foreach(name arithmetic case_fields change_table csv csv_numbers csv_splits dc_lines fields foreign_formats hdf5_paths
+             islands mat_file mat_sizes matlab matpower_reader matpower_writer numbering outages review revision snapshot
              text unit_limits)
   target_sources(fuzz PRIVATE ../src/grid/${name}.cpp)
 endforeach()
 target_include_directories(fuzz PRIVATE ../src ../build)
+target_include_directories(fuzz SYSTEM PRIVATE ${HDF5_HEADERS})
 target_compile_options(fuzz PRIVATE -O1 -g1 -fsanitize=fuzzer,address,undefined -fno-sanitize-recover=all)
 target_compile_definitions(fuzz PRIVATE _GLIBCXX_ASSERTIONS)
 target_link_options(fuzz PRIVATE -fsanitize=fuzzer,address,undefined)

@@ -270,6 +270,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [misnamed-study-files-skipped](misnamed-study-files-skipped.md) | Files with another extension were skipped |
 | [model-in-force-only-in-the-archive](model-in-force-only-in-the-archive.md) | The model in force lived only in the archive |
 | [near-nose-feeder-hides-a-lower-root](near-nose-feeder-hides-a-lower-root.md) | A feeder near its nose hid another's lower root |
+| [negative-conductance-publishes-a-lower-root](negative-conductance-publishes-a-lower-root.md) | Making up a shunt's draw hid a lower root |
 | [neighbours-disk-is-taken-for-own](neighbours-disk-is-taken-for-own.md) | A replica ran on another center's data folder |
 | [new-disk-behind-a-link-counts-as-a-move](new-disk-behind-a-link-counts-as-a-move.md) | A new disk behind a symbolic link counted as a move |
 | [new-disk-restarted-twice-extends-the-deadline](new-disk-restarted-twice-extends-the-deadline.md) | A new disk that was restarted while it waited extended a deadline |

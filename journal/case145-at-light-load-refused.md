@@ -10,8 +10,8 @@
 setpoints rise. The slack sends that over weak lines, so bus 138 falls, which was taken for a sign of the lower branch. Half the load should have cleared the sign,
 but the shunts stayed whole while the units beside them were halved, and Newton's method failed.
 
-**Fix.** Both steps now treat a conductance as a load. The rise of the setpoints makes up, at each bus, what its shunt would draw in addition, and less load halves the
-conductances too. The oracle had both mistakes, and has both cures. Nothing changes in a network without conductances.
+**Fix.** Less load now halves the conductances too, in the solver and in the oracle. Nothing changes in a network without conductances. At first the rise of the setpoints also
+made up, at each bus, what its shunt would draw in addition. That [hid lower roots](negative-conductance-publishes-a-lower-root.md), and was undone.
 
 | Cure | Least load that is published, with shared and reference slack | The two outages |
 |---|---|---|

@@ -122,8 +122,6 @@ std::vector<double> Newton::rises(const CentralState& state, std::vector<double>
                  std::views::filter([&](int bus) { return network_.islands.of_bus[bus] == slack.island; });
     std::vector<double> step(2 * count_);
     for (const int bus : buses) {
-      // The loads of constant admittance draw no more for it.
-      step[2 * bus] = regulated ? 2 * network_.shunt(bus).real() * state.vm[bus] : 0;
       step[2 * bus + 1] = !regulated || is_held(state, bus) ? 1 : 0;
     }
     jacobian().solve(step);

@@ -74,7 +74,6 @@ struct WholeNetwork {
   [[nodiscard]] std::vector<Phasor> generation(const std::vector<Phasor>& voltages) const;
   /// Into a branch, at its from end and its to end.
   [[nodiscard]] std::pair<Phasor, Phasor> flows(int branch, const std::vector<Phasor>& voltages) const;
-  [[nodiscard]] Phasor shunt(int bus) const { return entries[entries.size() - sites.size() + bus].admittance; }
   /// Whether some unit takes up the imbalance in every island.
   [[nodiscard]] bool is_balanced() const;
   /// The least headroom that any island has left. `totals` is by island.

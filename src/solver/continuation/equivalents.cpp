@@ -227,7 +227,7 @@ std::vector<double> Equivalents::rises(const Position& root, const ReducedArea* 
   }
   Matrix rises(2 * parties_->x_count + 1, 1);
   for (const auto& area : areas_) {
-    add_column(area->answer.by_set_points(), injects ? 0 : -1, area->part->x_nodes, 0, rises);
+    add_column(area->answer.by_set_points(), -1, area->part->x_nodes, 0, rises);
     for (const int x_node : area->part->x_nodes) {
       rises[2 * x_node + 1][0] += injects ? 1 : 0;
     }

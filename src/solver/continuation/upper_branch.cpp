@@ -24,15 +24,11 @@ constexpr float least_twinless_lift = 0.2F;
 constexpr double steep_fall = 3;
 
 /// The area's equations, with a share that raises every setpoint or, if it `injects`, feeds every bus reactive power.
-/// Higher setpoints are meant to ease the network, so what the shunts would draw in addition is made up at their buses.
 ReducedArea with_support(const Interior& area, bool injects) {
   const Network& network = area.network();
   std::vector<Pair> slopes(network.node_count());
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
-    if (network.energised[bus] != 0) {
-      slopes[bus] = {injects ? 0 : -2 * network.buses[bus].shunt.real() * area.state().vm[bus],
-                     injects || is_held(area.state(), bus) ? -1.0 : 0.0};
-    }
+    slopes[bus].q = network.energised[bus] != 0 && (injects || is_held(area.state(), bus)) ? -1 : 0;
   }
   return {area, area.state().slack, std::move(slopes)};
 }
@@ -137,7 +133,6 @@ Response response_at(const Position& root, bool injects) {
     std::ranges::for_each(response.own_nodes, [&](const Pair& rise) { most = std::max(most, std::abs(rise.q)); });
     std::ranges::for_each(response.own_nodes, [most](Pair& rise) { rise.q /= most; });
     std::ranges::for_each(response.boundary, [most](double& rise) { rise /= most; });
-    response.boundary.back() = 0;  // No setpoint rises.
   }
   return response;
 }
