@@ -9,7 +9,8 @@ from verdicts import spans, with_idle_buses
 
 from harness.case import read_case, write_case, write_outages
 
-# Buses are (type, PD, QD, GS, BS, area), units (bus, PG, QMAX, QMIN, VG, PMAX, PMIN), branches (from, to, R, X, B, tap).
+# Buses are (type, PD, QD, GS, BS, area), units (bus, PG, QMAX, QMIN, VG, PMAX, PMIN), and branches
+# (from, to, R, X, B, tap).
 REDUCED_EQUIVALENT = (
     [
         (3, 61.5527, 6.0928, -123.1053, 0, 1),
