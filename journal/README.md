@@ -295,6 +295,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [outage-inexact-behind-a-reserve-tie](outage-inexact-behind-a-reserve-tie.md) | A bus that hangs on weak ties was solved 5e-4 pu from exact |
 | [outage-inexact-on-low-voltage-feeders](outage-inexact-on-low-voltage-feeders.md) | Outages on a low-voltage feeder were 17 tolerances out |
 | [outage-inexact-with-little-headroom](outage-inexact-with-little-headroom.md) | A solved outage was inexact where one unit had all the headroom |
+| [outage-of-a-weak-area-cannot-be-read](outage-of-a-weak-area-cannot-be-read.md) | A solved outage of a weak area with no tie cannot be read |
 | [outage-unreadable-beside-a-dummy-branch](outage-unreadable-beside-a-dummy-branch.md) | Outages could not be read beside a dummy branch |
 | [outage-view-loses-gave-way](outage-view-loses-gave-way.md) | An outage's view lost the buses that gave way |
 | [own-half-of-a-compensated-tie-refused](own-half-of-a-compensated-tie-refused.md) | Unequal halves of a tie got a snapshot refused |

@@ -65,7 +65,7 @@ Another model read these, up to 2274f0d.
 | `generator-1` of 80685945 must span 0.941 to 1.029 pu, in place of 0.987 to 1.077 | Yes, as shown below | Yes, to the same 0.002 pu |
 | `test_no_verdict_is_wrong` is one test for each seed, and 65100904 may pass | It hid three seeds behind the failure of one | Stricter: those three must now pass. Rounding decides 65100904, which did pass here |
 | 84000225 left the open audit for `SlackError.DoesNotHideBehindTheLossesOfItsOwnArea`; `busbar-19` is back in 170098126; seed 95 is back in `VectorGroups` | No | Stricter: each must now pass |
-| The oracle counts a shunt's conductance as load, in the rise of the setpoints and with less load | Yes. It refused `case145` at 90%, which an independent solver reaches from the full load in ten steps, at 0.915 to 1.207 pu | **Looser** where there are conductances, and the solver has the same rule, so the audit cannot find a flaw in it. `LeavesALowerRootBesideALoadOfConstantAdmittance` holds the other side to a fixed number. The random networks have no conductances |
+| The oracle counts a shunt's conductance as load with less load. It did in the rise of the setpoints too, which [was a flaw](negative-conductance-publishes-a-lower-root.md) | Yes. It refused `case145` at 90%, which an independent solver reaches from the full load in ten steps, at 0.915 to 1.207 pu | **Looser** where there are conductances, and the solver has the same rule, so the audit cannot find a flaw in it. `LeavesALowerRootBesideALoadOfConstantAdmittance` holds the other side to a fixed number. The random networks have no conductances |
 | The open test of `case6470rte` at 200 ms became `collapse_effort_test.cpp` | No, but it raced the clock. It passes in its old form, in 15 s | Stricter on that case: all 37 must be collapses, with bounded exchanges. **Looser** in that no real link was left, and the bug lost its line in the README though `case300` still shows it at 200 ms. Both are back, with [that case](lockstep-at-noses-fills-the-cycle.md) |
 | The test of many names in a MAT file waits for `check` to end, in place of 5 s | Yes, a busy machine could fail it | It was **looser**: 59 s would have passed. It now allows 10 CPU-s, and takes about 3. It also compares the output, and has cells of structures |
 | `test_a_center_with_another_charter_is_refused_by_name` waits for the witness's connections | Yes, it raced a redial | The same demand |

@@ -1,7 +1,13 @@
 // Networks of kilowatts beside one of megawatts, whose base they share.
 
+#include <gmock/gmock.h>
+
+#include <cmath>
+
 #include "grid/study.hpp"
 #include "solver/small_grids.hpp"
+#include "solver_support/audit.hpp"
+#include "solver_support/random_grids.hpp"
 
 namespace tieline::solver::testing {
 namespace {
@@ -125,6 +131,40 @@ TEST_P(HighImpedance, AnIdleBusOnADummyBranchIsReadAtItsNeighboursVoltage) {
     }
   }
   EXPECT_GT(solved, 50);
+}
+
+// A random network with half as much load again, at a thousandth of its power. A dead load keeps the base at 100 MVA.
+TEST_P(HighImpedance, EverySolvedOutageOfAnAreaWithNoTieReadsBack) {
+  constexpr double scale = 0.001;
+  constexpr double loading = 1.5;
+  RandomStudy study = random_study(96000198);
+  grid::Grid& grid = study.grid;
+  for (grid::Bus& bus : grid.buses) {
+    bus.pd_mw = bus.pd_mw * loading * scale;
+    bus.qd_mvar = bus.qd_mvar * loading * scale;
+    bus.bs_mvar *= scale;
+  }
+  for (grid::Generator& unit : grid.generators) {
+    unit.pg_mw = unit.pg_mw * loading * scale;
+    unit.pmin_mw = unit.pmin_mw * loading * scale;
+    unit.pmax_mw = unit.pmax_mw * (loading * loading) * scale;
+    unit.qg_mvar *= scale;
+    unit.qmin_mvar *= scale;
+    unit.qmax_mvar *= scale;
+  }
+  grid.buses.push_back(
+      {.number = 99999, .type = grid::BusType::isolated, .pd_mw = 500, .area = grid.buses[0].area, .base_kv = 220});
+  enlarge(grid, 0, 120);
+  for (grid::Branch& branch : grid.branches) {
+    branch.circuit.r_pu /= scale;
+    branch.circuit.x_pu = std::abs(branch.circuit.x_pu) / scale;
+    branch.circuit.b_pu *= scale;
+  }
+  study.conditions.lanes = GetParam();
+  const auto run = Federation(grid, study.outages, study.conditions).solve();
+  const Audit found = audit(*run, grid, study.outages, study.conditions);
+  EXPECT_GT(found.both_solved, 10);
+  EXPECT_THAT(found.faults, ::testing::Each(::testing::Not(::testing::HasSubstr("rebuilt"))));
 }
 
 INSTANTIATE_TEST_SUITE_P(Paths, HighImpedance, ::testing::Bool());

@@ -314,7 +314,7 @@ class Group {
       const bool needs_trial_read =
           each.weakness.of_steps() > lanes::weak_steps ||
           (area_.base->resonates && (is_owner() || each.iterations > reading::few_iterations)) ||
-          (is_owner() && is_small(area_.base->network));
+          (is_owner() && is_small(area_.base->network)) || (area_.live_ties.empty() && is_modest(area_.base->network));
       each.trial_voltages = needs_trial_read ? voltages_of(lane) : std::vector<Complex>();
       each.last_lane = lane;
       each.last_turn_rad = border_.turn_rad(lane);
