@@ -4,6 +4,8 @@
 
 **How it showed.** A base case of ten buses, six with a negative GS, was published at 0.523 pu where the upper root has 0.840. A positive GS beside a remote plant did the same.
 
+The same term could also take an upper root for a lower one, so that its snapshot was refused: `conductance-hides-the-upper-root`, whose script holds again too.
+
 **Cause.** The test for the lower branch raised the setpoints and fed each bus what its shunt would then draw in addition, as if its voltage rose by as much. On the lower branch it does not.
 So that power was more load, or more export, which raises the voltages of a lower root, and the root passed.
 
