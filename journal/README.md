@@ -398,10 +398,12 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [verify-passes-a-lost-blob](verify-passes-a-lost-blob.md) | `verify` passed a lost blob |
 | [wait-stays-pending-at-parted-replica](wait-stays-pending-at-parted-replica.md) | A parted replica called a published snapshot pending |
 | [waiting-reads-leak-at-a-stop](waiting-reads-leak-at-a-stop.md) | Waiting reads leaked at a stop |
+| [watch-trips-on-an-overlay](watch-trips-on-an-overlay.md) | A sound replica restarted itself on an overlay |
 | [what-is-lost-at-units](what-is-lost-at-units.md) | Losses left out what is lost at units |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes cost |
 | [where-to-look-misses-a-mistake-in-the-model](where-to-look-misses-a-mistake-in-the-model.md) | Where to look missed a mistake in a model |
 | [whole-backup-does-not-restore](whole-backup-does-not-restore.md) | A whole backup did not restore |
+| [wiped-old-machine-ousts-its-successor](wiped-old-machine-ousts-its-successor.md) | A replaced machine that restarted itself ousted its successor |
 | [woken-old-machine-ousts-its-successor](woken-old-machine-ousts-its-successor.md) | A machine that hung through an amendment ousted its successor |
 | [wrong-outage-after-a-kill-among-unlike-processors](wrong-outage-after-a-kill-among-unlike-processors.md) | An answer was rebuilt from the wrong predecessor |
 | [wrong-verdicts-on-random-networks](wrong-verdicts-on-random-networks.md) | Wrong verdicts on random networks |

@@ -59,12 +59,14 @@ struct Run {
 };
 
 /// Runs until a signal, or until the ledger adopts a charter. It then gives the next run.
-std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tokens,
-                         const store::RowsFailed& rows_failed) {
+std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tokens, Restart& restart) {
   // Time for the news, and the answer to the last approval, to go out.
   constexpr auto parting = std::chrono::milliseconds(250);
   node::require_own_place(run.config);
-  node::Node node(run.config, rows_failed);
+  node::Node node(run.config, [&restart](const std::runtime_error& error) {
+    spdlog::error("event=restarting: the database is damaged or cannot be read ({})", error.what());
+    restart();
+  });
   if (run.stored_before) {
     node.replica().vault().carry_on_from(*run.stored_before);
     node.certificates().vouch_for_all();
@@ -73,6 +75,9 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
     node.replica().ledger().inherit_seat();
   }
   node.replica().ledger().descend_from(run.lineage);
+  const auto hand_on_lineage = [&] { restart.hand_on(node.replica().ledger().lineage()); };
+  hand_on_lineage();
+  node.replica().subscribe({.decided = [=](const ledger::Entry&) { hand_on_lineage(); }});
   const auto desk = node::Desk::create(node.replica());
   const StopSignals signals(node.runtime().context(), [&] { node.runtime().stop(); });
   std::optional<node::FederationConfig> next;
@@ -138,13 +143,10 @@ void run_node(const std::filesystem::path& config_file) {
   allow_all_descriptors();
   node::schedule_for_messages();
   std::signal(SIGPIPE, SIG_IGN);
+  Restart restart({"node", "--config", config_file});
   const auto tokens = std::make_shared<const node::Tokens>(config);
-  const auto rows_failed = [restart = Restart({"node", "--config", config_file})](const std::runtime_error& error) {
-    spdlog::error("event=restarting: the database is damaged or cannot be read ({})", error.what());
-    restart();
-  };
-  for (std::optional<Run> run = Run{.config = std::move(config)}; run;) {
-    run = serve(std::move(*run), tokens, rows_failed);
+  for (std::optional<Run> run = Run{.config = std::move(config), .lineage = restart.inherited()}; run;) {
+    run = serve(std::move(*run), tokens, restart);
   }
   spdlog::info("event=stopping");
 }

@@ -114,8 +114,11 @@ std::vector<std::string> own_command(std::vector<std::string> arguments) {
   return arguments;
 }
 
-void replace_this_process(const std::vector<std::string>& command) {
-  execv(command.front().c_str(), exec_words(command).data());
+void replace_this_process(const std::vector<std::string>& command, std::vector<std::string> variables) {
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    variables.emplace_back(*variable);
+  }
+  execve(command.front().c_str(), exec_words(command).data(), exec_words(variables).data());
   throw std::system_error(errno, std::generic_category(), command.front());
 }
 

@@ -34,7 +34,9 @@ enum class Lifetime {
 /// This program, followed by `arguments`.
 std::vector<std::string> own_command(std::vector<std::string> arguments);
 
-[[noreturn]] void replace_this_process(const std::vector<std::string>& command);
+/// `variables`, each `NAME=VALUE`, are added to its environment.
+[[noreturn]] void replace_this_process(const std::vector<std::string>& command,
+                                       std::vector<std::string> variables = {});
 
 /// With a `log`, the process appends its output there and leaves the terminal's process group.
 Process spawn(const std::vector<std::string>& command, Lifetime lifetime,

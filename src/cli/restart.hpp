@@ -1,24 +1,35 @@
 #pragma once
 
 #include <chrono>
+#include <mutex>
 #include <string>
 #include <vector>
+
+#include "node/replica.hpp"
 
 namespace tieline::cli {
 
 /// Ends this run as a kill would, and begins another in the same process. So it needs no service manager.
 class Restart {
  public:
-  /// On the main thread, at the start.
+  /// On the main thread, before there is another.
   explicit Restart(std::vector<std::string> arguments);
 
+  /// What the run before the restart handed on. It has no boots if somebody has started this process.
+  [[nodiscard]] const ledger::Lineage& inherited() const { return inherited_; }
+  /// For the run after the restart, which would otherwise take the seat from a machine that has replaced this one.
+  void hand_on(ledger::Lineage lineage);
+
   /// On any thread. Exits with code 0 if the process has been told to stop, and 1 if the program cannot be run.
-  [[noreturn]] void operator()() const;
+  [[noreturn]] void operator()();
 
  private:
   std::vector<std::string> command_;
   std::chrono::steady_clock::time_point began_at_ = std::chrono::steady_clock::now();
   int parent_death_signal_ = 0;
+  ledger::Lineage inherited_;
+  std::mutex mutex_;
+  ledger::Lineage lineage_;
 };
 
 }  // namespace tieline::cli

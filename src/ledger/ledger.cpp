@@ -271,9 +271,7 @@ class Replica final : public Ledger {
     const auto [holder, since] = context_.log.seat(context_.self);
     if (holder == context_.boot) {
       was_seated_ = true;
-      if (lineage_.boots.empty()) {
-        lineage_ = {{raw(holder)}, since};
-      }
+      lineage_ = {{raw(holder)}, since};
     } else if (!lineage_.boots.empty() && holder != BootId{} && since > lineage_.since &&
                std::ranges::count(lineage_.boots, raw(holder)) == 0 && !std::exchange(context_.displaced, true) &&
                events_.displaced) {

@@ -33,10 +33,10 @@ enum class Kinship {
   other_history,
 };
 
-/// The boots of one process's runs, from the first that held the replica's seat. It has none if none has.
+/// The boots of one process's runs, from the last that held the replica's seat. It has none if none has.
 struct Lineage {
   std::vector<std::uint64_t> boots;
-  Slot since = 0;  ///< Where the first took it. A run that has lost its disk learns of the earlier holders again.
+  Slot since = 0;  ///< Where that one took it. A run that has lost its disk learns of the earlier holders again.
 };
 
 /// The federation's one log of decisions, at one replica.

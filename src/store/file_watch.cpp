@@ -1,5 +1,6 @@
 #include "store/file_watch.hpp"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <cerrno>
@@ -29,6 +30,7 @@ bool has_gone(const std::filesystem::path& file, const struct stat& opened) {
 FileWatch::FileWatch(const std::vector<std::filesystem::path>& files, Alarm alarm) {
   std::map<std::filesystem::path, struct stat> opened;
   for (const std::filesystem::path& file : files) {
+    require(pins_.emplace_back(file, O_PATH).is_open(), file);
     require(::stat(file.c_str(), &opened[file]) == 0, file);
   }
   thread_ = std::jthread([opened = std::move(opened), alarm = std::move(alarm)](const std::stop_token& stop) {

@@ -2,9 +2,12 @@
 
 #include <filesystem>
 #include <functional>
+#include <list>
 #include <stdexcept>
 #include <thread>
 #include <vector>
+
+#include "store/file.hpp"
 
 namespace tieline::store {
 
@@ -18,6 +21,8 @@ class FileWatch {
   FileWatch(const std::vector<std::filesystem::path>& files, Alarm alarm);
 
  private:
+  /// Some file systems keep an inode's number only while it is in use. Closing these releases none of SQLite's locks.
+  std::list<File> pins_;
   std::jthread thread_;
 };
 

@@ -3,34 +3,15 @@
 So its replacement may not make another.
 """
 
-import subprocess
 from contextlib import suppress
 
 from deployment import synth
 from namespaces import in_namespaces
 from open_bugs import promised, within
+from spare_machine import configure, give_address_to_a_spare, link_directly
 from wide_area import WideArea
 
 from harness.replica import wait_until
-from history.machines import SUBNET, address
-
-
-def configure(lines, machine=None):
-    on_machine = ["nsenter", f"--net=/run/netns/{machine}"] if machine else []
-    subprocess.run([*on_machine, "ip", "-batch", "-"], input="\n".join(lines), text=True, check=True)
-
-
-def give_address_to_a_spare(old, neighbour):
-    """To all but its neighbour, which keeps a link of its own to the old machine."""
-    device, router = f"m{old.index}", f"{SUBNET}.{old.index}.1"
-    configure([f"link add site netns {device} type veth peer site netns m{neighbour.index}"])
-    for one, other in (old, neighbour), (neighbour, old):
-        own = f"addr add {address(one.index)}/32 dev site"
-        configure(["link set site up", own, f"route add {address(other.index)} dev site"], f"m{one.index}")
-    uplink = f"link add {device} up type veth peer eth0 netns spare"
-    configure([f"link del {device}", "netns add spare", uplink, f"addr add {router}/24 dev {device}"])
-    own = f"addr add {address(old.index)}/24 dev eth0"
-    configure(["link set lo up", "link set eth0 up", own, f"route add default via {router}"], "spare")
 
 
 @in_namespaces
@@ -46,7 +27,8 @@ def test_latest_does_not_go_back_beside_a_replaced_machine(program, tmp_path):
         wait_until(lambda: not any(each.get("/v1/status")["excused"] for each in center), "all are in step")
 
         federation.part([old, neighbour], federation.others(old, neighbour))
-        give_address_to_a_spare(old, neighbour)
+        link_directly(old, neighbour)
+        give_address_to_a_spare(old)
         federation.part([neighbour], federation.others(neighbour))
         federation.start([new])
 
