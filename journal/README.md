@@ -346,6 +346,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [rival-submissions-both-fail](rival-submissions-both-fail.md) | Two rival submissions both failed |
 | [rivals-blame-one-full-disk](rivals-blame-one-full-disk.md) | Rival submissions got 507 beside one full disk |
 | [rollback-at-an-upgrade-is-passed-over](rollback-at-an-upgrade-is-passed-over.md) | A rollback at an upgrade was passed over |
+| [rollback-beside-old-replicas-is-passed-over](rollback-beside-old-replicas-is-passed-over.md) | A rollback beside an earlier release's replicas was passed over |
 | [rows-above-the-header-dropped](rows-above-the-header-dropped.md) | Rows above the header were dropped |
 | [sanitizers](sanitizers.md) | Runs under the sanitizers |
 | [seal-request-overtakes-a-manifest](seal-request-overtakes-a-manifest.md) | A seal's request overtook a manifest |

@@ -120,6 +120,7 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
   const std::string digest = files.digest();
   std::vector<std::string> versions = registered_versions(contact, keep_trying);
   std::map<std::string, std::uint64_t> ranks = ranks_by_version(contact, keep_trying);
+  const bool has_ranks = !ranks.empty();  // An earlier release's replicas give none.
   const auto is_registered = [&](const std::string& version) { return std::ranges::count(versions, version) > 0; };
   const std::string name = center.filename().string();
   const auto keep_newest_in_place_of = [&](const std::optional<std::string>& own) {
@@ -130,7 +131,10 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
   };
 
   const Note before = Note::read(center);
-  const Note last = before.files.empty() ? Note{.version = listed.version, .rank = ranks[listed.version]} : before;
+  Note last = before.files.empty() ? Note{.version = listed.version} : before;
+  if (last.rank == 0) {
+    last.rank = ranks[last.version];
+  }
   const bool is_unchanged = last.files == digest && is_registered(last.version);
   const auto own = is_unchanged || versions.empty() ? std::nullopt : files.version(center_key);
   const bool is_known = own && is_registered(*own);
@@ -140,6 +144,11 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
   } else if (last.files.empty() && !versions.empty() && !is_known && !files.are_newer_than(listed.file)) {
     version = versions.back();
     keep_newest_in_place_of(own);
+  } else if (is_known && !has_ranks && is_registered(last.version) &&
+             std::ranges::find(versions, *own) < std::ranges::find(versions, last.version)) {
+    // Those replicas cannot put an earlier model back in force, so the change is left for a later call to find.
+    fmt::print("{} keeps its model {} until an `up` after its replicas have been upgraded.\n", name, versions.back());
+    return last.version;
   } else if (is_known && (*own == last.version || ranks[*own] >= last.rank)) {
     // These files bring nothing that the center has not had in force, or passed over, since the last call.
     version = *own;
