@@ -16,6 +16,3 @@ counts only if the inode of the center's key is older than the last `up`.
 differently. `up` then says that it keeps the center's model, and the changelog gives the step.
 
 **Tests.** `test_files_that_are_put_back_before_an_upgrade_are_loaded` and `test_a_file_with_an_old_time_is_loaded_at_an_upgrade_unless_all_were_copied`. Both failed without the fix.
-
-**Left as it is.** A second model tester showed `rollback-beside-old-replicas-is-passed-over`: the new `up`, run while replicas of 0.4.0 are still up, keeps the newer model over files that
-were put back. Those replicas have no ranks, and cannot make an earlier model the newest. The upgrade's steps stop them first, and `up` says which model it keeps and how to load the file.

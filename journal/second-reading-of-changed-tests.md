@@ -91,3 +91,5 @@ gives 0.941 to 1.029 pu, from the base solution and from flat voltages. So the n
 
 That script also demands 0.995 to 1.053 pu for the base case of 63404630, which the last reading did not compute again. The same solver does end there, but with all five plants
 at QMIN, one of them 6e-7 pu on the wrong side of its setpoint. Every voltage falls as reactive power is fed in, so that state is on the lower branch too.
+
+The network helpers of `test_replaced_machine_serves_an_old_latest` later moved to `spare_machine.py`. A model that did not move them found the same commands and assertions.
