@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
+#include "solver/side_by_side.hpp"
 #include "solver_support/audit.hpp"
 #include "solver_support/kept_case.hpp"
 #include "solver_support/random_grids.hpp"
@@ -111,6 +114,55 @@ TEST(ABaseCaseWithNoSolution, HasItsLaterSearchesBesideTheFirst) {
     exchanges += run->base_case.exchanges;
   }
   EXPECT_LE(exchanges, 460) << "one after another they take 537";
+}
+
+/// Tells the search from the last solution, and no other, that the ends of the slack's range are very near.
+struct NarrowRangeForLastSolution {
+  std::deque<bool> is_from_last_solution;  ///< Of each question that awaits its answer.
+  int narrowed = 0;
+
+  void operator()(google::protobuf::Message& message) {
+    if (auto* question = dynamic_cast<peer::Question*>(&message)) {
+      for_each_question(*question, [this](const peer::Question& each) {
+        is_from_last_solution.push_back(each.path().has_start() &&
+                                        each.path().start().kind() == peer::PathStart::LAST_SOLUTION);
+      });
+    } else if (auto* answer = dynamic_cast<peer::Answer*>(&message)) {
+      narrow(*answer);
+    }
+  }
+
+  void narrow(peer::Answer& answer) {
+    if (answer.has_several()) {
+      for (peer::Answer& each : *answer.mutable_several()->mutable_each()) {
+        narrow(each);
+      }
+    } else if (!is_from_last_solution.empty()) {
+      if (is_from_last_solution.front() && answer.path().has_slack_range()) {
+        answer.mutable_path()->mutable_slack_range()->set_least(-0x1p-30);
+        answer.mutable_path()->mutable_slack_range()->set_most(0x1p-30);
+        ++narrowed;
+      }
+      is_from_last_solution.pop_front();
+    }
+  }
+};
+
+TEST(ASearchFromTheLastSolution, RestartsNoSearchThatSucceedsWithoutIt) {
+  for (const int seed : {71'000'003, 71'000'005, 71'000'009}) {
+    auto [grid, outages, conditions] = random_study(seed, 250);
+    const int alone = Federation(grid, {}, conditions).solve()->base_case.exchanges;
+    NarrowRangeForLastSolution narrowing;
+    const Tamper tamper = std::ref(narrowing);
+    conditions.tamper = &tamper;
+    const Federation federation(grid, {}, conditions);
+    ASSERT_EQ(federation.solve()->base().refusal(), peer::REASON_NONE);
+    narrowing = {};
+    const auto run = federation.solve();
+    ASSERT_GT(narrowing.narrowed, 0);
+    EXPECT_EQ(run->base().refusal(), peer::REASON_NONE);
+    EXPECT_EQ(run->base_case.exchanges, alone) << seed;
+  }
 }
 
 /// The lines with the largest angles across them, of the ties or of the others.

@@ -72,7 +72,7 @@ class BaseCase {
     if (!is_settled() || (problem_.is_small && sag_of(best_.point) > 0)) {
       co_await search_side_by_side();
     }
-    if (problem_.has_last_solution && !is_answer(best_)) {
+    if (problem_.has_last_solution && !is_answer(best_) && !must_restart()) {
       if (!warm_) {
         co_await search_warm(coordinator_.channel());
       }
@@ -108,6 +108,8 @@ class BaseCase {
     return verdict.reason == peer::REASON_NONE && verdict.is_sound();
   }
 
+  [[nodiscard]] bool must_restart() const { return problem_.parties->slack_ends.must_restart(); }
+
   /// A small network can afford to look beyond a sound root, unless that is ordinary and has headroom.
   [[nodiscard]] bool is_settled() const { return best_.is_sound() && (!problem_.is_small || rank_of(best_) >= 1); }
 
@@ -141,16 +143,17 @@ class BaseCase {
     // The last may wait for the first, and must see its end in the same turn.
     std::vector<std::function<Task<bool>(Channel&)>> jobs{from_flat, from_last_solution, afresh};
     const std::function<bool(const bool&)> is_enough = [&](bool) {
-      return has_ended && (is_answer(best_) || !is_warm_under_way);
+      return has_ended && (is_answer(best_) || must_restart() || !is_warm_under_way);
     };
     co_await side_by_side<bool>(channel, std::move(jobs), is_enough);
     coordinator_ = coordinator_.on(channel);
     co_return true;
   }
 
-  /// It keeps its results apart, since they may not count.
+  /// It keeps its results apart, and the ends of the slack's range that it comes near, since they may not count.
   Task<bool> search_warm(Channel& channel) {
     warm_ = std::make_unique<BaseCase>(channel, problem_, haste_);
+    warm_->coordinator_ = Coordinator(channel, std::make_shared<const Parties>(*problem_.parties), {});
     warm_->coordinator_.conclude_only_on_demand();
     hurry_warm_search();
     return warm_->search_from_last_solution();
@@ -165,6 +168,7 @@ class BaseCase {
 
   void take_over(const BaseCase& warm) {
     consider(warm.best_, Standing::implausible);
+    problem_.parties->slack_ends = warm.coordinator_.parties()->slack_ends;
     ran_out_ = ran_out_ || warm.ran_out_;
     was_warm_search_cut_short_ = warm.was_cut_short();
     if (warm.origin_) {
@@ -181,7 +185,7 @@ class BaseCase {
     if (!best_.is_sound()) {
       consider(co_await upper_twin_of(coordinator_, lower_, base_tolerance));
     }
-    if (is_overwhelmed_ && !has_met_a_solution() && !problem_.parties->slack_ends.must_restart()) {
+    if (is_overwhelmed_ && !has_met_a_solution() && !must_restart()) {
       give_up_hope();
     }
     if (problem_.is_small && !is_settled()) {
