@@ -241,6 +241,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [ledger-fetches-flood-a-slow-link](ledger-fetches-flood-a-slow-link.md) | Fetches of the ledger flooded a slow link |
 | [light-load-outage-called-a-collapse](light-load-outage-called-a-collapse.md) | At light load, an outage that raises the voltages was called a collapse |
 | [lockstep-at-noses-fills-the-cycle](lockstep-at-noses-fills-the-cycle.md) | Lockstep at doubtful noses fills the cycle |
+| [side-searches-spend-the-snapshots-budget](side-searches-spend-the-snapshots-budget.md) | Wide groups lose collapses, and double the memory |
+| [last-solution-restarts-the-fresh-search](last-solution-restarts-the-fresh-search.md) | The search from the last solution could restart the fresh one |
 | [long-full-minority-refuses-snapshots](long-full-minority-refuses-snapshots.md) | Disks that stayed full got snapshots refused |
 | [long-searches-make-far-snapshots-late](long-searches-make-far-snapshots-late.md) | One outage's search could cost the whole snapshot |
 | [losses-listed-under-a-collapse](losses-listed-under-a-collapse.md) | A collapse listed part of its dark load |

@@ -26,7 +26,7 @@
   An area of over 100 buses also had only three under way in a group.
 
 **Fix.** The way round a nose and the search of limit states run side by side. The searches for a sound root run beside lockstep, and their results are kept for when they are due.
-A search's extent counts only its own questions, so it reaches as far as before. A modest area fills a group with eight before it forms another, and has twelve under way in each.
+A search's extent counts only its own questions, so it reaches as far as before. A modest area fills a group with eight before it forms another, and has twelve under way in each, [unless there are many ties](side-searches-spend-the-snapshots-budget.md).
 Time chooses nothing, and 2,500 random networks gave the same results as before.
 
 | At 100 ms, on a busy machine | Longest chain | Published after | `undetermined` |

@@ -462,6 +462,9 @@ inline constexpr int small_group_window = 32;
 /// A replica runs only a few groups at once, and a modest area's collapse can hold one for a hundred exchanges. So
 /// there this many outages share a group, and leave room for those that leave their batches later.
 inline constexpr int modest_group_fill = 8;
+/// A search's points grow with the square of the ties. With more than this in all, a modest area groups as a large one:
+/// outages that are under way together add up their memory, and are all lost when the snapshot's bytes run out.
+inline constexpr std::size_t most_ties_of_wide_groups = 32;
 /// Up to this many buses in each area and ties in all, a network's work does not matter.
 inline constexpr int small_area_buses = 100;
 inline constexpr int small_network_ties = 100;

@@ -4,10 +4,13 @@
 
 #include <fstream>
 #include <numeric>
+#include <set>
 
 #include "grid/outages.hpp"
 #include "grid/split.hpp"
 #include "grid/study.hpp"
+#include "solver/constants.hpp"
+#include "solver/side_by_side.hpp"
 #include "solver/small_grids.hpp"
 #include "solver_support/audit.hpp"
 
@@ -80,6 +83,28 @@ TEST(AModestNetworkWithASeriesCapacitor, HasItsCollapsesInFewGroups) {
     exchanges += cost.exchanges;
   }
   EXPECT_LE(exchanges, 1500) << "with a group for each that leaves its batch, 3,900";
+}
+
+// Their memory adds up, and all that are under way are lost when the snapshot's bytes run out.
+TEST(AModestNetworkWithManyTies, HasFewCollapsesOfAGroupUnderWay) {
+  grid::Grid grid = public_case("case300");
+  grid::partition(grid, 2);
+  for (std::size_t bus = 0; bus < grid.buses.size(); bus += 25) {
+    grid.buses[bus].area = 3 - grid.buses[bus].area;
+  }
+  std::vector<grid::Outage> outages;
+  for (int row = 1; row <= std::ssize(grid.generators); ++row) {
+    outages.push_back(unit_outage(row));
+  }
+  std::size_t most = 0;
+  const Tap tap = [&](CenterId, peer::Question question, const peer::Answer&) {
+    std::set<std::uint64_t> under_way;
+    for_each_question(question, [&](const peer::Question& each) { under_way.insert(each.path().outage()); });
+    most = std::max(most, under_way.size());
+  };
+  const auto run = Federation(grid, outages, {.groups = true, .tap = &tap}).solve();
+  ASSERT_EQ(run->base().refusal(), peer::REASON_NONE);
+  EXPECT_THAT(most, ::testing::AllOf(::testing::Ge(1), ::testing::Le(continuation::group_window)));
 }
 
 }  // namespace

@@ -56,13 +56,12 @@ struct GroupSize {
   std::size_t window = 0;  ///< So many of a group are under way at a time.
 };
 
-GroupSize group_size_of(const Network& network) {
-  if (!is_modest(network)) {
-    return {1, continuation::group_window};
-  }
-  return {continuation::modest_group_fill,
-          static_cast<std::size_t>(is_small(network) ? continuation::small_group_window
-                                                     : continuation::modest_group_window)};
+GroupSize group_size_of(const IslandMap& map) {
+  const Network& network = *map.area().whole().network;
+  const bool is_light = is_modest(network) && map.tie_count() <= continuation::most_ties_of_wide_groups;
+  const int window = is_light ? continuation::modest_group_window : continuation::group_window;
+  return {static_cast<std::size_t>(is_light ? continuation::modest_group_fill : 1),
+          static_cast<std::size_t>(is_small(network) ? continuation::small_group_window : window)};
 }
 
 /// Lets the hard outages that a conductor hands on share their exchanges, in a few groups that each take one thread.
@@ -184,7 +183,7 @@ std::shared_ptr<Conductor> AreaOwner::conduct(std::size_t batch) const {
       (number >= first_untied_island ? whole->untied : whole->rest.offshoots).push_back(std::move(lanes));
     }
   }
-  return std::make_shared<Grouping>(std::move(whole), group_size_of(*map_->area().whole().network),
+  return std::make_shared<Grouping>(std::move(whole), group_size_of(*map_),
                                     Handover{.budget = budget_, .haste = haste_});
 }
 

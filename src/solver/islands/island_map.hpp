@@ -32,6 +32,8 @@ class IslandMap {
   /// In an island where the owner has no part, it stands as one dark bus.
   [[nodiscard]] std::shared_ptr<const OwnerView> view_of(std::uint32_t island) const;
   [[nodiscard]] Reach reach_of(int outage) const;
+  /// The live ones of all islands.
+  [[nodiscard]] std::size_t tie_count() const { return island_of_tie_.size(); }
   /// Of a live tie.
   [[nodiscard]] std::optional<std::uint32_t> island_of(TieId tie) const;
   /// The live ends that other areas have of a line.
