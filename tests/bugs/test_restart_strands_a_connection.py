@@ -11,18 +11,17 @@ from shims import build_shim
 
 WAITS_BEFORE_A_NEW_PROGRAM = """
 #include <stdlib.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
-extern char** environ;
-
-int execv(const char* path, char* const words[]) {
+int execve(const char* path, char* const words[], char* const variables[]) {
   if (access(getenv("HOLD"), F_OK) == 0) {
     write(STDERR_FILENO, "held\\n", 5);
   }
   while (access(getenv("HOLD"), F_OK) == 0) {
     usleep(10000);
   }
-  return execve(path, words, environ);
+  return syscall(SYS_execve, path, words, variables);
 }
 """
 
