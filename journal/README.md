@@ -229,6 +229,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [last-regulating-unit-lost](last-regulating-unit-lost.md) | The loss of the last unit that holds a voltage |
 | [last-regulating-unit-lost-in-large-areas](last-regulating-unit-lost-in-large-areas.md) | The loss of the last regulating unit, in long steps |
 | [last-regulating-unit-lost-still-unsolved](last-regulating-unit-lost-still-unsolved.md) | Losing the last regulating unit still left outages unsolved |
+| [last-solution-restarts-the-fresh-search](last-solution-restarts-the-fresh-search.md) | The search from the last solution could restart the fresh one |
 | [last-state-404-in-another-island](last-state-404-in-another-island.md) | A collapse's last state was 404 in another island |
 | [last-state-misreports-reactive-output](last-state-misreports-reactive-output.md) | A last state showed reserve that a plant lacked |
 | [last-state-out-of-balance-at-the-ties](last-state-out-of-balance-at-the-ties.md) | A collapse's last state was out of balance at the ties |
@@ -241,8 +242,6 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [ledger-fetches-flood-a-slow-link](ledger-fetches-flood-a-slow-link.md) | Fetches of the ledger flooded a slow link |
 | [light-load-outage-called-a-collapse](light-load-outage-called-a-collapse.md) | At light load, an outage that raises the voltages was called a collapse |
 | [lockstep-at-noses-fills-the-cycle](lockstep-at-noses-fills-the-cycle.md) | Lockstep at doubtful noses fills the cycle |
-| [side-searches-spend-the-snapshots-budget](side-searches-spend-the-snapshots-budget.md) | Wide groups lose collapses, and double the memory |
-| [last-solution-restarts-the-fresh-search](last-solution-restarts-the-fresh-search.md) | The search from the last solution could restart the fresh one |
 | [long-full-minority-refuses-snapshots](long-full-minority-refuses-snapshots.md) | Disks that stayed full got snapshots refused |
 | [long-searches-make-far-snapshots-late](long-searches-make-far-snapshots-late.md) | One outage's search could cost the whole snapshot |
 | [losses-listed-under-a-collapse](losses-listed-under-a-collapse.md) | A collapse listed part of its dark load |
@@ -353,11 +352,13 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [sanitizers](sanitizers.md) | Runs under the sanitizers |
 | [seal-request-overtakes-a-manifest](seal-request-overtakes-a-manifest.md) | A seal's request overtook a manifest |
 | [second-reading-of-changed-tests](second-reading-of-changed-tests.md) | A second reading of the tests changed since 6a32d80 |
+| [self-restart-trips-over-the-running-rm](self-restart-trips-over-the-running-rm.md) | A replica restarts into the removal of its folder, and exits |
 | [series-compensated-line-taken-for-the-lower-branch](series-compensated-line-taken-for-the-lower-branch.md) | A series-compensated line was taken for the lower branch |
 | [short-lines-and-no-constant-power-load](short-lines-and-no-constant-power-load.md) | Short lines were wrong where all load is shunts |
 | [shortfall-solved-in-a-small-island](shortfall-solved-in-a-small-island.md) | A small island that lacked power was solved |
 | [shown-solution-denied-by-healthy-siblings](shown-solution-denied-by-healthy-siblings.md) | A solution was shown, and healthy siblings denied it |
 | [siblings-share-one-archive](siblings-share-one-archive.md) | Siblings that archived at the same moment shared one archive |
+| [side-searches-spend-the-snapshots-budget](side-searches-spend-the-snapshots-budget.md) | Wide groups lose collapses, and double the memory |
 | [sigterm-lost-at-an-amendment](sigterm-lost-at-an-amendment.md) | A SIGTERM was lost at an amendment |
 | [six-console-tabs-freeze](six-console-tabs-freeze.md) | Six tabs of the console froze |
 | [slack-range-gives-away-a-unit](slack-range-gives-away-a-unit.md) | The slack's range gave away a unit |

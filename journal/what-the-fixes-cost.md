@@ -33,3 +33,16 @@ The same method, with two snapshots. Each figure is the slower of the two, the c
 All were published, and CPU time rose by 28%. In the first pair of runs the host was busy. `continent-250k` has one outage fewer solved in each snapshot.
 `europe-13k` took 3.0 to 3.3 s against 1.9 to 2.2 at `c2781f8`, which [searched too many collapses](every-collapse-seeks-a-root-beyond.md). The bad days `peak` and `busbars`
 took up to 6.6 and 5.6 s there, against 1.1 and 1.7, and were not timed again. Wide-area links were not measured.
+
+The same again, after the fixes that followed:
+
+| Study | `3433e12` | `67e352c` |
+|---|---|---|
+| `continent-250k` | 21.6, 19.7, 20.9 | 29.0, 29.3, 27.0 |
+| Its second snapshot | 12.7, 16.4, 18.3 | 26.5, 22.0, 21.5 |
+| `stitched-62k` | 1.04, 1.12, 1.04 | 1.02, 0.98, 0.79 |
+| `strained-62k` | 1.76, 1.90, 1.84 | 1.93, 1.63, 1.64 |
+| `europe-13k` | 1.82, 2.27, 2.24 | 3.40, 3.66, 3.48 |
+
+All were published, and CPU time rose by 40%. `continent-250k` again has one outage fewer solved. Its cold start is within a second of the default deadline, on one machine
+that holds all 120 replicas. The bad days were not timed, since their files could not be made there. On a busy machine their slowest snapshots took 1.3 to 6.7 s.
