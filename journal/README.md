@@ -388,6 +388,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [tapped-series-compensated-line-refused](tapped-series-compensated-line-refused.md) | The signs of the lower branch, checked under less load |
 | [tests-side-by-side](tests-side-by-side.md) | Running the Python tests side by side, and keeping open bugs in them |
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Tests that failed by chance |
+| [tests-fill-the-disk](tests-fill-the-disk.md) | The tests filled the disk |
 | [thousands-separator-read-as-comment](thousands-separator-read-as-comment.md) | 1,104.00 MW was read as 1 MW |
 | [tied-rival-is-confirmed-afterwards](tied-rival-is-confirmed-afterwards.md) | A rival that was told "tied" was confirmed afterwards |
 | [token-link-ignored-by-an-open-tab](token-link-ignored-by-an-open-tab.md) | A link with a token does nothing in a tab that is already open |

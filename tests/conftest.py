@@ -12,7 +12,7 @@ from harness.federation import Program, split
 
 ROOT = Path(__file__).resolve().parents[1]
 
-pytest_plugins = ["side_by_side"]
+pytest_plugins = ["scratch", "side_by_side"]
 
 
 @pytest.fixture(scope="session")
