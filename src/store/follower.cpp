@@ -1,5 +1,6 @@
 #include "store/follower.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace tieline::store {
@@ -25,11 +26,12 @@ Follower::Follower(const Context& context, std::uint32_t sibling, Rows& rows, Ca
       advanced_(std::move(advanced)),
       cursor_(rows.read<center::LogCursor>(Table::cursor, sortable(sibling))) {}
 
-void Follower::refresh() {
+std::uint64_t Follower::refresh() {
   required_ = sent_ + 1;
   if (!pulling_) {
     pull();
   }
+  return required_;
 }
 
 void Follower::pull() {
@@ -95,6 +97,16 @@ void Follower::rest() {
       pull();
     }
   });
+}
+
+Polls::Polls(std::deque<Follower>& followers) {
+  for (Follower& follower : followers) {
+    awaited_.emplace_back(&follower, follower.refresh());
+  }
+}
+
+std::size_t Polls::finished() const {
+  return std::ranges::count_if(awaited_, [](const auto& poll) { return poll.first->has_finished(poll.second); });
 }
 
 }  // namespace tieline::store

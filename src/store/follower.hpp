@@ -1,6 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
+#include <utility>
+#include <vector>
 
 #include "store/calls.hpp"
 #include "store/catalog.hpp"
@@ -15,10 +18,12 @@ class Follower {
   Follower(const Context& context, std::uint32_t sibling, Rows& rows, Catalog& catalog, Hosts& hosts, Calls& calls,
            Task advanced);
 
-  /// Asks for a poll that begins no earlier than now.
-  void refresh();
-  /// That poll has reached the end of the log.
-  [[nodiscard]] bool fresh() const { return finished_ >= required_; }
+  /// Asks for a poll that begins no earlier than now, and gives its number.
+  std::uint64_t refresh();
+  /// That poll, or a later one, has reached the end of the log.
+  [[nodiscard]] bool has_finished(std::uint64_t poll) const { return finished_ >= poll; }
+  /// So has the last that anybody asked for.
+  [[nodiscard]] bool fresh() const { return has_finished(required_); }
 
   [[nodiscard]] std::uint32_t sibling() const { return sibling_; }
   /// The sibling had caught up when its log was last read to the end.
@@ -50,6 +55,17 @@ class Follower {
   bool carries_on_ = false;
   bool excused_ = false;
   std::set<std::uint64_t> supplanted_;  ///< Boots.
+};
+
+/// A poll of each sibling that begins no earlier than now. Those that others ask for later do not hold it up.
+class Polls {
+ public:
+  explicit Polls(std::deque<Follower>& followers);
+
+  [[nodiscard]] std::size_t finished() const;
+
+ private:
+  std::vector<std::pair<const Follower*, std::uint64_t>> awaited_;
 };
 
 }  // namespace tieline::store

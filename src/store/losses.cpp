@@ -1,7 +1,5 @@
 #include "store/losses.hpp"
 
-#include <algorithm>
-
 namespace tieline::store {
 namespace {
 
@@ -42,16 +40,13 @@ void Losses::look_after(std::uint64_t slot) {
     return;
   }
   const Witness::Holdings holdings = context_.witness.holdings(slot);
-  if (!unaccounted(holdings).empty()) {
-    std::ranges::for_each(followers_, &Follower::refresh);
-  }
-  await_polls(holdings);
+  unaccounted(holdings).empty() ? move_past(holdings) : await_polls(holdings, Polls(followers_));
 }
 
-void Losses::await_polls(const Witness::Holdings& holdings) {
+void Losses::await_polls(const Witness::Holdings& holdings, const Polls& polls) {
   const std::vector<std::string> names = unaccounted(holdings);
-  if (!names.empty() && !accepted_ && !std::ranges::all_of(followers_, &Follower::fresh)) {
-    context_.runtime.after(wait_interval, [this, holdings] { await_polls(holdings); });
+  if (!names.empty() && !accepted_ && polls.finished() < followers_.size()) {
+    context_.runtime.after(wait_interval, [this, holdings, polls] { await_polls(holdings, polls); });
     return;
   }
   for (const std::string& name : names) {
@@ -61,6 +56,10 @@ void Losses::await_polls(const Witness::Holdings& holdings) {
     catalog_.learn(loss);
     context_.count("loss_recorded");
   }
+  move_past(holdings);
+}
+
+void Losses::move_past(const Witness::Holdings& holdings) {
   context_.runtime.after(step_interval, [this, slot = holdings.last_slot] { look_after(slot); });
 }
 

@@ -26,7 +26,8 @@ class Losses {
  private:
   [[nodiscard]] std::vector<std::string> unaccounted(const Witness::Holdings& holdings) const;
   void look_after(std::uint64_t slot);
-  void await_polls(const Witness::Holdings& holdings);
+  void await_polls(const Witness::Holdings& holdings, const Polls& polls);
+  void move_past(const Witness::Holdings& holdings);
 
   const Context& context_;
   Catalog& catalog_;

@@ -140,7 +140,10 @@ class ReplicatedVault final : public Vault {
       context_.runtime.after({}, [done = std::move(done)] { done(Saved::conflict); });
       return;
     }
-    majority_.write_content(name_of(snapshot), std::move(submission), std::move(done));
+    auto answer = [this, snapshot, digest = submission.digest, done = std::move(done)](Saved saved) {
+      saved == Saved::conflict ? takeover_.confirm_rival(snapshot, digest, done) : done(saved);
+    };
+    majority_.write_content(name_of(snapshot), std::move(submission), std::move(answer));
   }
 
   [[nodiscard]] Duration age_of(SnapshotId snapshot) const override {
@@ -173,10 +176,7 @@ class ReplicatedVault final : public Vault {
     finder_.find(digest, Finder::Purpose::read, std::move(done));
   }
 
-  void sync_with_siblings(Done done) override {
-    std::ranges::for_each(followers_, &Follower::refresh);
-    await_polls({}, std::move(done));
-  }
+  void sync_with_siblings(Done done) override { await_polls(Polls(followers_), {}, std::move(done)); }
 
   void read_position(std::uint64_t known, std::function<void(std::optional<std::uint64_t>)> done) override {
     majority_.read_position(std::max(known, catalog_.position()), std::move(done));
@@ -195,14 +195,14 @@ class ReplicatedVault final : public Vault {
     context_.runtime.after(delay, [=, this] { await_confirmation(snapshot, submission, waited + delay, done); });
   }
 
-  void await_polls(Duration waited, Done done) {
-    if (std::ranges::count_if(followers_, &Follower::fresh) + 1 >= context_.center.majority()) {
+  void await_polls(const Polls& polls, Duration waited, Done done) {
+    if (polls.finished() + 1 >= context_.center.majority()) {
       rows_.flush([done = std::move(done)](bool synced) { done(synced ? Saved::yes : Saved::disk_full); });
     } else if (waited >= context_.patience) {
       done(Saved::unavailable);
     } else {
       const Duration delay = std::clamp(waited / 4, first_look, longest_look);
-      context_.runtime.after(delay, [=, this, done = std::move(done)] { await_polls(waited + delay, done); });
+      context_.runtime.after(delay, [=, this, done = std::move(done)] { await_polls(polls, waited + delay, done); });
     }
   }
 
