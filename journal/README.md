@@ -237,6 +237,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [late-refusal-forgets-its-stage](late-refusal-forgets-its-stage.md) | A refusal after a blackout blamed the submissions, and named nobody |
 | [leads-in-the-operators-commands](leads-in-the-operators-commands.md) | Leads in the operator's commands |
 | [leads-on-rounds-and-links](leads-on-rounds-and-links.md) | Three leads on rounds and links that were ruled out |
+| [leads-on-starts-and-health](leads-on-starts-and-health.md) | Leads on starts and health that were ruled out |
 | [leaver-goes-on-serving](leaver-goes-on-serving.md) | A center that had left went on serving |
 | [leaver-that-was-down-goes-on-serving](leaver-that-was-down-goes-on-serving.md) | A center that was down when it left went on serving |
 | [ledger-fetches-flood-a-slow-link](ledger-fetches-flood-a-slow-link.md) | Fetches of the ledger flooded a slow link |
@@ -270,6 +271,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [mishaps-in-the-history-checker](mishaps-in-the-history-checker.md) | An operator's mishaps in the history checker |
 | [misnamed-study-files-skipped](misnamed-study-files-skipped.md) | Files with another extension were skipped |
 | [model-in-force-only-in-the-archive](model-in-force-only-in-the-archive.md) | The model in force lived only in the archive |
+| [monitor-starves-a-backup](monitor-starves-a-backup.md) | A monitor starved a backup |
 | [near-nose-feeder-hides-a-lower-root](near-nose-feeder-hides-a-lower-root.md) | A feeder near its nose hid another's lower root |
 | [negative-conductance-publishes-a-lower-root](negative-conductance-publishes-a-lower-root.md) | Making up a shunt's draw hid a lower root |
 | [neighbours-disk-is-taken-for-own](neighbours-disk-is-taken-for-own.md) | A replica ran on another center's data folder |
@@ -403,6 +405,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [verify-passes-a-lost-blob](verify-passes-a-lost-blob.md) | `verify` passed a lost blob |
 | [wait-stays-pending-at-parted-replica](wait-stays-pending-at-parted-replica.md) | A parted replica called a published snapshot pending |
 | [waiting-reads-leak-at-a-stop](waiting-reads-leak-at-a-stop.md) | Waiting reads leaked at a stop |
+| [watch-skips-outcomes-after-a-restore](watch-skips-outcomes-after-a-restore.md) | `watch` skipped outcomes after every center was restored |
 | [watch-trips-on-an-overlay](watch-trips-on-an-overlay.md) | A sound replica restarted itself on an overlay |
 | [what-is-lost-at-units](what-is-lost-at-units.md) | Losses left out what is lost at units |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes cost |

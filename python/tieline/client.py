@@ -175,7 +175,7 @@ class Client:
     def events(self, after: int | None = None) -> Iterator[Outcome]:
         """Every outcome from this call on, or after the event `after`; 0 gives all. None is skipped or repeated."""
         start = self.status()["position"] if after is None else after
-        return (Outcome.of(json.loads(data), event_id) for event_id, data in self._replicas.events(start))
+        return (Outcome.of(data, event_id) for event_id, data in self._replicas.events(start))
 
     def solution(self, snapshot: SolutionId = "latest") -> Solution:
         return Solution.of(self._replicas.get(f"/v1/solutions/{snapshot}"))
