@@ -136,6 +136,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [amendment-with-a-dead-replica-in-most-centers](amendment-with-a-dead-replica-in-most-centers.md) | An amendment stopped a federation in which most centers lacked a replica |
 | [approval-says-drop-while-it-adds](approval-says-drop-while-it-adds.md) | An approval said "drops" for an amendment that brought an authority back |
 | [archive-ledger-goes-back](archive-ledger-goes-back.md) | `archive` replaced its ledger with a shorter one |
+| [archive-of-a-sibling-counts-as-a-copy](archive-of-a-sibling-counts-as-a-copy.md) | A sibling's archive counted as a replica's own copy |
 | [archive-under-an-old-replica](archive-under-an-old-replica.md) | archive took solutions away from a replica that still ran 0.3.0 |
 | [areas-on-references-of-their-own-refused](areas-on-references-of-their-own-refused.md) | Models whose angles had different references could be refused |
 | [backlog-of-refusals-is-late](backlog-of-refusals-is-late.md) | A backlog of refusals came late |
@@ -171,6 +172,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [console-withholds-a-solution-for-the-one-before](console-withholds-a-solution-for-the-one-before.md) | The console withheld a solution for the one before |
 | [continent-is-late-after-the-fixes](continent-is-late-after-the-fixes.md) | The fixes made `continent-250k` miss its deadline |
 | [converter-starts-to-hold-voltage](converter-starts-to-hold-voltage.md) | Outages ignored a DC setpoint that only the snapshot gave |
+| [crashed-old-machine-ousts-its-successor](crashed-old-machine-ousts-its-successor.md) | A replaced machine that systemd starts again ousts its successor |
 | [cut-collapses-the-pace](cut-collapses-the-pace.md) | A cut to some peers collapsed the pace to all others |
 | [cut-off-center-stays-pending](cut-off-center-stays-pending.md) | A cut-off center showed an overdue snapshot as pending |
 | [damage-undoes-a-stop](damage-undoes-a-stop.md) | A replica that was told to stop restarted itself |
@@ -354,7 +356,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [sanitizers](sanitizers.md) | Runs under the sanitizers |
 | [seal-request-overtakes-a-manifest](seal-request-overtakes-a-manifest.md) | A seal's request overtook a manifest |
 | [second-reading-of-changed-tests](second-reading-of-changed-tests.md) | A second reading of the tests changed since 6a32d80 |
-| [self-restart-trips-over-the-running-rm](self-restart-trips-over-the-running-rm.md) | A replica restarts into the removal of its folder, and exits |
+| [self-restart-trips-over-the-running-rm](self-restart-trips-over-the-running-rm.md) | A replica restarted into the removal of its folder, and exited |
 | [series-compensated-line-taken-for-the-lower-branch](series-compensated-line-taken-for-the-lower-branch.md) | A series-compensated line was taken for the lower branch |
 | [short-lines-and-no-constant-power-load](short-lines-and-no-constant-power-load.md) | Short lines were wrong where all load is shunts |
 | [shortfall-solved-in-a-small-island](shortfall-solved-in-a-small-island.md) | A small island that lacked power was solved |

@@ -8,7 +8,7 @@ Bug `damaged-row-stops-a-running-replica`, which a model had noted as a lead.
 
 **Fix.** The replica logs `event=restarting` and executes itself anew, with the same process ID. To its peers that is a kill and a start,
 so no argument changes. To unwind in place would have meant trusting state that was built from bad rows, on whichever thread met them.
-A failed read goes the same way. If the start cannot read either, it exits with code 1.
+A failed read goes the same way. If the start cannot read either, it [tries again](self-restart-trips-over-the-running-rm.md).
 
 **Cost.** A run lasts at least 2 s, so that a fault which returns at once takes no core.
 

@@ -14,7 +14,7 @@ failed for want of one was taken for a full disk.
 **Dropped on paper.** To make the blobs' folders anew at a write leaves health at 200 until something is read. `inotify` allows 128
 instances to a user, and a machine may run hundreds of replicas.
 
-**What is left.** Health may be 200 for those 100 ms. A removal that is still under way after the restart may take blobs that the start
+**What is left.** Health may be 200 for those 100 ms. A removal that [stalls](self-restart-trips-over-the-running-rm.md) and then goes on may take blobs that the start
 has counted, which are missed only when they are read or checked. So the guide says to stop the replica first.
 
 **Cost.** One thread, and 190 calls of `stat` a second. A replica whose whole folder is renamed under it, settings too, now exits. It

@@ -10,7 +10,7 @@ A restart for a damaged database went the same way.
 **Fix.** The restart hands the lineage on in the environment, as `TIELINE_LINEAGE`, which the next program reads and removes. A lineage now begins at the
 last boot that was seated, not the first, so that it does not grow with every restart.
 
-**What is left.** A process that never learnt of a seat of its own has no lineage. Nor has one that restarts 4,096 times without being seated. Each is an ordinary start, which is safe.
+**What is left.** A process that never learnt of a seat of its own has no lineage. Nor has [a new process](crashed-old-machine-ousts-its-successor.md). Each is an ordinary start, which is safe.
 
 **Cost.** A lock and a small copy for each entry of the ledger.
 

@@ -40,7 +40,9 @@ std::vector<std::string> disk_warnings(const node::DiskOutlook& disk) {
                                 days_left(disk).value_or(0)));
   }
   if (!disk.archive_in_reach) {
-    found.emplace_back("this replica's archive is out of reach, so it reads old solutions through its siblings");
+    found.emplace_back(
+        "this replica's archive is out of reach, or another's is in its place, so it reads old solutions through its "
+        "siblings");
   }
   return found;
 }

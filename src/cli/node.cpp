@@ -58,15 +58,37 @@ struct Run {
   ledger::Lineage lineage;
 };
 
+/// A replica that has restarted itself has run on these settings, and nobody may be there to start it again. So it
+/// keeps trying, while somebody removes, refills or mends its folder.
+node::Node open_node(const node::NodeConfig& config, Restart& restart) {
+  const auto try_again = [&restart](const std::runtime_error& error) {
+    if (restart.has_restarted()) {
+      spdlog::error("event=restarting: {}", error.what());
+      restart();
+    }
+  };
+  try {
+    return node::Node(config, [&restart](const std::runtime_error& error) {
+      spdlog::error("event=restarting: the database is damaged or cannot be read ({})", error.what());
+      restart();
+    });
+  } catch (const store::UnusableFolder& error) {
+    try_again(error);
+    throw;
+  } catch (const InputError&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    try_again(error);
+    throw;
+  }
+}
+
 /// Runs until a signal, or until the ledger adopts a charter. It then gives the next run.
 std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tokens, Restart& restart) {
   // Time for the news, and the answer to the last approval, to go out.
   constexpr auto parting = std::chrono::milliseconds(250);
   node::require_own_place(run.config);
-  node::Node node(run.config, [&restart](const std::runtime_error& error) {
-    spdlog::error("event=restarting: the database is damaged or cannot be read ({})", error.what());
-    restart();
-  });
+  node::Node node = open_node(run.config, restart);
   if (run.stored_before) {
     node.replica().vault().carry_on_from(*run.stored_before);
     node.certificates().vouch_for_all();

@@ -19,6 +19,7 @@ namespace {
 /// So that a fault which every run meets at once does not take a core.
 constexpr auto shortest_run = std::chrono::seconds(2);
 
+constexpr const char* pause_variable = "TIELINE_PAUSE_MS";
 constexpr const char* lineage_variable = "TIELINE_LINEAGE";
 /// Each run that is never seated adds one, and the environment has only so much room.
 constexpr std::size_t most_boots = 4096;
@@ -36,11 +37,22 @@ ledger::Lineage take_lineage_from_environment() {
   return lineage;
 }
 
-std::vector<std::string> environment_for(const ledger::Lineage& lineage) {
-  if (lineage.boots.size() > most_boots) {
-    return {};
+/// The pause is the new program's. The old one would go on answering from a disk that it knows to be lost.
+std::chrono::steady_clock::time_point pause_as_environment_says() {
+  if (const char* value = std::getenv(pause_variable)) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(std::strtol(value, nullptr, 10)));
+    unsetenv(pause_variable);
   }
-  return {fmt::format("{}={} {}", lineage_variable, lineage.since, fmt::join(lineage.boots, " "))};
+  return std::chrono::steady_clock::now();
+}
+
+std::vector<std::string> environment_for(ledger::Lineage lineage, std::chrono::steady_clock::duration pause) {
+  // One that was seated unawares is likeliest to have run before the others were lost from sight, or since.
+  while (lineage.boots.size() > most_boots) {
+    lineage.boots.erase(lineage.boots.begin() + most_boots / 2);
+  }
+  return {fmt::format("{}={} {}", lineage_variable, lineage.since, fmt::join(lineage.boots, " ")),
+          fmt::format("{}={}", pause_variable, std::chrono::ceil<std::chrono::milliseconds>(pause).count())};
 }
 
 /// The thread that would act on a signal may be this one, and a new program would forget it.
@@ -54,7 +66,11 @@ void end_if_stopped() {
 }  // namespace
 
 Restart::Restart(std::vector<std::string> arguments)
-    : command_(own_command(std::move(arguments))), inherited_(take_lineage_from_environment()), lineage_(inherited_) {
+    : command_(own_command(std::move(arguments))),
+      has_restarted_(std::getenv(lineage_variable) != nullptr),
+      began_at_(pause_as_environment_says()),
+      inherited_(take_lineage_from_environment()),
+      lineage_(inherited_) {
   prctl(PR_GET_PDEATHSIG, &parent_death_signal_);
 }
 
@@ -64,18 +80,16 @@ void Restart::hand_on(ledger::Lineage lineage) {
 }
 
 void Restart::operator()() {
-  end_if_stopped();
   // Only the main thread has this setting, and only this one will be left.
   prctl(PR_SET_PDEATHSIG, parent_death_signal_);
-  std::this_thread::sleep_until(began_at_ + shortest_run);
   // Never released, so no run begins whose boot the next program does not know.
   const std::scoped_lock lock(mutex_);
-  // After an amendment, the main thread may have begun to catch signals anew.
   end_if_stopped();
   // The other threads go on opening descriptors. Those stay in a table that ends with them.
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE | CLOSE_RANGE_CLOEXEC);
   try {
-    replace_this_process(command_, environment_for(lineage_));
+    replace_this_process(command_,
+                         environment_for(lineage_, began_at_ + shortest_run - std::chrono::steady_clock::now()));
   } catch (const std::system_error& error) {
     spdlog::error("cannot restart: {}", error.what());
   }

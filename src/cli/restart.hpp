@@ -12,8 +12,11 @@ namespace tieline::cli {
 /// Ends this run as a kill would, and begins another in the same process. So it needs no service manager.
 class Restart {
  public:
-  /// On the main thread, before there is another.
+  /// On the main thread, before there is another. After a restart that has ended a short run, it pauses.
   explicit Restart(std::vector<std::string> arguments);
+
+  /// False if somebody has started this program.
+  [[nodiscard]] bool has_restarted() const { return has_restarted_; }
 
   /// What the run before the restart handed on. It has no boots if somebody has started this process.
   [[nodiscard]] const ledger::Lineage& inherited() const { return inherited_; }
@@ -25,7 +28,8 @@ class Restart {
 
  private:
   std::vector<std::string> command_;
-  std::chrono::steady_clock::time_point began_at_ = std::chrono::steady_clock::now();
+  bool has_restarted_;
+  std::chrono::steady_clock::time_point began_at_;
   int parent_death_signal_ = 0;
   ledger::Lineage inherited_;
   std::mutex mutex_;

@@ -15,12 +15,6 @@
 namespace tieline::node {
 namespace {
 
-/// The center's key tells apart federations whose centers have the same names.
-std::string owner_of(const DataConfig& config) {
-  return fmt::format("{} (center key {:.8})", config.federation.name_of(config.self),
-                     Digest::keyed(config.center_key, "backup").hex());
-}
-
 store::Folders folders_of(const DataConfig& config) {
   return {config.data_dir, config.archive_link};
 }
@@ -64,6 +58,12 @@ void require_same_ledger(store::Database& archived, store::Database& present) {
 }
 
 }  // namespace
+
+// The center's key tells apart federations whose centers have the same names.
+std::string owner_of(const DataConfig& config) {
+  return fmt::format("{} (center key {:.8})", config.federation.name_of(config.self),
+                     Digest::keyed(config.center_key, "backup").hex());
+}
 
 store::PublishedPart part_of(const peer::Published& published, const peer::SealedArea& area) {
   return {SnapshotId{published.snapshot()}, store::to_digest(area.model()), store::to_digest(area.submission()),

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <string>
 
 #include "node/config.hpp"
 #include "proto/peer.pb.h"
@@ -10,6 +11,8 @@
 
 namespace tieline::node {
 
+/// The replica, as its backups and its archive name it.
+std::string owner_of(const DataConfig& config);
 store::PublishedPart part_of(const peer::Published& published, const peer::SealedArea& area);
 /// As store::check_whole.
 store::Copied check_backup(const DataConfig& config, const std::filesystem::path& backup);

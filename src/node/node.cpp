@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/backup.hpp"
 #include "node/certificates.hpp"
 #include "node/folder_owner.hpp"
 #include "node/host.hpp"
@@ -47,7 +48,7 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
     : config_(with_own_folder(std::move(config))),
       certificates_(config_),
       runtime_(config_.threads, core_use, reserved_workers),
-      archive_(config_.archive_link),
+      archive_(config_.archive_link, owner_of(config_)),
       disk_(store::open_disk(config_.data_dir, runtime_.poster(), &archive_, store::daily, std::move(rows_failed))),
       provenance_(take_ownership(config_, *disk_)),
       transport_(Transport::start(config_, metrics_, delivery())),

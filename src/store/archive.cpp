@@ -187,6 +187,10 @@ class Move {
 
 }  // namespace
 
+bool is_archive_of(const fs::path& archive, std::string_view owner) {
+  return read_whole(archive / archive_owner_file).bytes == owner;
+}
+
 Archived move_to_archive(const Folders& folders, const fs::path& archive, std::string_view owner, std::uint64_t keep,
                          const RequireSameLedger& require_same_ledger) {
   const fs::path to = resolved(archive);

@@ -12,6 +12,9 @@ namespace tieline::store {
 /// Names the replica whose archive a folder is. An archive without it is out of reach, like an empty mount point.
 inline constexpr std::string_view archive_owner_file = "archive-of";
 
+/// False for another replica's archive, which is no copy of this one's, and for one out of reach.
+bool is_archive_of(const std::filesystem::path& archive, std::string_view owner);
+
 struct Archived {
   std::uint64_t snapshots = 0;
   std::uint64_t blobs = 0;

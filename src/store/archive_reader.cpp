@@ -1,6 +1,7 @@
 #include "store/archive_reader.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <utility>  // Boost 1.74 uses std::exchange without including it.
@@ -33,7 +34,9 @@ constexpr std::size_t reading_threads = 4;
 
 struct ArchiveReader::State {
   std::filesystem::path link;
+  std::string owner;
   std::atomic<bool> probe_failed = false;
+  std::atomic<bool> is_foreign = false;  ///< The probe has failed, though an archive answers.
   std::atomic<Instant> probing_since = Instant::max();
   std::atomic<std::uint64_t> changes = 0;
   std::mutex mutex;
@@ -44,7 +47,20 @@ struct ArchiveReader::State {
     return std::filesystem::is_symlink(link, absent);
   }
 
-  [[nodiscard]] bool probe() const { return read_whole(link / archive_owner_file).error == 0; }
+  [[nodiscard]] bool probe() const { return is_archive_of(link, owner); }
+
+  /// Whether it is worth asking, whosever it is.
+  [[nodiscard]] bool answers() const {
+    return (!probe_failed || is_foreign) && probing_since.load() > std::chrono::steady_clock::now() - patience;
+  }
+
+  void note_owner(bool failed) {
+    const std::string named = failed ? read_whole(link / archive_owner_file).bytes : "";
+    if (const bool foreign = !named.empty() && named != owner; !is_foreign.exchange(foreign) && foreign) {
+      spdlog::error("event=foreign_archive: {} leads to the archive of {:?}, and this is {}; mount its own there",
+                    link.string(), named.substr(0, 200), owner);
+    }
+  }
 
   /// Differs between two archives, even if one takes the path of the other, and whenever the link has come or gone.
   [[nodiscard]] std::string identity() const {
@@ -63,6 +79,7 @@ struct ArchiveReader::State {
       const Instant began = std::chrono::steady_clock::now();
       probing_since = began;
       const bool failed = is_linked() && !probe();
+      note_owner(failed);
       const std::string found = identity();
       const bool was_away = probe_failed.exchange(failed) || std::chrono::steady_clock::now() > began + patience;
       probing_since = Instant::max();
@@ -74,8 +91,8 @@ struct ArchiveReader::State {
 
   [[nodiscard]] Disk::Read read(const Digest& digest) const {
     BlobFile found = read_blob_file(blob_path(link / "blobs", digest), digest);
-    if (!found.blob && !probe()) {
-      return {.source = Source::out_of_reach};
+    if (!probe()) {
+      return {std::move(found.blob), Source::out_of_reach};
     }
     return {std::move(found.blob), found.state == BlobFile::State::unreadable ? Source::unreadable : Source::archive};
   }
@@ -84,7 +101,7 @@ struct ArchiveReader::State {
     const bool there_before = probe();
     std::vector<Disk::Presence> found = look_for_files(link / "blobs", digests);
     if (!there_before || !probe()) {
-      std::ranges::replace(found, Disk::Presence::absent, Disk::Presence::unknown);
+      std::ranges::fill(found, Disk::Presence::unknown);
     }
     return found;
   }
@@ -96,8 +113,8 @@ struct ArchiveReader::Threads {
   std::jthread prober;
 };
 
-ArchiveReader::ArchiveReader(std::filesystem::path link)
-    : state_(std::make_shared<State>(std::move(link))), threads_(std::make_unique<Threads>()) {
+ArchiveReader::ArchiveReader(std::filesystem::path link, std::string owner)
+    : state_(std::make_shared<State>(std::move(link), std::move(owner))), threads_(std::make_unique<Threads>()) {
   threads_->prober = std::jthread([state = state_](const std::stop_token& stop) { state->keep_probing(stop); });
 }
 
@@ -114,7 +131,7 @@ ArchiveReader::~ArchiveReader() {
 
 template <typename Result>
 void ArchiveReader::ask(std::function<Result(const State&)> work, Result otherwise, std::function<void(Result)> done) {
-  if (!in_reach()) {
+  if (!state_->answers()) {
     done(std::move(otherwise));
     return;
   }
@@ -156,7 +173,7 @@ std::uint64_t ArchiveReader::changes() const {
 }
 
 bool ArchiveReader::in_reach() const {
-  return !state_->probe_failed && state_->probing_since.load() > std::chrono::steady_clock::now() - patience;
+  return !state_->probe_failed && state_->answers();
 }
 
 }  // namespace tieline::store

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "base/ports.hpp"
@@ -13,8 +14,9 @@ namespace tieline::store {
 /// that hangs, so it has threads of its own and no caller waits for it long.
 class ArchiveReader {
  public:
-  /// `link` need not exist yet.
-  explicit ArchiveReader(std::filesystem::path link);
+  /// `link` need not exist yet. If it leads to the archive of another than `owner`, this one's is out of reach. A blob
+  /// that is found there is given all the same.
+  ArchiveReader(std::filesystem::path link, std::string owner);
   /// Does not wait for the archive. No `done` is called afterwards.
   ~ArchiveReader();
 
@@ -24,7 +26,7 @@ class ArchiveReader {
   void look_for(std::vector<Digest> digests, std::function<void(std::vector<Disk::Presence>)> done);
   /// As Disk::archive_changes. Any thread may ask.
   [[nodiscard]] std::uint64_t changes() const;
-  /// False if there is an archive, and it has just failed to answer. Any thread may ask.
+  /// False if there is an archive, and it has just failed to answer, or proved to be another's. Any thread may ask.
   [[nodiscard]] bool in_reach() const;
 
  private:

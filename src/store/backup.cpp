@@ -8,6 +8,7 @@
 
 #include "base/check.hpp"
 #include "base/files.hpp"
+#include "store/archive.hpp"
 #include "store/data_folder.hpp"
 #include "store/destination.hpp"
 
@@ -94,7 +95,9 @@ Copied restore(const fs::path& backup, const Folders& folders, std::string_view 
   if (const std::string stated = read_file(backup / owner_file); stated != owner) {
     throw InputError(fmt::format("{} is a backup of {}, and this is {}", backup.string(), stated, owner));
   }
-  const CopyPlan plan{.from = {.data = backup}, .already_archived = folders.archive, .read_ledger = read_ledger};
+  const CopyPlan plan{.from = {.data = backup},
+                      .already_archived = is_archive_of(folders.archive, owner) ? folders.archive : fs::path(),
+                      .read_ledger = read_ledger};
   return copy_whole(plan, folders.data, [](const fs::path&, const Copied&) {});
 }
 

@@ -40,15 +40,11 @@ class FileDisk final : public Disk {
         archive_(archive),
         lock_(claim_folder(folder)),
         writer_(open_rows(folder)),
-        reader_(folder / "rows.db", Database::Access::read),
         files_(folder / "blobs", folder / "damaged"),
+        watch_(watch_folder()),
+        reader_(folder / "rows.db", Database::Access::read),
         reserve_(folder / "reserve"),
         patrol_(folder / "rows.db", [this](const Damaged& damage) { stop(damage); }, patrol_interval) {
-    if (rows_failed_) {
-      std::vector<fs::path> needed = blob_folders(folder / "blobs");
-      needed.insert(needed.end(), {folder / "rows.db", folder / "rows.db-wal", folder / "lock"});
-      watch_.emplace(needed, rows_failed_);
-    }
     require(sync_path(folder), folder);
     for (int first_byte = 0; first_byte < 256; ++first_byte) {
       strands_.emplace_back(blob_pool_.get_executor());
@@ -148,6 +144,15 @@ class FileDisk final : public Disk {
     std::vector<Synced> waiting;
   };
 
+  /// Before the reader opens. That would make a removed log anew, and the writer's would be another.
+  std::unique_ptr<FileWatch> watch_folder() const {
+    std::vector<fs::path> needed = blob_folders(folder_ / "blobs");
+    for (const char* name : {"rows.db", "rows.db-wal", "rows.db-shm", "lock", "format"}) {
+      needed.push_back(folder_ / name);
+    }
+    return rows_failed_ ? std::make_unique<FileWatch>(needed, rows_failed_) : nullptr;
+  }
+
   /// The next start sets a damaged database aside.
   [[noreturn]] void stop(const std::runtime_error& error) const {
     if (rows_failed_) {
@@ -212,12 +217,12 @@ class FileDisk final : public Disk {
   ArchiveReader* archive_;
   std::unique_ptr<File> lock_;
   std::unique_ptr<Database> writer_;
+  BlobFiles files_;
+  std::unique_ptr<FileWatch> watch_;
   mutable std::mutex reader_mutex_;
   mutable Database reader_;
-  BlobFiles files_;
   Reserve reserve_;
   Patrol patrol_;
-  std::optional<FileWatch> watch_;
   std::mutex group_mutex_;
   Group group_;
   asio::thread_pool row_pool_{1};
@@ -226,10 +231,17 @@ class FileDisk final : public Disk {
 };
 
 /// Whether it can end with no change to the settings, as when somebody makes room, a file system that has gone
-/// read-only is mounted again, or a process that is ending lets go of its lock.
+/// read-only is mounted again, or a process that is ending lets go of its lock. A start makes all that it needs, so
+/// what is missing has been removed since.
 bool may_pass(const std::runtime_error& error) {
+  if (const auto* in_the_way = dynamic_cast<const fs::filesystem_error*>(&error);
+      in_the_way != nullptr && in_the_way->code() == std::errc::file_exists) {
+    std::error_code absent;
+    const fs::file_status found = fs::symlink_status(in_the_way->path1(), absent);
+    return !fs::exists(found) || fs::is_directory(found);
+  }
   const auto* failure = dynamic_cast<const std::system_error*>(&error);
-  constexpr std::array wrong_place = {EACCES, EPERM, ENOENT, ENOTDIR, EISDIR, EEXIST, ELOOP, ENAMETOOLONG};
+  constexpr std::array wrong_place = {EACCES, EPERM, ENOTDIR, EISDIR, ELOOP, ENAMETOOLONG};
   return failure == nullptr ? dynamic_cast<const InputError*>(&error) == nullptr
                             : std::ranges::count(wrong_place, failure->code().value()) == 0;
 }
@@ -245,7 +257,7 @@ std::unique_ptr<Disk> open_disk(const fs::path& folder, std::function<void(Task)
     if (may_pass(error)) {
       throw std::runtime_error(message);
     }
-    throw InputError(message);
+    throw UnusableFolder(message);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <stdexcept>
 
+#include "base/check.hpp"
 #include "base/ports.hpp"
 #include "store/archive_reader.hpp"
 
@@ -15,11 +16,17 @@ namespace tieline::store {
 /// aborts. If it is given, it is also called when somebody has removed the database or the blobs' folders.
 using RowsFailed = std::function<void(const std::runtime_error&)>;
 
+/// The path is no folder that this user may write, or has an unknown format.
+class UnusableFolder : public InputError {
+ public:
+  using InputError::InputError;
+};
+
 constexpr Duration daily = std::chrono::hours(24);
 
 /// Opens one replica's data folder, and creates it if need be. A damaged database is set aside, and the disk then has
-/// no rows. For damage that is found later, see RowsFailed. Throws InputError if the path is no folder that this user
-/// may write, or has an unknown format, and another std::runtime_error if it is in use, or the disk is full or fails.
+/// no rows. For damage that is found later, see RowsFailed. Throws UnusableFolder, or another std::runtime_error if
+/// it is in use or being removed, or the disk is full or fails.
 ///
 /// A blob that the folder lacks is sought in `archive`, which must outlive the disk.
 ///

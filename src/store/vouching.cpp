@@ -45,7 +45,8 @@ void Vouching::read_next(const std::shared_ptr<Reading>& reading) {
     if (const Digest digest = to_digest(want.digest());
         shelf_.state(digest).held() && references_of(catalog_.get(want.record())).live.contains(digest)) {
       shelf_.read(digest, [this, reading, place](const Disk::Read& read) {
-        reading->reply.set_held(place, read.blob.has_value());
+        const bool is_own = read.source != Disk::Read::Source::out_of_reach;  // Else another's archive has it.
+        reading->reply.set_held(place, is_own && read.blob.has_value());
         read_next(reading);
       });
       return;

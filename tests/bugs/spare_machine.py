@@ -1,7 +1,13 @@
 """Replaces a machine of a `WideArea` that runs on."""
 
 import subprocess
+from contextlib import contextmanager
 
+from deployment import synth
+from open_bugs import promised, within
+from wide_area import WideArea
+
+from harness.replica import wait_until
 from history.machines import SUBNET, address
 
 
@@ -29,3 +35,28 @@ def plug_in(machine, index):
 def give_address_to_a_spare(old):
     configure([f"link del m{old.index}", "netns add spare"])
     plug_in("spare", old.index)
+
+
+@contextmanager
+def replaced_while_cut_off(program, folder):
+    """Gives the federation and the old machine. At the end its link returns, and it must give way to its successor."""
+    study = synth(program, folder, "--areas 3 --buses 90 --ties 6 --contingencies 3")
+    with WideArea(program, study, folder).running() as federation:
+        old, _, far = federation.centers["area-1"]
+        new = federation.pack("area-1", 0, folder / "spare")
+        new.command = ["nsenter", "--net=/run/netns/spare", *new.command]
+        federation.must_publish(1)
+        for replica in federation.replicas:
+            replica.hang_up()
+        give_address_to_a_spare(old)
+        configure([f"addr add {address(old.index)}/32 dev lo"], f"m{old.index}")
+        federation.restart([new])
+
+        yield federation, old
+        plug_in(f"m{old.index}", len(federation.replicas))
+
+        assert within(60, lambda: old.has_ended() or new.has_ended())
+        promised(old.has_ended(), "the successor has exited")
+        assert "has taken its place" in federation.log(old)
+        wait_until(new.is_healthy, "the successor serves")
+        federation.must_publish(2, [far, *federation.one_per_center()[1:]])

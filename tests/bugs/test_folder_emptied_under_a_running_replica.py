@@ -24,7 +24,6 @@ def names(replica):
 
 
 def runs_anew(federation, replica):
-    """The old run goes on serving for up to 2 s after it has said that it will restart."""
     return "event=ready" in federation.log(replica).partition("event=restarting")[2]
 
 
@@ -34,7 +33,7 @@ def has_refilled(federation):
     return replica.is_healthy() and names(replica) >= names(sibling) > set()
 
 
-@pytest.mark.parametrize("removed", ["*", "rows.db-wal", "lock"])
+@pytest.mark.parametrize("removed", ["*", "rows.db-wal", "lock", "format"])
 def test_it_restarts_and_refills_with_no_call(federation, removed):
     replica = federation.replicas[0]
     replica.pause()

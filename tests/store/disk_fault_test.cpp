@@ -119,7 +119,7 @@ class RealFaults : public RealDisk {
     const fs::path file = blob_path(root / "archive/blobs", blob.digest);
     std::ofstream(file, std::ios::binary) << compress(*blob.content);
     fs::create_directory_symlink(root / "archive", root / "link");
-    archive = std::make_unique<ArchiveReader>(root / "link");
+    archive = std::make_unique<ArchiveReader>(root / "link", "this replica");
     reopen();
     return file;
   }
@@ -194,6 +194,17 @@ TEST_F(RealFaults, AFailedReadInTheArchiveIsNoDamage) {
   const Unreadable unreadable(file);
   const Unreadable whole_archive(root / "archive" / archive_owner_file);
   EXPECT_EQ(read(blob).source, Source::out_of_reach);
+}
+
+TEST_F(RealFaults, ABlobInTheArchiveOfAnotherIsReadButIsNoCopy) {
+  const Blob blob = Blob::of("there");
+  archived(blob);
+  std::ofstream(root / "name") << "a sibling";
+  fs::rename(root / "name", root / "archive" / archive_owner_file);
+  const Disk::Read found = read(blob);
+  EXPECT_TRUE(found.blob.has_value());
+  EXPECT_EQ(found.source, Source::out_of_reach);
+  EXPECT_THAT(look_for({blob.digest, Digest::of("nowhere")}), ElementsAre(Presence::unknown, Presence::unknown));
 }
 
 TEST_F(RealFaults, ABlobIsAbsentOnlyWhereItsAbsenceCanBeSeen) {
