@@ -265,6 +265,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [margin-too-low-in-long-steps](margin-too-low-in-long-steps.md) | A margin was cut to fit a last state far before the nose |
 | [margin-wrong-without-series-capacitors](margin-wrong-without-series-capacitors.md) | Long steps passed the first nose in networks of plain lines |
 | [mat-73-with-cells-of-structures-refused](mat-73-with-cells-of-structures-refused.md) | A MAT file of version 7.3 with cells of structures was refused |
+| [mat-with-strings-refused-as-damaged](mat-with-strings-refused-as-damaged.md) | A sound MAT file with a MATLAB string was refused as damaged |
 | [meshed-feeders-all-take-the-general-path](meshed-feeders-all-take-the-general-path.md) | Rings of cables sent nearly every outage down the general path |
 | [metrics-mislead-after-a-start](metrics-mislead-after-a-start.md) | The metrics misled after a start |
 | [metrics-scrape-crashes-replica](metrics-scrape-crashes-replica.md) | A scrape of /metrics crashed the replica |
@@ -313,6 +314,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [paused-replica-puts-an-old-model-back](paused-replica-puts-an-old-model-back.md) | A paused replica put an old model back |
 | [pending-snapshot-solved-with-swapped-limits](pending-snapshot-solved-with-swapped-limits.md) | An amendment put senseless limits of a pending snapshot in use |
 | [propped-up-low-bus-refused](propped-up-low-bus-refused.md) | A low bus that a plant props up was taken for the lower branch |
+| [python-client-spells-out-unused-matrices](python-client-spells-out-unused-matrices.md) | The Python client wrote out every cell of a sparse matrix |
 | [python-mat-drops-fields](python-mat-drops-fields.md) | The Python client dropped a MAT file's fields |
 | [python-wait-blames-the-healthy-centers](python-wait-blames-the-healthy-centers.md) | The Python client blamed the healthy centers |
 | [read-error-at-a-start-erases-the-store](read-error-at-a-start-erases-the-store.md) | One failed read at a start erased the store |
@@ -390,9 +392,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [switchback-in-a-large-area-is-a-collapse](switchback-in-a-large-area-is-a-collapse.md) | In a large network, a switchback can still pass for a nose |
 | [table-passed-over-and-never-named](table-passed-over-and-never-named.md) | A table was passed over and never named |
 | [tapped-series-compensated-line-refused](tapped-series-compensated-line-refused.md) | The signs of the lower branch, checked under less load |
+| [tests-fill-the-disk](tests-fill-the-disk.md) | The tests filled the disk |
 | [tests-side-by-side](tests-side-by-side.md) | Running the Python tests side by side, and keeping open bugs in them |
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Tests that failed by chance |
-| [tests-fill-the-disk](tests-fill-the-disk.md) | The tests filled the disk |
 | [thousands-separator-read-as-comment](thousands-separator-read-as-comment.md) | 1,104.00 MW was read as 1 MW |
 | [tied-rival-is-confirmed-afterwards](tied-rival-is-confirmed-afterwards.md) | A rival that was told "tied" was confirmed afterwards |
 | [token-link-ignored-by-an-open-tab](token-link-ignored-by-an-open-tab.md) | A link with a token does nothing in a tab that is already open |

@@ -7,6 +7,8 @@ One such failure in CI holds back everything else. So the Python tests were run 
 | `test_a_center_with_another_charter_is_refused_by_name` | The test. A warning goes with the peer's next greeting, and the restarted center was healthy up to one redial before it greeted the witness | It waits for the witness's connections, and then demands the same |
 | `test_a_replica_with_a_wrong_clock_judges_time_as_its_peers_do` | [The program](absent-sibling-seconds-a-fast-clock.md) | None in the test |
 | `test_a_federation_is_founded_and_changed_without_losing_a_solution` | [The program](renewal-shuts-out-a-running-replica.md) | None in the test |
+| `test_tied_rivals_stay_tied_when_the_third_replica_wakes` | Neither. A paused replica vanished in the second in which the shell that had started the run in the background ended. Two `sleep` processes showed the same: the stopped one got SIGHUP, but not under `setsid` | None |
+| `test_everything_reads_back_after_each_mishap[operator]` | With about 100 runnable threads on 32 cores, three rounds of backup, `verify` and restore took over their 90 s. Nothing was lost. The whole test takes about 95 s on a machine that runs only CI | None |
 
 A second model read the tests that are new since c6fd42d for states that they assume. None of these had been seen to fail.
 

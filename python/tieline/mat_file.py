@@ -5,6 +5,9 @@ from __future__ import annotations
 from pathlib import Path
 from typing import Any
 
+_WIDEST_SPARSE_TABLE = 100
+"""Columns. A wider sparse matrix, such as `mpc.A` or `mpc.Ybus`, is no table, and could fill the memory if written out."""
+
 
 def is_mat_file(content: bytes) -> bool:
     return content[126:128] in (b"IM", b"MI") and 0 in content[124:126]
@@ -12,7 +15,10 @@ def is_mat_file(content: bytes) -> bool:
 
 def _value_text(name: str, value: Any) -> str:
     """What is no table keeps only its kind, which is all that the center judges it by."""
-    table = value.toarray() if hasattr(value, "toarray") else value
+    is_sparse = hasattr(value, "toarray")
+    if is_sparse and value.shape[0] > 0 and value.shape[1] > _WIDEST_SPARSE_TABLE:
+        return "no_table_of_numbers"
+    table = value.toarray() if is_sparse else value
     if table.dtype.kind == "O":
         is_text = all(cell.dtype.kind == "U" or cell.size == 0 for cell in table.flat)
         return "{}" if table.size == 0 else "{'text'}" if is_text else "{numbers}"

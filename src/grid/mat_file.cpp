@@ -41,16 +41,18 @@ struct Allowance {
   rlim_t cpu_s = 0;
 };
 
-/// None if the file is damaged. One of version 7.3 is HDF5, and shows only its own size.
-std::optional<Allowance> allowance_for(std::string_view file) {
-  constexpr std::size_t hdf5_compression = 4;
+/// A file of version 7.3 is HDF5, and shows only its own size.
+MatSizes hdf5_sizes(std::string_view file) {
+  constexpr std::size_t compression = 4;
+  return {.bytes = compression * file.size(), .variables = SIZE_MAX};
+}
+
+Allowance allowance_for(std::size_t bytes) {
   constexpr rlim_t least_bytes = 32 << 20;
   constexpr rlim_t least_cpu_s = 3;
   constexpr std::size_t expansion = 64;  // Of a table stored as bytes, or of many empty cells.
   constexpr std::size_t bytes_per_s = 256 << 10;
-  const std::optional<std::size_t> bytes = is_hdf5(file) ? hdf5_compression * file.size() : inflated_bytes(file);
-  return bytes ? std::optional(Allowance{least_bytes + expansion * *bytes, least_cpu_s + *bytes / bytes_per_s})
-               : std::nullopt;
+  return {least_bytes + expansion * bytes, least_cpu_s + bytes / bytes_per_s};
 }
 
 void limit_this_process(Allowance allowance) {
@@ -104,8 +106,8 @@ class MatReader {
  public:
   explicit MatReader(std::string file_name) : file_name_(std::move(file_name)) {}
 
-  Structure read(const FieldFilter& wanted) {
-    read_variables();
+  Structure read(std::size_t most_variables, const FieldFilter& wanted) {
+    read_variables(most_variables);
     Structure structure{.closed = true};
     for (const auto& [name, variable] : members(structure.beside)) {
       if (!wanted(name) || variable->class_type == MAT_C_CELL) {
@@ -120,7 +122,7 @@ class MatReader {
  private:
   [[noreturn]] void fail(std::string_view cause) const { reject(file_name_, 0, cause); }
 
-  void read_variables() {
+  void read_variables(std::size_t most) {
     // matio's complaints are the only sign that a variable was not read whole.
     static thread_local bool complained = false;
     complained = false;
@@ -132,7 +134,7 @@ class MatReader {
     if (!file) {
       fail(damaged);
     }
-    while (Variable variable{Mat_VarReadNext(file.get()), Mat_VarFree}) {
+    while (Variable variable{variables_.size() < most ? Mat_VarReadNext(file.get()) : nullptr, Mat_VarFree}) {
       variables_.push_back(std::move(variable));
     }
     if (Mat_GetVersion(file.get()) == MAT_FT_MAT73 && (complained || variables_.empty())) {
@@ -266,8 +268,9 @@ bool is_mat_file(std::string_view bytes) {
 }
 
 Structure read_mat_structure(const std::filesystem::path& file, std::string_view bytes, const FieldFilter& wanted) {
-  const auto read = [&] { return MatReader(file).read(wanted); };
-  if (const std::optional<Allowance> allowance = allowance_for(bytes); !allowance || !is_survived(read, *allowance)) {
+  const std::optional<MatSizes> sizes = is_hdf5(bytes) ? hdf5_sizes(bytes) : sizes_of(bytes);
+  const auto read = [&] { return MatReader(file).read(sizes ? sizes->variables : 0, wanted); };
+  if (!sizes || !is_survived(read, allowance_for(sizes->bytes))) {
     reject(file.native(), 0, is_hdf5(bytes) ? unread_hdf5 : damaged);
   }
   return read();

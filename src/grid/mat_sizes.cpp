@@ -25,8 +25,8 @@ class Elements {
       : rest_(bytes), most_bytes_(most_bytes), is_little_endian_(is_little_endian) {}
 
   /// Of a whole file. Each variable follows a tag with its type and length.
-  std::optional<std::size_t> inflated_bytes() {
-    std::size_t sum = 0;
+  std::optional<MatSizes> sizes() {
+    MatSizes sum;
     while (!rest_.empty()) {
       const bool is_compressed = word(rest_, 0) == MAT_T_COMPRESSED;
       const std::size_t length = tag_bytes + word(rest_, 1);
@@ -39,7 +39,8 @@ class Elements {
       if (variable.empty() || Elements(variable, variable.size(), is_little_endian_).overstate_a_size()) {
         return std::nullopt;
       }
-      sum += variable.size();
+      sum.bytes += variable.size();
+      sum.variables += !rest_.empty() || Elements(variable, variable.size(), is_little_endian_).has_a_name() ? 1 : 0;
     }
     return sum;
   }
@@ -64,6 +65,14 @@ class Elements {
     inflateEnd(&stream);
     const bool is_whole = status == Z_STREAM_END || (status == Z_BUF_ERROR && bytes.size() == stated_bytes());
     return is_whole ? bytes : "";
+  }
+
+  /// Of one variable. The name follows its flags and its lengths.
+  bool has_a_name() {
+    take(tag_bytes);
+    next();
+    next();
+    return !next().second.empty();
   }
 
   /// Whether one is longer than its variable, or is an array with more cells than bytes.
@@ -130,8 +139,8 @@ class Elements {
 
 }  // namespace
 
-std::optional<std::size_t> inflated_bytes(std::string_view file) {
-  return Elements(file.substr(mat_header_bytes), file.size(), file[mat_header_bytes - 1] == 'M').inflated_bytes();
+std::optional<MatSizes> sizes_of(std::string_view file) {
+  return Elements(file.substr(mat_header_bytes), file.size(), file[mat_header_bytes - 1] == 'M').sizes();
 }
 
 }  // namespace tieline::grid

@@ -10,7 +10,14 @@ namespace tieline::grid {
 
 inline constexpr std::size_t mat_header_bytes = 128;
 
-/// The bytes of the file's variables once inflated. None if it is cut off, overstates a size or fails a checksum.
-std::optional<std::size_t> inflated_bytes(std::string_view file);
+struct MatSizes {
+  /// Of the file's variables, once inflated.
+  std::size_t bytes = 0;
+  /// Without a last one that has no name, where MATLAB keeps the insides of strings, tables and other objects.
+  std::size_t variables = 0;
+};
+
+/// None if the file is cut off, overstates a size or fails a checksum.
+std::optional<MatSizes> sizes_of(std::string_view file);
 
 }  // namespace tieline::grid

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from deployment import Deployment
 from scipy.io import savemat
+from scipy.sparse import csc_matrix, eye
 from tiny import Network
 
 import tieline
@@ -85,6 +86,23 @@ def test_a_table_is_named_or_refused(federation, tmp_path, suffix, fields, besid
     write(file := tmp_path / f"case{suffix}", fields, beside)
     for way, was_taken, said in ways_in(federation, file):
         assert (was_taken, name in said) == (is_taken, True), f"{way}: {said}"
+
+
+@pytest.mark.parametrize(
+    ("name", "is_taken", "is_named"), [("A", True, False), ("ptdf", True, True), ("storage", False, True)]
+)
+def test_a_large_sparse_matrix_is_judged_by_its_name(federation, tmp_path, name, is_taken, is_named):
+    write(file := tmp_path / "case.mat", {name: eye(2000, 20_000, format="csc")}, {})
+    for way, was_taken, said in ways_in(federation, file):
+        assert was_taken == is_taken, f"{way}: {said}"
+        assert name in said or not is_named, f"{way}: {said}"
+
+
+def test_the_python_client_takes_a_table_that_is_stored_as_sparse(federation, tmp_path):
+    write(full := tmp_path / "full.mat", {}, {})
+    write(sparse := tmp_path / "sparse.mat", {"branch": csc_matrix(CASE["branch"])}, {})
+    with tieline.Client.from_folder(federation.center_folder("area-1"), "admin") as client:
+        assert client.register_model(sparse) == client.register_model(full)
 
 
 def test_up_names_what_it_passes_over(program, tmp_path):

@@ -1,0 +1,46 @@
+"""MATLAB keeps the insides of strings, tables and objects in a last variable that has no name."""
+
+import random
+import struct
+import zlib
+
+import numpy as np
+import pytest
+from scipy.io import savemat
+from test_damaged_mat_file_takes_much_memory import COMPRESSED, INT8, TABLES
+
+UINT8, INT32, UINT32, MATRIX, UINT8_CLASS = 2, 5, 6, 14, 9
+
+
+def element(kind, content):
+    return struct.pack("<2I", kind, len(content)) + content + bytes(-len(content) % 8)
+
+
+def nameless_variable(seed):
+    """Whether matio can read it depends on how its bytes happen to be compressed."""
+    draw = random.Random(seed)
+    content = "".join(draw.choices("abcdefghij \0\0\0", k=draw.randrange(200, 2000))).encode("utf-16-le")
+    head = element(UINT32, struct.pack("<2I", UINT8_CLASS, 0)) + element(INT32, struct.pack("<2i", 1, len(content)))
+    packed = zlib.compress(element(MATRIX, head + element(INT8, b"") + element(UINT8, content)))
+    return struct.pack("<2I", COMPRESSED, len(packed)) + packed
+
+
+@pytest.fixture
+def case(tmp_path):
+    file, tables = tmp_path / "case.mat", {name: np.array(rows, float) for name, rows in TABLES.items()}
+    savemat(file, {"mpc": {"version": "2", "baseMVA": 100.0, **tables}}, do_compression=True)
+    return file
+
+
+def test_it_changes_nothing(program, case):
+    plain, clean = case.read_bytes(), program.run("check", case)
+    for seed in range(60):
+        case.write_bytes(plain + nameless_variable(seed))
+        result = program.run("check", case)
+        assert (result.returncode, result.stdout, result.stderr) == (0, clean.stdout, clean.stderr), seed
+
+
+def test_a_file_that_is_cut_off_inside_it_is_refused(program, case):
+    case.write_bytes(case.read_bytes() + nameless_variable(0)[:-20])
+    result = program.run("check", case)
+    assert (result.returncode, "cut off or damaged" in result.stderr) == (2, True)
