@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 _WIDEST_SPARSE_TABLE = 100
-"""Columns. A wider sparse matrix, such as `mpc.A` or `mpc.Ybus`, is no table, and could fill the memory if written out."""
+"""Columns. A wider sparse matrix, such as `mpc.A` or `mpc.Ybus`, is no table, and its text could fill the memory."""
 
 
 def is_mat_file(content: bytes) -> bool:
