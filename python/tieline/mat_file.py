@@ -35,6 +35,11 @@ def _is_table(value: Any) -> bool:
     return bool(value.dtype.kind != "U" and value.size > (0 if value.dtype.names else 1))
 
 
+def _is_case(value: Any) -> bool:
+    """The `order` of a solved case has a `bus` too, which is a structure."""
+    return bool(value.size == 1 and "bus" in (value.dtype.names or ()) and not value["bus"].item().dtype.names)
+
+
 def case_text(file: Path) -> str:
     """Every field of the case, for the center to take or refuse as it does those of a `.m` file."""
     from scipy.io import loadmat  # Only these files need SciPy.
@@ -43,7 +48,7 @@ def case_text(file: Path) -> str:
         variables = {name: value for name, value in loadmat(file).items() if not name.startswith("__")}
     except NotImplementedError as error:
         raise ValueError(f"{file} is a MAT file of version 7.3; register it with `tieline submit --model`") from error
-    cases = [value for value in variables.values() if value.size == 1 and "bus" in (value.dtype.names or ())]
+    cases = [value for value in variables.values() if _is_case(value)]
     if len(cases) > 1:
         raise ValueError(f"{file} holds several cases; save one alone")
     fields = dict(zip(cases[0].dtype.names, cases[0].item(), strict=True)) if cases else variables

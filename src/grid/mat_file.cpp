@@ -145,12 +145,18 @@ class MatReader {
     }
   }
 
+  /// The `order` of a solved case has a `bus` too, which is a structure.
+  [[nodiscard]] bool is_case(matvar_t& variable) const {
+    const bool is_one_structure = variable.class_type == MAT_C_STRUCT && cell_count(variable) == 1;
+    const matvar_t* const bus = is_one_structure ? Mat_VarGetStructFieldByName(&variable, "bus", 0) : nullptr;
+    return bus != nullptr && bus->class_type != MAT_C_STRUCT;
+  }
+
   [[nodiscard]] std::map<std::string, const matvar_t*> members(std::set<std::string, std::less<>>& beside) const {
     std::map<std::string, const matvar_t*> loose;
     std::vector<matvar_t*> cases;
     for (const Variable& variable : variables_) {
-      if (variable->class_type == MAT_C_STRUCT && cell_count(*variable) == 1 &&
-          Mat_VarGetStructFieldByName(variable.get(), "bus", 0) != nullptr) {
+      if (is_case(*variable)) {
         cases.push_back(variable.get());
       } else if (variable->name != nullptr) {
         loose[variable->name] = variable.get();

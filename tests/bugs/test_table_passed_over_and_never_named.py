@@ -98,6 +98,14 @@ def test_a_large_sparse_matrix_is_judged_by_its_name(federation, tmp_path, name,
         assert name in said or not is_named, f"{way}: {said}"
 
 
+@pytest.mark.parametrize("tables", [CASE, {"mpc": CASE}], ids=["loose", "in a structure"])
+def test_the_order_of_a_solved_case_is_not_taken_for_a_case(federation, tmp_path, tables):
+    order = {table: {"status": {"on": [1.0]}} for table in ("bus", "gen", "branch")}
+    savemat(file := tmp_path / "case.mat", tables | {"order": order})
+    for way, was_taken, said in ways_in(federation, file):
+        assert was_taken, f"{way}: {said}"
+
+
 def test_the_python_client_takes_a_table_that_is_stored_as_sparse(federation, tmp_path):
     write(full := tmp_path / "full.mat", {}, {})
     write(sparse := tmp_path / "sparse.mat", {"branch": csc_matrix(CASE["branch"])}, {})
