@@ -266,6 +266,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [margin-wrong-without-series-capacitors](margin-wrong-without-series-capacitors.md) | Long steps passed the first nose in networks of plain lines |
 | [mat-73-with-cells-of-structures-refused](mat-73-with-cells-of-structures-refused.md) | A MAT file of version 7.3 with cells of structures was refused |
 | [mat-of-loose-tables-with-order-refused](mat-of-loose-tables-with-order-refused.md) | The `order` of a solved case was taken for the case |
+| [mat-table-object-read-as-empty](mat-table-object-read-as-empty.md) | A MATLAB `table` in a case was read as empty |
 | [mat-with-strings-refused-as-damaged](mat-with-strings-refused-as-damaged.md) | A sound MAT file with a MATLAB string was refused as damaged |
 | [meshed-feeders-all-take-the-general-path](meshed-feeders-all-take-the-general-path.md) | Rings of cables sent nearly every outage down the general path |
 | [metrics-mislead-after-a-start](metrics-mislead-after-a-start.md) | The metrics misled after a start |

@@ -5,6 +5,7 @@ from __future__ import annotations
 from pathlib import Path
 from typing import Any
 
+_HDF5_VERSION = 2
 _WIDEST_SPARSE_TABLE = 100
 """Columns. A wider sparse matrix, such as `mpc.A` or `mpc.Ybus`, is no table, and its text could fill the memory."""
 
@@ -40,14 +41,22 @@ def _is_case(value: Any) -> bool:
     return bool(value.size == 1 and "bus" in (value.dtype.names or ()) and not value["bus"].item().dtype.names)
 
 
+def _variables(file: Path) -> dict[str, Any]:
+    from scipy.io.matlab import loadmat, matfile_version  # Only these files need SciPy.
+    from scipy.io.matlab._mio5 import varmats_from_mat  # Not yet public in SciPy 1.10.
+
+    with file.open("rb") as whole:
+        if matfile_version(whole)[0] == _HDF5_VERSION:
+            raise ValueError(f"{file} is a MAT file of version 7.3; register it with `tieline submit --model`")
+        # One by one, since SciPy calls every object "None", and keeps its name in the field `s0`.
+        found = [each for _, part in varmats_from_mat(whole) for each in loadmat(part).items()]
+    named = {value["s0"].item().decode() if name == "None" else name: value for name, value in found}
+    return {name: value for name, value in named.items() if not name.startswith("__")}
+
+
 def case_text(file: Path) -> str:
     """Every field of the case, for the center to take or refuse as it does those of a `.m` file."""
-    from scipy.io import loadmat  # Only these files need SciPy.
-
-    try:
-        variables = {name: value for name, value in loadmat(file).items() if not name.startswith("__")}
-    except NotImplementedError as error:
-        raise ValueError(f"{file} is a MAT file of version 7.3; register it with `tieline submit --model`") from error
+    variables = _variables(file)
     cases = [value for value in variables.values() if _is_case(value)]
     if len(cases) > 1:
         raise ValueError(f"{file} holds several cases; save one alone")

@@ -44,7 +44,7 @@ struct Allowance {
 /// A file of version 7.3 is HDF5, and shows only its own size.
 MatSizes hdf5_sizes(std::string_view file) {
   constexpr std::size_t compression = 4;
-  return {.bytes = compression * file.size(), .variables = SIZE_MAX};
+  return {.bytes = compression * file.size()};
 }
 
 Allowance allowance_for(std::size_t bytes) {
@@ -104,10 +104,10 @@ bool is_survived(const std::function<void()>& read, Allowance allowance) {
 
 class MatReader {
  public:
-  explicit MatReader(std::string file_name) : file_name_(std::move(file_name)) {}
+  MatReader(std::string file_name, const MatSizes& sizes) : file_name_(std::move(file_name)), names_(sizes.names) {}
 
-  Structure read(std::size_t most_variables, const FieldFilter& wanted) {
-    read_variables(most_variables);
+  Structure read(const FieldFilter& wanted) {
+    read_variables();
     Structure structure{.closed = true};
     for (const auto& [name, variable] : members(structure.beside)) {
       if (!wanted(name) || variable->class_type == MAT_C_CELL) {
@@ -122,7 +122,7 @@ class MatReader {
  private:
   [[noreturn]] void fail(std::string_view cause) const { reject(file_name_, 0, cause); }
 
-  void read_variables(std::size_t most) {
+  void read_variables() {
     // matio's complaints are the only sign that a variable was not read whole.
     static thread_local bool complained = false;
     complained = false;
@@ -134,6 +134,7 @@ class MatReader {
     if (!file) {
       fail(damaged);
     }
+    const std::size_t most = names_ ? names_->size() : SIZE_MAX;
     while (Variable variable{variables_.size() < most ? Mat_VarReadNext(file.get()) : nullptr, Mat_VarFree}) {
       variables_.push_back(std::move(variable));
     }
@@ -155,11 +156,14 @@ class MatReader {
   [[nodiscard]] std::map<std::string, const matvar_t*> members(std::set<std::string, std::less<>>& beside) const {
     std::map<std::string, const matvar_t*> loose;
     std::vector<matvar_t*> cases;
-    for (const Variable& variable : variables_) {
+    for (std::size_t place = 0; place < variables_.size(); ++place) {
+      matvar_t* const variable = variables_[place].get();
       if (is_case(*variable)) {
-        cases.push_back(variable.get());
+        cases.push_back(variable);
       } else if (variable->name != nullptr) {
-        loose[variable->name] = variable.get();
+        loose[variable->name] = variable;
+      } else if (names_ && !(*names_)[place].empty()) {
+        loose[(*names_)[place]] = variable;
       }
     }
     if (cases.size() > 1) {
@@ -169,8 +173,9 @@ class MatReader {
       return loose;
     }
     for (const auto& [name, variable] : loose) {
-      if (variable->class_type != MAT_C_CHAR &&
-          cell_count(*variable) > (variable->class_type == MAT_C_STRUCT ? 0 : 1)) {
+      if (variable->class_type == MAT_C_OPAQUE ||
+          (variable->class_type != MAT_C_CHAR &&
+           cell_count(*variable) > (variable->class_type == MAT_C_STRUCT ? 0 : 1))) {
         beside.insert(name);
       }
     }
@@ -207,6 +212,9 @@ class MatReader {
   }
 
   [[nodiscard]] Matrix matrix_of(const matvar_t& variable, std::string_view name) const {
+    if (variable.class_type == MAT_C_OPAQUE) {  // matio gives it no cells.
+      fail(fmt::format("mpc.{} is a MATLAB table, string or other object; it must be a plain matrix", name));
+    }
     const std::size_t count = cell_count(variable);
     if (count == 0) {
       return {};
@@ -261,6 +269,7 @@ class MatReader {
   }
 
   std::string file_name_;
+  std::optional<std::vector<std::string>> names_;
   std::vector<Variable> variables_;
 };
 
@@ -275,11 +284,13 @@ bool is_mat_file(std::string_view bytes) {
 
 Structure read_mat_structure(const std::filesystem::path& file, std::string_view bytes, const FieldFilter& wanted) {
   const std::optional<MatSizes> sizes = is_hdf5(bytes) ? hdf5_sizes(bytes) : sizes_of(bytes);
-  const auto read = [&] { return MatReader(file).read(sizes ? sizes->variables : 0, wanted); };
-  if (!sizes || !is_survived(read, allowance_for(sizes->bytes))) {
-    reject(file.native(), 0, is_hdf5(bytes) ? unread_hdf5 : damaged);
+  if (sizes) {
+    const auto read = [&] { return MatReader(file, *sizes).read(wanted); };
+    if (is_survived(read, allowance_for(sizes->bytes))) {
+      return read();
+    }
   }
-  return read();
+  reject(file.native(), 0, is_hdf5(bytes) ? unread_hdf5 : damaged);
 }
 
 }  // namespace tieline::grid

@@ -26,7 +26,8 @@ class Elements {
 
   /// Of a whole file. Each variable follows a tag with its type and length.
   std::optional<MatSizes> sizes() {
-    MatSizes sum;
+    std::size_t sum = 0;
+    std::vector<std::string> names;
     while (!rest_.empty()) {
       const bool is_compressed = word(rest_, 0) == MAT_T_COMPRESSED;
       const std::size_t length = tag_bytes + word(rest_, 1);
@@ -39,10 +40,13 @@ class Elements {
       if (variable.empty() || Elements(variable, variable.size(), is_little_endian_).overstate_a_size()) {
         return std::nullopt;
       }
-      sum.bytes += variable.size();
-      sum.variables += !rest_.empty() || Elements(variable, variable.size(), is_little_endian_).has_a_name() ? 1 : 0;
+      sum += variable.size();
+      if (const std::string_view name = Elements(variable, variable.size(), is_little_endian_).name();
+          !name.empty() || !rest_.empty()) {
+        names.emplace_back(name);
+      }
     }
-    return sum;
+    return MatSizes{sum, std::move(names)};
   }
 
  private:
@@ -67,12 +71,13 @@ class Elements {
     return is_whole ? bytes : "";
   }
 
-  /// Of one variable. The name follows its flags and its lengths.
-  bool has_a_name() {
+  /// Of one variable. It follows the flags and the lengths, of which an object has none.
+  std::string_view name() {
     take(tag_bytes);
-    next();
-    next();
-    return !next().second.empty();
+    if (next_class() != MAT_C_OPAQUE) {
+      next();
+    }
+    return next().second;
   }
 
   /// Whether one is longer than its variable, or is an array with more cells than bytes.
@@ -91,7 +96,7 @@ class Elements {
 
   bool is_overstated_array() {
     const auto stored_bytes = static_cast<double>(rest_.size());
-    const std::uint32_t array_class = word(next().second, 0) & 0xff;
+    const std::uint32_t array_class = next_class();
     const std::string_view lengths = next().second;
     double cells = lengths.empty() ? 0 : 1;
     for (std::size_t index = 0; index < lengths.size() / word_bytes; ++index) {
@@ -100,6 +105,9 @@ class Elements {
     const bool stores_every_cell = array_class != MAT_C_SPARSE && array_class <= MAT_C_UINT64;
     return (stores_every_cell && cells > stored_bytes) || overstate_a_size();
   }
+
+  /// From an array's flags.
+  std::uint32_t next_class() { return word(next().second, 0) & 0xff; }
 
   /// One of up to four bytes may have its type and length in one word.
   [[nodiscard]] bool next_is_short() const { return word(rest_, 0) >> 16 != 0; }

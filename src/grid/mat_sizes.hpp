@@ -4,7 +4,9 @@
 // first.
 
 #include <optional>
+#include <string>
 #include <string_view>
+#include <vector>
 
 namespace tieline::grid {
 
@@ -13,8 +15,9 @@ inline constexpr std::size_t mat_header_bytes = 128;
 struct MatSizes {
   /// Of the file's variables, once inflated.
   std::size_t bytes = 0;
-  /// Without a last one that has no name, where MATLAB keeps the insides of strings, tables and other objects.
-  std::size_t variables = 0;
+  /// In their order. matio does not read those of objects, such as strings and tables. A last variable with no name,
+  /// where MATLAB keeps the insides of these, is left out. Unknown for a file of version 7.3.
+  std::optional<std::vector<std::string>> names;
 };
 
 /// None if the file is cut off, overstates a size or fails a checksum.

@@ -6,22 +6,16 @@ import zlib
 
 import numpy as np
 import pytest
+from mat_elements import row_of_bytes
 from scipy.io import savemat
-from test_damaged_mat_file_takes_much_memory import COMPRESSED, INT8, TABLES
-
-UINT8, INT32, UINT32, MATRIX, UINT8_CLASS = 2, 5, 6, 14, 9
-
-
-def element(kind, content):
-    return struct.pack("<2I", kind, len(content)) + content + bytes(-len(content) % 8)
+from test_damaged_mat_file_takes_much_memory import COMPRESSED, TABLES
 
 
 def nameless_variable(seed):
     """Whether matio can read it depends on how its bytes happen to be compressed."""
     draw = random.Random(seed)
     content = "".join(draw.choices("abcdefghij \0\0\0", k=draw.randrange(200, 2000))).encode("utf-16-le")
-    head = element(UINT32, struct.pack("<2I", UINT8_CLASS, 0)) + element(INT32, struct.pack("<2i", 1, len(content)))
-    packed = zlib.compress(element(MATRIX, head + element(INT8, b"") + element(UINT8, content)))
+    packed = zlib.compress(row_of_bytes(content))
     return struct.pack("<2I", COMPRESSED, len(packed)) + packed
 
 

@@ -6,6 +6,7 @@ import warnings
 import numpy as np
 import pytest
 from deployment import Deployment
+from mat_elements import matlab_table, saved, structure
 from scipy.io import savemat
 from scipy.sparse import csc_matrix, eye
 from tiny import Network
@@ -104,6 +105,24 @@ def test_the_order_of_a_solved_case_is_not_taken_for_a_case(federation, tmp_path
     savemat(file := tmp_path / "case.mat", tables | {"order": order})
     for way, was_taken, said in ways_in(federation, file):
         assert was_taken, f"{way}: {said}"
+
+
+@pytest.mark.parametrize(
+    ("content", "is_taken", "name"),
+    [
+        (saved({}) + structure("mpc", CASE | {"dcline": matlab_table()}), False, "dcline"),
+        (saved({}) + structure("mpc", CASE | {"storage": matlab_table()}), False, "storage"),
+        (saved({}) + structure("mpc", CASE | {"plants": matlab_table()}), True, "plants"),
+        (saved({"mpc": CASE}) + matlab_table("dcline") + matlab_table("notes"), False, "dcline"),
+        (saved({"mpc": CASE}) + matlab_table("plants") + matlab_table("notes"), True, "plants"),
+        (saved(CASE) + matlab_table("dcline") + matlab_table("notes"), False, "dcline"),
+    ],
+    ids=["field", "equipment", "unknown field", "beside", "unknown beside", "loose"],
+)
+def test_a_matlab_object_is_not_read_as_an_empty_table(federation, tmp_path, content, is_taken, name):
+    (file := tmp_path / "case.mat").write_bytes(content)
+    for way, was_taken, said in ways_in(federation, file):
+        assert (was_taken, name in said) == (is_taken, True), f"{way}: {said}"
 
 
 def test_the_python_client_takes_a_table_that_is_stored_as_sparse(federation, tmp_path):
