@@ -135,6 +135,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [amendment-switches-all-tokens-at-once](amendment-switches-all-tokens-at-once.md) | An amendment switched all of a center's tokens at once |
 | [amendment-with-a-dead-replica-in-most-centers](amendment-with-a-dead-replica-in-most-centers.md) | An amendment stopped a federation in which most centers lacked a replica |
 | [approval-says-drop-while-it-adds](approval-says-drop-while-it-adds.md) | An approval said "drops" for an amendment that brought an authority back |
+| [archive-fails-verify-when-detail-expires](archive-fails-verify-when-detail-expires.md) | `verify` failed a sound archive whose detail had expired during the run |
 | [archive-ledger-goes-back](archive-ledger-goes-back.md) | `archive` replaced its ledger with a shorter one |
 | [archive-of-a-sibling-counts-as-a-copy](archive-of-a-sibling-counts-as-a-copy.md) | A sibling's archive counted as a replica's own copy |
 | [archive-under-an-old-replica](archive-under-an-old-replica.md) | archive took solutions away from a replica that still ran 0.3.0 |
@@ -188,6 +189,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [delayed-registration-puts-an-old-model-back](delayed-registration-puts-an-old-model-back.md) | A delayed registration puts an old model back |
 | [ditto-marks-swallow-rows](ditto-marks-swallow-rows.md) | Ditto marks swallowed rows |
 | [down-center-locked-out-by-new-authorities](down-center-locked-out-by-new-authorities.md) | A center that missed the new authorities of all others could not rejoin by itself |
+| [down-misses-a-linked-center](down-misses-a-linked-center.md) | `down` left running the replicas of a center whose folder is a link |
 | [down-replica-locked-out-by-new-authority](down-replica-locked-out-by-new-authority.md) | A replica that missed a change of authority could never return |
 | [dropped-packets-stay-in-flight](dropped-packets-stay-in-flight.md) | Packets that the machine's own queue dropped stayed in flight for ever |
 | [earlier-snapshot-still-chooses-the-root](earlier-snapshot-still-chooses-the-root.md) | One snapshot still chose between two sound roots |
@@ -216,6 +218,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [growth-waits-for-one-dead-replica](growth-waits-for-one-dead-replica.md) | A growth waited for one dead replica |
 | [haste-publishes-a-solvable-island-as-unsolved](haste-publishes-a-solvable-island-as-unsolved.md) | A search that the clock had ended passed for a whole one |
 | [hdf5-mat-file-with-many-names-refused](hdf5-mat-file-with-many-names-refused.md) | A MAT file of version 7.3 with many names is refused |
+| [healthy-after-announcing-a-restart](healthy-after-announcing-a-restart.md) | A replica said that it was healthy after it had found its folder emptied |
 | [heavy-readings-end-as-late](heavy-readings-end-as-late.md) | Readings that are only somewhat too heavy are refused as `late` |
 | [huge-angle-makes-outages-unreadable](huge-angle-makes-outages-unreadable.md) | A huge reference angle made outages unreadable |
 | [huge-pmax-loses-its-room-down](huge-pmax-loses-its-room-down.md) | A unit with a huge PMAX lost its room to go down |
@@ -403,6 +406,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [tokens-behind-a-link-are-not-followed](tokens-behind-a-link-are-not-followed.md) | Dropped tokens went on working behind a symbolic link |
 | [unsaved-charter-is-never-retried](unsaved-charter-is-never-retried.md) | A charter that met a full disk was never saved again |
 | [unsolvable-minor-island-refuses-the-snapshot](unsolvable-minor-island-refuses-the-snapshot.md) | A minor island with no solution made the whole snapshot late |
+| [up-after-a-restore-puts-an-old-model-back](up-after-a-restore-puts-an-old-model-back.md) | After a restore, `up` put an outdated model over the newest |
 | [up-passes-over-changed-files](up-passes-over-changed-files.md) | `up` passed over changed files |
 | [up-stops-a-replica-over-a-stale-model](up-stops-a-replica-over-a-stale-model.md) | `up` stopped a healthy replica over a model that was no longer used |
 | [up-undoes-a-rollback-over-http](up-undoes-a-rollback-over-http.md) | `up` undoes a rollback that was made over HTTP |

@@ -17,11 +17,11 @@ Only a folder of another owner still ends it. Any other start that finds somethi
   there, now waits until those have not changed for a second.
 - The watch began after the reader had opened, which makes a removed log anew. It would then have watched another log than the writer's. That is the likeliest cause of
   the `disk I/O error`, but was not shown. The watch now begins before, and includes `format` and the log's index.
-- A run that was under 2 s old went on answering from its removed files until it was that old. The pause between restarts is now the new program's.
+- A young run [went on answering](healthy-after-announcing-a-restart.md) from its removed files.
 
 **What is left.** A removal that stalls for over a second, and then takes only blobs, is damage that the next read or check finds. No sibling relies on such a blob, since it is read before it is vouched for.
 
 **Cost.** A start on a half-removed folder, or one whose rows alone were deleted, takes a second longer. A replica whose disk stays unreadable keeps restarting in one process, where it
 exited with code 1, so systemd shows it as running. A `data_dir` in which nothing can be made for want of a name, as under `/proc`, gives code 1 and not 2.
 
-**Test.** `tests/bugs/test_self_restart_trips_over_the_running_rm.py`, all four cases of which failed. The order of the watch and the place of the pause have no test of their own.
+**Test.** `tests/bugs/test_self_restart_trips_over_the_running_rm.py`, all four cases of which failed. The order of the watch has no test of its own.

@@ -75,15 +75,17 @@ Files files_in(const fs::path& center) {
 struct Note {
   std::string files;  ///< Their digest.
   std::string version;
-  std::uint64_t rank = 0;  ///< Of the model that was the newest.
+  std::uint64_t rank = 0;      ///< Of the model that was the newest.
+  std::uint64_t own_rank = 0;  ///< Of `version`.
 
   static Note read(const fs::path& center) {
     Note note;
-    std::istringstream(read_file_if_there(center / note_file)) >> note.files >> note.version >> note.rank;
+    std::istringstream(read_file_if_there(center / note_file)) >> note.files >> note.version >> note.rank >>
+        note.own_rank;
     return note;
   }
   void write(const fs::path& center) const {
-    node::replace_file(center / note_file, fmt::format("{} {} {}\n", files, version, rank));
+    node::replace_file(center / note_file, fmt::format("{} {} {} {}\n", files, version, rank, own_rank));
   }
   bool operator==(const Note&) const = default;
 };
@@ -98,8 +100,9 @@ std::map<std::string, std::uint64_t> ranks_by_version(Contact& contact, const st
   return answer ? answer->at("ranks") : Json::object();
 }
 
-std::string register_files(Contact& contact, const Files& files, const std::function<bool()>& keep_trying) {
-  const Response response = register_model(contact, files.model, files.outages, keep_trying);
+std::string register_files(Contact& contact, const Files& files, const std::function<bool()>& keep_trying,
+                           std::optional<std::uint64_t> rank) {
+  const Response response = register_model(contact, files.model, files.outages, keep_trying, rank).response;
   if (response.status == 400) {
     throw InputError(fmt::format("{}: {}", files.model.parent_path().string(), response.message()));
   }
@@ -138,10 +141,15 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
   const bool is_unchanged = last.files == digest && is_registered(last.version);
   const auto own = is_unchanged || versions.empty() ? std::nullopt : files.version(center_key);
   const bool is_known = own && is_registered(*own);
+  // A model that a restore has lost must pass no later one, whichever machine is the first to load its own.
+  const bool was_lost = last.files == digest && !is_unchanged && !is_known && last.own_rank != 0;
+  const bool is_passed_over =
+      !versions.empty() && !is_known &&
+      (was_lost ? ranks[versions.back()] >= last.own_rank : last.files.empty() && !files.are_newer_than(listed.file));
   std::string version;
   if (is_unchanged) {
     version = last.version;
-  } else if (last.files.empty() && !versions.empty() && !is_known && !files.are_newer_than(listed.file)) {
+  } else if (is_passed_over) {
     version = versions.back();
     keep_newest_in_place_of(own);
   } else if (is_known && !has_ranks && is_registered(last.version) &&
@@ -154,7 +162,7 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
     version = *own;
     keep_newest_in_place_of(own);
   } else {
-    version = register_files(contact, files, keep_trying);
+    version = register_files(contact, files, keep_trying, was_lost ? std::optional(last.own_rank) : std::nullopt);
     if (!versions.empty() && !is_registered(version)) {
       fmt::print("{} has a further model, {}, from {}. Every submission must name its model_version.\n", name, version,
                  files.model.string());
@@ -164,7 +172,10 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
     versions.push_back(version);
     ranks = ranks_by_version(contact, keep_trying);
   }
-  if (const Note now{digest, version, ranks[versions.back()]}; now != before) {
+  // Files that were passed over go below the model that stands in for them. An earlier release's models have rank 0.
+  const bool stands_in = ranks[version] > 0 && files.version(center_key) != version;
+  const std::uint64_t own_rank = std::max<std::uint64_t>(ranks[version] - (stands_in ? 1 : 0), 1);
+  if (const Note now{digest, version, ranks[versions.back()], own_rank}; now != before) {
     now.write(center);
   }
   return version;
@@ -175,13 +186,15 @@ bool has_load_note(const fs::path& center) {
   return fs::exists(center / note_file, unreadable);
 }
 
-void note_registration(const fs::path& model, const std::optional<fs::path>& outages, const std::string& version) try {
+void note_registration(const fs::path& model, const std::optional<fs::path>& outages, const std::string& version,
+                       std::uint64_t rank) try {
   const fs::path center = fs::absolute(model).parent_path();
   Note note = Note::read(center);
   if (const std::string digest = Files{model, outages}.digest();
       !note.files.empty() && digest == files_in(center).digest()) {
     note.files = digest;
     note.version = version;
+    note.own_rank = rank;
     note.write(center);
   }
 } catch (const std::runtime_error& error) {

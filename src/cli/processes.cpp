@@ -10,6 +10,7 @@
 #include <csignal>
 #include <fstream>
 #include <iterator>
+#include <set>
 #include <sstream>
 #include <system_error>
 #include <thread>
@@ -142,11 +143,16 @@ Process spawn(const std::vector<std::string>& command, Lifetime lifetime, const 
 
 std::multimap<fs::path, Process> running_replicas(const fs::path& federation) {
   const fs::path centers = fs::weakly_canonical(fs::absolute(federation) / "centers");
+  std::set<fs::path> folders;  // A center's may be a link to another disk.
+  std::error_code unreadable;
+  for (const fs::path& folder : fs::directory_iterator(centers, unreadable)) {
+    folders.insert(fs::weakly_canonical(folder, unreadable));
+  }
   std::multimap<fs::path, Process> replicas;
   for (const fs::directory_entry& entry : fs::directory_iterator("/proc")) {
     const auto process = Process::find(std::atoi(entry.path().filename().c_str()));
     const auto config = process ? config_of(process->pid) : std::nullopt;
-    if (config && config->parent_path().parent_path() == centers) {
+    if (config && (config->parent_path().parent_path() == centers || folders.contains(config->parent_path()))) {
       replicas.emplace(*config, *process);
     }
   }

@@ -46,9 +46,9 @@ std::optional<Json> read_ranks(Contact& contact, const std::function<bool()>& ke
   return response.status == 404 ? std::nullopt : std::optional(expect(response));
 }
 
-Response register_model(Contact& contact, const std::filesystem::path& case_file,
-                        const std::optional<std::filesystem::path>& outages_file,
-                        const std::function<bool()>& keep_trying) {
+Registration register_model(Contact& contact, const std::filesystem::path& case_file,
+                            const std::optional<std::filesystem::path>& outages_file,
+                            const std::function<bool()>& keep_trying, std::optional<std::uint64_t> rank) {
   Json files{{"case", read_model_text(case_file)}, {"case_name", case_file.filename().string()}};
   if (outages_file) {
     files["contingencies"] = read_table_text(*outages_file);
@@ -63,9 +63,10 @@ Response register_model(Contact& contact, const std::filesystem::path& case_file
   const std::string body = files.dump(-1, ' ', false, Json::error_handler_t::replace);
   // Every try has the same rank, so one that is given up and arrives late passes no later registration.
   const std::optional<Json> ranks = read_ranks(contact, keep_trying);
-  const std::string path = ranks ? "/v1/models?rank=" + ranks->at("next_rank").dump() : "/v1/models";
-  return contact.insist([&](Client& client) { return client.send("POST", path, "application/json", body, 2min); },
-                        keep_trying);
+  const std::uint64_t asked = ranks ? rank.value_or(ranks->at("next_rank").get<std::uint64_t>()) : 0;
+  const std::string path = ranks ? fmt::format("/v1/models?rank={}", asked) : "/v1/models";
+  const auto post = [&](Client& client) { return client.send("POST", path, "application/json", body, 2min); };
+  return {contact.insist(post, keep_trying), asked};
 }
 
 }  // namespace tieline::cli

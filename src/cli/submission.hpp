@@ -25,9 +25,15 @@ Response submit(Contact& contact, const Submission& submission, const std::funct
 /// The answer of `/v1/models/ranks`. None from replicas that still run a release before 0.6.0.
 std::optional<Json> read_ranks(Contact& contact, const std::function<bool()>& keep_trying);
 
-/// Needs the admin token. The answer has `model_version`. Throws InputError if a file cannot be read.
-Response register_model(Contact& contact, const std::filesystem::path& case_file,
-                        const std::optional<std::filesystem::path>& outages_file,
-                        const std::function<bool()>& keep_trying);
+struct Registration {
+  Response response;       ///< It has `model_version`.
+  std::uint64_t rank = 0;  ///< What was asked for, if the replicas take ranks.
+};
+
+/// Needs the admin token. The model becomes the newest, unless it is given the `rank` of an earlier registration.
+/// Throws InputError if a file cannot be read.
+Registration register_model(Contact& contact, const std::filesystem::path& case_file,
+                            const std::optional<std::filesystem::path>& outages_file,
+                            const std::function<bool()>& keep_trying, std::optional<std::uint64_t> rank = {});
 
 }  // namespace tieline::cli

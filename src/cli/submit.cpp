@@ -27,8 +27,9 @@ struct SubmitOptions {
 
 void submit_model(const SubmitOptions& options) {
   Contact contact = options.where.contact(node::Role::admin, Whereabouts::Default::only_center);
-  const Json answer = expect(register_model(contact, options.model, options.contingencies, for_seconds(patience_s)));
-  note_registration(options.model, options.contingencies, answer.at("model_version"));
+  const Registration sent = register_model(contact, options.model, options.contingencies, for_seconds(patience_s));
+  const Json answer = expect(sent.response);
+  note_registration(options.model, options.contingencies, answer.at("model_version"), sent.rank);
   if (options.json) {
     fmt::print("{}\n", answer.dump());
     return;

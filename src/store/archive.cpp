@@ -114,7 +114,10 @@ class Move {
  public:
   /// `made_room` is called after each batch of blobs has left the data folder.
   Move(fs::path data, fs::path archive, Task made_room)
-      : data_(std::move(data)), archive_(std::move(archive)), made_room_(std::move(made_room)) {}
+      : data_(std::move(data)),
+        archive_(std::move(archive)),
+        made_room_(std::move(made_room)),
+        present_(read_rows(data_)) {}
 
   Archived run(std::uint64_t keep) {
     for_each_record(*read_rows(archive_), [&](const Record& record) {
@@ -131,7 +134,9 @@ class Move {
       for (const Digest& digest : blobs) {
         // The archive must be whole by itself, so it also gets what it shares with the snapshots that stay.
         if (!staying_.contains(digest)) {
-          is_moving = copy(digest) || is_moving;
+          const bool is_copied = copy(digest);
+          is_moving = is_moving || is_copied;
+          outdated_ = outdated_ || (!is_copied && has_expired_since(record, digest));
         } else if (in_both_.insert(digest).second) {
           copy(digest);
         }
@@ -145,7 +150,16 @@ class Move {
     return moved_;
   }
 
+  /// The archive's rows name a blob that expired before it could be copied.
+  [[nodiscard]] bool are_rows_outdated() const { return outdated_; }
+
  private:
+  /// A file is erased only after its record says so.
+  bool has_expired_since(const Record& record, const Digest& digest) {
+    return read_record(*present_, record.name()).expired() > record.expired() &&
+           !fs::exists(blob_path(archive_ / "blobs", digest));
+  }
+
   /// One that is damaged stays, for the replica to find and repair.
   bool copy(const Digest& digest) {
     if (const std::optional<std::string> packed = read_packed(data_, digest)) {
@@ -179,6 +193,8 @@ class Move {
   fs::path data_;
   fs::path archive_;
   Task made_room_;
+  std::unique_ptr<Database> present_;
+  bool outdated_ = false;
   std::set<Digest> staying_;
   std::set<Digest> in_both_;
   std::vector<std::pair<Digest, std::size_t>> batch_;
@@ -219,7 +235,12 @@ Archived move_to_archive(const Folders& folders, const fs::path& archive, std::s
       throw;
     }
   }
-  return Move(folders.data, to, [&] { link(folders, to); }).run(keep);
+  Move move(folders.data, to, [&] { link(folders, to); });
+  const Archived moved = move.run(keep);
+  if (move.are_rows_outdated()) {
+    prepare(folders.data, to, owner, require_same_ledger);
+  }
+  return moved;
 }
 
 }  // namespace tieline::store

@@ -1,0 +1,40 @@
+"""The newest of the models that a restore has lost comes back in force, whichever machine runs `up` first."""
+
+import shutil
+
+import pytest
+from open_bugs import promised
+from tiny import Line, Network
+
+from harness.federation import split
+
+
+@pytest.mark.parametrize("order", [("newest", "outdated"), ("outdated", "newest")], ids=" then ".join)
+@pytest.mark.parametrize("command", ["up", "submit"])
+def test_the_newest_model_is_in_force_again(program, tmp_path, order, command):
+    """One folder plays both machines, each with its own list and its own note."""
+    study = Network(lines=[Line()] * 3, outages=["branch-1"]).write(tmp_path / "study")
+    with split(program, study, tmp_path / "federation", "--replicas", 1).running() as federation:
+        center = federation.folder / "centers/area-1"
+        outages, settings = center / "contingencies.csv", ("--config", center / "replica-0.toml")
+        program.succeed("backup", *settings, tmp_path / "backup")
+        first, machines = outages.read_text(), {}
+        for machine, row in ("outdated", 2), ("newest", 3):
+            outages.write_text(f"{first}branch-{row},branch,{row}\n")
+            if command == "up":
+                federation.up()
+            else:
+                program.succeed("submit", center, "--model", center / "model.m", "--contingencies", outages)
+            machines[machine] = {file: file.read_text() for file in (outages, center / "last-up")}
+        versions = federation.replicas[0].get("/v1/status")["model_versions"]
+        assert len(versions) == 3
+
+        federation.down()
+        shutil.rmtree(center / "data/replica-0")
+        program.succeed("restore", *settings, tmp_path / "backup")
+        for machine in order:
+            for file, text in machines[machine].items():
+                file.write_text(text)
+            federation.up()
+        newest = federation.replicas[0].get("/v1/status")["model_versions"][-1]
+        promised(newest == versions[-1], "an outdated model is in force")
