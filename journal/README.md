@@ -355,6 +355,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [retirement-never-reaches-a-replica](retirement-never-reaches-a-replica.md) | A retirement that never reaches a replica |
 | [returning-replica-never-vouched-for](returning-replica-never-vouched-for.md) | A replica that missed every change of authority takes no sibling |
 | [reused-roster-gives-false-410](reused-roster-gives-false-410.md) | A reused roster gave a false 410 |
+| [ring-of-resistive-breakers-refused](ring-of-resistive-breakers-refused.md) | A ring bus of resistive breakers is refused |
 | [rival-submissions-both-fail](rival-submissions-both-fail.md) | Two rival submissions both failed |
 | [rivals-blame-one-full-disk](rivals-blame-one-full-disk.md) | Rival submissions got 507 beside one full disk |
 | [rollback-at-an-upgrade-is-passed-over](rollback-at-an-upgrade-is-passed-over.md) | A rollback at an upgrade was passed over |

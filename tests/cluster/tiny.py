@@ -48,9 +48,11 @@ class Line:
     rate_c: float = 0
     b: float = 0
     status: int = 1
+    r: float = 0
 
     def row(self) -> str:
-        return f"{self.start} {self.end} 0 {self.x} {self.b} 0 0 {self.rate_c} 0 {self.shift} {self.status} -360 360"
+        circuit = f"{self.r} {self.x} {self.b}"
+        return f"{self.start} {self.end} {circuit} 0 0 {self.rate_c} 0 {self.shift} {self.status} -360 360"
 
 
 @dataclass
