@@ -326,6 +326,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [read-error-sets-every-blob-aside](read-error-sets-every-blob-aside.md) | A second of read errors set every blob aside |
 | [refusal-names-healthy-centers](refusal-names-healthy-centers.md) | A center that was cut off got the healthy ones named |
 | [refusal-names-nobody-after-restarts](refusal-names-nobody-after-restarts.md) | A refusal named nobody after restarts |
+| [refusal-reason-depends-on-earlier-snapshots](refusal-reason-depends-on-earlier-snapshots.md) | The reason for a refusal depended on earlier snapshots |
 | [refusals-starve-new-snapshots](refusals-starve-new-snapshots.md) | Old refusals starved new snapshots |
 | [refused-model-keeps-full-replicas-from-starting](refused-model-keeps-full-replicas-from-starting.md) | A model that got 507 kept full replicas from starting |
 | [remote-plants-trip-called-a-collapse](remote-plants-trip-called-a-collapse.md) | The trip of a remote plant was called a collapse |

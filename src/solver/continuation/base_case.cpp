@@ -166,10 +166,13 @@ class BaseCase {
     }
   }
 
+  /// Only a solution counts. Whether a curve meets the end of the headroom depends on its start, and the reason for a
+  /// refusal must not.
   void take_over(const BaseCase& warm) {
-    consider(warm.best_, Standing::implausible);
+    if (warm.has_met_a_solution()) {
+      consider(warm.best_, Standing::implausible);
+    }
     problem_.parties->slack_ends = warm.coordinator_.parties()->slack_ends;
-    ran_out_ = ran_out_ || warm.ran_out_;
     was_warm_search_cut_short_ = warm.was_cut_short();
     if (warm.origin_) {
       origin_ = warm.origin_;
