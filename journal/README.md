@@ -419,6 +419,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [waiting-reads-leak-at-a-stop](waiting-reads-leak-at-a-stop.md) | Waiting reads leaked at a stop |
 | [watch-skips-outcomes-after-a-restore](watch-skips-outcomes-after-a-restore.md) | `watch` skipped outcomes after every center was restored |
 | [watch-trips-on-an-overlay](watch-trips-on-an-overlay.md) | A sound replica restarted itself on an overlay |
+| [weak-feeder-hides-the-lower-branch](weak-feeder-hides-the-lower-branch.md) | A weak feeder hid the lower branch of a whole grid |
 | [what-is-lost-at-units](what-is-lost-at-units.md) | Losses left out what is lost at units |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes cost |
 | [where-to-look-misses-a-mistake-in-the-model](where-to-look-misses-a-mistake-in-the-model.md) | Where to look missed a mistake in a model |

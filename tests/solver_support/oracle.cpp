@@ -53,7 +53,15 @@ double angle_across(const grid::Branch& branch, const CentralState& state) {
 bool shows_lower_branch(const grid::Grid& grid, Newton& newton, const CentralState& root, double slight_fall) {
   std::vector<double> turns;
   const std::vector<double> rises = newton.rises(root, turns);
-  const auto falls = [&](std::size_t bus) { return !(rises[bus] > -(root.vm[bus] < 0.7 ? 1 : 3) * slight_fall); };
+  std::vector<bool> is_regulated(root.islands.count());
+  for (int island = 0; island < root.islands.count(); ++island) {
+    is_regulated[island] = newton.is_regulated(root, island);
+  }
+  // Beside a weak feeder, a grid whose plants are at their limits falls only faintly.
+  const auto falls = [&](std::size_t bus) {
+    const bool is_adrift = root.energised[bus] && (root.limit[bus] != 0 || !is_regulated[root.islands.of_bus[bus]]);
+    return !(rises[bus] > -(is_adrift ? 1e-5 : (root.vm[bus] < 0.7 ? 1 : 3)) * slight_fall);
+  };
   const auto opens = [&](const grid::Branch& branch) {
     const double across = angle_across(branch, root);
     const double nose = std::atan2(std::abs(branch.circuit.x_pu), std::abs(branch.circuit.r_pu));

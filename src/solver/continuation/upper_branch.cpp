@@ -22,6 +22,8 @@ using Answer = peer::PathAnswer;
 /// leave no legal state across it.
 constexpr float least_twinless_lift = 0.2F;
 constexpr double steep_fall = 3;
+/// A smaller one may be rounding.
+constexpr double faintest_fall = 1e-7;
 
 /// The area's equations, with a share that raises every setpoint or, if it `injects`, feeds every bus reactive power.
 ReducedArea with_support(const Interior& area, bool injects) {
@@ -63,13 +65,21 @@ double slightest_fall_at(double vm) {
   return vm < continuation::low_vm_pu ? continuation::slight_fall : continuation::countermove;
 }
 
+/// The response may have no natural size. A weak feeder takes the largest rise by an injection, or has the last plant
+/// that holds a voltage, and then moves the grid by next to nothing. So any fall counts there, and at a plant that has
+/// stopped regulating.
+double tolerated_fall(const State& state, Node bus, bool injects) {
+  const bool is_at_limit = state.modes[bus] == Mode::at_q_min || state.modes[bus] == Mode::at_q_max;
+  return injects || is_at_limit ? faintest_fall : slightest_fall_at(state.vm[bus]);
+}
+
 /// By more than a bus may move against one that rises by `most`.
 bool falls_far(double vm, double rise, double most) {
   return !(rise > -slightest_fall_at(vm) * std::max(1.0, most - 1));
 }
 
 /// Sets `lift`, `has_sunk` and `is_doubtful`. The X-nodes do not count, since they are wherever the borders run.
-void look_for_falls(const Interior& area, std::span<const Pair> rises, Answer& answer) {
+void look_for_falls(const Interior& area, std::span<const Pair> rises, bool injects, Answer& answer) {
   const double most = std::ranges::max(rises, {}, &Pair::q).q;
   std::optional<Node> worst;
   bool all_rise = true;
@@ -79,7 +89,7 @@ void look_for_falls(const Interior& area, std::span<const Pair> rises, Answer& a
     // A rise that is no number counts as a fall. So does a low voltage that has sunk as the load went.
     const bool has_sunk = is_low && area.has_sunk_with_load(bus);
     const bool lags = is_low && rises[bus].q < continuation::least_low_rise * vm;
-    if (!(rises[bus].q > -slightest_fall_at(vm)) || has_sunk || lags) {
+    if (!(rises[bus].q > -tolerated_fall(area.state(), bus, injects)) || has_sunk || lags) {
       all_rise = all_rise && rises[bus].q > continuation::least_clear_rise * vm;
       worst = worst && !(rises[bus].q < rises[*worst].q) ? worst : bus;
       // A bus may only move against one that rises far. Less load must show whether the two have to do with each other.
@@ -133,6 +143,7 @@ Response response_at(const Position& root, bool injects) {
     std::ranges::for_each(response.own_nodes, [&](const Pair& rise) { most = std::max(most, std::abs(rise.q)); });
     std::ranges::for_each(response.own_nodes, [most](Pair& rise) { rise.q /= most; });
     std::ranges::for_each(response.boundary, [most](double& rise) { rise /= most; });
+    response.boundary.back() = 0;  // The setpoints stay.
   }
   return response;
 }
@@ -161,7 +172,7 @@ Task<Signs> signs_at(Coordinator& coordinator, CheckedPoint root, bool injects) 
   }
   Signs signs{.in_another_area = tested.any(&Answer::has_lift)};
   if (root->at.area) {
-    look_for_falls(*root->at.area, response.own_nodes, tested.own);
+    look_for_falls(*root->at.area, response.own_nodes, injects, tested.own);
     tested.own.set_circulates(rings_of(root->at.area->network(), root->at.area->state()).circulates());
   }
   signs.circulates = tested.any(&Answer::circulates) || circulates_through_ties(*coordinator.parties(), tested);
@@ -253,7 +264,8 @@ std::vector<double> flows_by_set_points(const Interior& area) {
 }
 
 void test_branch(const Interior& area, std::span<const double> rises, bool is_base_case, Answer& answer) {
-  look_for_falls(area, node_rises(area, rises), answer);
+  const std::vector<Pair> nodes = node_rises(area, rises);
+  look_for_falls(area, nodes, rises.back() == 0, answer);
   Rings rings = rings_of(area.network(), area.state());
   answer.set_circulates(rings.circulates());
   if (is_base_case) {

@@ -16,6 +16,7 @@ namespace tieline::solver {
 std::vector<double> flows_by_set_points(const Interior& area);
 
 /// Says in `answer` if one of its buses falls then, while its boundary moves by `rises`, and what its angles show.
+/// The last of those is the setpoints' rise, which is 0 if reactive power is injected instead.
 void test_branch(const Interior& area, std::span<const double> rises, bool is_base_case, peer::PathAnswer& answer);
 
 /// How `step` moves a node that `rises` so far with the setpoints, and whose angle has opened so far since the start.
