@@ -174,6 +174,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [continent-is-late-after-the-fixes](continent-is-late-after-the-fixes.md) | The fixes made `continent-250k` miss its deadline |
 | [converter-starts-to-hold-voltage](converter-starts-to-hold-voltage.md) | Outages ignored a DC setpoint that only the snapshot gave |
 | [crashed-old-machine-ousts-its-successor](crashed-old-machine-ousts-its-successor.md) | A replaced machine that systemd starts again ousts its successor |
+| [coupler-widens-a-feeders-tolerance](coupler-widens-a-feeders-tolerance.md) | A coupler of no impedance widened the tolerance of a feeder |
 | [cut-collapses-the-pace](cut-collapses-the-pace.md) | A cut to some peers collapsed the pace to all others |
 | [cut-off-center-stays-pending](cut-off-center-stays-pending.md) | A cut-off center showed an overdue snapshot as pending |
 | [damage-undoes-a-stop](damage-undoes-a-stop.md) | A replica that was told to stop restarted itself |

@@ -86,6 +86,8 @@ The one that is published, from 0.941 to 1.029 pu, has the plant regulating and 
   Running the central solver's five attempts as well, to prefer the root with the least losses, was tried. All five end at the same root.
 - The base case of 65100904, which has such a loop too, is solved or refused by the cut and the last digits of its loads. An independent Newton solver
   found no root from 100 starts.
+- `branch-32` of 411006210 is solved on the fast path, which tests no root. Plants on both sides of two series capacitors end in limit states in which bus 96 falls by 1.4 times
+  the setpoints' rise. The ordinary state's magnitudes are within about 0.005 pu. A cure would hand on every outage that switches a plant in such an area, and was not tried.
 - `branch-9` of 2393 with `--narrow-ranges` is solved in a small network. In a larger one the trials of plants miss that state.
   A relaxation and the central solver's attempts after them were tried, and missed it too.
 - [A large network can pass over a turn](margin-of-a-large-network-passes-a-turn.md).

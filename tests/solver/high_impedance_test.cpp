@@ -26,8 +26,8 @@ class HighImpedance : public ::testing::TestWithParam<bool> {
   }
 
   /// Three loads of `size_mw`, and two units at the far end. Its voltages hardly depend on that size.
-  static SmallGrid feeder(double size_mw) {
-    SmallGrid grid = beside_a_main_grid(5);
+  static SmallGrid feeder(double size_mw, int bus_count = 5) {
+    SmallGrid grid = beside_a_main_grid(bus_count);
     const double r_pu = 3 / size_mw;
     grid.line(2, 3, r_pu / 3).r_pu = r_pu / 10;
     for (const int from : {3, 3, 4, 4}) {
@@ -57,6 +57,22 @@ TEST_P(HighImpedance, AFeederOfKilowattsIsAsExactAsALargerOne) {
     for (const double size_mw : {0.01, 0.002}) {
       EXPECT_NEAR(far_vm_pu(feeder(size_mw), outage), far_vm_pu(feeder(0.05), outage), 1e-4) << outage.id;
     }
+  }
+}
+
+// The coupler leads to an idle bus. Whether its rounding hides an error depends on where the last step ends.
+TEST_P(HighImpedance, AFeederIsAsExactBesideACouplerOfNoImpedance) {
+  for (int percent = 10; percent < 200; percent += 7) {
+    const auto far_vm_pu_with = [&](double coupler_pu) {
+      SmallGrid grid = feeder(0.002, 6);
+      for (const int number : {3, 4, 5}) {
+        grid.bus(number).pd_mw *= percent / 100.0;
+      }
+      grid.line(2, 6, coupler_pu);
+      enlarge(grid, 1, 120);
+      return far_vm_pu(grid, branch_outage(4));
+    };
+    EXPECT_NEAR(far_vm_pu_with(0), far_vm_pu_with(0.01), 1e-4) << percent;
   }
 }
 

@@ -47,8 +47,11 @@ class Reading {
     }
     const Interior start = factored(standing_at(base_.state));
     Interior interior = standing_at(first_step(start), start.tangent());
-    if (interior.converge() && (std::ranges::all_of(gaps_of(interior), is_negligible) || settle(interior))) {
-      return interior;
+    if (interior.converge()) {
+      interior = refined(std::move(interior));
+      if (std::ranges::all_of(gaps_of(interior), is_negligible) || settle(interior)) {
+        return interior;
+      }
     }
     // Newton's method has met a resonance, where the outage's own Jacobian may throw even a first step anywhere.
     Interior intact(area_.pose({}, nullptr));
@@ -63,6 +66,19 @@ class Reading {
   static Interior factored(Interior interior) {
     interior.refactor();
     return interior;
+  }
+
+  /// The rounding at a link of no impedance widens the tolerance of every bus, also on a feeder where so little power
+  /// moves a voltage far. One more Newton step takes that error away.
+  static Interior refined(Interior balanced) {
+    const double tenfold_pu = 10 * balanced.residual_pu();
+    if (balanced.packed().impedance.narrowed(tenfold_pu) == tenfold_pu) {
+      return balanced;
+    }
+    Interior closer = factored(balanced);
+    closer.take(closer.response(closer.residuals()), -1);
+    closer.evaluate();
+    return closer.is_balanced() ? closer : balanced;
   }
 
   /// Version 0.3.0 stored no sketch that tells twin roots apart. It tried whether these very steps lead back.
