@@ -290,6 +290,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [no-certificate-during-a-change-of-authority](no-certificate-during-a-change-of-authority.md) | No certificate can be issued while a new authority awaits adoption |
 | [no-replica-fit-to-combine](no-replica-fit-to-combine.md) | With no replica fit to combine, one was read from past the end of the list |
 | [no-warning-of-a-filling-disk](no-warning-of-a-filling-disk.md) | No warning of a filling disk |
+| [nose-at-a-voltage-too-low-to-follow](nose-at-a-voltage-too-low-to-follow.md) | A margin named the share at which a voltage reached 0.05 pu |
+| [nose-rests-on-the-first-long-step](nose-rests-on-the-first-long-step.md) | The first long step crossed to another branch, and that passed for a nose |
 | [not-saved-submission-is-published](not-saved-submission-is-published.md) | A submission that was told "not saved" was published |
 | [octave-blocks-misread](octave-blocks-misread.md) | Octave's blocks were misread |
 | [old-backup-revives-a-move](old-backup-revives-a-move.md) | A backup from before a sibling's move made that sibling wait again |
@@ -407,6 +409,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [tied-rival-is-confirmed-afterwards](tied-rival-is-confirmed-afterwards.md) | A rival that was told "tied" was confirmed afterwards |
 | [token-link-ignored-by-an-open-tab](token-link-ignored-by-an-open-tab.md) | A link with a token does nothing in a tab that is already open |
 | [tokens-behind-a-link-are-not-followed](tokens-behind-a-link-are-not-followed.md) | Dropped tokens went on working behind a symbolic link |
+| [undecided-lockstep-leaves-a-wrong-margin](undecided-lockstep-leaves-a-wrong-margin.md) | A doubtful margin stood though lockstep had not reached it |
 | [unsaved-charter-is-never-retried](unsaved-charter-is-never-retried.md) | A charter that met a full disk was never saved again |
 | [unsolvable-minor-island-refuses-the-snapshot](unsolvable-minor-island-refuses-the-snapshot.md) | A minor island with no solution made the whole snapshot late |
 | [up-after-a-restore-puts-an-old-model-back](up-after-a-restore-puts-an-old-model-back.md) | After a restore, `up` put an outdated model over the newest |

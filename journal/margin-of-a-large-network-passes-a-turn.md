@@ -16,6 +16,17 @@ at the owner, that bug's five lines of `case59` still give 0.76 for 0.517. Waypo
 Two cheaper signs were measured. How far the X-nodes have moved does not tell when to check waypoints: in that case it is 0.003 pu, as in most ordinary collapses.
 [A last state that does not hold](margin-too-low-in-long-steps.md) marks 3 of 203 collapses of the drawn studies. Lockstep for those would cost seconds in one snapshot of five, so their margins stand unconfirmed.
 
-The same margin of long steps is published in a smaller network if lockstep ends `undetermined` and the nose then passes its probe. That was read from `judge_nose`, and has no case of its own.
+Three more cures were tried, with lockstep turned off, on twelve public cases near collapse in 500 cuts and loads. Of 4,362 collapses, 5 had wrong margins, and all five were flat or contested.
+
+| Tried | Result |
+|---|---|
+| Waypoints for doubtful noses, which could share the probe's exchanges | They showed none of the five, and raised 17 false alarms |
+| A flat nose probed at 0.05 past its margin, as others are | The same five, and 5% more exchanges |
+| A probe for every nose that [rests on the first step](nose-rests-on-the-first-long-step.md) | In the kept cases 23 faults for 28, and three false collapses fewer. But `continent-250k` has such a nose, and no time for the 11 exchanges of its probe |
+
+Between 1,500 buses in an area and 8,000 in all, only doubtful noses get lockstep. Solved that way, the kept cases have 9 wrong margins in about 1,000 collapses, in three networks.
+Those noses are steep and uncontested, and pass their waypoints.
+
+[Lockstep that decides nothing](undecided-lockstep-leaves-a-wrong-margin.md) no longer leaves such a margin standing.
 
 Test: `tests/bugs/test_margin_of_a_large_network_passes_a_turn.py`.

@@ -81,7 +81,9 @@ The one that is published, from 0.941 to 1.029 pu, has the plant regulating and 
 
 - The faults that [validation](../docs/validation.md#known-misses) lists.
 - Where a `shortfall` should be a `collapse`, five of the six known outages do have a sound root that lacks the headroom. Lockstep leaves their curve undetermined, and the search's root then gives the verdict.
-  The sixth, 98014664, passes the oracle's nose by a switchback of 0.006 pu. Neither verdict claims a solution, and no cure was tried.
+  The sixth, 98014664, passes the oracle's nose by a switchback of 0.006 pu. Neither verdict claims a solution. 330001363 is [cured](nose-at-a-voltage-too-low-to-follow.md).
+  In 411023538, 411037199 and 421015601 no plant holds a voltage, and the curve is all but vertical. In 198021759 and 340011587 lockstep takes a jump of under 0.007 pu that the oracle does not find.
+- In 198012544 one step of lockstep passes a fold, and ends at a limit from which the curve leads on.
 - 198014168 has a loop whose reactances cancel, and three sound roots. The flat model's determinant has the other sign than the right root's, so the direct solve stops at a fold, and the curve leads to a root with 26 degrees across the loop.
   Running the central solver's five attempts as well, to prefer the root with the least losses, was tried. All five end at the same root.
 - The base case of 65100904, which has such a loop too, is solved or refused by the cut and the last digits of its loads. An independent Newton solver

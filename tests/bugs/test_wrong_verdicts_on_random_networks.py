@@ -86,7 +86,7 @@ def test_no_outage_is_solved_on_the_lower_branch(program, tmp_path):
         pytest.param("2393 1 --narrow-ranges --idle-buses 120", id="a root beyond a nose is missed"),
         pytest.param("320007158 1 --only branch-8", id="an outage ends in another legal state"),
         pytest.param("411006210 1 --only branch-32", id="an outage ends in a state that is not ordinary"),
-        pytest.param("330001363 1 --only busbar-102", id="a collapse is called a shortfall"),
+        pytest.param("421179051 1 --only generator-14", id="a collapse is called a shortfall"),
     ],
 )
 def test_the_audit_finds_no_fault(program, options):

@@ -28,8 +28,10 @@ struct Verdict {
   CheckedPoint latest;           ///< The last that was not past a nose.
   std::vector<CenterId> folded;  ///< The other areas that met a nose of their own on the way.
   std::vector<CenterId> suspects;
-  bool has_strayed = false;  ///< Some point on the way lay past a fold, or behind the start.
-  int exchanges = 0;         ///< That the curve has taken.
+  bool has_strayed = false;   ///< Some point on the way lay past a fold, or behind the start.
+  int exchanges = 0;          ///< That the curve has taken.
+  bool has_met_nose = false;  ///< With headroom to spare, even if that did not come to count as a collapse.
+  bool is_nose_far = false;   ///< The steps have ended at a voltage too low to follow, well before any nose.
   Standing standing = Standing::untested;
   /// On the lower branch, if a voltage is held: the step that lifts the buses that fall to near their upper roots.
   std::optional<peer::NewtonStep> lift;
@@ -42,6 +44,8 @@ struct Verdict {
   [[nodiscard]] bool is_concluded() const;
   /// A solution of the equations, with or without headroom.
   [[nodiscard]] bool is_root() const { return point && point->at.parameter == 1; }
+  /// Whether a root without headroom, found off the curve, may give the verdict. A nose may have come first.
+  [[nodiscard]] bool admits_shortfall() const { return reason == peer::REASON_UNDETERMINED && !has_met_nose; }
   [[nodiscard]] bool is_sound() const { return standing == Standing::sound; }
 };
 

@@ -109,7 +109,7 @@ Task<Verdict> on_upper_branch(Coordinator& coordinator, CheckedPoint start, Verd
   if (!found.is_sound()) {
     found = co_await search.regain_control(coordinator, verdict, problem.is_small);
   }
-  if (found.is_sound() && (found.reason == peer::REASON_NONE || verdict.reason == peer::REASON_UNDETERMINED)) {
+  if (found.is_sound() && (found.reason == peer::REASON_NONE || verdict.admits_shortfall())) {
     co_return found;
   }
   co_return verdict.reason == peer::REASON_NONE&& verdict.standing == Standing::lower_branch ? Verdict{} : verdict;

@@ -30,6 +30,7 @@ class Lockstep {
       verdict = {nose_.any(&Answer::overdrawn) ? peer::REASON_SHORTFALL : peer::REASON_COLLAPSE,
                  *std::find_if(passed_.rbegin(), passed_.rend() - 1, is_clear),
                  std::max(nose_->nearest_parameter(), 0.0)};
+      verdict.is_nose_far = is_nose_far_;
     } else if (tolerance_.is_met_at(here(), until_)) {
       verdict = verdict_at_root(here());
     }
@@ -71,6 +72,11 @@ class Lockstep {
            voltage_range_of(here()->at).min < continuation::lowest_plausible_vm_pu;
   }
 
+  /// At least. Before such a nose, the voltage falls as the square root of the share that is left.
+  [[nodiscard]] double share_to_zero_voltage() const {
+    return voltage_range_of(here()->at).min / (2 * here()->top_speed());
+  }
+
   /// Every limit is reached on the linearised curve, so the true one may lie just short of a limit that was taken.
   [[nodiscard]] bool has_switched_early() const {
     return here()->at.parameter == until_ && here().all(&Answer::is_balanced) && here().any(&Answer::wants_switching) &&
@@ -106,6 +112,7 @@ class Lockstep {
       retrace();
     } else if (!next && is_at_zero_voltage()) {
       nose_ = here();
+      is_nose_far_ = share_to_zero_voltage() > continuation::margin_accuracy;
     } else if (!next) {
       shorten(0, 0.5);
     } else if (!(next->distance < allowed_distance) || corrections_ > continuation::most_corrections) {
@@ -157,6 +164,7 @@ class Lockstep {
   double longest_scale_ = 1;
   bool passes_noses_ = false;
   CheckedPoint nose_;
+  bool is_nose_far_ = false;
 };
 
 }  // namespace

@@ -87,6 +87,7 @@ class OutageInLockstep {
       if (!past) {
         // A nose counts only if the search for a way past it was not cut short.
         allow_curve();
+        verdict.has_met_nose = verdict.reason == peer::REASON_COLLAPSE;
         verdict.reason = coordinator_.has_budget() ? verdict.reason : peer::REASON_UNDETERMINED;
         break;
       }
@@ -163,9 +164,11 @@ class OutageInLockstep {
     if (found.reason == peer::REASON_NONE) {
       return found;
     }
+    if (verdict.reason == peer::REASON_COLLAPSE && verdict.is_nose_far) {
+      return {.has_met_nose = true};
+    }
     // On the lower branch the losses are high, so a lack of headroom there shows nothing.
-    const bool shows_shortfall =
-        verdict.reason == peer::REASON_UNDETERMINED && found.is_root() && found.point->sign == start_->sign;
+    const bool shows_shortfall = verdict.admits_shortfall() && found.is_root() && found.point->sign == start_->sign;
     return shows_shortfall ? found : verdict;
   }
 

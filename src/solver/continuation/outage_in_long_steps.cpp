@@ -28,6 +28,11 @@ bool is_flat(const Verdict& nose) {
   return nose.furthest->top_speed() < continuation::steep_tangent;
 }
 
+/// No state beyond the base solution has held, so the first step may just have crossed to another branch.
+bool rests_on_first_step(const Verdict& nose) {
+  return nose.furthest->at.parameter <= 0;
+}
+
 /// Between two check points the curve can turn back and another come on, unseen. So the owner goes the way again in
 /// short steps, and has waypoints on it checked, all in one exchange.
 Task<bool> may_turn_sooner(Coordinator& coordinator, CheckedPoint start, double margin) {
@@ -70,6 +75,12 @@ bool can_afford_lockstep(const IslandProblem& problem, const CheckedPoint& start
 bool shows_nothing(const Verdict& nose) {
   return (nose.furthest->top_speed() < continuation::least_believed_tangent && nose.folded.empty()) ||
          nose.margin > 1 - continuation::doubtful_share;
+}
+
+/// Lockstep that has decided nothing still shows how far the curve goes with no turn.
+bool has_ended_at(const Verdict& undecided, double margin) {
+  return undecided.furthest &&
+         std::abs(undecided.furthest->nearest_parameter() - margin) <= continuation::margin_accuracy;
 }
 
 class OutageInLongSteps {
@@ -146,24 +157,27 @@ class OutageInLongSteps {
   Task<Verdict> judge_nose(Verdict nose) {
     bool needs_lockstep = can_afford_lockstep(problem_, start_);
     std::optional<Verdict> held;
-    if (needs_lockstep && !is_flat(nose) && !is_contested(nose)) {
+    if (needs_lockstep && !is_flat(nose) && !is_contested(nose) && !rests_on_first_step(nose)) {
       held = co_await with_last_state(nose);
       needs_lockstep = nose.reason == peer::REASON_COLLAPSE && !bears_out(held->point, nose.margin);
       if (!needs_lockstep) {
         needs_lockstep = co_await may_turn_sooner(coordinator_, start_, nose.margin);
       }
     }
+    bool is_confirmed = true;
     if (needs_lockstep) {
       const Verdict exact = co_await in_lockstep();
       if (exact.reason != peer::REASON_UNDETERMINED) {
         co_return exact;
       }
+      is_confirmed = has_ended_at(exact, nose.margin);
     }
     // The areas may drop the factors of a path that waits, and the last state should not depend on that.
     if (!held) {
       held = co_await with_last_state(nose);
     }
-    co_return co_await test_nose(std::move(nose), std::move(*held));
+    const Verdict tested = co_await test_nose(std::move(nose), std::move(*held));
+    co_return is_confirmed || tested.reason == peer::REASON_NONE ? tested : Verdict{};
   }
 
   /// A nose stands if it is steep and uncontested, or if a probe beyond it gives up by itself. A state beyond it may
