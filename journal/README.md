@@ -213,6 +213,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [full-disks-take-latest-away](full-disks-take-latest-away.md) | Full disks took `latest` away |
 | [full-disks-that-differ-never-restart](full-disks-that-differ-never-restart.md) | Disks that filled a snapshot apart never became healthy again |
 | [full-minority-stalls-all-after-an-amendment](full-minority-stalls-all-after-an-amendment.md) | Replicas that could not store an amendment got every snapshot refused |
+| [full-old-machine-never-exits](full-old-machine-never-exits.md) | A replaced machine with a full disk never exits |
 | [full-replica-fetches-blobs-again](full-replica-fetches-blobs-again.md) | A full replica fetched the same blobs again and again |
 | [gaps-in-the-checks](gaps-in-the-checks.md) | Gaps in the checks, and which are closed |
 | [going-back-past-a-new-authority](going-back-past-a-new-authority.md) | Backups from before a change of authority did not bring the federation back |
@@ -226,6 +227,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [hung-disk-stays-healthy-and-never-answers](hung-disk-stays-healthy-and-never-answers.md) | A replica whose disk hung never answered a read |
 | [idle-midpoint-hides-the-lower-branch](idle-midpoint-hides-the-lower-branch.md) | An idle bus hid the lower branch |
 | [impossible-readings-end-as-late](impossible-readings-end-as-late.md) | Readings with no solution were refused as `late` |
+| [incomplete-is-pending-again-after-a-restart](incomplete-is-pending-again-after-a-restart.md) | An incomplete snapshot was pending again after a restart |
 | [inodes-run-out-unseen](inodes-run-out-unseen.md) | The disk ran out of inodes unseen |
 | [iron-losses-stay-when-a-transformer-opens](iron-losses-stay-when-a-transformer-opens.md) | Iron losses stayed when a transformer opened |
 | [large-database-votes-unchecked](large-database-votes-unchecked.md) | A large database voted before it was checked |

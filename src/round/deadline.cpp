@@ -32,6 +32,7 @@ Deadline::Deadline(Site& site, SnapshotId snapshot, const Roll& roll, std::span<
       began_at_(site.runtime.now()),
       due_at_(began_at_ + site.settings.deadline - site.vault.age_of(snapshot)),
       at_(std::max(due_at_, began_at_)),
+      refused_before_(site.vault.has_refused(snapshot)),
       scope_(site.runtime) {}
 
 std::vector<CenterId> Deadline::missing() const {
@@ -46,11 +47,16 @@ std::vector<CenterId> Deadline::missing() const {
 
 Pending Deadline::pending() const {
   const Instant now = site_.runtime.now();
+  const bool refused = refused_for_ || refused_before_;
+  std::vector<CenterId> centers = refused_for_ ? *refused_for_ : missing();
+  if (refused_before_ && submitted_) {  // A run that begins overdue announces nothing.
+    std::erase(centers, site_.self.center);
+  }
   return {.snapshot = snapshot_,
-          .overdue = now >= at() || refused_for_,
-          .refused = refused_for_.has_value(),
-          .in_doubt = over() && now >= at() && !refused_for_ && now - quorum_seen_at_ > 2 * alone_after,
-          .missing = refused_for_ ? *refused_for_ : missing()};
+          .overdue = now >= at() || refused,
+          .refused = refused,
+          .in_doubt = over() && now >= at() && !refused && now - quorum_seen_at_ > 2 * alone_after,
+          .missing = std::move(centers)};
 }
 
 peer::Testimony Deadline::view() const {

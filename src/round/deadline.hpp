@@ -63,7 +63,8 @@ class Deadline {
   Instant began_at_;
   /// Counted from the submission, if this center had it earlier: a restart does not extend it.
   Instant due_at_;
-  Instant at_;  ///< The same, but not before this replica heard of the snapshot.
+  Instant at_;           ///< The same, but not before this replica heard of the snapshot.
+  bool refused_before_;  ///< By this center, before this run heard of the snapshot.
   bool submitted_ = false;
   peer::Stage stage_ = peer::STAGE_SUBMISSIONS;
   std::optional<store::Saved> seal_;

@@ -161,6 +161,10 @@ class ReplicatedVault final : public Vault {
     majority_.write_mark(snapshot, std::nullopt, std::move(done));
   }
 
+  [[nodiscard]] bool has_refused(SnapshotId snapshot) const override {
+    return catalog_.get(name_of(snapshot)).mark().confirmed() == "refused";
+  }
+
   void settle(SnapshotId snapshot, std::optional<Digest> seal) override {
     Record decision;
     decision.set_name(name_of(snapshot));

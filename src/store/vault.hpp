@@ -141,6 +141,8 @@ class Vault {
   virtual void seal(SnapshotId snapshot, Bundle bundle, Done done) = 0;
   /// Writes the mark `refused`. After a yes, no attempt at this ID can ever be sealed here.
   virtual void refuse(SnapshotId snapshot, Done done) = 0;
+  /// This replica knows that mark to be confirmed.
+  [[nodiscard]] virtual bool has_refused(SnapshotId snapshot) const = 0;
   /// The ledger has decided. `seal` names the bundle to keep, if the snapshot was published; the others may go.
   /// It is harmless to say this again.
   virtual void settle(SnapshotId snapshot, std::optional<Digest> seal) = 0;

@@ -10,6 +10,8 @@ from wide_area import WideArea
 from harness.replica import wait_until
 from history.machines import SUBNET, address
 
+LATEST = 100_000
+
 
 def configure(lines, machine=None):
     on_machine = ["nsenter", f"--net=/run/netns/{machine}"] if machine else []
@@ -37,26 +39,36 @@ def give_address_to_a_spare(old):
     plug_in("spare", old.index)
 
 
+def three_centers(program, folder):
+    return WideArea(program, synth(program, folder, "--areas 3 --buses 90 --ties 6 --contingencies 3"), folder)
+
+
+@contextmanager
+def replacing_the_first(federation, patience_s=60):
+    """Gives the old machine, cut off. At the end its link returns, and it must give way to its successor."""
+    old, _, far = federation.centers["area-1"]
+    new = federation.pack("area-1", 0, federation.folder.with_name("spare"))
+    new.command = ["nsenter", "--net=/run/netns/spare", *new.command]
+    for replica in federation.replicas:
+        replica.hang_up()
+    give_address_to_a_spare(old)
+    configure([f"addr add {address(old.index)}/32 dev lo"], f"m{old.index}")
+    federation.restart([new])
+
+    yield old
+    plug_in(f"m{old.index}", len(federation.replicas))
+
+    promised(within(patience_s, lambda: old.has_ended() or new.has_ended()), "both machines run on")
+    promised(old.has_ended(), "the successor has exited")
+    assert "has taken its place" in federation.log(old)
+    wait_until(new.is_healthy, "the successor serves")
+    federation.must_publish(LATEST + 1, [far, *federation.one_per_center()[1:]])
+
+
 @contextmanager
 def replaced_while_cut_off(program, folder):
-    """Gives the federation and the old machine. At the end its link returns, and it must give way to its successor."""
-    study = synth(program, folder, "--areas 3 --buses 90 --ties 6 --contingencies 3")
-    with WideArea(program, study, folder).running() as federation:
-        old, _, far = federation.centers["area-1"]
-        new = federation.pack("area-1", 0, folder / "spare")
-        new.command = ["nsenter", "--net=/run/netns/spare", *new.command]
-        federation.must_publish(1)
-        for replica in federation.replicas:
-            replica.hang_up()
-        give_address_to_a_spare(old)
-        configure([f"addr add {address(old.index)}/32 dev lo"], f"m{old.index}")
-        federation.restart([new])
-
-        yield federation, old
-        plug_in(f"m{old.index}", len(federation.replicas))
-
-        assert within(60, lambda: old.has_ended() or new.has_ended())
-        promised(old.has_ended(), "the successor has exited")
-        assert "has taken its place" in federation.log(old)
-        wait_until(new.is_healthy, "the successor serves")
-        federation.must_publish(2, [far, *federation.one_per_center()[1:]])
+    """Gives the federation and the old machine."""
+    with three_centers(program, folder).running() as federation:
+        federation.must_publish(LATEST)
+        with replacing_the_first(federation) as old:
+            yield federation, old

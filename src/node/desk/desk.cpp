@@ -426,7 +426,13 @@ class ReplicaDesk final : public Desk {
     if (const std::optional<round::Pending> pending = context_.rounds.pending(snapshot)) {
       return state_in(*pending);
     }
-    return std::nullopt;
+    if (!context_.vault.has_refused(snapshot)) {
+      return std::nullopt;
+    }
+    // A start opens no round for a snapshot that this center never submitted, and nobody has announced it since.
+    round::Pending refused{.snapshot = snapshot, .overdue = true, .refused = true};
+    std::ranges::transform(context_.membership.centers, std::back_inserter(refused.missing), &Center::id);
+    return state_in(refused);
   }
 
   /// The outcomes in the first stretch of the ledger after `after` that has any.
