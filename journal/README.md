@@ -350,6 +350,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [resistive-branch-beside-a-shifter-refuses-snapshot](resistive-branch-beside-a-shifter-refuses-snapshot.md) | A weak resistive branch beside a shifter got a snapshot refused |
 | [restart-puts-a-replaced-model-back](restart-puts-a-replaced-model-back.md) | A restart put a replaced model back |
 | [restart-strands-a-connection](restart-strands-a-connection.md) | A replica that restarted itself left a client waiting for ever |
+| [restore-loses-a-rollback](restore-loses-a-rollback.md) | A restore lost a rollback, and `up` did not make it again |
 | [restore-marks-missing-blobs-as-held](restore-marks-missing-blobs-as-held.md) | `restore` left missing blobs marked as held |
 | [restored-center-confirms-other-readings](restored-center-confirms-other-readings.md) | A restored center confirmed other readings for a published ID |
 | [restored-center-waits-at-every-later-start](restored-center-waits-at-every-later-start.md) | After a restore, every start without a sibling waited |

@@ -142,12 +142,16 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
   const auto own = is_unchanged || versions.empty() ? std::nullopt : files.version(center_key);
   const bool is_known = own && is_registered(*own);
   // A model that a restore has lost must pass no later one, whichever machine is the first to load its own.
-  const bool was_lost = last.files == digest && !is_unchanged && !is_known && last.own_rank != 0;
+  // It may also have lost only the return to these files' model. Rank 1 stands for an earlier release's.
+  const bool return_was_lost = is_unchanged && has_ranks &&
+                               last.own_rank > std::max<std::uint64_t>(ranks[versions.back()], 1) &&
+                               files.version(center_key) == last.version;
+  const bool was_lost = return_was_lost || (last.files == digest && !is_unchanged && !is_known && last.own_rank != 0);
   const bool is_passed_over =
       !versions.empty() && !is_known &&
       (was_lost ? ranks[versions.back()] >= last.own_rank : last.files.empty() && !files.are_newer_than(listed.file));
   std::string version;
-  if (is_unchanged) {
+  if (is_unchanged && !return_was_lost) {
     version = last.version;
   } else if (is_passed_over) {
     version = versions.back();

@@ -21,8 +21,8 @@ struct Listing {
 /// Registers the files if the center has no model, or if they have changed since the last call for this folder. A
 /// restart must not: the center may have moved on, and a newer program may read the same files as another model, after
 /// which every submission has to name its version. Nor does it put changed files back in force whose model the center
-/// has replaced since that call. A model that a restore has lost is registered at the rank that it had, unless the
-/// center has a later one. Gives the version that stands for the files.
+/// has replaced since that call. A model, or a return to one, that a restore has lost is registered at the rank that it
+/// had, unless the center has a later one. Gives the version that stands for the files.
 std::string load_folder_model(Contact& contact, const std::filesystem::path& center, std::string_view center_key,
                               const Listing& listed, const std::function<bool()>& keep_trying);
 

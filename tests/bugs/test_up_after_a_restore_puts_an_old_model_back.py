@@ -9,6 +9,19 @@ from tiny import Line, Network
 from harness.federation import split
 
 
+def newest_after_a_restore(federation, backup, machines):
+    """`up` runs with each machine's files in turn."""
+    center = federation.folder / "centers/area-1"
+    federation.down()
+    shutil.rmtree(center / "data/replica-0")
+    federation.program.succeed("restore", "--config", center / "replica-0.toml", backup)
+    for files in machines:
+        for file, text in files.items():
+            file.write_text(text)
+        federation.up()
+    return federation.replicas[0].get("/v1/status")["model_versions"][-1]
+
+
 @pytest.mark.parametrize("order", [("newest", "outdated"), ("outdated", "newest")], ids=" then ".join)
 @pytest.mark.parametrize("command", ["up", "submit"])
 def test_the_newest_model_is_in_force_again(program, tmp_path, order, command):
@@ -29,12 +42,31 @@ def test_the_newest_model_is_in_force_again(program, tmp_path, order, command):
         versions = federation.replicas[0].get("/v1/status")["model_versions"]
         assert len(versions) == 3
 
-        federation.down()
-        shutil.rmtree(center / "data/replica-0")
-        program.succeed("restore", *settings, tmp_path / "backup")
-        for machine in order:
-            for file, text in machines[machine].items():
-                file.write_text(text)
-            federation.up()
-        newest = federation.replicas[0].get("/v1/status")["model_versions"][-1]
+        newest = newest_after_a_restore(federation, tmp_path / "backup", [machines[each] for each in order])
         promised(newest == versions[-1], "an outdated model is in force")
+
+
+@pytest.mark.parametrize("order", [("returned", "withdrawn"), ("withdrawn", "returned")], ids=" then ".join)
+@pytest.mark.parametrize("backed_up", ["first", "withdrawn"])
+def test_a_return_to_an_earlier_model_is_made_again(program, tmp_path, order, backed_up):
+    study = Network(lines=[Line()] * 3, outages=["branch-1"]).write(tmp_path / "study")
+    with split(program, study, tmp_path / "federation", "--replicas", 1).running() as federation:
+        center = federation.folder / "centers/area-1"
+        outages, settings = center / "contingencies.csv", ("--config", center / "replica-0.toml")
+        first, machines = outages.read_text(), {}
+        lists = {
+            "first": first,
+            "withdrawn": first.replace("branch-1,branch,1", "branch-2,branch,2"),
+            "returned": first,
+        }
+        for machine, text in lists.items():
+            outages.write_text(text)
+            federation.up()
+            machines[machine] = {file: file.read_text() for file in (outages, center / "last-up")}
+            if machine == backed_up:
+                program.succeed("backup", *settings, tmp_path / "backup")
+        versions = federation.replicas[0].get("/v1/status")["model_versions"]
+        assert len(versions) == 2
+
+        newest = newest_after_a_restore(federation, tmp_path / "backup", [machines[each] for each in order])
+        promised(newest == versions[-1], "the withdrawn model is in force")
