@@ -87,6 +87,8 @@ struct Note {
   void write(const fs::path& center) const {
     node::replace_file(center / note_file, fmt::format("{} {} {} {}\n", files, version, rank, own_rank));
   }
+  /// An own rank of 1 stands for a model of an earlier release, which has rank 0.
+  [[nodiscard]] bool outranks(std::uint64_t other) const { return own_rank > std::max<std::uint64_t>(other, 1); }
   bool operator==(const Note&) const = default;
 };
 
@@ -113,6 +115,19 @@ std::string register_files(Contact& contact, const Files& files, const std::func
   const Json answer = expect(response);
   print_remarks(files.model, answer.at("remarks").get<std::vector<std::string>>());
   return answer.at("model_version");
+}
+
+void print_change(std::string_view center, const Files& files, const std::string& version,
+                  const std::vector<std::string>& earlier) {
+  if (earlier.empty() || version == earlier.back()) {
+    return;
+  }
+  if (std::ranges::count(earlier, version) == 0) {
+    fmt::print("{} has a further model, {}, from {}. Every submission must name its model_version.\n", center, version,
+               files.model.string());
+  } else {
+    fmt::print("{} has its earlier model {} in force again, from {}.\n", center, version, files.model.string());
+  }
 }
 
 }  // namespace
@@ -142,10 +157,9 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
   const auto own = is_unchanged || versions.empty() ? std::nullopt : files.version(center_key);
   const bool is_known = own && is_registered(*own);
   // A model that a restore has lost must pass no later one, whichever machine is the first to load its own.
-  // It may also have lost only the return to these files' model. Rank 1 stands for an earlier release's.
-  const bool return_was_lost = is_unchanged && has_ranks &&
-                               last.own_rank > std::max<std::uint64_t>(ranks[versions.back()], 1) &&
-                               files.version(center_key) == last.version;
+  // It may also have lost only the return to these files' model.
+  const bool return_was_lost =
+      is_unchanged && has_ranks && last.outranks(ranks[versions.back()]) && files.version(center_key) == last.version;
   const bool was_lost = return_was_lost || (last.files == digest && !is_unchanged && !is_known && last.own_rank != 0);
   const bool is_passed_over =
       !versions.empty() && !is_known &&
@@ -167,12 +181,7 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
     keep_newest_in_place_of(own);
   } else {
     version = register_files(contact, files, keep_trying, was_lost ? std::optional(last.own_rank) : std::nullopt);
-    if (!versions.empty() && !is_registered(version)) {
-      fmt::print("{} has a further model, {}, from {}. Every submission must name its model_version.\n", name, version,
-                 files.model.string());
-    } else if (!versions.empty() && version != versions.back()) {
-      fmt::print("{} has its earlier model {} in force again, from {}.\n", name, version, files.model.string());
-    }
+    print_change(name, files, version, versions);
     versions.push_back(version);
     ranks = ranks_by_version(contact, keep_trying);
   }
