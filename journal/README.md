@@ -173,8 +173,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [console-withholds-a-solution-for-the-one-before](console-withholds-a-solution-for-the-one-before.md) | The console withheld a solution for the one before |
 | [continent-is-late-after-the-fixes](continent-is-late-after-the-fixes.md) | The fixes made `continent-250k` miss its deadline |
 | [converter-starts-to-hold-voltage](converter-starts-to-hold-voltage.md) | Outages ignored a DC setpoint that only the snapshot gave |
-| [crashed-old-machine-ousts-its-successor](crashed-old-machine-ousts-its-successor.md) | A replaced machine that systemd starts again ousts its successor |
 | [coupler-widens-a-feeders-tolerance](coupler-widens-a-feeders-tolerance.md) | A coupler of no impedance widened the tolerance of a feeder |
+| [crashed-old-machine-ousts-its-successor](crashed-old-machine-ousts-its-successor.md) | A replaced machine that systemd starts again ousts its successor |
 | [cut-collapses-the-pace](cut-collapses-the-pace.md) | A cut to some peers collapsed the pace to all others |
 | [cut-off-center-stays-pending](cut-off-center-stays-pending.md) | A cut-off center showed an overdue snapshot as pending |
 | [damage-undoes-a-stop](damage-undoes-a-stop.md) | A replica that was told to stop restarted itself |
@@ -425,6 +425,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [wait-stays-pending-at-parted-replica](wait-stays-pending-at-parted-replica.md) | A parted replica called a published snapshot pending |
 | [waiting-reads-leak-at-a-stop](waiting-reads-leak-at-a-stop.md) | Waiting reads leaked at a stop |
 | [watch-skips-outcomes-after-a-restore](watch-skips-outcomes-after-a-restore.md) | `watch` skipped outcomes after every center was restored |
+| [watch-still-skips-after-a-restore](watch-still-skips-after-a-restore.md) | A quiet `watch` still skips outcomes after every center is restored |
 | [watch-trips-on-an-overlay](watch-trips-on-an-overlay.md) | A sound replica restarted itself on an overlay |
 | [weak-feeder-hides-the-lower-branch](weak-feeder-hides-the-lower-branch.md) | A weak feeder hid the lower branch of a whole grid |
 | [what-is-lost-at-units](what-is-lost-at-units.md) | Losses left out what is lost at units |

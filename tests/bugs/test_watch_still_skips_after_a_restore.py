@@ -1,0 +1,19 @@
+"""H7, Y4. A follower that has had no event yet passes over no outcome in silence either."""
+
+from open_bugs import open_bug, promised
+from test_watch_skips_outcomes_after_a_restore import LATER, federation, go_back_and_go_on  # noqa: F401
+
+import tieline
+
+
+@open_bug("watch-still-skips-after-a-restore")
+def test_a_quiet_follower_is_told_when_every_center_has_gone_back(federation):  # noqa: F811
+    with tieline.Client.from_folder(federation.center_folder("area-1")) as client:
+        events = client.events()
+        go_back_and_go_on(federation, federation.replicas)
+        try:
+            first = next(events).snapshot
+        except tieline.Refused as refusal:
+            promised("another history" in str(refusal), refusal)
+        else:
+            promised(first == LATER[0], f"it went on in another history, with snapshot {first}")
