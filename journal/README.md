@@ -292,6 +292,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [no-certificate-during-a-change-of-authority](no-certificate-during-a-change-of-authority.md) | No certificate can be issued while a new authority awaits adoption |
 | [no-replica-fit-to-combine](no-replica-fit-to-combine.md) | With no replica fit to combine, one was read from past the end of the list |
 | [no-warning-of-a-filling-disk](no-warning-of-a-filling-disk.md) | No warning of a filling disk |
+| [nose-at-a-flat-curve-is-a-switchback](nose-at-a-flat-curve-is-a-switchback.md) | A false collapse where the search of limit states ended too soon |
 | [nose-at-a-voltage-too-low-to-follow](nose-at-a-voltage-too-low-to-follow.md) | A margin named the share at which a voltage reached 0.05 pu |
 | [nose-rests-on-the-first-long-step](nose-rests-on-the-first-long-step.md) | The first long step crossed to another branch, and that passed for a nose |
 | [not-saved-submission-is-published](not-saved-submission-is-published.md) | A submission that was told "not saved" was published |

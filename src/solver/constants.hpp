@@ -447,6 +447,8 @@ inline constexpr int ordinary_questions = 40;
 /// those that are drawn to find a root beyond it. A network of a few dozen buses runs out of exchanges first.
 inline constexpr Extent switchback_extent{.buses = 160'000, .bytes = 16'000'000};
 inline constexpr Extent search_extent{.buses = 80'000, .bytes = 16'000'000};
+/// A nose at which no voltage moves is more likely a switchback, so the first search goes further there.
+inline constexpr Extent flat_switchback_extent{.buses = 480'000, .bytes = 48'000'000};
 /// For each curve of a base case, and half as many for a direct start. Most end within a dozen, but not near a nose.
 inline constexpr int base_path_exchanges = 56;
 /// A base case that has taken this many with no solution may have none. Its later searches then begin beside it.

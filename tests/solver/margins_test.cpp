@@ -69,6 +69,13 @@ TEST(ANoseThatRestsOnTheFirstLongStep, IsFollowedAgainInLockstep) {
   EXPECT_THAT(solution.missed, IsEmpty());
 }
 
+TEST(ANoseAtWhichNoVoltageMoves, IsSearchedFurtherForASwitchback) {
+  RandomStudy study = random_study(422'000'911, 250);
+  std::erase_if(study.outages, [](const grid::Outage& each) { return each.id != "generator-74"; });
+  const auto run = Federation(study.grid, study.outages, study.conditions).solve();
+  EXPECT_EQ(run->outage("generator-74").no_solution(), peer::REASON_NONE);
+}
+
 TEST(AVoltageThatFallsEverMoreSlowly, ShowsNoNose) {
   EXPECT_THAT(survey_of(random_study(411'024'540), "busbar-56").faults, IsEmpty());
   EXPECT_THAT(survey_of(random_study(421'015'676), "branch-7").faults, IsEmpty());

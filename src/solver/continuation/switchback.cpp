@@ -127,7 +127,8 @@ Task<CheckedPoint> pass_in_lockstep(Coordinator& coordinator, Verdict verdict, b
   Verdict nearest;
   const Job<WayRound> search = [&](Coordinator& each) -> Task<WayRound> {
     if (searches) {
-      each.limit_search(continuation::switchback_extent);
+      const bool is_flat = verdict.furthest->top_speed() < continuation::least_believed_tangent;
+      each.limit_search(is_flat ? continuation::flat_switchback_extent : continuation::switchback_extent);
       Switchback switchback(each, verdict.furthest, share);
       nearest = co_await switchback.run();
     }
