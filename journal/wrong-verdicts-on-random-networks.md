@@ -90,6 +90,7 @@ The one that is published, from 0.941 to 1.029 pu, has the plant regulating and 
   found no root from 100 starts.
 - `branch-32` of 411006210 is solved on the fast path, which tests no root. Plants on both sides of two series capacitors end in limit states in which bus 96 falls by 1.4 times
   the setpoints' rise. The ordinary state's magnitudes are within about 0.005 pu. A cure would hand on every outage that switches a plant in such an area, and was not tried.
+- `branch-10` of 421041995, a series capacitor, is solved between 0.93 and 1.06 pu. The oracle's curve leads to a root between 0.75 and 1.21 pu. The cause was not traced, and no cure was tried.
 - `branch-9` of 2393 with `--narrow-ranges` is solved in a small network. In a larger one the trials of plants miss that state.
   A relaxation and the central solver's attempts after them were tried, and missed it too.
 - [A large network can pass over a turn](margin-of-a-large-network-passes-a-turn.md).

@@ -85,6 +85,7 @@ def test_no_outage_is_solved_on_the_lower_branch(program, tmp_path):
         pytest.param("198014168 1 --outages 0", id="a resonant loop carries a current for nothing"),
         pytest.param("2393 1 --narrow-ranges --idle-buses 120", id="a root beyond a nose is missed"),
         pytest.param("320007158 1 --only branch-8", id="an outage ends in another legal state"),
+        pytest.param("421041995 1 --only branch-10", id="an outage ends far from its connected state"),
         pytest.param("411006210 1 --only branch-32", id="an outage ends in a state that is not ordinary"),
         pytest.param("421179051 1 --only generator-14", id="a collapse is called a shortfall"),
     ],
