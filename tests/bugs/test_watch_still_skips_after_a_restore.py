@@ -5,12 +5,22 @@ from test_watch_skips_outcomes_after_a_restore import LATER, federation, go_back
 
 import tieline
 
+ALSO_LOST = range(5, 35)
+"""Far more than the records of a start, so that the first outcome of the new history lies before the follower."""
+
 
 @open_bug("watch-still-skips-after-a-restore")
 def test_a_quiet_follower_is_told_when_every_center_has_gone_back(federation):  # noqa: F811
+    for snapshot in ALSO_LOST:
+        federation.must_publish(snapshot)
     with tieline.Client.from_folder(federation.center_folder("area-1")) as client:
         events = client.events()
+        old_end = max(replica.position() for replica in federation.replicas)
         go_back_and_go_on(federation, federation.replicas)
+        # Until it has grown past the follower, the replicas refuse the stream.
+        snapshot = LATER[-1]
+        while federation.replicas[0].position() <= old_end:
+            federation.must_publish(snapshot := snapshot + 1)
         try:
             first = next(events).snapshot
         except tieline.Refused as refusal:
