@@ -272,8 +272,10 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [margin-wrong-without-series-capacitors](margin-wrong-without-series-capacitors.md) | Long steps passed the first nose in networks of plain lines |
 | [mat-73-with-cells-of-structures-refused](mat-73-with-cells-of-structures-refused.md) | A MAT file of version 7.3 with cells of structures was refused |
 | [mat-of-loose-tables-with-order-refused](mat-of-loose-tables-with-order-refused.md) | The `order` of a solved case was taken for the case |
+| [mat-refused-for-a-sparse-matrix-beside](mat-refused-for-a-sparse-matrix-beside.md) | A MAT file was refused for a sparse matrix beside the case |
 | [mat-table-object-read-as-empty](mat-table-object-read-as-empty.md) | A MATLAB `table` in a case was read as empty |
 | [mat-with-strings-refused-as-damaged](mat-with-strings-refused-as-damaged.md) | A sound MAT file with a MATLAB string was refused as damaged |
+| [mat-zeroed-last-table-dropped](mat-zeroed-last-table-dropped.md) | A last table that had lost its name was dropped |
 | [meshed-feeders-all-take-the-general-path](meshed-feeders-all-take-the-general-path.md) | Rings of cables sent nearly every outage down the general path |
 | [metrics-mislead-after-a-start](metrics-mislead-after-a-start.md) | The metrics misled after a start |
 | [metrics-scrape-crashes-replica](metrics-scrape-crashes-replica.md) | A scrape of /metrics crashed the replica |
@@ -325,6 +327,9 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [paused-replica-puts-an-old-model-back](paused-replica-puts-an-old-model-back.md) | A paused replica put an old model back |
 | [pending-snapshot-solved-with-swapped-limits](pending-snapshot-solved-with-swapped-limits.md) | An amendment put senseless limits of a pending snapshot in use |
 | [propped-up-low-bus-refused](propped-up-low-bus-refused.md) | A low bus that a plant props up was taken for the lower branch |
+| [python-client-fails-at-an-empty-struct](python-client-fails-at-an-empty-struct.md) | The Python client failed at a structure with no fields |
+| [python-client-registers-the-other-case](python-client-registers-the-other-case.md) | A case with an odd `bus` gave way to another in the same file |
+| [python-client-spells-out-a-dense-matrix](python-client-spells-out-a-dense-matrix.md) | The Python client wrote out an unused full matrix |
 | [python-client-spells-out-unused-matrices](python-client-spells-out-unused-matrices.md) | The Python client wrote out every cell of a sparse matrix |
 | [python-mat-drops-fields](python-mat-drops-fields.md) | The Python client dropped a MAT file's fields |
 | [python-wait-blames-the-healthy-centers](python-wait-blames-the-healthy-centers.md) | The Python client blamed the healthy centers |

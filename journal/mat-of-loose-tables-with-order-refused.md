@@ -6,6 +6,6 @@
 
 **Cause.** Any structure with a field `bus` counted as the case, in the commands and in the Python client. A result's `order` has one.
 
-**Fix.** A structure whose `bus` is itself a structure is no case.
+**Fix.** A structure named `order` that has no `baseMVA` is no case. The first rule, that a case's `bus` is no structure, [was too wide](python-client-registers-the-other-case.md).
 
 **Test.** `test_the_order_of_a_solved_case_is_not_taken_for_a_case`, whose two cases failed without the fix. The tester's script and its file from Octave are now read.

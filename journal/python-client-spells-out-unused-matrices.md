@@ -6,7 +6,7 @@
 
 **Cause.** The client sends every field as text, for the center to judge, and made each sparse one full first.
 
-**Fix.** A sparse matrix of more than 100 columns goes as its kind alone. The center passes it over, names it or refuses it by its name, as the command does.
+**Fix.** A matrix of more than 1,000 columns goes as its kind alone. The center passes it over, names it or refuses it by its name, as the command does.
 Narrower ones are still written out, since the released client takes a table that is stored as sparse.
 
 **Test.** `test_a_large_sparse_matrix_is_judged_by_its_name`, which failed without the fix. The tester's script now holds, in 107 MB.

@@ -6,8 +6,8 @@ from pathlib import Path
 from typing import Any
 
 _HDF5_VERSION = 2
-_WIDEST_SPARSE_TABLE = 100
-"""Columns. A wider sparse matrix, such as `mpc.A` or `mpc.Ybus`, is no table, and its text could fill the memory."""
+_WIDEST_TABLE = 1000
+"""Columns. A wider matrix, such as `mpc.A` or `mpc.Ybus`, is no table, and its text could fill the memory."""
 
 
 def is_mat_file(content: bytes) -> bool:
@@ -16,12 +16,11 @@ def is_mat_file(content: bytes) -> bool:
 
 def _value_text(name: str, value: Any) -> str:
     """What is no table keeps only its kind, which is all that the center judges it by."""
-    is_sparse = hasattr(value, "toarray")
-    if is_sparse and value.shape[0] > 0 and value.shape[1] > _WIDEST_SPARSE_TABLE:
+    if value.dtype.kind != "O" and value.ndim == 2 and value.shape[0] > 0 and value.shape[1] > _WIDEST_TABLE:
         return "no_table_of_numbers"
-    table = value.toarray() if is_sparse else value
-    if table.dtype.kind == "O":
-        is_text = all(cell.dtype.kind == "U" or cell.size == 0 for cell in table.flat)
+    table = value.toarray() if hasattr(value, "toarray") else value
+    if table.dtype.kind == "O":  # A structure with no fields holds None.
+        is_text = all(cell is not None and (cell.dtype.kind == "U" or cell.size == 0) for cell in table.flat)
         return "{}" if table.size == 0 else "{'text'}" if is_text else "{numbers}"
     if table.size == 0:
         return "[]"
@@ -36,9 +35,10 @@ def _is_table(value: Any) -> bool:
     return bool(value.dtype.kind != "U" and value.size > (0 if value.dtype.names else 1))
 
 
-def _is_case(value: Any) -> bool:
-    """The `order` of a solved case has a `bus` too, which is a structure."""
-    return bool(value.size == 1 and "bus" in (value.dtype.names or ()) and not value["bus"].item().dtype.names)
+def _is_case(name: str, value: Any) -> bool:
+    """The `order` of a solved case has a `bus` too, but no base."""
+    fields = value.dtype.names or ()
+    return value.size == 1 and "bus" in fields and (name != "order" or "baseMVA" in fields)
 
 
 def _variables(file: Path) -> dict[str, Any]:
@@ -57,7 +57,7 @@ def _variables(file: Path) -> dict[str, Any]:
 def case_text(file: Path) -> str:
     """Every field of the case, for the center to take or refuse as it does those of a `.m` file."""
     variables = _variables(file)
-    cases = [value for value in variables.values() if _is_case(value)]
+    cases = [value for name, value in variables.items() if _is_case(name, value)]
     if len(cases) > 1:
         raise ValueError(f"{file} holds several cases; save one alone")
     fields = dict(zip(cases[0].dtype.names, cases[0].item(), strict=True)) if cases else variables

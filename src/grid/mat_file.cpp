@@ -35,6 +35,11 @@ bool is_hdf5(std::string_view file) {
   return file.substr(mat_header_bytes - 4, 2).find('\2') != std::string_view::npos;
 }
 
+/// An object has no lengths, and those of a sparse matrix say nothing of its size.
+bool is_uncounted(const matvar_t& variable) {
+  return variable.class_type == MAT_C_OPAQUE || variable.class_type == MAT_C_SPARSE;
+}
+
 /// What reading a sound file takes at most.
 struct Allowance {
   rlim_t bytes = 0;
@@ -146,11 +151,18 @@ class MatReader {
     }
   }
 
-  /// The `order` of a solved case has a `bus` too, which is a structure.
+  /// The `order` of a solved case has a `bus` too, but no base.
   [[nodiscard]] bool is_case(matvar_t& variable) const {
-    const bool is_one_structure = variable.class_type == MAT_C_STRUCT && cell_count(variable) == 1;
-    const matvar_t* const bus = is_one_structure ? Mat_VarGetStructFieldByName(&variable, "bus", 0) : nullptr;
-    return bus != nullptr && bus->class_type != MAT_C_STRUCT;
+    const auto has = [&](const char* field) { return Mat_VarGetStructFieldByName(&variable, field, 0) != nullptr; };
+    const bool is_order = variable.name != nullptr && std::string_view(variable.name) == "order";
+    return variable.class_type == MAT_C_STRUCT && cell_count(variable) == 1 && has("bus") &&
+           (!is_order || has("baseMVA"));
+  }
+
+  /// Unlike a text, a single number or an empty array.
+  [[nodiscard]] bool may_be_a_table(const matvar_t& variable) const {
+    return is_uncounted(variable) ||
+           (variable.class_type != MAT_C_CHAR && cell_count(variable) > (variable.class_type == MAT_C_STRUCT ? 0 : 1));
   }
 
   [[nodiscard]] std::map<std::string, const matvar_t*> members(std::set<std::string, std::less<>>& beside) const {
@@ -173,9 +185,7 @@ class MatReader {
       return loose;
     }
     for (const auto& [name, variable] : loose) {
-      if (variable->class_type == MAT_C_OPAQUE ||
-          (variable->class_type != MAT_C_CHAR &&
-           cell_count(*variable) > (variable->class_type == MAT_C_STRUCT ? 0 : 1))) {
+      if (may_be_a_table(*variable)) {
         beside.insert(name);
       }
     }
@@ -206,7 +216,7 @@ class MatReader {
     const std::span cells(static_cast<matvar_t* const*>(variable.data),
                           variable.data == nullptr ? 0 : cell_count(variable));
     const auto is_text = [&](const matvar_t* cell) {
-      return cell == nullptr || cell->class_type == MAT_C_CHAR || cell_count(*cell) == 0;
+      return cell == nullptr || cell->class_type == MAT_C_CHAR || (!is_uncounted(*cell) && cell_count(*cell) == 0);
     };
     return cells.empty() ? Content::nothing : std::ranges::all_of(cells, is_text) ? Content::text : Content::other;
   }

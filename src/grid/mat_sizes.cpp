@@ -41,8 +41,11 @@ class Elements {
         return std::nullopt;
       }
       sum += variable.size();
-      if (const std::string_view name = Elements(variable, variable.size(), is_little_endian_).name();
-          !name.empty() || !rest_.empty()) {
+      const auto [array_class, name] = Elements(variable, variable.size(), is_little_endian_).class_and_name();
+      if (name.empty() && array_class != MAT_C_UINT8) {
+        return std::nullopt;
+      }
+      if (!name.empty() || !rest_.empty()) {
         names.emplace_back(name);
       }
     }
@@ -71,13 +74,14 @@ class Elements {
     return is_whole ? bytes : "";
   }
 
-  /// Of one variable. It follows the flags and the lengths, of which an object has none.
-  std::string_view name() {
+  /// Of one variable. The name follows the flags and the lengths, of which an object has none.
+  std::pair<std::uint32_t, std::string_view> class_and_name() {
     take(tag_bytes);
-    if (next_class() != MAT_C_OPAQUE) {
+    const std::uint32_t array_class = next_class();
+    if (array_class != MAT_C_OPAQUE) {
       next();
     }
-    return next().second;
+    return {array_class, next().second};
   }
 
   /// Whether one is longer than its variable, or is an array with more cells than bytes.

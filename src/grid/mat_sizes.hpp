@@ -20,7 +20,7 @@ struct MatSizes {
   std::optional<std::vector<std::string>> names;
 };
 
-/// None if the file is cut off, overstates a size or fails a checksum.
+/// None if the file is cut off, overstates a size, fails a checksum or has lost a name.
 std::optional<MatSizes> sizes_of(std::string_view file);
 
 }  // namespace tieline::grid

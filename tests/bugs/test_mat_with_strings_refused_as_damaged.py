@@ -6,7 +6,7 @@ import zlib
 
 import numpy as np
 import pytest
-from mat_elements import row_of_bytes
+from mat_elements import row_of_bytes, saved
 from scipy.io import savemat
 from test_damaged_mat_file_takes_much_memory import COMPRESSED, TABLES
 
@@ -36,5 +36,13 @@ def test_it_changes_nothing(program, case):
 
 def test_a_file_that_is_cut_off_inside_it_is_refused(program, case):
     case.write_bytes(case.read_bytes() + nameless_variable(0)[:-20])
+    result = program.run("check", case)
+    assert (result.returncode, "cut off or damaged" in result.stderr) == (2, True)
+
+
+def test_a_last_table_that_has_lost_its_name_is_not_taken_for_it(program, case):
+    tables = {"baseMVA": 100.0} | {name: np.array(rows, float) for name, rows in TABLES.items()}
+    before, whole = saved(tables), saved(tables | {"dcline": np.ones((1, 17))})
+    case.write_bytes(whole[: len(before) + 24].ljust(len(whole), b"\0"))
     result = program.run("check", case)
     assert (result.returncode, "cut off or damaged" in result.stderr) == (2, True)

@@ -59,7 +59,7 @@ def ways_in(federation, file):
         try:
             client.register_model(file)
             answer = True, " ".join(str(each.message) for each in warned)
-        except tieline.Refused as refusal:
+        except (tieline.Refused, ValueError) as refusal:
             answer = False, str(refusal)
     yield "Python", *answer
     if file.suffix == ".m":
@@ -123,6 +123,29 @@ def test_a_matlab_object_is_not_read_as_an_empty_table(federation, tmp_path, con
     (file := tmp_path / "case.mat").write_bytes(content)
     for way, was_taken, said in ways_in(federation, file):
         assert (was_taken, name in said) == (is_taken, True), f"{way}: {said}"
+
+
+@pytest.mark.parametrize("bus", [matlab_table(), {"number": [1.0, 3.0]}], ids=["object", "structure"])
+def test_a_case_with_an_odd_bus_table_does_not_give_way_to_another(federation, tmp_path, bus):
+    (file := tmp_path / "case.mat").write_bytes(saved({"earlier": CASE}) + structure("mpc", CASE | {"bus": bus}))
+    for way, was_taken, said in ways_in(federation, file):
+        assert (was_taken, "several cases" in said) == (False, True), f"{way}: {said}"
+
+
+@pytest.mark.parametrize(
+    ("fields", "beside", "name"),
+    [
+        ({}, {"Ybus": eye(20_000, format="csc")}, "Ybus"),
+        ({"matrices": np.array([eye(20_000, format="csc"), "a"], object)}, {}, "matrices"),
+        ({"ptdf": np.full((1000, 8000), 1 / 3)}, {}, "ptdf"),
+        ({"notes": {}}, {}, "notes"),
+    ],
+    ids=["sparse beside", "sparse in a cell", "wide", "empty structure"],
+)
+def test_what_is_no_table_is_named_and_passed_over(federation, tmp_path, fields, beside, name):
+    write(file := tmp_path / "case.mat", fields, beside)
+    for way, was_taken, said in ways_in(federation, file):
+        assert (was_taken, name in said) == (True, True), f"{way}: {said}"
 
 
 def test_the_python_client_takes_a_table_that_is_stored_as_sparse(federation, tmp_path):
