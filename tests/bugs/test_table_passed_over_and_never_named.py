@@ -59,7 +59,11 @@ def ways_in(federation, file):
         try:
             client.register_model(file)
             answer = True, " ".join(str(each.message) for each in warned)
-        except (tieline.Refused, ValueError) as refusal:
+        except tieline.Refused as refusal:
+            answer = False, str(refusal)
+        except ValueError as refusal:
+            if "several cases" not in str(refusal):  # All else is for the center to judge.
+                raise
             answer = False, str(refusal)
     yield "Python", *answer
     if file.suffix == ".m":
