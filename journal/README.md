@@ -350,6 +350,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [replay-loses-its-model-at-a-parted-replica](replay-loses-its-model-at-a-parted-replica.md) | replay lost its model at a parted replica |
 | [replay-passes-over-a-reloaded-model](replay-passes-over-a-reloaded-model.md) | replay passed over a model that was loaded again |
 | [replay-solves-a-withdrawn-model](replay-solves-a-withdrawn-model.md) | replay solved a model that had been taken back |
+| [reread-model-passed-over-after-a-restore](reread-model-passed-over-after-a-restore.md) | After an upgrade and a restore, `up` passed over the lost newest model |
 | [resealed-solution-dropped-as-duplicate](resealed-solution-dropped-as-duplicate.md) | A solution that was sealed again was dropped as a duplicate |
 | [reserve-feed-escapes-the-narrow-tolerance](reserve-feed-escapes-the-narrow-tolerance.md) | A board on its reserve cable was 50 tolerances out |
 | [reserve-tie-escapes-the-narrow-tolerance](reserve-tie-escapes-the-narrow-tolerance.md) | A feeder left on a neighbour's cable was solved 0.005 pu from exact |
@@ -422,6 +423,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [unsaved-charter-is-never-retried](unsaved-charter-is-never-retried.md) | A charter that met a full disk was never saved again |
 | [unsolvable-minor-island-refuses-the-snapshot](unsolvable-minor-island-refuses-the-snapshot.md) | A minor island with no solution made the whole snapshot late |
 | [up-after-a-restore-puts-an-old-model-back](up-after-a-restore-puts-an-old-model-back.md) | After a restore, `up` put an outdated model over the newest |
+| [up-after-a-restore-revives-an-undone-rollback](up-after-a-restore-revives-an-undone-rollback.md) | After a restore, `up` made a rollback again that had been undone |
 | [up-passes-over-changed-files](up-passes-over-changed-files.md) | `up` passed over changed files |
 | [up-stops-a-replica-over-a-stale-model](up-stops-a-replica-over-a-stale-model.md) | `up` stopped a healthy replica over a model that was no longer used |
 | [up-undoes-a-rollback-over-http](up-undoes-a-rollback-over-http.md) | `up` undoes a rollback that was made over HTTP |

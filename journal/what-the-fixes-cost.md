@@ -46,3 +46,15 @@ The same again, after the fixes that followed:
 
 All were published, and CPU time rose by 40%. `continent-250k` again has one outage fewer solved. Its cold start is within a second of the default deadline, on one machine
 that holds all 120 replicas. The bad days were not timed, since their files could not be made there. On a busy machine their slowest snapshots took 1.3 to 6.7 s.
+
+And once more, after further fixes to roots and noses:
+
+| Study | `3433e12` | `90cee8e` |
+|---|---|---|
+| `continent-250k` | 21.1, 18.0, 18.6 | 25.5, 25.1, 26.8 |
+| Its second snapshot | 15.7, 14.9, 16.1 | 22.4, 21.3, 23.3 |
+| `stitched-62k` | 0.91, 0.88, 0.94 | 0.90, 0.88, 1.04 |
+| `strained-62k` | 1.57, 1.54, 1.49 | 1.96, 1.78, 1.99 |
+| `europe-13k` | 2.06, 2.01, 1.98 | 3.17, 3.01, 3.32 |
+
+All were published, `continent-250k` with one outage fewer solved, and CPU time is 32% above the release's. No fix made it faster: the release's own times fell too.

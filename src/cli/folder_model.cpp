@@ -87,8 +87,14 @@ struct Note {
   void write(const fs::path& center) const {
     node::replace_file(center / note_file, fmt::format("{} {} {} {}\n", files, version, rank, own_rank));
   }
-  /// An own rank of 1 stands for a model of an earlier release, which has rank 0.
-  [[nodiscard]] bool outranks(std::uint64_t other) const { return own_rank > std::max<std::uint64_t>(other, 1); }
+  /// Whether its model was the newest, and at a higher rank than `newest`. An own rank of 1 may stand for none.
+  [[nodiscard]] bool led_above(std::uint64_t newest) const {
+    return own_rank >= rank && own_rank > std::max<std::uint64_t>(newest, 1);
+  }
+  /// Whether the files gave that model when they were loaded, even if this program reads them as another.
+  [[nodiscard]] bool is_source_of(const std::string& model, std::uint64_t model_rank) const {
+    return version == model && (files.empty() || own_rank >= model_rank);
+  }
   bool operator==(const Note&) const = default;
 };
 
@@ -159,7 +165,7 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
   // A model that a restore has lost must pass no later one, whichever machine is the first to load its own.
   // It may also have lost only the return to these files' model.
   const bool return_was_lost =
-      is_unchanged && has_ranks && last.outranks(ranks[versions.back()]) && files.version(center_key) == last.version;
+      is_unchanged && has_ranks && last.led_above(ranks[versions.back()]) && files.version(center_key) == last.version;
   const bool was_lost = return_was_lost || (last.files == digest && !is_unchanged && !is_known && last.own_rank != 0);
   const bool is_passed_over =
       !versions.empty() && !is_known &&
@@ -185,8 +191,9 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
     versions.push_back(version);
     ranks = ranks_by_version(contact, keep_trying);
   }
-  // Files that were passed over go below the model that stands in for them. An earlier release's models have rank 0.
-  const bool stands_in = ranks[version] > 0 && files.version(center_key) != version;
+  // Files that were passed over go below the model that stands in for them.
+  const bool stands_in =
+      ranks[version] > 0 && !last.is_source_of(version, ranks[version]) && files.version(center_key) != version;
   const std::uint64_t own_rank = std::max<std::uint64_t>(ranks[version] - (stands_in ? 1 : 0), 1);
   if (const Note now{digest, version, ranks[versions.back()], own_rank}; now != before) {
     now.write(center);

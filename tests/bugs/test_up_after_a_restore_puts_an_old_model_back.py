@@ -1,6 +1,9 @@
 """The newest of the models that a restore has lost comes back in force, whichever machine runs `up` first."""
 
+import json
+import os
 import shutil
+from dataclasses import replace
 
 import pytest
 from open_bugs import promised
@@ -70,3 +73,49 @@ def test_a_return_to_an_earlier_model_is_made_again(program, tmp_path, order, ba
 
         newest = newest_after_a_restore(federation, tmp_path / "backup", [machines[each] for each in order])
         promised(newest == versions[-1], "the withdrawn model is in force")
+
+
+def test_a_return_that_was_undone_is_not_made_again(program, tmp_path):
+    study = Network(lines=[Line()] * 3, outages=["branch-1"]).write(tmp_path / "study")
+    with split(program, study, tmp_path / "federation", "--replicas", 1).running() as federation:
+        center, other = federation.folder / "centers/area-1", tmp_path / "other.csv"
+        other.write_text("id,kind,element\nbranch-2,branch,2\n")
+        load = "submit", center, "--model", center / "model.m", "--contingencies"
+        program.succeed(*load, other)
+        program.succeed("backup", "--config", center / "replica-0.toml", tmp_path / "backup")
+        for outages in center / "contingencies.csv", other:
+            program.succeed(*load, outages)
+            federation.up()
+        versions = federation.replicas[0].get("/v1/status")["model_versions"]
+
+        newest = newest_after_a_restore(federation, tmp_path / "backup", [{}])
+        promised(newest == versions[-1], "the model that was left is in force")
+
+
+def test_files_that_an_upgrade_reads_anew_keep_the_rank_of_their_model(program, tmp_path):
+    """Ranks of an earlier release follow each other closely, so one less is that of the model before."""
+    study = Network(lines=[Line()] * 3, outages=["branch-1"]).write(tmp_path / "study")
+    with split(program, study, tmp_path / "federation", "--replicas", 1).running() as federation:
+        center = federation.folder / "centers/area-1"
+        outages, replica = center / "contingencies.csv", federation.replicas[0]
+        admin = replace(replica, token=(center / "keys/admin.token").read_text().strip())
+        ((first, rank),) = admin.get("/v1/models/ranks")["ranks"].items()
+        program.succeed("backup", "--config", center / "replica-0.toml", tmp_path / "backup")
+        outages.write_text("id,kind,element\nbranch-2,branch,2\n")
+        files = {"case": (center / "model.m").read_text(), "contingencies": outages.read_text()}
+        admin.succeed("POST", f"/v1/models?rank={rank + 1}", json.dumps(files).encode())
+        admin.hang_up()
+        federation.up()
+
+        # As after an upgrade: no note, and files that are older than the listing but give another model.
+        federation.down()
+        (center / "last-up").unlink()
+        outages.write_text("id,kind,element\nbranch-3,branch,3\n")
+        for file in [*center.glob("*.*"), center / "keys/center.key"]:
+            os.utime(file, (1, 1))
+        federation.up()
+        assert len(federation.replicas[0].get("/v1/status")["model_versions"]) == 2
+
+        promised(
+            newest_after_a_restore(federation, tmp_path / "backup", [{}]) != first, "the outdated model is in force"
+        )
