@@ -202,6 +202,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [export-hides-age-and-unsolved-island](export-hides-age-and-unsolved-island.md) | export hid a solution's age, and an island with no solution |
 | [export-with-iron-losses-solves-elsewhere](export-with-iron-losses-solves-elsewhere.md) | An export with iron losses solved to other voltages |
 | [export-with-zero-impedance-unsolvable](export-with-zero-impedance-unsolvable.md) | An export with a zero impedance could not be solved |
+| [faint-falls-of-voltage](faint-falls-of-voltage.md) | Three mistakes in what a faint fall of voltage shows |
 | [false-collapse-depends-on-earlier-snapshots](false-collapse-depends-on-earlier-snapshots.md) | A nose is probed before it counts |
 | [file-cut-inside-its-last-number-is-taken](file-cut-inside-its-last-number-is-taken.md) | A file cut inside its last number was taken |
 | [first-of-two-joined-files-dropped](first-of-two-joined-files-dropped.md) | The first of two joined files was dropped |

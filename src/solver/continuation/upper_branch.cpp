@@ -6,6 +6,7 @@
 #include <numbers>
 
 #include "base/malformed.hpp"
+#include "solver/area/disjoint_sets.hpp"
 #include "solver/area/line_angles.hpp"
 #include "solver/constants.hpp"
 #include "solver/continuation/method.hpp"
@@ -42,14 +43,14 @@ std::vector<Pair> node_rises(const Interior& area, std::span<const double> bound
 
 /// A load at V on its lower branch falls by about V over the gap to its upper root, which gives the lift. It is
 /// rounded up coarsely, since a peer is told it.
-float lift_for(double vm, double fall, bool meets_limit) {
+float lift_for(double vm, double fall, bool may_turn) {
   const double lift_pu = std::min(continuation::lifted_gaps * vm / fall, continuation::highest_plausible_vm_pu - vm);
   if (!(lift_pu > 0)) {
     return 0;
   }
   // A bus that stands high has little room for a lift, which must not be taken for a steep fall.
   double lift = std::max<double>(lift_pu / (1 + fall), fall < steep_fall ? least_twinless_lift : 0);
-  lift = meets_limit ? std::min(lift, least_twinless_lift / std::numbers::sqrt2) : lift;
+  lift = may_turn ? std::min(lift, least_twinless_lift / std::numbers::sqrt2) : lift;
   return static_cast<float>(std::exp2(std::ceil(2 * std::log2(lift)) / 2));
 }
 
@@ -65,12 +66,54 @@ double slightest_fall_at(double vm) {
   return vm < continuation::low_vm_pu ? continuation::slight_fall : continuation::countermove;
 }
 
+/// By node: whether it is at a series capacitor, or falls together with the end of one whose other end rises.
+std::vector<bool> behind_series_capacitors(const Network& network, std::span<const Pair> rises) {
+  const auto falls = [&](Node node) { return rises[node].q < 0; };
+  DisjointSets pockets(network.node_count());
+  for (const Line& line : network.lines) {
+    if (line.live && falls(line.from) && falls(line.to)) {
+      pockets.join(line.from, line.to);
+    }
+  }
+  std::vector<bool> is_behind(network.node_count());
+  std::vector<bool> is_explained(network.node_count());
+  for (const Line& line : network.lines) {
+    // The series admittance alone, since a weak line's charging can outweigh it.
+    if (line.live && (line.y_ft * std::polar<double>(1, -line.shift_rad)).imag() < -1e-6 * std::abs(line.y_ft)) {
+      is_behind[line.from] = is_behind[line.to] = true;
+      if (falls(line.from) != falls(line.to)) {
+        is_explained[pockets.find(falls(line.from) ? line.from : line.to)] = true;
+      }
+    }
+  }
+  for (Node node = 0; node < network.node_count(); ++node) {
+    is_behind[node] = is_behind[node] || is_explained[pockets.find(node)];
+  }
+  return is_behind;
+}
+
 /// The response may have no natural size. A weak feeder takes the largest rise by an injection, or has the last plant
-/// that holds a voltage, and then moves the grid by next to nothing. So any fall counts there, and at a plant that has
-/// stopped regulating.
-double tolerated_fall(const State& state, Node bus, bool injects) {
-  const bool is_at_limit = state.modes[bus] == Mode::at_q_min || state.modes[bus] == Mode::at_q_max;
-  return injects || is_at_limit ? faintest_fall : slightest_fall_at(state.vm[bus]);
+/// that holds a voltage, and then moves the grid by next to nothing. So any fall counts there, and at a plant that does
+/// not regulate, unless a series capacitor explains it. These are the buses that show such a fall.
+std::vector<bool> faint_falls(const Interior& area, std::span<const Pair> rises, bool injects) {
+  const Network& network = area.network();
+  std::vector<bool> falls(network.bus_count());
+  if (injects) {
+    for (Node bus = 0; bus < network.bus_count(); ++bus) {
+      falls[bus] = rises[bus].q <= -faintest_fall;
+    }
+    return falls;
+  }
+  std::vector<bool> is_behind;
+  for (const Unit& unit : network.units) {
+    if (unit.running && rises[unit.bus].q <= -faintest_fall) {
+      if (is_behind.empty()) {
+        is_behind = behind_series_capacitors(network, rises);
+      }
+      falls[unit.bus] = !is_behind[unit.bus];
+    }
+  }
+  return falls;
 }
 
 /// By more than a bus may move against one that rises by `most`.
@@ -83,13 +126,17 @@ void look_for_falls(const Interior& area, std::span<const Pair> rises, bool inje
   const double most = std::ranges::max(rises, {}, &Pair::q).q;
   std::optional<Node> worst;
   bool all_rise = true;
+  const std::vector<bool> falls_faintly = faint_falls(area, rises, injects);
+  bool is_only_faint = true;
   for (Node bus = 0; bus < area.network().bus_count(); ++bus) {
     const double vm = area.state().vm[bus];
     const bool is_low = vm < continuation::sunk_vm_pu && area.network().energised[bus] != 0;
     // A rise that is no number counts as a fall. So does a low voltage that has sunk as the load went.
     const bool has_sunk = is_low && area.has_sunk_with_load(bus);
     const bool lags = is_low && rises[bus].q < continuation::least_low_rise * vm;
-    if (!(rises[bus].q > -tolerated_fall(area.state(), bus, injects)) || has_sunk || lags) {
+    const bool is_clear = !(rises[bus].q > -slightest_fall_at(vm)) || has_sunk || lags;
+    if (is_clear || falls_faintly[bus]) {
+      is_only_faint = is_only_faint && !is_clear;
       all_rise = all_rise && rises[bus].q > continuation::least_clear_rise * vm;
       worst = worst && !(rises[bus].q < rises[*worst].q) ? worst : bus;
       // A bus may only move against one that rises far. Less load must show whether the two have to do with each other.
@@ -99,7 +146,9 @@ void look_for_falls(const Interior& area, std::span<const Pair> rises, bool inje
   const Opening opening = worst_opening(area.network(), area.state(), rises);
   if (worst) {
     const double fall = std::max(-rises[*worst].q, continuation::slight_fall);
-    answer.set_lift(lift_for(area.state().vm[*worst], fall, lifts_plant_off_limit(area, rises)));
+    // A faint fall has no natural size either, so it does not show that no nose is near.
+    const bool may_turn = (is_only_faint && !injects) || lifts_plant_off_limit(area, rises);
+    answer.set_lift(lift_for(area.state().vm[*worst], fall, may_turn));
     answer.set_is_doubtful(all_rise && opening == Opening::ordinary);
     return;
   }
