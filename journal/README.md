@@ -166,6 +166,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [comma-still-splits-a-number](comma-still-splits-a-number.md) | A comma still split a number |
 | [confirmed-submission-refused-after-amendment](confirmed-submission-refused-after-amendment.md) | An amendment made a confirmed submission invalid |
 | [conflict-becomes-a-tie](conflict-becomes-a-tie.md) | A 409 became a 410 |
+| [conflict-with-a-lost-rival-becomes-a-tie](conflict-with-a-lost-rival-becomes-a-tie.md) | A 409 becomes a 410 when its rival is lost |
 | [connection-stuck-when-the-route-becomes-near](connection-stuck-when-the-route-becomes-near.md) | A connection stuck when its route became near |
 | [console-drops-the-refusal-banner](console-drops-the-refusal-banner.md) | The console dropped the banner of a refusal |
 | [console-keeps-another-historys-findings](console-keeps-another-historys-findings.md) | The console kept another history's findings |
@@ -252,6 +253,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [ledger-fetches-flood-a-slow-link](ledger-fetches-flood-a-slow-link.md) | Fetches of the ledger flooded a slow link |
 | [light-load-outage-called-a-collapse](light-load-outage-called-a-collapse.md) | At light load, an outage that raises the voltages was called a collapse |
 | [lockstep-at-noses-fills-the-cycle](lockstep-at-noses-fills-the-cycle.md) | Lockstep at doubtful noses fills the cycle |
+| [lone-refusal-is-pending-again](lone-refusal-is-pending-again.md) | A snapshot that was refused alone is pending again |
 | [long-full-minority-refuses-snapshots](long-full-minority-refuses-snapshots.md) | Disks that stayed full got snapshots refused |
 | [long-searches-make-far-snapshots-late](long-searches-make-far-snapshots-late.md) | One outage's search could cost the whole snapshot |
 | [losses-listed-under-a-collapse](losses-listed-under-a-collapse.md) | A collapse listed part of its dark load |
@@ -358,6 +360,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [resistive-branch-beside-a-shifter-refuses-snapshot](resistive-branch-beside-a-shifter-refuses-snapshot.md) | A weak resistive branch beside a shifter got a snapshot refused |
 | [restart-puts-a-replaced-model-back](restart-puts-a-replaced-model-back.md) | A restart put a replaced model back |
 | [restart-strands-a-connection](restart-strands-a-connection.md) | A replica that restarted itself left a client waiting for ever |
+| [restarted-center-blamed-by-woken-ones](restarted-center-blamed-by-woken-ones.md) | A restarted center is blamed by centers that wake |
 | [restore-loses-a-rollback](restore-loses-a-rollback.md) | A restore lost a rollback, and `up` did not make it again |
 | [restore-marks-missing-blobs-as-held](restore-marks-missing-blobs-as-held.md) | `restore` left missing blobs marked as held |
 | [restored-center-confirms-other-readings](restored-center-confirms-other-readings.md) | A restored center confirmed other readings for a published ID |
@@ -399,6 +402,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [stale-charter-hides-why-a-restore-fails](stale-charter-hides-why-a-restore-fails.md) | A stale charter hides why a restore fails |
 | [stale-opinion-erases-solutions](stale-opinion-erases-solutions.md) | Two wrong limits that never met erased a solution |
 | [stalled-peer-is-dropped](stalled-peer-is-dropped.md) | A live peer that stalled for 5 s was dropped |
+| [stalled-removal-leaves-a-healthy-replica-without-blobs](stalled-removal-leaves-a-healthy-replica-without-blobs.md) | A stalled removal leaves a healthy replica without blobs |
 | [standby-dc-line-with-swapped-limits](standby-dc-line-with-swapped-limits.md) | A standby DC line with swapped limits was published out of balance |
 | [star-point-hides-the-lower-branch-again](star-point-hides-the-lower-branch-again.md) | Any negative reactance let an idle bus hide the lower branch |
 | [start-waits-for-dead-machines](start-waits-for-dead-machines.md) | A start waits for dead machines |

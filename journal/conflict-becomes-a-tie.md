@@ -20,6 +20,7 @@ that rival again, as its own client might at any time, and answers 409 once it i
 
 **What is left.** The 409 is given without that if the rival's blob cannot be found, or if the snapshot has not ended, when the
 replicas take the rival over by themselves. Should that fail too, such a disk still makes it 410. Both tell the client to use a new ID.
+That is [open](conflict-with-a-lost-rival-becomes-a-tie.md).
 
 **Cost.** Such a client waits until the logs are read, at most 3 s, or for one more write.
 

@@ -13,6 +13,7 @@ the ledger decided. It was never published.
 the mark before it says so. Nothing remembers whom the center had missed, so it then names every center.
 
 **What is left.** The mark counts as confirmed a few milliseconds before that news is synced. A power cut of the whole center just then still forgets it.
+That is [open](lone-refusal-is-pending-again.md).
 
 **Cost.** One row is read for each round, and for each question about an unknown snapshot.
 

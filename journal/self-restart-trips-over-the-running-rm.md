@@ -20,6 +20,7 @@ Only a folder of another owner still ends it. Any other start that finds somethi
 - A young run [went on answering](healthy-after-announcing-a-restart.md) from its removed files.
 
 **What is left.** A removal that stalls for over a second, and then takes only blobs, is damage that the next read or check finds. No sibling relies on such a blob, since it is read before it is vouched for.
+An operator may rely on its health, though, so that is [open](stalled-removal-leaves-a-healthy-replica-without-blobs.md).
 
 **Cost.** A start on a half-removed folder, or one whose rows alone were deleted, takes a second longer. A replica whose disk stays unreadable keeps restarting in one process, where it
 exited with code 1, so systemd shows it as running. A `data_dir` in which nothing can be made for want of a name, as under `/proc`, gives code 1 and not 2.
