@@ -174,6 +174,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [console-withholds-a-solution-for-the-one-before](console-withholds-a-solution-for-the-one-before.md) | The console withheld a solution for the one before |
 | [continent-is-late-after-the-fixes](continent-is-late-after-the-fixes.md) | The fixes made `continent-250k` miss its deadline |
 | [converter-starts-to-hold-voltage](converter-starts-to-hold-voltage.md) | Outages ignored a DC setpoint that only the snapshot gave |
+| [coupler-on-the-feeder-still-inexact](coupler-on-the-feeder-still-inexact.md) | A feeder with a coupler of no impedance on one of its own buses is inexact |
 | [coupler-widens-a-feeders-tolerance](coupler-widens-a-feeders-tolerance.md) | A coupler of no impedance widened the tolerance of a feeder |
 | [crashed-old-machine-ousts-its-successor](crashed-old-machine-ousts-its-successor.md) | A replaced machine that systemd starts again ousts its successor |
 | [cut-collapses-the-pace](cut-collapses-the-pace.md) | A cut to some peers collapsed the pace to all others |
@@ -422,6 +423,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Tests that failed by chance |
 | [thousands-separator-read-as-comment](thousands-separator-read-as-comment.md) | 1,104.00 MW was read as 1 MW |
 | [tied-rival-is-confirmed-afterwards](tied-rival-is-confirmed-afterwards.md) | A rival that was told "tied" was confirmed afterwards |
+| [tiny-feeder-leaves-easy-outages-undetermined](tiny-feeder-leaves-easy-outages-undetermined.md) | Easy outages are undetermined beside a feeder of a few kilowatts |
 | [token-link-ignored-by-an-open-tab](token-link-ignored-by-an-open-tab.md) | A link with a token does nothing in a tab that is already open |
 | [tokens-behind-a-link-are-not-followed](tokens-behind-a-link-are-not-followed.md) | Dropped tokens went on working behind a symbolic link |
 | [undecided-lockstep-leaves-a-wrong-margin](undecided-lockstep-leaves-a-wrong-margin.md) | A doubtful margin stood though lockstep had not reached it |
