@@ -393,6 +393,18 @@ void BorderedLu::backward(std::span<Pair> side) const {
   solve(Triangle::upper, std::array{side.data()});
 }
 
+// The steps of `backward`, transposed and in reverse. A few weights reach only a few rows.
+void BorderedLu::border_sensitivities(std::span<Pair> side) const {
+  const Pattern& pattern = *pattern_;
+  for (int row = 0; row < pattern.interior_count(); ++row) {
+    if (const Pair own = side[pattern.node_at(row)]; own.p != 0 || own.q != 0) {
+      for (int slot = pattern.rows()[row].upper; slot < pattern.rows()[row].end; ++slot) {
+        side[pattern.column_nodes()[slot]] -= transposed(blocks_[slot]) * own;
+      }
+    }
+  }
+}
+
 // The steps of `backward` and `forward`, transposed and in reverse.
 void BorderedLu::sensitivities(std::span<Pair> side) const {
   const Pattern& pattern = *pattern_;

@@ -160,6 +160,9 @@ class BorderedLu {
   void solve(Triangle triangle, std::span<Pair* const> sides) const;
   /// Turns the weights (w_i, w_b) of a sum w_i x_i + w_b C x_i, where x_i = A^-1 r_i, into its derivatives by r_i.
   void sensitivities(std::span<Pair> side) const;
+  /// Turns the weights (w_i, w_b) of a sum w_i x_i + w_b x_b, where x_i = -A^-1 B x_b, into (an intermediate, its
+  /// derivatives by x_b).
+  void border_sensitivities(std::span<Pair> side) const;
 
  private:
   struct Release {

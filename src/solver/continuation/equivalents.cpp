@@ -245,6 +245,14 @@ std::vector<double> Equivalents::rises(const Position& root, const ReducedArea* 
   return boundary;
 }
 
+void Equivalents::solve_sides(const Position& position, Matrix& sides) const {
+  const std::optional<Interior>& area = position.area;
+  const auto own = area ? std::optional<ReducedArea>(std::in_place, *area, area->state().slack) : std::nullopt;
+  with_updates(reduction_.value().without_updates(), areas_, sides);
+  closed_with(own ? &*own : nullptr).solve(sides);
+  reduction_->expand(sides);
+}
+
 void Equivalents::relieve(std::span<const double> own_flows) {
   Matrix sums(2 * parties_->x_count, 1);
   add_column(own_flows, 1, parties_->own_x_nodes, 0, sums);

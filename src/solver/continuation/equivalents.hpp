@@ -74,6 +74,8 @@ class Equivalents final : public BoundaryCondition {
   /// How the boundary moves at a root when all setpoints rise together, or when it `injects` reactive power at every
   /// X-node. The share of `own` does the same in the conductor's own area.
   [[nodiscard]] std::vector<double> rises(const Position& root, const ReducedArea* own, bool injects) const;
+  /// As BoundaryLu::solve, at a position where every area has answered. The island has an X-node.
+  void solve_sides(const Position& position, Matrix& sides) const;
   /// From now on, injections at the X-nodes cancel their present mismatches at a share of 0.
   void relieve(std::span<const double> own_flows);
 

@@ -301,7 +301,8 @@ void Audit::inspect_counts(const Field& field, const peer::Rounded& rounded) {
   const std::string name = name_of(field);
   const bool is_update = field.containing_type() == peer::JacobianUpdate::descriptor();
   const std::size_t rows = 2 * halves_ + (name == "PathQuestion.rounded_tangent" ? 2 : 0);
-  if (rounded.size() > (is_update ? 4 * halves_ * halves_ : rows)) {
+  const std::size_t most = name == "PlantResponse.sums" ? (2 * rows + 1) * (4 * rows + 3) : rows;
+  if (rounded.size() > (is_update ? 4 * halves_ * halves_ : most)) {
     expect(false, name, "more entries than ties and outages explain");
     return;
   }

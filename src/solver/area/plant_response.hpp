@@ -1,0 +1,55 @@
+#pragma once
+
+// Whether the reactive limits allow one state only, to first order.
+//
+// Let K be dQ/d(ln V) of the plants that switch, with the whole island in balance. If the symmetric part of K is
+// positive definite, K is a P-matrix: the limit rules then have one solution for every share, and the curve cannot turn
+// back at these limits. That is to say that the sum of dQ dV / V over those plants is positive, however they move. So
+// each may take as its *input* the one of Q and V that its present limit state gives, and the other as its *output*,
+// and the factors at hand serve.
+//
+// With the X-nodes held, an area's inputs x give the outputs K_a x and the tie flows B_a x. The boundary then moves by
+// u = -S^-1 (sum of B_a x), which adds C_a u to the outputs. An area tells only B_a and C_a, in coordinates in which
+// x^T K_a x is a sum of squares.
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "proto/peer.pb.h"
+#include "solver/algebra/quadratic_form.hpp"
+#include "solver/area/interior.hpp"
+
+namespace tieline::solver {
+
+/// In order: those whose limit states differ at `to`, and those that would switch if the boundary took that step from
+/// `from`, whose buses take their Newton step with it. `from` is evaluated and has factors.
+std::vector<Node> plants_switching(const Interior& from, const Interior& to, std::span<const double> boundary_step);
+
+/// Of some plants, with the X-nodes held.
+struct HeldResponse {
+  Matrix outputs;  ///< K_a.
+  /// By plant: its column of B_a, and then its row of C_a, which has the slack last.
+  Matrix sums;
+};
+
+/// `area` is evaluated and has factors. If it is the whole island, the slack is a part of K_a.
+HeldResponse held_response(const Interior& area, std::span<const Node> plants);
+
+/// What may cross of it. It is empty if there is no plant, or none that matters to the other areas.
+peer::PlantResponse told(const HeldResponse& response);
+
+inline peer::PlantResponse plant_response(const Interior& area, std::span<const Node> plants) {
+  return told(held_response(area, plants));
+}
+
+struct AreaResponse {
+  std::span<const int> x_nodes;
+  const peer::PlantResponse* response = nullptr;
+};
+
+/// `solve` is as BoundaryLu::solve, for an island with that many X-nodes.
+bool limits_allow_one_state(std::span<const AreaResponse> areas, int x_count,
+                            const std::function<void(Matrix&)>& solve);
+
+}  // namespace tieline::solver
