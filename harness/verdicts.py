@@ -24,7 +24,7 @@ def check_reason(entry: Any) -> None:
 
 
 def unstudied(case: Case, outages: dict[str, Outage], base: State) -> set[str]:
-    """The outages with no element in a solved island, or with a live one in an island that has no solution."""
+    """The outages with a live element in an unsolved island, or with an idle one there and none in a solved one."""
     ends = {
         "branch": np.stack(branch_ends(case)),
         "generator": case.positions(case.gen["bus"])[None],
@@ -34,10 +34,14 @@ def unstudied(case: Case, outages: dict[str, Outage], base: State) -> set[str]:
     live = {kind: (case.table(kind)["status"] > 0) & alive[buses].all(axis=0) for kind, buses in ends.items()}
     in_solved = {kind: base.live[buses].any(axis=0) for kind, buses in ends.items()}
     in_failed = {kind: live[kind] & ~base.live[buses].all(axis=0) for kind, buses in ends.items()}
+    at_failed = {kind: (alive & ~base.live)[buses].any(axis=0) for kind, buses in ends.items()}
     return {
         name
         for name, lost in outages.items()
-        if not any(in_solved[kind][row - 1] for kind, row in lost)
+        if (
+            any(at_failed[kind][row - 1] for kind, row in lost)
+            and not any(in_solved[kind][row - 1] for kind, row in lost)
+        )
         or any(in_failed[kind][row - 1] for kind, row in lost)
     }
 
@@ -49,7 +53,7 @@ def check_outage_verdicts(entries: dict[str, Any], case: Case, outages: dict[str
     wrong = sorted(
         name for name in unstudied(case, outages, base) & entries.keys() if entries[name]["reason"] != "undetermined"
     )
-    expect(not wrong, f"outages in a dark or unsolved part have a verdict: {wrong[:5]}")
+    expect(not wrong, f"outages in an unsolved island have a verdict: {wrong[:5]}")
 
 
 def check_islands(listed: Sequence[Any], base: State, centers: Sequence[str]) -> None:

@@ -41,7 +41,7 @@ def sum_faults(state: State, areas: list[Any]) -> Iterator[str]:
     for holder, area in enumerate(areas):
         own = state.holder == holder
         due = {
-            "lost_load_mw": case.bus["pd"][own & (state.islands.of_bus == DARK)].sum(),
+            "lost_load_mw": case.bus["pd"][own & (state.islands.of_bus == DARK)].clip(0).sum(),
             "slack_mw": moved_mw[own[at]].sum(),
         }
         for name, due_mw in due.items():
@@ -54,6 +54,6 @@ def loss_faults(key: str, state: State, base: State, areas: list[Any]) -> Iterat
     for holder, area in enumerate(areas):
         darkened = (state.holder == holder) & base.live & ~state.live
         listed = [entry for entry in area["losses"] if entry["contingency"] == key]
-        error_mw = sum(entry["lost_load_mw"] for entry in listed) - state.case.bus["pd"][darkened].sum()
+        error_mw = sum(entry["lost_load_mw"] for entry in listed) - state.case.bus["pd"][darkened].clip(0).sum()
         if sum(entry["dark_buses"] for entry in listed) != darkened.sum() or not abs(error_mw) < state.tolerance_mva:
             yield f"{area['center']} lists {listed}, but outage {key} darkens {darkened.sum()} of its buses"

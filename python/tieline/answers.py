@@ -12,7 +12,7 @@ COLUMNS = {
     "areas": "center model_version measured_at partial",
     "tie_flows": "id from_center to_center p_from_mw q_from_mvar p_to_mw q_to_mvar mismatch_pu from_closed to_closed "
     "energised base_limit_mva outage_limit_mva unsolved",
-    "outages": "key center status reason margin unstudied islanding max_tie_mismatch_pu overloaded_ties",
+    "outages": "key center status reason margin unstudied islanding max_tie_mismatch_pu overloaded_ties connected",
     "buses": "bus vm_pu va_deg",
     "generators": "element p_mw q_mvar",
     "branches": "element p_from_mw q_from_mvar p_to_mw q_to_mvar",
@@ -22,6 +22,7 @@ COLUMNS = {
     "violations": "contingency center kind element value base_value limit standing",
     "losses": "contingency center lost_load_mw dark_buses lost_generation_mw",
     "no_solution": "contingency center reason margin unstudied",
+    "unconnected": "contingency center",
     "gave_way": "contingency center margin bus vm_pu base_vm_pu",
 }
 
@@ -173,10 +174,15 @@ class Area:
     unsolved_buses: tuple[int, ...]
     """Their island has no solution, so nothing is known of them."""
     unsolved_load_mw: float
+    unconnected: pd.DataFrame
+    """Every center's solved outages whose state is not on the curve from the base case, so that others may exist."""
+    connected: bool | None
+    """After an outage: whether this state is on that curve."""
 
     @classmethod
     def of(cls, answer: Any) -> Area:
-        tables = _state_tables(answer) | _outage_tables(answer, "violations", "losses", "no_solution", "gave_way")
+        about_outages = ("violations", "losses", "no_solution", "gave_way", "unconnected")
+        tables = _state_tables(answer) | _outage_tables(answer, *about_outages)
         figures = (
             "snapshot",
             "age_s",
@@ -185,6 +191,7 @@ class Area:
             "unsolved_load_mw",
             "slack_mw",
             "unrated_branches",
+            "connected",
         )
         return cls(
             **{name: answer[name] for name in figures},

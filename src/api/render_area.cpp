@@ -18,9 +18,9 @@
 namespace tieline::api {
 namespace {
 
-constexpr std::array<std::string_view, 11> list_names = {"buses",         "generators",     "branches",       "ties",
-                                                         "contingencies", "violations",     "no_solution",    "losses",
-                                                         "dc_terminals",  "unsolved_buses", "base_violations"};
+constexpr std::array<std::string_view, 12> list_names = {
+    "buses",       "generators", "branches",     "ties",           "contingencies",   "violations",
+    "no_solution", "losses",     "dc_terminals", "unsolved_buses", "base_violations", "unconnected"};
 
 class AreaWriter {
  public:
@@ -38,6 +38,7 @@ class AreaWriter {
         .field("center", membership_.name_of(solver_.center()))
         .field("contingency", choice_.outage ? std::optional(key_name(raw(*choice_.outage))) : std::nullopt)
         .field("share", share_)
+        .field("connected", is_connected())
         .field("lost_load_mw", report_.lost_load_mw)
         .field("lost_generation_mw", report_.lost_generation_mw)
         .field("unsolved_load_mw", report_.unsolved_load_mw)
@@ -50,6 +51,7 @@ class AreaWriter {
       write_findings();
     }
     write_unsolved();
+    write_unconnected();
     return json_.take() + '}';
   }
 
@@ -61,8 +63,9 @@ class AreaWriter {
     }
   }
 
-  void power(std::string_view p_name, std::string_view q_name, std::complex<double> mva) {
-    json_.field(p_name, mva.real()).field(q_name, mva.imag());
+  void power(std::string_view p_name, std::string_view q_name, std::complex<double> mva, bool is_unsolved) {
+    const auto if_solved = [&](double value) { return is_unsolved ? std::nullopt : std::optional(value); };
+    json_.field(p_name, if_solved(mva.real())).field(q_name, if_solved(mva.imag()));
   }
 
   void write_state() {
@@ -72,20 +75,20 @@ class AreaWriter {
     });
     list("generators", report_.generators, [&](const solver::GeneratorReport& generator) {
       json_.field("element", generator.element);
-      power("p_mw", "q_mvar", generator.power_mva);
+      power("p_mw", "q_mvar", generator.power_mva, generator.unsolved);
     });
     list("branches", report_.branches, [&](const solver::BranchReport& branch) {
       json_.field("element", branch.element);
-      power("p_from_mw", "q_from_mvar", branch.from_mva);
-      power("p_to_mw", "q_to_mvar", branch.to_mva);
+      power("p_from_mw", "q_from_mvar", branch.from_mva, branch.unsolved);
+      power("p_to_mw", "q_to_mvar", branch.to_mva, branch.unsolved);
     });
     list("ties", report_.ties, [&](const solver::TieReport& tie) {
       json_.field("id", raw(tie.id));
-      power("p_mw", "q_mvar", tie.power_mva);
+      power("p_mw", "q_mvar", tie.power_mva, tie.unsolved);
     });
     list("dc_terminals", report_.dc_terminals, [&](const solver::DcTerminalReport& terminal) {
       json_.field("line", terminal.line).field("bus", terminal.bus).field("running", terminal.running);
-      power("p_mw", "q_mvar", terminal.power_mva);
+      power("p_mw", "q_mvar", terminal.power_mva, terminal.unsolved);
     });
     list("unsolved_buses", report_.buses | std::views::filter(&solver::BusReport::unsolved),
          [&](const solver::BusReport& bus) { json_.field("bus", bus.bus); });
@@ -141,6 +144,23 @@ class AreaWriter {
         json_.field("bus", weak.bus).field("vm_pu", weak.vm_pu).field("base_vm_pu", weak.base_vm_pu);
       });
     });
+  }
+
+  void write_unconnected() {
+    const auto is_unconnected = [](const peer::OutageResult& outage) { return connected_of(outage) == false; };
+    list("unconnected", solution_.assessment.outages() | std::views::filter(is_unconnected),
+         [&](const peer::OutageResult& outage) {
+           json_.field("contingency", key_name(outage.key()))
+               .field("center", membership_.name_of(CenterId{outage.center()}));
+         });
+  }
+
+  /// Of the outage that is shown.
+  [[nodiscard]] std::optional<bool> is_connected() const {
+    const auto& outages = solution_.assessment.outages();
+    const auto found =
+        choice_.outage ? std::ranges::find(outages, raw(*choice_.outage), &peer::OutageResult::key) : outages.end();
+    return found == outages.end() ? std::nullopt : connected_of(*found);
   }
 
   [[nodiscard]] std::span<const solver::WeakBusReport> gave_way(solver::OutageKey outage) const {

@@ -24,6 +24,7 @@ bool passes(const OutageFilter& filter, const peer::OutageResult& outage) {
   return fits(filter.solved, solved(outage)) && fits(filter.center, CenterId{outage.center()}) &&
          fits(filter.key, solver::OutageKey{outage.key()}) && fits(filter.islanding, outage.islanding()) &&
          fits(filter.overloading, !ties.empty()) && (solved(outage) || !(filter.islanding || filter.overloading)) &&
+         fits(filter.connected, connected_of(outage)) &&
          (!filter.reason || reason_name(outage.no_solution()) == *filter.reason) &&
          (!filter.tie || std::ranges::find(ties, *filter.tie) != ties.end());
 }
@@ -49,13 +50,14 @@ void write_tie(JsonWriter& json, const peer::TieFlow& tie, const node::Solution&
     return took_part ? membership.name_of(CenterId{center}) : Membership().name_of(CenterId{center});
   };
   const auto limit = [](double mva) { return mva > 0 ? std::optional(mva) : std::nullopt; };
+  const auto if_solved = [&](double power) { return is_unsolved ? std::nullopt : std::optional(power); };
   json.field("id", tie.id())
       .field("from_center", name(tie.from_center()))
       .field("to_center", name(tie.to_center()))
-      .field("p_from_mw", tie.p_from_mw())
-      .field("q_from_mvar", tie.q_from_mvar())
-      .field("p_to_mw", tie.p_to_mw())
-      .field("q_to_mvar", tie.q_to_mvar())
+      .field("p_from_mw", if_solved(tie.p_from_mw()))
+      .field("q_from_mvar", if_solved(tie.q_from_mvar()))
+      .field("p_to_mw", if_solved(tie.p_to_mw()))
+      .field("q_to_mvar", if_solved(tie.q_to_mvar()))
       .field("mismatch_pu", tie.mismatch_pu())
       .field("from_closed", tie.from_closed())
       .field("to_closed", tie.to_closed())
@@ -85,6 +87,7 @@ void write_counts(JsonWriter& json, const peer::Assessment& assessment) {
   json.field("total", assessment.outages_size())
       .field("solved", count({.solved = true}))
       .field("no_solution", count({.solved = false}))
+      .field("unconnected", count({.connected = false}))
       .field("islanding", count({.islanding = true}))
       .field("overloading", count({.overloading = true}))
       .field("unstudied", std::ranges::count_if(assessment.outages(),
@@ -102,6 +105,7 @@ void write_outage(JsonWriter& json, const peer::OutageResult& outage, const Memb
       .field("reason", reason_name(outage.no_solution()))
       .field("margin", margin_of(outage))
       .field("unstudied", unstudied_name(outage))
+      .field("connected", connected_of(outage))
       .field("islanding", if_solved(outage.islanding()))
       .field("max_tie_mismatch_pu", if_solved(outage.max_tie_mismatch_pu()))
       .key("overloaded_ties")
@@ -111,7 +115,8 @@ void write_outage(JsonWriter& json, const peer::OutageResult& outage, const Memb
 }  // namespace
 
 OutageFilter read_outage_filter(const Query& query, const Membership& membership) {
-  OutageFilter filter{.islanding = query.flag("islanding"),
+  OutageFilter filter{.connected = query.flag("connected"),
+                      .islanding = query.flag("islanding"),
                       .overloading = query.flag("overloading"),
                       .tie = query.count("tie"),
                       .key = query.key("key"),

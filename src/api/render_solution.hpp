@@ -16,6 +16,7 @@ struct OutageFilter {
   std::optional<bool> solved;
   std::optional<std::string> reason;
   std::optional<CenterId> center;
+  std::optional<bool> connected;
   std::optional<bool> islanding;
   std::optional<bool> overloading;  ///< Whether it overloads any tie.
   std::optional<std::uint64_t> tie;

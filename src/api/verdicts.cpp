@@ -15,6 +15,11 @@ std::optional<float> margin_of(const peer::OutageResult& outage) {
   return outage.no_solution() == peer::REASON_COLLAPSE ? std::optional(outage.margin()) : std::nullopt;
 }
 
+std::optional<bool> connected_of(const peer::OutageResult& outage) {
+  return outage.no_solution() == peer::REASON_NONE && outage.has_connected() ? std::optional(outage.connected())
+                                                                             : std::nullopt;
+}
+
 std::optional<float> smallest_margin(const peer::Assessment& assessment) {
   const auto gravest =
       std::min_element(assessment.outages().pointer_begin(), assessment.outages().pointer_end(), graver);
@@ -43,6 +48,9 @@ std::string render_verdict_metrics(const peer::Assessment& assessment) {
     counts.Add({{"reason", std::string(reason_name(reason).value_or(""))}})
         .Set(static_cast<double>(count_with(reason, assessment)));
   }
+  gauges("tieline_outages_unconnected", "Solved in the latest solution, but not on the curve from the base case.")
+      .Add({})
+      .Set(static_cast<double>(std::ranges::count(assessment.outages(), false, connected_of)));
   gauges("tieline_smallest_margin_ratio", "Of the latest solution's collapses; 1 if it has none.")
       .Add({})
       .Set(smallest_margin(assessment).value_or(1));

@@ -15,6 +15,9 @@ inline constexpr std::array verdicts{peer::REASON_COLLAPSE, peer::REASON_SHORTFA
 
 /// Absent unless it is a collapse.
 std::optional<float> margin_of(const peer::OutageResult& outage);
+
+/// Of a solved outage. Versions up to 0.6.0 did not store it.
+std::optional<bool> connected_of(const peer::OutageResult& outage);
 std::optional<float> smallest_margin(const peer::Assessment& assessment);
 std::ptrdiff_t count_with(peer::Reason reason, const peer::Assessment& assessment);
 

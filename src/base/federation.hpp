@@ -29,6 +29,8 @@ struct Settings {
   std::chrono::milliseconds deadline = std::chrono::seconds(30);
   /// Measurement times of one snapshot may be this far apart.
   std::chrono::milliseconds cycle = std::chrono::seconds(30);
+  /// Decides between centers whose loads or largest units are nearly equal. Those that it leaves out follow by ID.
+  std::vector<CenterId> precedence;
 };
 
 struct Center {

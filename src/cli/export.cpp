@@ -31,7 +31,7 @@ const std::map<std::string, Columns>& tables() {
   static const std::map<std::string, Columns> all = {
       {"solution",
        {"snapshot", "center", "contingency", "name", "measured_at", "age_s", "partial", "lost_load_mw",
-        "lost_generation_mw", "unsolved_load_mw", "slack_mw", "unrated_branches"}},
+        "lost_generation_mw", "unsolved_load_mw", "slack_mw", "unrated_branches", "connected"}},
       {"unsolved_buses", {"bus"}},
       {"buses", {"bus", "vm_pu", "va_deg"}},
       {"generators", {"element", "p_mw", "q_mvar"}},
@@ -40,6 +40,7 @@ const std::map<std::string, Columns>& tables() {
       {"violations", {"contingency", "name", "center", "kind", "element", "value", "base_value", "limit", "standing"}},
       {"losses", {"contingency", "name", "center", "lost_load_mw", "dark_buses", "lost_generation_mw"}},
       {"no_solution", {"contingency", "name", "center", "reason", "margin", "unstudied"}},
+      {"unconnected", {"contingency", "name", "center"}},
       {"gave_way", {"contingency", "name", "center", "margin", "bus", "vm_pu", "base_vm_pu"}}};
   return all;
 }
@@ -127,8 +128,9 @@ void export_solution(const ExportOptions& options) {
       options.contingency.empty() ? "?" : "?contingency=" + key_of(options.contingency, names_in(outline));
   const auto path_of = [&](std::string_view part) { return fmt::format("/v1/solutions/{}/{}{}", id, part, query); };
   if (options.case_file.empty()) {
-    const Json area = read_area(contact, path_of("area"),
-                                "contingencies,buses,generators,branches,ties,losses,no_solution,unsolved_buses");
+    const Json area =
+        read_area(contact, path_of("area"),
+                  "contingencies,buses,generators,branches,ties,losses,no_solution,unconnected,unsolved_buses");
     write_tables(area, solution, options.csv_folder);
     if (area.contains("unlisted")) {
       throw std::runtime_error("the tables are written, but violations.csv has the base case's alone: " +

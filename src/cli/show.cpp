@@ -74,6 +74,10 @@ void print_verdicts(const Json& solution) {
   if (const int searched = counts.at("undetermined").get<int>() - counts.at("unstudied").get<int>(); searched != 0) {
     fmt::print("  {} UNDETERMINED: the search found neither a solution nor a collapse\n", searched);
   }
+  if (counts.at("unconnected") != 0) {
+    fmt::print("  {} solved, but NOT CONNECTED to the base case: other legal states may exist\n",
+               text_of(counts.at("unconnected")));
+  }
   if (counts.at("unstudied") != 0) {
     fmt::print("  {} NOT STUDIED: they lie in a part that is dark or has no solution\n",
                text_of(counts.at("unstudied")));
@@ -147,6 +151,16 @@ void print_unsolved(const Json& area, const Names& names, std::size_t rows) {
   table.print("Outages without a solution, the smallest margin first", rows);
 }
 
+void print_unconnected(const Json& area, const Names& names, std::size_t rows) {
+  Table table({"outage"});
+  for (const Json& entry : area.at("unconnected")) {
+    table.add({outage_text(entry.at("contingency"), entry.at("center"), names)});
+  }
+  if (!area.at("unconnected").empty()) {
+    table.print("Solved outages that may end in another legal state", rows);
+  }
+}
+
 void print_findings(const Json& area, std::size_t rows) {
   const Names names = names_in(area);
   const Json& outage = area.at("contingency");
@@ -154,8 +168,12 @@ void print_findings(const Json& area, std::size_t rows) {
              outage.is_null() ? "base case" : "after outage " + outage_text(outage, "another center", names),
              fixed(area.at("slack_mw"), 1), fixed(area.at("lost_load_mw"), 1), text_of(area.at("unrated_branches")));
   fmt::print("{}", unsolved_line(area));
+  if (area.at("connected") == false) {
+    fmt::print("This state is NOT CONNECTED to the base case: it is legal, but the grid may end in another\n");
+  }
   if (outage.is_null()) {
     print_unsolved(area, names, rows);
+    print_unconnected(area, names, rows);
     Table losses({"outage", ">lost MW", ">dark buses", ">lost generation MW"});
     for (const Json* loss : worst_first(
              area.at("losses"), [](const Json& each) { return std::abs(each.at("lost_load_mw").get<double>()); })) {
@@ -229,14 +247,16 @@ void print_outages(const Json& outages, const Names& names, std::size_t rows) {
   const auto gravity = [](const Json& outage) {
     return outage.at("status") != "solved"
                ? HUGE_VAL
-               : static_cast<double>(outage.at("overloaded_ties").size()) + (outage.at("islanding") == true ? 0.5 : 0);
+               : static_cast<double>(outage.at("overloaded_ties").size()) +
+                     (outage.at("islanding") == true ? 0.25 : 0) + (outage.at("connected") == false ? 0.5 : 0);
   };
   Table table({"outage", "result", "overloaded ties"});
   for (const Json* outage : worst_first(outages, gravity)) {
     table.add({outage_text(outage->at("key"), outage->at("center"), names),
-               outage->at("status") != "solved"  ? "NO SOLUTION: " + verdict_text(*outage)
-               : outage->at("islanding") == true ? "solved, darkens buses"
-                                                 : "solved",
+               outage->at("status") != "solved"
+                   ? "NO SOLUTION: " + verdict_text(*outage)
+                   : fmt::format("solved{}{}", outage->at("connected") == false ? ", NOT CONNECTED" : "",
+                                 outage->at("islanding") == true ? ", darkens buses" : ""),
                text_of(outage->at("overloaded_ties"))});
   }
   table.print("Outages, gravest first", rows);
@@ -288,7 +308,7 @@ void show(const ShowOptions& options) {
     const Json state = read_area(contact,
                                  fmt::format("{}/{}&allow_stale={}", solution_path(read.at("solution").at("snapshot")),
                                              area, options.allow_stale),
-                                 fmt::format("contingencies,losses,no_solution,unsolved_buses{}",
+                                 fmt::format("contingencies,losses,no_solution,unconnected,unsolved_buses{}",
                                              options.area ? ",buses,generators,branches,ties,dc_terminals" : ""));
     if (state.contains("unlisted")) {
       fmt::print("\nONLY THE BASE CASE'S VIOLATIONS ARE LISTED: {}\n", text_of(state.at("unlisted")));

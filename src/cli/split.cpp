@@ -102,13 +102,13 @@ grid::Study load_study(const SplitOptions& options) {
   return study;
 }
 
-void provision(const fs::path& folder, const Models& models, const SplitOptions& options) {
+void provision(const fs::path& folder, const grid::Grid& whole, const Models& models, const SplitOptions& options) {
   Membership membership;
   for (const auto& [center, model] : models) {
     membership.centers.push_back({center, center_name(center), options.replicas});
   }
   node::provision_federation(
-      folder, membership, options.settings.applied_to({}),
+      folder, membership, options.settings.applied_to({.precedence = grid::precedence_of(whole)}),
       {options.base_port, options.hosts ? node::read_hosts(*options.hosts) : std::vector<std::string>()});
 }
 
@@ -167,7 +167,7 @@ void run_split(const SplitOptions& options) {
   }
   const Models models = grid::split(study.grid, study.outages);
   const Draft draft(options.federation);
-  provision(draft.folder(), models, options);
+  provision(draft.folder(), study.grid, models, options);
   write_models(draft.folder(), models);
   write_snapshots(draft.folder(), study, models);
   draft.finish();

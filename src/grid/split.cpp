@@ -143,6 +143,21 @@ std::map<CenterId, Model> split(const Grid& whole, std::span<const Outage> outag
   return models;
 }
 
+std::vector<CenterId> precedence_of(const Grid& whole) {
+  std::vector<Generator> units = whole.generators;
+  std::ranges::stable_sort(units, std::greater{}, [&](const Generator& unit) {
+    // The order matters once the reference is lost.
+    return std::pair(unit.in_service && whole.buses[unit.bus].type != BusType::reference, unit.pmax_mw);
+  });
+  std::vector<CenterId> centers;
+  for (const Generator& unit : units) {
+    if (const CenterId center = owner(whole, unit.bus); std::ranges::find(centers, center) == centers.end()) {
+      centers.push_back(center);
+    }
+  }
+  return centers;
+}
+
 Snapshot split_snapshot(const Grid& whole, const Snapshot& snapshot, const Grid& part) {
   std::array numberings = {Numbering(part, Table::bus), Numbering(part, Table::gen), Numbering(part, Table::branch),
                            Numbering(part, Table::dcline)};

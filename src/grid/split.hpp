@@ -15,6 +15,10 @@ void partition(Grid& whole, int areas);
 /// branch row. Reference buses are ranked by their rows. Throws InputError for an outage that no one center holds.
 std::map<CenterId, Model> split(const Grid& whole, std::span<const Outage> outages);
 
+/// The centers by their largest running unit, and among equal ones by its row. In this order, centers that cannot
+/// compare their units closely choose the one that the whole case would.
+std::vector<CenterId> precedence_of(const Grid& whole);
+
 /// One center's share of a study snapshot, with every load and running unit stated.
 Snapshot split_snapshot(const Grid& whole, const Snapshot& snapshot, const Grid& part);
 

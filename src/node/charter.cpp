@@ -23,6 +23,15 @@ std::vector<std::string> settings_lines(const Settings& settings) {
           fmt::format("cycle_s = {}", Seconds(settings.cycle).count())};
 }
 
+std::string precedence_line(const FederationConfig& federation) {
+  std::vector<std::string> names;
+  names.reserve(federation.settings.precedence.size());
+  for (const CenterId center : federation.settings.precedence) {
+    names.push_back(in_quotes(federation.membership.name_of(center)));
+  }
+  return fmt::format("precedence = [{}]", fmt::join(names, ", "));
+}
+
 void compare_settings(const Settings& present, const Settings& next, Changes& changes) {
   const std::vector<std::string> before = settings_lines(present);
   const std::vector<std::string> after = settings_lines(next);
@@ -130,6 +139,9 @@ std::string charter_text(const FederationConfig& federation) {
     text += fmt::format("revision = {}\n", membership.revision);
   }
   text += fmt::format("\n[settings]\n{}\n", fmt::join(settings_lines(federation.settings), "\n"));
+  if (!federation.settings.precedence.empty()) {
+    text += precedence_line(federation) + "\n";
+  }
   for (const Center& center : membership.centers) {
     text += "\n[[centers]]\n" + member_text(center, federation.cards.at(center.id));
   }
@@ -148,6 +160,9 @@ std::vector<std::string> terms_of(const FederationConfig& federation) {
   std::vector<std::string> terms = settings_lines(federation.settings);
   terms.push_back(fmt::format("{} centers with {} replicas, list {:.16}", membership.centers.size(),
                               membership.replicas().size(), Digest::of(members).hex()));
+  if (!federation.settings.precedence.empty()) {
+    terms.back() += fmt::format(", precedence {:.16}", Digest::of(precedence_line(federation)).hex());
+  }
   return terms;
 }
 
@@ -164,6 +179,9 @@ Motion move_to(const FederationConfig& present, const FederationConfig& next) {
     compare_member(center, present, next, motion.changes);
   }
   compare_settings(present.settings, next.settings, motion.changes);
+  if (present.settings.precedence != next.settings.precedence) {
+    motion.changes.push_back(fmt::format("{} becomes {}", precedence_line(present), precedence_line(next)));
+  }
   if (motion.changes.empty()) {
     throw InputError("no member, address or setting changes; ties and models need no amendment");
   }

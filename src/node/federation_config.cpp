@@ -24,7 +24,7 @@ std::optional<boost::asio::ip::address> numeric(const std::string& host) {
 }
 
 Settings read_settings(const TomlTable& table) {
-  table.allow_only({"slack", "q_limits", "deadline_s", "cycle_s"});
+  table.allow_only({"slack", "q_limits", "deadline_s", "cycle_s", "precedence"});
   const std::string slack = table.text("slack");
   if (slack != "shared" && slack != "reference") {
     table.refuse("slack", "must be 'shared' or 'reference'");
@@ -32,6 +32,22 @@ Settings read_settings(const TomlTable& table) {
   return {.physics = {slack == "shared" ? SlackRule::shared : SlackRule::reference, table.flag("q_limits")},
           .deadline = read_seconds(table, "deadline_s"),
           .cycle = read_seconds(table, "cycle_s")};
+}
+
+/// It may name centers that have left, so that leaving needs no change of settings.
+std::vector<CenterId> read_precedence(const TomlTable& table, const Membership& membership) {
+  std::vector<Center> known = membership.centers;
+  known.insert(known.end(), membership.former.begin(), membership.former.end());
+  std::vector<CenterId> order;
+  for (const std::string& name : table.has("precedence") ? table.texts("precedence") : std::vector<std::string>()) {
+    const auto center = std::ranges::find(known, name, &Center::name);
+    if (center == known.end()) {
+      table.refuse("precedence", fmt::format("has '{}', which is no center or is named twice", name));
+    }
+    order.push_back(center->id);
+    known.erase(center);
+  }
+  return order;
 }
 
 Center read_center(const TomlTable& table) {
@@ -175,6 +191,7 @@ FederationConfig parse_federation(std::string_view text, const fs::path& name) {
   }
   std::ranges::sort(membership.centers, {}, &Center::id);
   std::ranges::sort(membership.former, {}, &Center::id);
+  federation.settings.precedence = read_precedence(table.table("settings"), membership);
   return federation;
 }
 

@@ -100,12 +100,12 @@ void Combiner::conduct() {
   }
   scope_->compute(
       Urgency::critical,
-      [offers = offers_, physics = site_.settings.physics, haste = haste_] {
+      [offers = offers_, settings = site_.settings, haste = haste_] {
         solver::PerCenter<peer::Outline> outlines;
         for (const auto& [center, offered] : offers) {
           outlines[center] = *offered.outline;
         }
-        return solver::conduct_base(std::move(outlines), physics, haste);
+        return solver::conduct_base(std::move(outlines), settings.physics, haste, settings.precedence);
       },
       [this, exchange = std::move(exchange)](auto conductor) mutable {
         exchange.conductor = std::move(conductor);

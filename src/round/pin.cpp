@@ -21,6 +21,9 @@ std::string settings_digest(const Membership& membership, const Settings& settin
   for (const Center& center : membership.centers) {
     text += fmt::format(" center {} of {}", raw(center.id), center.replicas);
   }
+  for (const CenterId center : settings.precedence) {
+    text += fmt::format(" then {}", raw(center));
+  }
   return Digest::of(text).bytes();
 }
 

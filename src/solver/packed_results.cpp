@@ -30,6 +30,8 @@ constexpr std::array<TieColumn, 7> tie_columns{{{&TieFlow::p_from_mw, &TieFlow::
 
 constexpr std::int64_t more_flag = 1;
 constexpr std::int64_t islanding_flag = 2;
+constexpr std::int64_t connected_flag = 4;
+constexpr std::int64_t unconnected_flag = 8;
 constexpr std::int64_t from_closed_flag = 2;
 constexpr std::int64_t to_closed_flag = 4;
 constexpr std::int64_t energised_flag = 8;
@@ -146,12 +148,16 @@ center::Roster pack_outages(google::protobuf::RepeatedPtrField<peer::OutageResul
   Integers flags;
   std::vector<double> mismatches;
   for (std::int64_t previous = 0; peer::OutageResult & outage : outages) {
-    const std::int64_t flag = outage.islanding() ? islanding_flag : 0;
+    std::int64_t flag = outage.islanding() ? islanding_flag : 0;
+    if (outage.has_connected()) {
+      flag |= outage.connected() ? connected_flag : unconnected_flag;
+    }
     roster.add_keys(outage.key());
     center_steps.push_back(outage.center() - std::exchange(previous, outage.center()));
     mismatches.push_back(outage.max_tie_mismatch_pu());
     rotations.add_rotations_rad(outage.rotation_rad());
     outage.clear_islanding();
+    outage.clear_connected();
     outage.clear_key();
     outage.clear_center();
     outage.clear_max_tie_mismatch_pu();
@@ -177,6 +183,9 @@ void unpack_outages(const center::PackedAssessment& packed, const center::Roster
     outage.set_key(roster.keys(place));
     outage.set_center(center += center_steps[place]);
     outage.set_islanding((flags[place] & islanding_flag) != 0);
+    if ((flags[place] & (connected_flag | unconnected_flag)) != 0) {
+      outage.set_connected((flags[place] & connected_flag) != 0);
+    }
     outage.set_max_tie_mismatch_pu(static_cast<float>(mismatches[place]));
   }
 }

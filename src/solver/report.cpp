@@ -22,17 +22,15 @@ class Baseline {
 
   Baseline(const AreaSolver& solver, const grid::Snapshot& snapshot, const center::AreaResults& results,
            peer::BaseResult base)
-      : division_(dynamic_cast<const ModelSolver&>(solver).shared_from_this(), snapshot, base.base_decades()) {
+      : division_(dynamic_cast<const ModelSolver&>(solver).shared_from_this(), snapshot, base.base_decades()),
+        negative_load_generates_(results.negative_load_generates()) {
     Division::Islands found = division_.islands_in(base, results.islands());
     if (results.has_base()) {
       found.all.push_back({0, &results.base(), division_.whole(), std::move(base)});
     }
-    list_elements();
     const Network& network = *division_.whole().network;
     blank_.least_impedance_pu = least_impedance_of(network) * division_.whole().grid->base_mva / network.base_mva;
-    for (std::size_t bus = 0; bus < found.of_bus.size(); ++bus) {
-      blank_.buses[bus].unsolved = found.of_bus[bus] >= 0 && found.all[found.of_bus[bus]].saved == nullptr;
-    }
+    list_elements([&](Node bus) { return found.of_bus[bus] >= 0 && found.all[found.of_bus[bus]].saved == nullptr; });
     for (AreaIsland& island : found.all) {
       if (const std::uint32_t number = island.number; island.saved != nullptr) {
         blank_.unrated_branches += islands.try_emplace(number, std::move(island)).first->second.unrated_branches();
@@ -56,36 +54,40 @@ class Baseline {
         (row.unsolved ? unsolved : dark).push_back(bus);
       }
     }
-    const Stake lost = stake_at(*division_.whole().network, dark);
+    const Stake lost = stake_at(*division_.whole().network, dark, negative_load_generates_);
     report.lost_load_mw = lost.load_mw;
     report.lost_generation_mw = lost.generation_mw;
-    report.unsolved_load_mw = stake_at(*division_.whole().network, unsolved).load_mw;
+    report.unsolved_load_mw = stake_at(*division_.whole().network, unsolved, negative_load_generates_).load_mw;
     return report;
   }
 
   std::map<std::uint32_t, IslandReport> islands;  ///< The solved ones, by number.
 
  private:
-  void list_elements() {
+  void list_elements(const auto& is_unsolved) {
     const grid::Grid& grid = *division_.whole().grid;
-    for (const grid::Bus& bus : grid.buses) {
-      blank_.buses.push_back({bus.number});
+    for (Node bus = 0; bus < std::ssize(grid.buses); ++bus) {
+      blank_.buses.push_back({.bus = grid.buses[bus].number, .unsolved = is_unsolved(bus)});
     }
     for (const grid::Generator& unit : grid.generators) {
-      blank_.generators.push_back({unit.element});
+      blank_.generators.push_back({.element = unit.element, .unsolved = unit.in_service && is_unsolved(unit.bus)});
     }
     for (const grid::Branch& branch : grid.branches) {
-      blank_.branches.push_back({branch.element});
+      blank_.branches.push_back(
+          {.element = branch.element, .unsolved = branch.circuit.in_service && is_unsolved(branch.from)});
     }
     for (const grid::HalfTie& tie : grid.ties) {
-      blank_.ties.push_back({tie.id});
+      blank_.ties.push_back({.id = tie.id, .unsolved = tie.circuit.in_service && is_unsolved(tie.bus)});
     }
     for (const grid::DcTerminal& terminal : grid.dc_terminals) {
-      blank_.dc_terminals.push_back({terminal.element, grid.buses[terminal.bus].number});
+      blank_.dc_terminals.push_back({.line = terminal.element,
+                                     .bus = grid.buses[terminal.bus].number,
+                                     .unsolved = terminal.in_service && is_unsolved(terminal.bus)});
     }
   }
 
   Division division_;
+  bool negative_load_generates_;
   AreaReport blank_;  ///< With nothing energised.
 };
 

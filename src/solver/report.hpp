@@ -22,20 +22,25 @@ struct BusReport {
   bool unsolved = false;  ///< It has no voltage because its island has no solution.
 };
 
+// An element is `unsolved` if it is in service in an island that has no solution. Its powers are then unknown.
+
 struct GeneratorReport {
   std::int32_t element = 0;
   std::complex<double> power_mva;
+  bool unsolved = false;
 };
 
 struct BranchReport {
   std::int32_t element = 0;
   std::complex<double> from_mva;
   std::complex<double> to_mva;
+  bool unsolved = false;
 };
 
 struct TieReport {
   TieId id{};
   std::complex<double> power_mva;  ///< Into the tie at this center's end.
+  bool unsolved = false;
 };
 
 struct DcTerminalReport {
@@ -43,6 +48,7 @@ struct DcTerminalReport {
   std::int64_t bus = 0;
   bool running = false;
   std::complex<double> power_mva;  ///< Into the bus.
+  bool unsolved = false;
 };
 
 struct ViolationReport {

@@ -270,6 +270,7 @@ AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<cons
 
   AreaRecord record{.states = join_states(states, shared.exponents.SerializeAsString())};
   record.results.set_base_result(stable_bytes(base));
+  record.results.set_negative_load_generates(true);
   record.results.mutable_islands()->Swap(base_detail(center, base, find).mutable_islands());
   for (const SerialisedItem& item : findings) {
     *record.results.add_findings() = parse<center::OutageFindings>(item.bytes);

@@ -114,6 +114,7 @@ class AreaSolver {
 };
 
 /// The combiner's side of a base case. It needs no model.
-std::shared_ptr<Conductor> conduct_base(PerCenter<peer::Outline> outlines, Physics physics, SharedHaste haste = {});
+std::shared_ptr<Conductor> conduct_base(PerCenter<peer::Outline> outlines, Physics physics, SharedHaste haste = {},
+                                        std::vector<CenterId> precedence = {});
 
 }  // namespace tieline::solver

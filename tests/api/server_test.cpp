@@ -110,6 +110,7 @@ class ServerTest : public testing::Test {
       outage.set_key(key + 10);
       outage.set_center(1 + key / 2);
       outage.set_islanding(key == 1);
+      outage.set_connected(key != 3);
       outage.set_no_solution(key == 2 ? peer::REASON_SHORTFALL : peer::REASON_NONE);
     }
     solution->assessment.mutable_outages(3)->add_overloaded_ties(9);
@@ -198,7 +199,7 @@ TEST_F(ServerTest, NumbersReadBackExactlyAndNaNIsNull) {
   EXPECT_EQ(read["solution"]["ties"][0]["p_from_mw"], 0.1 + 0.2);
   EXPECT_EQ(read["solution"]["ties"][0].at("mismatch_pu"), nullptr);
   EXPECT_EQ(read["solution"]["contingencies"],
-            Json::parse(R"({"total":4,"solved":3,"no_solution":1,"islanding":1,"overloading":1,
+            Json::parse(R"({"total":4,"solved":3,"no_solution":1,"unconnected":1,"islanding":1,"overloading":1,
                             "collapse":0,"shortfall":1,"undetermined":0,"unstudied":0})"));
   EXPECT_EQ(Json::parse(get("/v1/solutions/7").body)["age_s"], 4) << "the age is not cached with the solution";
 }
@@ -221,6 +222,8 @@ TEST_F(ServerTest, ContingenciesAreFilteredAndPaged) {
   const std::map<std::string, std::string> last_digits = {{"", "abcd"},
                                                           {"status=no_solution", "c"},
                                                           {"center=south", "cd"},
+                                                          {"connected=false", "d"},
+                                                          {"connected=true", "ab"},
                                                           {"islanding=true", "b"},
                                                           {"islanding=false", "ad"},
                                                           {"tie=9", "d"},
@@ -240,7 +243,7 @@ TEST_F(ServerTest, ContingenciesAreFilteredAndPaged) {
   EXPECT_EQ(
       list("status=no_solution")["contingencies"][0],
       Json::parse(R"({"key": "000000000000000c", "center": "south", "status": "no_solution", "reason": "shortfall",
-                            "margin": null, "unstudied": null, "islanding": null, "max_tie_mismatch_pu": null,
+                            "margin": null, "unstudied": null, "connected": null, "islanding": null, "max_tie_mismatch_pu": null,
                             "overloaded_ties": []})"));
 }
 

@@ -3,7 +3,7 @@
 import struct
 from pathlib import Path
 
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from steps import publish
 from tiny import Bus, Line, Network, Unit
 
@@ -14,7 +14,6 @@ RECORDING_PROGRAM = Path(__file__).resolve().parents[2] / "build/bin/recording_t
 PMAX_MW = 1234.567
 
 
-@open_bug("survey-gives-away-an-exact-pmax")
 def test_two_equal_units_keep_their_size_at_home_when_the_reference_is_lost(tmp_path, monkeypatch):
     network = Network(
         [Bus(1, REFERENCE), Bus(1, PV, pd=100), Bus(2, PV, pd=100)],

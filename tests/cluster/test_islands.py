@@ -96,10 +96,14 @@ def test_an_island_with_no_solution_is_marked_and_an_export_says_so(start, progr
     first, second, third = federation.one_per_center()
     areas = [replica.get("/v1/solutions/1/area") for replica in (first, second, third)]
     assert areas[0]["generators"][0]["p_mw"] == approx(200, abs=1e-3)
-    assert areas[1]["generators"] == [{"element": 2, "p_mw": 0, "q_mvar": 0}]
-    assert [row["p_from_mw"] for row in areas[2]["branches"]] == [row["p_mw"] for row in areas[2]["ties"]] == [0]
-    assert [tie["unsolved"] for tie in first.get("/v1/solutions/1")["solution"]["ties"]] == [False, True]
-    assert re.search(r"area-3 +0.0 +0.0 +unsolved", program.succeed("show", federation.folder, "--ties"))
+    assert areas[1]["generators"] == [{"element": 2, "p_mw": None, "q_mvar": None}]
+    assert [row["p_from_mw"] for row in areas[2]["branches"]] == [row["p_mw"] for row in areas[2]["ties"]] == [None]
+    ties = first.get("/v1/solutions/1")["solution"]["ties"]
+    assert [(tie["unsolved"], tie["p_from_mw"], tie["q_to_mvar"]) for tie in ties] == [
+        (False, 0, 0),
+        (True, None, None),
+    ]
+    assert re.search(r"area-3 +- +- +unsolved", program.succeed("show", federation.folder, "--ties"))
 
     for option in ("--csv", "--matpower"):
         result = program.run("export", federation.folder / "centers/area-3", option, tmp_path / option[2:])

@@ -417,7 +417,7 @@ BUGS = (
         "src/solver/islands/base_conductor.cpp",
         "if (failures > 0) {",
         "if (energised_.size() == 1) {"
-        "Survey needless(channel); const std::vector<Part> twice(2, energised_[0]);"
+        "Survey needless(channel, precedence_); const std::vector<Part> twice(2, energised_[0]);"
         "co_await main_part(needless, twice);"
         "} if (failures > 0) {",
         (audit("Traffic.*"),),

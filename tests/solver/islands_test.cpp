@@ -103,13 +103,15 @@ TEST(Islands, TheMainOneWithNoSolutionRefusesTheSnapshot) {
   });
 }
 
-TEST(Islands, AnOutageInADarkOneIsNotSecureAndEveryCenterIsListed) {
+TEST(Islands, AnOutageInADarkOneChangesNothingAndEveryCenterIsListed) {
   SmallGrid grid = two_islands();
   grid.generators[1].in_service = false;
   grid.set_areas({1, 1, 2, 2});
   const auto run = solve(grid, {branch_outage(3)});
-  EXPECT_EQ(run->outage("branch-3").no_solution(), peer::REASON_UNDETERMINED);
-  EXPECT_EQ(run->outage("branch-3").unstudied(), peer::OutageResult::DE_ENERGISED);
+  EXPECT_EQ(run->outage("branch-3").no_solution(), peer::REASON_NONE);
+  EXPECT_TRUE(run->outage("branch-3").connected());
+  EXPECT_FALSE(run->outage("branch-3").islanding());
+  EXPECT_EQ(bus_of(run->report("branch-3"), 2).vm_pu, bus_of(run->report(), 2).vm_pu);
   ASSERT_EQ(run->base().islands_size(), 2);
   EXPECT_FALSE(run->base().islands(0).de_energised());
   EXPECT_TRUE(run->base().islands(1).de_energised());
@@ -185,18 +187,96 @@ TEST(MainPart, LoadsThatAreWrittenAsUnitsCount) {
   });
 }
 
-TEST(MainPart, LoadsAWattApartAreToldApartAndEqualOnesByTheirUnits) {
-  for (const auto& [more_mw, lit] : {std::pair(1e-6, 3), {-1e-6, 1}, {0.0, 1}}) {
-    SmallGrid whole = load_pocket();
-    whole.bus(1).type = grid::BusType::pv;
-    whole.load(3, 50 + more_mw, 0);
-    whole.unit(3, 50, 500);
-    for_every_cut(whole, [&, bus = lit](const SmallGrid& grid) {
+/// The loss of the third line leaves two parts with a like unit each, and `more_mw` more load at bus 3 than at the
+/// others.
+SmallGrid two_like_parts(double more_mw) {
+  SmallGrid whole = load_pocket();
+  whole.bus(1).type = grid::BusType::pv;
+  whole.load(3, 50 + more_mw, 0);
+  whole.unit(3, 50, 500);
+  return whole;
+}
+
+/// The end of that chain that stays lit. The audit is left out, since its central solver has no borders.
+int survivor_of(const SmallGrid& grid, const Conditions& conditions = {}) {
+  const AreaReport after = Federation(grid, std::vector{branch_outage(3)}, conditions).solve()->report("branch-3");
+  EXPECT_NE(bus_of(after, 1).energised, bus_of(after, 3).energised);
+  return bus_of(after, 1).energised ? 1 : 3;
+}
+
+TEST(MainPart, LoadsTwoPercentApartAreToldApartAndEqualOnesByTheirUnits) {
+  for (const auto& [more_mw, lit] : {std::pair(1.0, 3), {-1.0, 1}, {0.0, 1}}) {
+    for_every_cut(two_like_parts(more_mw), [bus = lit](const SmallGrid& grid) {
       const AreaReport after = solve(grid, {branch_outage(3)})->report("branch-3");
       EXPECT_TRUE(bus_of(after, bus).energised);
       EXPECT_FALSE(bus_of(after, 4 - bus).energised);
     });
   }
+}
+
+TEST(MainPart, LoadsAWattApartAreToldApartInsideACenterAndEqualAcrossCenters) {
+  for (const double more_mw : {1e-6, -1e-6}) {
+    SmallGrid grid = two_like_parts(more_mw + 0.1);
+    grid.load(1, 20.1, 5);
+    grid.set_areas({1, 1, 1});
+    EXPECT_EQ(survivor_of(grid), more_mw > 0 ? 3 : 1);
+    for (const std::vector<int>& areas : {std::vector{1, 1, 2}, {2, 2, 1}, {1, 2, 3}, {1, 2, 2}}) {
+      grid.set_areas(areas);
+      EXPECT_EQ(survivor_of(grid), 1);
+    }
+  }
+}
+
+TEST(MainPart, ACenterChoosesBetweenItsOwnPartsWithoutTellingTheirLoads) {
+  for (const double more_mw : {1e-6, -1e-6}) {
+    // A bus of another center joins them, and goes dark with its two ties.
+    SmallGrid grid(3);
+    grid.load(1, 50, 0);
+    grid.load(3, 50 + more_mw, 0);
+    grid.unit(1, 50, 500);
+    grid.unit(3, 50, 500);
+    grid.line(2, 1);
+    grid.line(2, 3);
+    grid.set_areas({1, 2, 1});
+    int surveys = 0;
+    const Tap tap = [&](CenterId, const peer::Question& question, const peer::Answer& answer) {
+      surveys += question.has_survey() ? 1 : 0;
+      EXPECT_THAT(answer.survey().lows(), IsEmpty());
+    };
+    const AreaReport after = solve(grid, {{"busbar", {0, 1}}}, {.tap = &tap})->report("busbar");
+    EXPECT_EQ(surveys, 1);
+    EXPECT_EQ(bus_of(after, 1).energised, more_mw < 0);
+    EXPECT_EQ(bus_of(after, 3).energised, more_mw > 0);
+  }
+}
+
+TEST(Survey, GivesNoBoundsCloserThanOneIn128) {
+  int bounds = 0;
+  const Tap tap = [&](CenterId, const peer::Question& question, const peer::Answer& answer) {
+    for (int group = 0;
+         question.survey().quantity() != peer::SurveyQuestion::REFERENCE_RANK && group < answer.survey().lows_size();
+         ++group) {
+      const double high = answer.survey().highs(group);
+      EXPECT_GT(high - answer.survey().lows(group), high / 129);
+      ++bounds;
+    }
+  };
+  for_every_cut(two_like_parts(0), [&](const SmallGrid& grid) { survivor_of(grid, {.tap = &tap}); });
+  EXPECT_GT(bounds, 0);
+}
+
+TEST(Losses, NegativeLoadIsLostGeneration) {
+  SmallGrid whole = load_pocket();
+  whole.load(3, -80, 0);
+  whole.load(1, 200, 5);
+  for_every_cut(whole, [](const SmallGrid& grid) {
+    const AreaReport after = solve(grid, {branch_outage(3)})->report("branch-3");
+    EXPECT_EQ(after.lost_load_mw, 0);
+    EXPECT_EQ(after.lost_generation_mw, 80);
+    ASSERT_EQ(after.losses.size(), 1);
+    EXPECT_EQ(after.losses[0].lost_load_mw, 0);
+    EXPECT_EQ(after.losses[0].lost_generation_mw, 80);
+  });
 }
 
 /// Which areas answer a survey, and how finely, when every outage takes the general path.

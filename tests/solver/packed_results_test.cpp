@@ -24,9 +24,9 @@ const std::string ties = R"(
 peer::Assessment an_assessment() {
   return from_text<peer::Assessment>(ties + R"(
     snapshot: 7 max_tie_mismatch_pu: 1e-7 islands { members { center: 1 } ties: [3, 9] }
-    outages { key: 40 center: 1 islanding: true max_tie_mismatch_pu: 1.234567e-5 rotation_rad: 0.1 }
+    outages { key: 40 center: 1 islanding: true connected: false max_tie_mismatch_pu: 1.234567e-5 rotation_rad: 0.1 }
     outages { key: 50 center: 1 no_solution: REASON_COLLAPSE margin: 0.7 rotation_rad: -0.3 }
-    outages { key: 0 center: 2 }
+    outages { key: 0 center: 2 connected: true }
     outages { key: 30 center: 2 overloaded_ties: 3 rotations { island: 1 rotation_rad: 0.2 } })");
 }
 

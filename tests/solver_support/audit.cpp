@@ -268,7 +268,9 @@ std::optional<Reported> island_of(const Reported& base, int island) {
 bool is_studied(const grid::Grid& whole, const grid::Outage& outage, const Islands& islands) {
   bool touches_solved = false;
   bool touches_unsolved = false;
+  bool is_all_dark = true;
   const auto touch = [&](int bus, bool in_service) {
+    is_all_dark = is_all_dark && islands.of_bus[bus] == Islands::dark;
     touches_solved = touches_solved || islands.is_solved(bus);
     touches_unsolved =
         touches_unsolved || (in_service && !islands.is_solved(bus) && islands.of_bus[bus] != Islands::dark);
@@ -290,7 +292,7 @@ bool is_studied(const grid::Grid& whole, const grid::Outage& outage, const Islan
       }
     }
   }
-  return touches_solved && !touches_unsolved;
+  return is_all_dark || (touches_solved && !touches_unsolved);
 }
 
 Audit judge_outage(const Solve& run, const std::string& id, const Reported& base, const grid::Grid& grid,

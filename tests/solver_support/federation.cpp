@@ -92,7 +92,9 @@ Solve::Solve(const PerCenter<std::vector<std::shared_ptr<const AreaSolver>>>& so
     }
   }
   std::vector<std::shared_ptr<Conductor>> none;
-  base_ = drive(*conduct_base(std::move(outlines), conditions.physics, conditions.haste), base_case, none).base.value();
+  base_ = drive(*conduct_base(std::move(outlines), conditions.physics, conditions.haste, conditions.precedence),
+                base_case, none)
+              .base.value();
   if (base_.refusal() == peer::REASON_NONE) {
     settle();
     seal();
@@ -265,6 +267,7 @@ double Solve::last_share(const std::string& outage_id) const {
 Federation::Federation(grid::Grid whole, std::span<const grid::Outage> outages, const Conditions& conditions)
     : Federation(grid::split(whole, outages), conditions) {
   whole_ = std::move(whole);
+  conditions_.precedence = grid::precedence_of(whole_);
 }
 
 Federation::Federation(const PerCenter<grid::Model>& models, const Conditions& conditions) : conditions_(conditions) {

@@ -31,6 +31,7 @@ struct Conditions {
   /// May change each message on its way.
   const Tamper* tamper = nullptr;
   SharedHaste haste;
+  std::vector<CenterId> precedence;  ///< A federation that is cut from a whole case has that of `split`.
 };
 
 /// What one conductor took.

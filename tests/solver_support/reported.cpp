@@ -72,6 +72,7 @@ class Check : public Reported {
     }
     state.islands = network_.islands;
     double lost_mw = 0;
+    double lost_generation_mw = 0;
     for (std::size_t bus = 0; bus < grid.buses.size(); ++bus) {
       const BusReport& row = *rows.at(grid.buses[bus].number);
       require(row.energised == network_.sites[bus].energised, "bus {} is wrongly lit or dark", row.bus);
@@ -79,9 +80,10 @@ class Check : public Reported {
       state.vm.push_back(row.vm_pu);
       state.va.push_back(row.va_deg / 180 * std::numbers::pi);
       voltages_.push_back(std::polar(state.vm.back(), state.va.back()));
-      lost_mw += state.islands.of_bus[bus] != Islands::dark ? 0 : grid.buses[bus].pd_mw;
+      if (const double pd_mw = grid.buses[bus].pd_mw; state.islands.of_bus[bus] == Islands::dark) {
+        (pd_mw < 0 ? lost_generation_mw : lost_mw) += std::abs(pd_mw);
+      }
     }
-    double lost_generation_mw = 0;
     for (std::size_t index = 0; index < grid.generators.size(); ++index) {
       const grid::Generator& unit = grid.generators[index];
       scheduled_mw.push_back(unit.in_service && grid.buses[unit.bus].type != grid::BusType::isolated ? unit.pg_mw : 0);
@@ -102,7 +104,7 @@ class Check : public Reported {
 
   void read_outputs(const AreaReport& report, const grid::Grid& grid) {
     outputs.resize(network_.sources.size());
-    for (const auto& [element, power_mva] : report.generators) {
+    for (const auto& [element, power_mva, is_unsolved] : report.generators) {
       outputs.at(element - 1) = power_mva / central_base_mva;
     }
     for (const auto& row : report.dc_terminals) {

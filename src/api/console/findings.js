@@ -61,6 +61,11 @@ const tables = {
     ],
     sortBy: 1, pageSize: 5, text: searchText, none: "None.",
   }),
+  unconnected: new Table(byId("unconnected"), {
+    title: "Solved, but not connected to the base case: other legal states may exist",
+    columns: [outageColumn, { title: "Owner", value: (row) => row.center }],
+    sortBy: 0, pageSize: 5, text: searchText, none: "None.",
+  }),
   own: new Table(byId("own"), {
     title: "This center's outages: look up a name or a key",
     columns: [outageColumn, { title: "Key", value: (row) => row.contingency }],
@@ -79,7 +84,7 @@ function showTiles({ solution, area }, previous) {
   const fresh = previous
     ? `${count(after.filter((found) => found.isNew).length)} new since solution ${previous.snapshot}`
     : "No earlier solution to compare with";
-  // Where generation is written as negative load, the net figure can be below zero though customers go dark.
+  // In a solution of version 0.6.0 or earlier, the figure is net of negative load, and can be below zero.
   const shedding = area.losses.filter((loss) => loss.contingency !== null && loss.lost_load_mw !== 0);
   const worstMw = shedding.reduce((worst, loss) => Math.max(worst, Math.abs(loss.lost_load_mw)), 0);
   const counts = solution.contingencies;
@@ -111,6 +116,8 @@ export function showFindings(latest, previous) {
   tables.violations.show(area.violations);
   tables.unsolved.show(area.no_solution.map((row, rank) => ({ ...row, rank }))); // They come by margin.
   tables.losses.show(area.losses);
+  tables.unconnected.show(area.unconnected);
+  byId("unconnected").hidden = area.unconnected.length === 0;
   tables.own.show(area.contingencies.map((own) => ({ contingency: own.key, center: area.center })));
 }
 

@@ -9,7 +9,7 @@ import { showSnapshots } from "./snapshots.js";
 
 // Outcomes arrive as events. Polling is for who is in reach, and for a stream that has silently died.
 const pollMs = 3000;
-const areaLists = "ties,contingencies,no_solution,losses,unsolved_buses";
+const areaLists = "ties,contingencies,no_solution,unconnected,losses,unsolved_buses";
 
 /** `latest` is the answer for the latest solution, with this center's `area` and the time `readAt`. */
 const view = { status: null, latest: null, problem: null };

@@ -55,10 +55,13 @@ function showState(after, reading) {
   violations.show(after.violations);
   const loss = after.losses[0];
   const lost = loss
-    ? `It darkens ${count(loss.dark_buses)} of this center's buses, with ${fixed(loss.lost_load_mw, 1)} MW of load.`
+    ? `It darkens ${count(loss.dark_buses)} of this center's buses, with ${fixed(loss.lost_load_mw, 1)} MW of load`
+      + (loss.lost_generation_mw ? ` and ${fixed(loss.lost_generation_mw, 1)} MW of generation.` : ".")
     : "No bus of this center goes dark.";
   const moved = signed(after.slack_mw - reading.area.slack_mw, 1);
-  return `${lost} This center's units move by ${moved} MW to share the imbalance.`;
+  const doubt = after.connected === false
+    ? "NOT CONNECTED to the base case: this state is legal, but other legal states may exist. " : "";
+  return `${doubt}${lost} This center's units move by ${moved} MW to share the imbalance.`;
 }
 
 /** `reading` is the solution and area that were on the page, so that before and after belong to one snapshot. */

@@ -19,7 +19,7 @@
 namespace tieline::node {
 
 /// Raise it with any change to the messages that an older replica would misread.
-inline constexpr std::uint32_t protocol_version = 7;
+inline constexpr std::uint32_t protocol_version = 8;
 /// The most that one TLS record holds.
 inline constexpr std::size_t record_bytes = 16384;
 

@@ -1,9 +1,9 @@
 #include "solver/area/pieces.hpp"
 
+#include <array>
 #include <cmath>
 #include <limits>
 #include <set>
-#include <tuple>
 
 #include "solver/area/disjoint_sets.hpp"
 
@@ -73,11 +73,18 @@ double measure_of(const Network& network, const Piece& piece, Survey::Quantity q
   if (quantity == Survey::REFERENCE_RANK) {
     return piece.reference_rank ? -*piece.reference_rank : -unlimited;
   }
-  if (!piece.largest_unit) {
-    return -unlimited;
-  }
-  const Unit& unit = network.units[*piece.largest_unit];
-  return quantity == Survey::LARGEST_PMAX ? unit.p_max * network.base_mva : -unit.element;
+  return piece.largest_unit ? network.units[*piece.largest_unit].p_max * network.base_mva : -unlimited;
+}
+
+/// Greater for the piece that wins by `first`, among equals by the quantities after it, and last by its largest unit's
+/// row.
+std::array<double, 4> claim_of(const Network& network, const Piece& piece, Survey::Quantity first) {
+  const auto measure = [&](Survey::Quantity quantity) {
+    return quantity >= first ? measure_of(network, piece, quantity) : 0;
+  };
+  const bool has_row = piece.largest_unit && network.rules != Rules::before_0_4;
+  return {std::round(measure(Survey::LOAD)), measure(Survey::REFERENCE_RANK), measure(Survey::LARGEST_PMAX),
+          has_row ? -network.units[*piece.largest_unit].element : 0.0};
 }
 
 }  // namespace
@@ -120,11 +127,8 @@ Pieces::Pieces(const Network& network) : network_(network), piece_of_(network.bu
 }
 
 void Pieces::name_untied(std::vector<Piece> untied) {
-  std::ranges::stable_sort(untied, std::greater{}, [this](const Piece& piece) {
-    const auto measure = [&](Survey::Quantity quantity) { return measure_of(network_, piece, quantity); };
-    return std::tuple(std::round(piece.load_w), measure(Survey::REFERENCE_RANK), measure(Survey::LARGEST_PMAX),
-                      network_.rules != Rules::before_0_4 ? measure(Survey::ROW_OF_LARGEST) : 0);
-  });
+  std::ranges::stable_sort(untied, std::greater{},
+                           [this](const Piece& piece) { return claim_of(network_, piece, Survey::LOAD); });
   int name = network_.tie_count();
   for (const Piece& piece : untied) {
     pieces_.emplace_hint(pieces_.end(), name++, piece);
@@ -171,7 +175,7 @@ peer::Outline Pieces::outline(const grid::Grid& grid, bool every_half) const {
   return outline;
 }
 
-double Pieces::measure(Survey::Quantity quantity, std::span<const std::uint32_t> names) const {
+Piece Pieces::joined(std::span<const std::uint32_t> names) const {
   Piece together;
   for (const std::uint32_t name : names) {
     const Piece& piece = pieces_.at(static_cast<int>(name));
@@ -181,7 +185,19 @@ double Pieces::measure(Survey::Quantity quantity, std::span<const std::uint32_t>
       offer_unit(network_, together.largest_unit, *piece.largest_unit);
     }
   }
-  return measure_of(network_, together, quantity);
+  return together;
+}
+
+double Pieces::measure(Survey::Quantity quantity, std::span<const std::uint32_t> names) const {
+  return measure_of(network_, joined(names), quantity);
+}
+
+std::size_t Pieces::greatest(const Survey& question) const {
+  const auto claim = [&](const Survey::Group& group) {
+    return claim_of(network_, joined({group.pieces().data(), group.pieces().data() + group.pieces_size()}),
+                    question.quantity());
+  };
+  return std::ranges::max_element(question.groups(), {}, claim) - question.groups().begin();
 }
 
 Change Pieces::beyond(const peer::Scope& scope, const grid::Grid& grid) const {

@@ -39,10 +39,13 @@ class Pieces {
   [[nodiscard]] peer::Outline outline(const grid::Grid& grid, bool every_half) const;
   /// Of some pieces together. The greater it is, the stronger their claim.
   [[nodiscard]] double measure(peer::SurveyQuestion::Quantity quantity, std::span<const std::uint32_t> names) const;
+  /// The position of the question's group with the strongest claim.
+  [[nodiscard]] std::size_t greatest(const peer::SurveyQuestion& question) const;
   /// The halves, DC terminals and buses that are live now, but not within `scope`.
   [[nodiscard]] Change beyond(const peer::Scope& scope, const grid::Grid& grid) const;
 
  private:
+  [[nodiscard]] Piece joined(std::span<const std::uint32_t> names) const;
   void name_untied(std::vector<Piece> untied);
 
   const Network& network_;

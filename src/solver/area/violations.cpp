@@ -115,12 +115,16 @@ void add_violation(center::OutageFindings& findings, center::ViolationKind kind,
   violation.set_value_pu(value_pu);
 }
 
-Stake stake_at(const Network& network, std::span<const Node> buses) {
+Stake stake_at(const Network& network, std::span<const Node> buses, bool negative_load_generates) {
   Stake stake;
   std::vector<bool> is_among(network.buses.size());
   for (const Node bus : buses) {
     is_among[bus] = true;
-    stake.load_mw += network.buses[bus].load_mw;
+    if (const double load_mw = network.buses[bus].load_mw; load_mw < 0 && negative_load_generates) {
+      stake.generation_mw -= load_mw;
+    } else {
+      stake.load_mw += load_mw;
+    }
   }
   for (const Unit& unit : network.units) {
     if (unit.generates() && is_among[unit.bus]) {

@@ -42,12 +42,13 @@ void add_violation(center::OutageFindings& findings, center::ViolationKind kind,
 
 /// For a bus of `network` that an outage darkens.
 
-/// What some buses draw and make, by the snapshot's readings. A running unit with negative PG is load.
+/// What some buses draw and make, by the snapshot's readings. A running unit with negative PG is load, and a negative
+/// PD is generation.
 struct Stake {
   double load_mw = 0;
   double generation_mw = 0;
 };
-Stake stake_at(const Network& network, std::span<const Node> buses);
+Stake stake_at(const Network& network, std::span<const Node> buses, bool negative_load_generates = true);
 
 /// `network` is the one before the outage.
 void set_dark_buses(center::OutageFindings& findings, const Network& network, std::span<const Node> dark);

@@ -26,10 +26,11 @@ peer::Island describe(const Part& part) {
 
 class BaseConductor final : public ScriptedConductor {
  public:
-  BaseConductor(PerCenter<peer::Outline> outlines, Physics physics, SharedHaste haste)
+  BaseConductor(PerCenter<peer::Outline> outlines, Physics physics, SharedHaste haste, std::vector<CenterId> precedence)
       : outlines_(std::move(outlines)),
         physics_(physics),
         haste_(std::move(haste)),
+        precedence_(std::move(precedence)),
         ties_(match_halves(outlines_)),
         parts_(parts_of(outlines_, ties_.dead)),
         dc_lines_(match_dc_ends(outlines_, parts_)) {
@@ -82,6 +83,9 @@ class BaseConductor final : public ScriptedConductor {
     outcomes_.pop_back();
     peer::BaseResult result = join(untied);
     result.set_base_decades(base_decades_);
+    for (const CenterId center : precedence_) {
+      result.add_precedence(raw(center));
+    }
     add_untied(result);
     add_dark(result);
 
@@ -93,13 +97,13 @@ class BaseConductor final : public ScriptedConductor {
       co_return step;
     }
     if (failures > 0) {
-      Survey survey(channel);
+      Survey survey(channel, precedence_);
       const std::size_t main = co_await main_part(survey, energised_);
       if (outcomes_[main].refusal() != peer::REASON_NONE) {
         result = outcomes_[main];
       } else if (has_reached(haste_, Haste::ends_last_resorts)) {
         // An island is published as having no solution only after the whole search.
-        BaseConductor unhurried(outlines_, physics_, {});
+        BaseConductor unhurried(outlines_, physics_, {}, precedence_);
         co_return co_await unhurried.script(channel);
       }
     }
@@ -136,7 +140,7 @@ class BaseConductor final : public ScriptedConductor {
   }
 
   Task<peer::BaseResult> solve_tied(Channel& channel, const Part& part) {
-    Survey survey(channel);
+    Survey survey(channel, precedence_);
     Island island = co_await scope_out(survey, part, outlines_, physics_, std::nullopt);
     island.base_mva = base_mva_at(base_decades_);
     std::erase_if(island.scopes, [&](const auto& each) { return !part.pieces.contains(each.first); });
@@ -239,6 +243,7 @@ class BaseConductor final : public ScriptedConductor {
   PerCenter<peer::Outline> outlines_;
   Physics physics_;
   SharedHaste haste_;
+  std::vector<CenterId> precedence_;
   std::uint32_t base_decades_ = UINT32_MAX;
   bool forget_ = false;
   TieList ties_;
@@ -251,8 +256,9 @@ class BaseConductor final : public ScriptedConductor {
 
 }  // namespace
 
-std::shared_ptr<Conductor> conduct_base(PerCenter<peer::Outline> outlines, Physics physics, SharedHaste haste) {
-  return std::make_shared<BaseConductor>(std::move(outlines), physics, std::move(haste));
+std::shared_ptr<Conductor> conduct_base(PerCenter<peer::Outline> outlines, Physics physics, SharedHaste haste,
+                                        std::vector<CenterId> precedence) {
+  return std::make_shared<BaseConductor>(std::move(outlines), physics, std::move(haste), std::move(precedence));
 }
 
 }  // namespace tieline::solver

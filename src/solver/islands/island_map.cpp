@@ -147,9 +147,6 @@ IslandMap::Reach IslandMap::reach_of(int outage) const {
   if (found.changes_unsolved || (found.at_unsolved && !found.at_solved && found.islands.empty())) {
     return {.unstudied = peer::OutageResult::ISLAND_UNSOLVED};
   }
-  if (!found.at_solved && found.islands.empty()) {
-    return {.unstudied = peer::OutageResult::DE_ENERGISED};
-  }
   // One that changes nothing is asked about like any other, so that peers do not learn what is out of service.
   if (found.islands.empty() && found.first_solved) {
     return {{*found.first_solved}};

@@ -55,7 +55,8 @@ std::optional<CenterId> standing_largest(const Effect& effect, const Network& af
 }
 
 /// Sets the survivor and the scopes. False if no part has a running unit.
-Task<bool> find_survivor(Channel& channel, Effect& effect, const TieSet& lost_ties) {
+Task<bool> find_survivor(Channel& channel, Effect& effect, const TieSet& lost_ties,
+                         std::span<const CenterId> precedence) {
   const Settled& area = *effect.view->area;
   const CenterId owner = area.base()->solver->center();
   const Network network = area.network_after(effect.change, nullptr);
@@ -72,7 +73,7 @@ Task<bool> find_survivor(Channel& channel, Effect& effect, const TieSet& lost_ti
   if (parts.empty()) {
     co_return false;
   }
-  Survey survey(channel, owner, pieces);
+  Survey survey(channel, precedence, owner, pieces);
   const std::size_t main = co_await main_part(survey, parts);
   effect.survivor = std::move(parts[main]);
   const std::optional<CenterId> largest = standing_largest(effect, network, pieces);
@@ -154,7 +155,7 @@ class OutageStudy {
     }
     effect->second = {map_.view_of(number), std::move(change)};
     asked_ = number;
-    co_return co_await find_survivor(channel_, effect->second, lost_ties_);
+    co_return co_await find_survivor(channel_, effect->second, lost_ties_, area_.precedence());
   }
 
   void follow_dc_lines(std::uint32_t number, const Effect& effect) {
@@ -279,6 +280,9 @@ class OutageStudy {
     if (result().no_solution() != peer::REASON_NONE) {
       result().clear_max_tie_mismatch_pu();
       result().set_last_share(share_);
+    } else {
+      result().set_connected(
+          std::ranges::all_of(targets, [](const Target& each) { return each.outcome->result().connected(); }));
     }
     // All of the owner's states go out with the last step.
     for (peer::UsedAnswer& used : *step_.finished.mutable_used()) {
@@ -389,6 +393,7 @@ peer::OutageResult result_without_solve(const SettledArea& area, int outage, pee
   result.set_center(raw(area.whole().solver->center()));
   result.set_unstudied(unstudied);
   if (unstudied == peer::OutageResult::STUDIED) {
+    result.set_connected(true);
     result.set_max_tie_mismatch_pu(static_cast<float>(area.base_mismatch_pu()));
   } else {
     result.set_no_solution(peer::REASON_UNDETERMINED);

@@ -17,6 +17,8 @@ SettledArea::SettledArea(std::shared_ptr<const Division> division, const peer::B
     : division_(std::move(division)), base_mismatch_pu_(base.max_tie_mismatch_pu()) {
   Division::Islands found = division_->islands_in(base, detail.islands());
   island_of_bus_ = std::move(found.of_bus);
+  std::ranges::transform(base.precedence(), std::back_inserter(precedence_),
+                         [](std::uint32_t id) { return CenterId{id}; });
   for (AreaIsland& each : found.all) {
     require(positions_.emplace(each.number, static_cast<int>(islands_.size())).second, "an island is solved or not");
     OwnIsland& island = islands_.emplace_back(each.number, std::move(each.model));

@@ -39,6 +39,7 @@ class SettledArea final : public AreaBase, public std::enable_shared_from_this<S
   [[nodiscard]] const OwnIsland* island_at(Node bus) const;
   [[nodiscard]] bool is_live_in_unsolved_island(TieId tie) const { return unsolved_ties_.contains(raw(tie)); }
   [[nodiscard]] double base_mismatch_pu() const { return base_mismatch_pu_; }
+  [[nodiscard]] std::span<const CenterId> precedence() const { return precedence_; }
 
  private:
   [[nodiscard]] Reply answer_one(const peer::Question& question, AnswerId id) const;
@@ -53,6 +54,7 @@ class SettledArea final : public AreaBase, public std::enable_shared_from_this<S
   TieSet unsolved_ties_;
   peer::Equivalent equivalent_;
   double base_mismatch_pu_;
+  std::vector<CenterId> precedence_;
 };
 
 /// Says which island the states and findings are of.

@@ -13,6 +13,7 @@ using Question = peer::SurveyQuestion;
 constexpr double unlimited = std::numeric_limits<double>::infinity();
 /// At the coarsest, all loads below this look the same.
 constexpr double least_load_w = 1 << 20;
+constexpr Question::Precision finest = Question::ONE_IN_64;
 
 struct Bounds {
   double low = -unlimited;
@@ -32,14 +33,15 @@ Bounds step_around(double size, Question::Precision precision) {
   return {low, std::nextafter(low + width, 0)};
 }
 
-Bounds bounds_of(double value, const Question& question) {
-  if (question.quantity() == Question::LOAD && question.precision() == Question::FACTOR_16 && value < least_load_w) {
+/// Ranks are public, and so exact.
+Bounds bounds_of(double value, Question::Quantity quantity, Question::Precision precision) {
+  if (quantity == Question::LOAD && precision == Question::FACTOR_16 && value < least_load_w) {
     return {0, least_load_w - 1};
   }
-  if (question.precision() == Question::EXACT || !std::isnormal(value)) {
+  if (quantity == Question::REFERENCE_RANK || !std::isnormal(value)) {
     return {value, value};
   }
-  const Bounds step = step_around(std::abs(value), question.precision());
+  const Bounds step = step_around(std::abs(value), precision);
   return value > 0 ? step : Bounds{-step.high, -step.low};
 }
 
@@ -55,23 +57,24 @@ class Comparison {
     }
   }
 
+  /// The conductor's own values count no more finely than a peer's, so that it does not matter who conducts.
   void know(CenterId center, const Pieces& pieces) {
     for (const std::size_t rival : open_) {
       if (const auto found = rivals_[rival].find(center); found != rivals_[rival].end()) {
         const double value = pieces.measure(quantity_, found->second);
-        known_[rival][center] = {value, value, Question::EXACT};
+        Bounds& bounds = known_[rival][center] = bounds_of(value, quantity_, finest);
+        bounds.precision = finest;
       }
     }
   }
 
-  /// Drops the rivals that are surely less than another. True if one is left.
-  bool narrow() {
+  /// Drops the rivals that are surely less than another.
+  void narrow() {
     double surest = -unlimited;
     for (const std::size_t rival : open_) {
       surest = std::max(surest, total(rival).low);
     }
     std::erase_if(open_, [&](std::size_t rival) { return total(rival).high < surest; });
-    return open_.size() == 1;
   }
 
   /// Of the rival with the most areas, only `most_of_widest` are asked: a small part is usually outweighed by one area
@@ -100,10 +103,11 @@ class Comparison {
       for (int place = 0; place < std::ssize(list); ++place) {
         const double low = answer.lows().at(place);
         const double high = answer.highs().at(place);
-        *list[place] = {low, high, low == high ? Question::EXACT : precision};
+        *list[place] = {low, high, low == high ? finest : precision};
       }
     }
-    co_return narrow();
+    narrow();
+    co_return true;
   }
 
  private:
@@ -129,20 +133,31 @@ struct Stage {
 };
 
 std::vector<Stage> stages_for(Question::Quantity quantity) {
-  std::vector<Stage> stages{{Question::FACTOR_16}, {Question::FACTOR_2}, {Question::ONE_IN_64}, {Question::EXACT}};
+  std::vector<Stage> stages{{Question::FACTOR_16}, {Question::FACTOR_2}, {finest}};
   if (quantity == Question::LOAD) {
     stages.insert(stages.begin(), {{Question::FACTOR_16, 0}, {Question::FACTOR_16, 1}});
   }
   return stages;
 }
 
+bool are_in_one_center(const std::vector<PieceNames>& rivals, const std::vector<std::size_t>& open) {
+  const CenterId center = rivals[open.front()].begin()->first;
+  return std::ranges::all_of(
+      open, [&](std::size_t rival) { return rivals[rival].size() == 1 && rivals[rival].contains(center); });
+}
+
 }  // namespace
 
 peer::SurveyAnswer answer_survey(const Pieces& pieces, const Question& question) {
   peer::SurveyAnswer answer;
+  if (question.precision() == Question::CHOICE) {
+    answer.set_chosen(pieces.greatest(question));
+    return answer;
+  }
   for (const Question::Group& group : question.groups()) {
     const std::vector<std::uint32_t> names(group.pieces().begin(), group.pieces().end());
-    const Bounds bounds = bounds_of(pieces.measure(question.quantity(), names), question);
+    const Bounds bounds =
+        bounds_of(pieces.measure(question.quantity(), names), question.quantity(), question.precision());
     answer.add_lows(bounds.low);
     answer.add_highs(bounds.high);
   }
@@ -155,7 +170,10 @@ Task<std::size_t> Survey::greatest(const std::vector<PieceNames>& rivals, Questi
   std::vector<std::size_t> owners(rivals.size());
   std::iota(owners.begin(), owners.end(), 0);
   std::vector<std::size_t> open = owners;
-  for (int quantity = first; quantity <= Question::Quantity_MAX && open.size() > 1; ++quantity) {
+  const auto is_settled = [&] { return open.size() == 1 || are_in_one_center(entrants, open); };
+  Question::Quantity quantity = first;
+  for (int next = first; next <= Question::Quantity_MAX && !is_settled(); ++next) {
+    quantity = static_cast<Question::Quantity>(next);
     if (quantity == Question::LARGEST_PMAX) {
       for (const std::size_t rival : std::exchange(open, {})) {
         for (const auto& share : rivals[rival]) {
@@ -165,18 +183,47 @@ Task<std::size_t> Survey::greatest(const std::vector<PieceNames>& rivals, Questi
         }
       }
     }
-    Comparison comparison(entrants, open, static_cast<Question::Quantity>(quantity));
+    Comparison comparison(entrants, open, quantity);
     if (self_) {
       comparison.know(*self_, *own_);
     }
-    bool is_decided = comparison.narrow();
-    for (const Stage stage : stages_for(static_cast<Question::Quantity>(quantity))) {
-      if (!is_decided) {
-        is_decided = co_await comparison.refine(channel_, stage.precision, stage.most_of_widest);
+    comparison.narrow();
+    for (const Stage stage : stages_for(quantity)) {
+      if (!is_settled()) {
+        co_await comparison.refine(channel_, stage.precision, stage.most_of_widest);
       }
     }
   }
-  co_return owners[open.front()];
+  const std::size_t winner = co_await choose(entrants, std::move(open), quantity);
+  co_return owners[winner];
+}
+
+Task<std::size_t> Survey::choose(const std::vector<PieceNames>& rivals, std::vector<std::size_t> open,
+                                 Question::Quantity first) {
+  std::vector<CenterId> centers;
+  for (const std::size_t rival : open) {
+    std::ranges::transform(rivals[rival], std::back_inserter(centers), &PieceNames::value_type::first);
+  }
+  const CenterId chooser = std::ranges::min(centers, {}, [this](CenterId center) {
+    return std::pair(std::ranges::find(precedence_, center) - precedence_.begin(), center);
+  });
+  std::erase_if(open, [&](std::size_t rival) { return !rivals[rival].contains(chooser); });
+  if (open.size() == 1) {
+    co_return open.front();
+  }
+  Question question;
+  question.set_quantity(first);
+  question.set_precision(Question::CHOICE);
+  for (const std::size_t rival : open) {
+    const std::vector<std::uint32_t>& pieces = rivals[rival].at(chooser);
+    question.add_groups()->mutable_pieces()->Assign(pieces.begin(), pieces.end());
+  }
+  if (chooser == self_) {
+    co_return open[own_->greatest(question)];
+  }
+  *channel_.questions[chooser].mutable_survey() = std::move(question);
+  co_await channel_.exchange();
+  co_return open.at(channel_.answers->at(chooser).survey().chosen());
 }
 
 }  // namespace tieline::solver

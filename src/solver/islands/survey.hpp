@@ -1,10 +1,12 @@
 #pragma once
 
 // Compares loads or units across areas, where connectivity cannot decide. They are not boundary quantities, so areas
-// give bounds, and are asked for closer ones only while their part may still win.
+// give bounds, and are asked for closer ones only while their part may still win. What one part in 64 does not tell
+// apart counts as equal, and the federation's public order of the centers decides.
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "solver/area/pieces.hpp"
@@ -19,15 +21,22 @@ peer::SurveyAnswer answer_survey(const Pieces& pieces, const peer::SurveyQuestio
 
 class Survey {
  public:
-  explicit Survey(Channel& channel) : channel_(channel) {}
+  /// `precedence` is as in the federation's settings, and must outlive this.
+  Survey(Channel& channel, std::span<const CenterId> precedence) : channel_(channel), precedence_(precedence) {}
   /// For a conductor that has its own area at hand.
-  Survey(Channel& channel, CenterId self, const Pieces& own) : channel_(channel), self_(self), own_(&own) {}
+  Survey(Channel& channel, std::span<const CenterId> precedence, CenterId self, const Pieces& own)
+      : channel_(channel), precedence_(precedence), self_(self), own_(&own) {}
 
   /// The position of the greatest by `first`, and among equals by the quantities after it.
   Task<std::size_t> greatest(const std::vector<PieceNames>& rivals, peer::SurveyQuestion::Quantity first);
 
  private:
+  /// Of the centers in the open rivals, the first in order chooses among those that it has a part in.
+  Task<std::size_t> choose(const std::vector<PieceNames>& rivals, std::vector<std::size_t> open,
+                           peer::SurveyQuestion::Quantity first);
+
   Channel& channel_;
+  std::span<const CenterId> precedence_;
   std::optional<CenterId> self_;
   const Pieces* own_ = nullptr;
 };

@@ -84,6 +84,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"Equivalent.admittances_pu", halves},
       {"BaseResult.disputed_ties", ties},
       {"BaseResult.answers", centers},
+      {"BaseResult.precedence", centers},
       {"BaseResult.suspect_centers", centers},
       {"BaseResult.ties", ties},
       {"BatchQuestion.keys", outages},
