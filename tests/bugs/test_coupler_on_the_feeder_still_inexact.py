@@ -1,7 +1,7 @@
 """A solved outage is within 1e-4 pu of exact, even on a feeder of kilowatts that has a coupler of no impedance."""
 
 import numpy as np
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from tiny_feeder import FIRST_CABLE, assessments
 
 OUTAGES = [f"branch-{FIRST_CABLE + cable}" for cable in (0, 7)]
@@ -19,7 +19,6 @@ def voltages_with(program, folder, coupler_pu):
     }
 
 
-@open_bug("coupler-on-the-feeder-still-inexact")
 def test_a_coupler_to_an_idle_bus_changes_no_voltage(program, tmp_path):
     """Where the last step ends decides the error, so there are many loadings."""
     exact, read = voltages_with(program, tmp_path / "exact", 0.01), voltages_with(program, tmp_path / "stiff", 0)

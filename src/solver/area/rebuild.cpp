@@ -48,7 +48,9 @@ class Reading {
     const Interior start = factored(standing_at(base_.state));
     Interior interior = standing_at(first_step(start), start.tangent());
     if (interior.converge()) {
-      interior = refined(std::move(interior));
+      if (std::optional<Interior> closer = refined(interior)) {
+        interior = std::move(*closer);
+      }
       if (std::ranges::all_of(gaps_of(interior), is_negligible) || settle(interior)) {
         return interior;
       }
@@ -66,19 +68,6 @@ class Reading {
   static Interior factored(Interior interior) {
     interior.refactor();
     return interior;
-  }
-
-  /// The rounding at a link of no impedance widens the tolerance of every bus, also on a feeder where so little power
-  /// moves a voltage far. One more Newton step takes that error away.
-  static Interior refined(Interior balanced) {
-    const double tenfold_pu = 10 * balanced.residual_pu();
-    if (balanced.packed().impedance.narrowed(tenfold_pu) == tenfold_pu) {
-      return balanced;
-    }
-    Interior closer = factored(balanced);
-    closer.take(closer.response(closer.residuals()), -1);
-    closer.evaluate();
-    return closer.is_balanced() ? closer : balanced;
   }
 
   /// Version 0.3.0 stored no sketch that tells twin roots apart. It tried whether these very steps lead back.
@@ -211,6 +200,27 @@ class Reading {
 };
 
 }  // namespace
+
+std::optional<Interior> refined(const Interior& balanced) {
+  constexpr int most_steps = 2;
+  std::optional<Interior> best;
+  for (int step = 0; step < most_steps; ++step) {
+    const Interior& present = best ? *best : balanced;
+    if (const double tenfold_pu = 10 * present.residual_pu();
+        present.packed().impedance.narrowed(tenfold_pu) == tenfold_pu) {
+      break;
+    }
+    Interior closer = present;
+    closer.refactor();
+    closer.take(closer.response(closer.residuals()), -1);
+    closer.evaluate();
+    if (!closer.is_balanced()) {
+      break;
+    }
+    best = std::move(closer);
+  }
+  return best;
+}
 
 Interior rebuild(const Settled& area, const center::OutageState& saved, double rotation_rad) {
   const BaseSolution& base = *area.base();

@@ -7,6 +7,10 @@
 
 namespace tieline::solver {
 
+/// The rounding at a link of no impedance widens the tolerance of every bus, also on a feeder where so little power
+/// moves a voltage far. Further Newton steps take that error away. Empty where there is none to speak of.
+std::optional<Interior> refined(const Interior& balanced);
+
 /// The area after an outage. `rotation_rad` is that of its result. It throws rather than give another state.
 Interior rebuild(const Settled& area, const center::OutageState& saved, double rotation_rad);
 

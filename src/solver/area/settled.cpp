@@ -258,12 +258,14 @@ PathPoint Settled::start(const Change& change, const peer::Scope& scope) const {
   return point;
 }
 
-center::Detail Settled::conclude(const Interior& interior, const Change& change, const peer::PathQuestion& question,
+center::Detail Settled::conclude(const Interior& reached, const Change& change, const peer::PathQuestion& question,
                                  peer::PathAnswer& answer) const {
+  const bool is_solution = question.tangent().empty() && !reached.problem().scope.has_share();
+  const std::optional<Interior> closer = is_solution ? refined(reached) : std::nullopt;
+  const Interior& interior = closer ? *closer : reached;
   const Network& network = *interior.problem().network;
   const OutageKey key{question.outage()};
   center::OutageFindings findings;
-  const bool is_solution = question.tangent().empty() && !interior.problem().scope.has_share();
   if (is_solution) {
     findings = find_violations(network, interior.state(), interior.voltages(), base_->thresholds);
   } else if (!question.tangent().empty()) {

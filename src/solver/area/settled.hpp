@@ -44,7 +44,7 @@ class Settled {
   /// Where the path of an outage begins. `change` is empty unless this area owns it.
   [[nodiscard]] PathPoint start(const Change& change, const peer::Scope& scope) const;
   /// For a solution, or the last state before the question's nose: completes the answer, and gives its private side.
-  center::Detail conclude(const Interior& interior, const Change& change, const peer::PathQuestion& question,
+  center::Detail conclude(const Interior& reached, const Change& change, const peer::PathQuestion& question,
                           peer::PathAnswer& answer) const;
 
   /// The equations after `change`, within `scope` if there is one, starting from the base solution.
