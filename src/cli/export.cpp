@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "base/file.hpp"
 #include "base/files.hpp"
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
@@ -86,7 +87,8 @@ void write_tables(Json area, const Json& solution, const fs::path& folder) {
       }
     }
   }
-  if (fs::create_directories(folder)) {
+  if (!fs::is_directory(folder)) {
+    create_synced_folders(folder);
     fs::permissions(folder, fs::perms::owner_all);
   }
   // Only one table names its solution, so a failure part of the way must not leave those of two.
@@ -111,7 +113,7 @@ void write_tables(Json area, const Json& solution, const fs::path& folder) {
     write_file(draft_of(table), text, FileMode::owner_only);
   }
   for (const auto& [table, columns] : tables()) {
-    fs::rename(draft_of(table), folder / (table + ".csv"));
+    rename_synced(draft_of(table), folder / (table + ".csv"));
   }
 }
 

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/check.hpp"
+#include "base/file.hpp"
 #include "base/files.hpp"
 #include "cli/center_folder.hpp"
 #include "cli/commands.hpp"
@@ -181,7 +182,7 @@ void run_pack(const fs::path& folder, std::uint32_t index, const fs::path& out) 
   const std::string charter = read_file(federation_file_of(folder));
 
   const fs::path packed = node::center_folder(out, card.center.name);
-  fs::create_directories(packed / keys);
+  create_synced_folders(packed / keys);
   fs::permissions(packed, fs::perms::owner_all);
   for (const auto& [file, text] : files) {
     write_file(packed / file, text, FileMode::owner_only);

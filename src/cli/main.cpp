@@ -1,7 +1,10 @@
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <cerrno>
 #include <cstdio>
 #include <exception>
+#include <system_error>
 
 #include "base/check.hpp"
 #include "cli/commands.hpp"
@@ -68,6 +71,14 @@ ExitCode run(int count, char** arguments) {
   return ExitCode::success;
 }
 
+/// It may go to a file on a network share, which tells of a write that failed only at a close.
+void require_output_written() {
+  const bool flushed = std::fflush(stdout) == 0 && std::ferror(stdout) == 0;
+  if (const int copy = ::dup(STDOUT_FILENO); !flushed || (copy >= 0 && ::close(copy) != 0)) {
+    throw std::system_error(errno, std::generic_category(), "cannot write the output");
+  }
+}
+
 int fail(const std::exception& error, ExitCode code) {
   std::fprintf(stderr, "tieline: %s\n", error.what());
   return static_cast<int>(code);
@@ -80,7 +91,9 @@ int main(int count, char** arguments) {
   using tieline::cli::ExitCode;
   std::setvbuf(stdout, nullptr, _IOLBF, 0);  // Progress must show through a pipe too.
   try {
-    return static_cast<int>(tieline::cli::run(count, arguments));
+    const ExitCode code = tieline::cli::run(count, arguments);
+    tieline::cli::require_output_written();
+    return static_cast<int>(code);
   } catch (const tieline::cli::Exit& exit) {
     return static_cast<int>(exit.code);
   } catch (const tieline::InputError& error) {

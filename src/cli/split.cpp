@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "base/check.hpp"
+#include "base/file_batch.hpp"
 #include "base/files.hpp"
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
@@ -18,6 +19,7 @@
 #include "grid/outages.hpp"
 #include "grid/study.hpp"
 #include "node/provision.hpp"
+#include "store/file.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -42,7 +44,12 @@ class Draft {
  public:
   explicit Draft(fs::path federation) : federation_(std::move(federation)) {
     std::error_code error;
-    made_federation_ = fs::create_directories(federation_, error);
+    made_federation_ = !fs::exists(federation_, error);
+    try {
+      create_synced_folders(federation_);
+    } catch (const std::system_error& failure) {
+      error = failure.code();
+    }
     std::string name = federation_ / ".draft-XXXXXX";
     if (error || ::mkdtemp(name.data()) == nullptr) {
       throw InputError(fmt::format("cannot write in {}: {}", federation_.string(),
@@ -66,8 +73,10 @@ class Draft {
 
   /// Of two splits that race, the second fails at the first step, since a folder with content is never replaced.
   void finish() const {
-    fs::rename(folder_ / "centers", federation_ / "centers");
-    fs::rename(node::federation_file(folder_), node::federation_file(federation_));
+    rename_synced(folder_ / "centers", federation_ / "centers");
+    rename_synced(node::federation_file(folder_), node::federation_file(federation_));
+    fs::remove(folder_);
+    store::require(sync_path(federation_), federation_);
   }
 
  private:
@@ -117,16 +126,17 @@ void write_models(const fs::path& folder, const Models& models) {
     const fs::path home = node::center_folder(folder, center_name(center));
     write_file(home / "model.m", grid::write_matpower(model.grid, "The private model of " + center_name(center) + "."));
     write_file(home / "contingencies.csv", grid::write_outages(model.outages, model.grid));
-    fs::create_directory(home / "snapshots");
+    create_synced_folders(home / "snapshots");
   }
 }
 
 void write_snapshots(const fs::path& folder, const grid::Study& study, const Models& models) {
+  FileBatch files;
   const auto write = [&](SnapshotId id, const grid::Snapshot& snapshot) {
     for (const auto& [center, model] : models) {
-      write_file(node::center_folder(folder, center_name(center)) / "snapshots" / fmt::format("{}.csv", raw(id)),
-                 grid::write_snapshot(grid::split_snapshot(study.grid, snapshot, model.grid), model.grid,
-                                      grid::Coverage::whole));
+      files.write(node::center_folder(folder, center_name(center)) / "snapshots" / fmt::format("{}.csv", raw(id)),
+                  grid::write_snapshot(grid::split_snapshot(study.grid, snapshot, model.grid), model.grid,
+                                       grid::Coverage::whole));
     }
   };
   if (study.snapshots.empty()) {
@@ -141,6 +151,7 @@ void write_snapshots(const fs::path& folder, const grid::Study& study, const Mod
       fmt::print(stderr, "Split {} of {} snapshots\n", written, study.snapshots.size());
     }
   }
+  files.finish();
 }
 
 void print_summary(const Models& models, const SplitOptions& options) {

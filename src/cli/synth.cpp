@@ -8,6 +8,8 @@
 
 #include "base/check.hpp"
 #include "base/digest.hpp"
+#include "base/file.hpp"
+#include "base/file_batch.hpp"
 #include "base/files.hpp"
 #include "cli/commands.hpp"
 #include "grid/matpower.hpp"
@@ -50,9 +52,10 @@ void write_study(const fs::path& folder, const synth::Options& options) {
   require_replaceable(folder);
   fmt::print("Drawing {} buses in {} areas with {} ties\n", options.buses, options.areas, options.ties);
   const synth::Study study = synth::make_study(options);
-  const auto write = [&](const fs::path& name, std::string_view text) { write_file(folder / name, text); };
+  FileBatch files;
+  const auto write = [&](const fs::path& name, std::string_view text) { files.write(folder / name, text); };
   fs::remove_all(folder / "snapshots");
-  fs::create_directories(folder / "snapshots");
+  create_synced_folders(folder / "snapshots");
   write("case.m", grid::write_matpower(study.grid, "Made by tieline synth. It describes no real grid."));
   write("contingencies.csv", grid::write_outages(study.outages, study.grid));
   for (int number = 1; number <= options.snapshots; ++number) {
@@ -62,7 +65,8 @@ void write_study(const fs::path& folder, const synth::Options& options) {
       fmt::print("Wrote {} of {} snapshots\n", number, options.snapshots);
     }
   }
-  write(digest_file, digest_of_study(folder));
+  files.finish();
+  write_file(folder / digest_file, digest_of_study(folder));
   fmt::print("Wrote {}: {} branches, {} generators, {} outages{}, {} snapshots\n", folder.string(),
              study.grid.branches.size(), study.grid.generators.size(), study.outages.size(),
              std::ssize(study.outages) < options.contingencies ? " (one for every element)" : "", options.snapshots);

@@ -52,7 +52,7 @@ Owner owner_in(const DataConfig& config) {
 
 /// Nothing if the file is missing or damaged. Damage must not lock a replica out of its own folder.
 std::optional<Owner> named_owner(const DataConfig& config) {
-  const std::string text = store::File(config.data_dir / owner_file, O_RDONLY).read().value_or("").substr(0, 1000);
+  const std::string text = File(config.data_dir / owner_file, O_RDONLY).read().value_or("").substr(0, 1000);
   std::smatch match;
   if (!std::regex_search(text, match, std::regex(R"(^replica (\S+)\ncenter-key (\S+)\nfounders (\S+)\n)"))) {
     return std::nullopt;
@@ -97,7 +97,7 @@ std::optional<bool> holds_own_content(const DataConfig& config, const Disk& disk
     if (content.empty()) {
       continue;
     }
-    const store::File file(store::blob_path(config.data_dir / "blobs", store::to_digest(content)), O_RDONLY);
+    const File file(store::blob_path(config.data_dir / "blobs", store::to_digest(content)), O_RDONLY);
     const std::optional<Blob> blob = store::unpack_blob(file.read().value_or(""));
     if (blob && blob->digest.bytes() == content) {
       if (store::snapshot_of(record) ? has_own_salt<center::Submission>(config, *blob)

@@ -11,11 +11,11 @@
 #include <sstream>
 
 #include "base/check.hpp"
+#include "base/file.hpp"
 #include "node/certificates.hpp"
 #include "node/charter.hpp"
 #include "node/replace_file.hpp"
 #include "node/toml_table.hpp"
-#include "store/file.hpp"
 
 namespace tieline::node {
 namespace {
@@ -50,8 +50,8 @@ unsigned find_free_ports(unsigned count) {
 }
 
 void write_credential(const fs::path& stem, const Credential& credential) {
-  replace_file(stem.string() + ".pem", credential.certificate_pem);
-  replace_file(stem.string() + ".key", credential.private_key_pem, FileMode::owner_only);
+  replace_files({{stem.string() + ".pem", credential.certificate_pem},
+                 {stem.string() + ".key", credential.private_key_pem, FileMode::owner_only}});
 }
 
 std::string replica_settings(const Center& center, std::uint32_t index, const Place& place,
@@ -160,7 +160,7 @@ Card provision_center(const fs::path& folder, const Center& center, std::span<co
   if (fs::exists(keys)) {
     throw InputError(fmt::format("{}: this center has keys already, and they are not replaced", keys.string()));
   }
-  store::create_synced_folders(keys);
+  create_synced_folders(keys);
   fs::permissions(folder, fs::perms::owner_all);
   replace_file(keys / "center.key", make_secret() + "\n", FileMode::owner_only);
   renew_tokens(folder);

@@ -2,23 +2,31 @@
 
 #include <unistd.h>
 
-#include "store/file.hpp"
+#include "base/file.hpp"
 
 namespace tieline::node {
 
 void replace_file(const std::filesystem::path& file, std::string_view text, FileMode mode) {
-  const std::filesystem::path draft = file.string() + ".new" + std::to_string(::getpid());
+  replace_files({{file, text, mode}});
+}
+
+void replace_files(std::initializer_list<Replacement> replacements) {
+  const auto draft_of = [](const Replacement& each) {
+    return each.file.string() + ".new" + std::to_string(::getpid());
+  };
   try {
-    write_file(draft, text, mode);
-    store::require(store::sync_path(draft), file);
-    std::filesystem::rename(draft, file);
+    for (const Replacement& each : replacements) {
+      write_file(draft_of(each), each.text, each.mode);
+    }
+    for (const Replacement& each : replacements) {
+      rename_synced(draft_of(each), each.file);
+    }
   } catch (...) {
-    std::error_code ignored;
-    std::filesystem::remove(draft, ignored);
+    for (std::error_code ignored; const Replacement& each : replacements) {
+      std::filesystem::remove(draft_of(each), ignored);
+    }
     throw;
   }
-  // Until this, a power cut can undo the renaming.
-  store::require(store::sync_path(std::filesystem::absolute(file).parent_path()), file);
 }
 
 }  // namespace tieline::node

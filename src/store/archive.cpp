@@ -19,8 +19,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// A sync for each small blob would take hours, and one for all would free no room until the end.
-constexpr std::size_t blobs_per_sync = 1024;
+/// A wait for each small blob would take hours, and one for all would free no room until the end.
+constexpr std::size_t blobs_per_batch = 1024;
 
 bool is_linked(const Folders& folders) {
   return fs::is_symlink(folders.archive);
@@ -93,19 +93,22 @@ void prepare(const fs::path& data, const fs::path& archive, std::string_view own
   fs::remove_all(draft);
   fs::create_directory(draft);
   fs::permissions(draft, fs::perms::owner_all);
-  copy_rows(data, draft);
   try {
+    copy_rows(data, draft);
     if (const std::unique_ptr<Database> archived = earlier_rows(archive)) {
-      Database present(draft / "rows.db", Database::Access::amend);
-      require_same_ledger(*archived, present);
-      carry_over_records(*archived, present);
+      auto present = std::make_unique<Database>(draft / "rows.db", Database::Access::amend);
+      require_same_ledger(*archived, *present);
+      carry_over_records(*archived, *present);
+      present.reset();
+      read_back_rows(draft);
     }
+    FileBatch files = files_of_a_copy();
+    files.write(draft / archive_owner_file, owner);
+    files.finish();
   } catch (...) {
     fs::remove_all(draft);
     throw;
   }
-  write_file(draft / archive_owner_file, owner, FileMode::owner_only);
-  require(File(draft, O_RDONLY).sync_everything(), draft);
   move_up(draft, {archive_owner_file, "rows.db", "format"});
   create_blob_folders(archive / "blobs");
 }
@@ -142,7 +145,7 @@ class Move {
         }
       }
       moved_.snapshots += is_moving ? 1 : 0;
-      if (batch_.size() >= blobs_per_sync) {
+      if (batch_.size() >= blobs_per_batch) {
         finish_batch();
       }
     });
@@ -166,7 +169,7 @@ class Move {
       // A sound file may be the only copy, and is never cut. Writing it again makes up for a sync that failed.
       const std::optional<std::string> sound = read_packed(archive_, digest);
       const fs::path target = blob_path(archive_ / "blobs", digest);
-      require(File(target, sound ? O_WRONLY : O_WRONLY | O_CREAT | O_TRUNC).write(sound ? *sound : *packed), target);
+      sound ? files_.write_again(target, *sound) : files_.write(target, *packed);
       batch_.emplace_back(digest, packed->size());
       return true;
     }
@@ -174,13 +177,8 @@ class Move {
   }
 
   void finish_batch() {
-    require(File(archive_, O_RDONLY).sync_everything(), archive_);
+    files_.finish();
     for (const auto& [digest, bytes] : batch_) {
-      const fs::path copy = blob_path(archive_ / "blobs", digest);
-      require(File(copy, O_RDONLY).drop_cache(), copy);
-      if (!read_packed(archive_, digest)) {
-        throw std::runtime_error(fmt::format("{} does not read back as it was written", copy.string()));
-      }
       if (!staying_.contains(digest) && fs::remove(blob_path(data_ / "blobs", digest))) {
         ++moved_.blobs;
         moved_.bytes += bytes;
@@ -194,6 +192,7 @@ class Move {
   fs::path archive_;
   Task made_room_;
   std::unique_ptr<Database> present_;
+  FileBatch files_ = files_of_a_copy();
   bool outdated_ = false;
   std::set<Digest> staying_;
   std::set<Digest> in_both_;

@@ -1,6 +1,5 @@
 #include "store/backup.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
@@ -51,14 +50,11 @@ Copied copy_whole(const CopyPlan& plan, const fs::path& destination,
   try {
     Copied copied = copy_rows_and_blobs(plan, draft);
     finish(draft, copied);
-    // A sync for each of many small blobs would take minutes.
-    require(File(draft, O_RDONLY).sync_everything(), draft);
     if (in_place) {
       // Without `format` it is no backup, and without rows it is an empty disk.
       move_up(draft, {"blobs", charter_copy, owner_file, "rows.db", "format"});
     } else {
-      fs::rename(draft, to);
-      require(sync_path(to.parent_path()), to);
+      rename_synced(draft, to);
     }
     return copied;
   } catch (...) {
@@ -83,8 +79,10 @@ Copied back_up(const Folders& folders, const fs::path& backup, std::string_view 
           "archive, if any, is in reach. If no replica has them, pass --allow-incomplete {}",
           describe_incomplete(copied), copied.incomplete.size()));
     }
-    write_file(copy / charter_copy, charter, FileMode::owner_only);
-    write_file(copy / owner_file, owner, FileMode::owner_only);
+    FileBatch files = files_of_a_copy();
+    files.write(copy / charter_copy, charter);
+    files.write(copy / owner_file, owner);
+    files.finish();
   });
 }
 

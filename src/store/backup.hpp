@@ -9,8 +9,9 @@
 
 namespace tieline::store {
 
-// Both fill a new or empty folder, whose rows appear whole and synced, or not at all. `owner` names the replica: a
-// replica's votes must never be restored as another's. Both throw InputError for a folder that will not do.
+// Both fill a new or empty folder, whose rows appear once every file is synced and read back, or never. `owner` names
+// the replica: a replica's votes must never be restored as another's. Both throw InputError for a folder that will not
+// do.
 
 /// A backup's copy of the charter that it was given. The first one is in no record.
 constexpr std::string_view charter_copy = "federation.toml";

@@ -38,14 +38,15 @@ bool BlobFiles::put(const Blob& blob) const {
   const BlobFile found = find(blob.digest);
   const bool sound = found.state == BlobFile::State::sound;
   const fs::path target = found.state == BlobFile::State::unreadable ? fs::path(path) += ".new" : path;
-  const File file(target, sound ? O_WRONLY : O_WRONLY | O_CREAT | O_TRUNC);
+  File file(target, sound ? O_WRONLY : O_WRONLY | O_CREAT | O_TRUNC);
+  const bool opened = file.is_open();
   const auto write = [&file](std::string_view bytes) { return file.write(bytes); };
-  const bool synced = (sound ? write(found.packed) : compress(*blob.content, write)) && file.sync();
+  const bool synced = (sound ? write(found.packed) : compress(*blob.content, write)) && file.sync_and_close();
   if (synced && (target == path || std::rename(target.c_str(), path.c_str()) == 0) && sync_path(path.parent_path())) {
     return true;
   }
   spdlog::error("cannot write {}: {}", path.string(), std::generic_category().message(errno));
-  if (file.is_open() && !sound) {
+  if (opened && !sound) {
     std::remove(target.c_str());
   }
   return false;
@@ -139,7 +140,7 @@ void create_blob_folders(const fs::path& folder) {
   for (const fs::path& each : blob_folders(folder)) {
     fs::create_directory(each, folder);
   }
-  require(sync_path(folder), folder);
+  require(sync_path(folder) && sync_path(folder.parent_path()), folder);
 }
 
 fs::path blob_path(const fs::path& folder, const Digest& digest) {

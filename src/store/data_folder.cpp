@@ -43,8 +43,8 @@ std::string format_in(const fs::path& path) {
 void settle_format(const fs::path& path) {
   if (const std::string format = format_in(path); format != format_version) {
     // Writing over the earlier number needs no room on a full disk.
-    const File file(path, O_WRONLY | O_CREAT | (format.empty() ? O_TRUNC : 0));
-    require(file.write(fmt::format("tieline-store {}\n", format_version)) && file.sync(), path);
+    File file(path, O_WRONLY | O_CREAT | (format.empty() ? O_TRUNC : 0));
+    require(file.write(fmt::format("tieline-store {}\n", format_version)) && file.sync_and_close(), path);
   }
 }
 
@@ -79,7 +79,7 @@ void set_aside(const fs::path& folder, const std::string& name) {
     target.replace_filename(fmt::format("{}.{}", name, count));
   }
   if (fs::exists(folder / name)) {
-    fs::rename(folder / name, target);
+    rename_synced(folder / name, target);
     spdlog::error("{} is set aside as {}; this replica copies what it lacks from its siblings", name, target.string());
   }
 }

@@ -27,8 +27,7 @@ void move_up(const fs::path& draft, std::initializer_list<std::string_view> name
   const fs::path folder = draft.parent_path();
   for (const std::string_view name : names) {
     if (fs::exists(draft / name)) {
-      fs::rename(draft / name, folder / name);
-      require(sync_path(folder), folder);
+      rename_synced(draft / name, folder / name);
     }
   }
   fs::remove_all(draft);

@@ -1,5 +1,7 @@
 #include "store/stored.hpp"
 
+#include <fcntl.h>
+
 #include "store/blob_files.hpp"
 #include "store/data_folder.hpp"
 #include "store/rows.hpp"
@@ -18,12 +20,25 @@ std::optional<std::string> read_packed(const Folders& folders, const Digest& dig
   return packed || folders.archive.empty() ? std::move(packed) : read_packed(folders.archive, digest);
 }
 
+FileBatch files_of_a_copy() {
+  return FileBatch(FileMode::owner_only, FileBatch::Check::read_back);
+}
+
 std::unique_ptr<Database> copy_rows(const fs::path& from, const fs::path& to) {
   fs::remove(to / "rows.db");
   read_rows(from)->copy_to(to / "rows.db");
   fs::permissions(to / "rows.db", fs::perms::owner_read | fs::perms::owner_write);
-  fs::copy_file(from / "format", to / "format", fs::copy_options::overwrite_existing);
-  std::unique_ptr<Database> copy = read_rows(to);
+  FileBatch files = files_of_a_copy();
+  files.write(to / "format", read_file(from / "format"));
+  files.finish();
+  return read_back_rows(to);
+}
+
+std::unique_ptr<Database> read_back_rows(const fs::path& folder) {
+  const fs::path file = folder / "rows.db";
+  // SQLite takes no notice of a close that fails.
+  require(sync_path(file) && File(file, O_RDONLY).drop_cache(), file);
+  std::unique_ptr<Database> copy = read_rows(folder);
   copy->verify();
   return copy;
 }

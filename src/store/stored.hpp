@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "base/file_batch.hpp"
 #include "store/database.hpp"
 #include "store/record.hpp"
 
@@ -24,8 +25,12 @@ std::optional<std::string> read_packed(const std::filesystem::path& folder, cons
 /// From the data folder, or else the archive. Blobs move only in that direction, so none is missed on its way.
 std::optional<std::string> read_packed(const Folders& folders, const Digest& digest);
 
-/// Writes the rows of the folder `from`, as of one moment, over any in `to`, and opens that copy, checked.
+/// Writes the files of a backup, a restoring or an archive.
+FileBatch files_of_a_copy();
+/// Writes the rows of the folder `from`, as of one moment, over any in `to`, and reads that copy back.
 std::unique_ptr<Database> copy_rows(const std::filesystem::path& from, const std::filesystem::path& to);
+/// Syncs the rows of a copy, which must be closed, and opens them once the disk has given them back sound.
+std::unique_ptr<Database> read_back_rows(const std::filesystem::path& folder);
 /// An empty record, if there is none.
 Record read_record(Database& rows, const std::string& name);
 /// The models first, and then the snapshots from the highest ID down.

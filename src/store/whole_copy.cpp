@@ -1,6 +1,5 @@
 #include "store/whole_copy.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -126,6 +125,7 @@ class Copy {
     if (!open.empty()) {
       copy_unnamed_blobs();
     }
+    files_.finish();
     copied_.incomplete = describe(open);
     return copied_;
   }
@@ -193,7 +193,7 @@ class Copy {
       packed = read_packed(plan_.already_archived, digest);
     }
     if (packed) {
-      require(File(target, O_WRONLY | O_CREAT).write(*packed), target);
+      files_.write(target, *packed);
       ++copied_.blobs;
     }
     return packed.has_value();
@@ -201,6 +201,7 @@ class Copy {
 
   const CopyPlan& plan_;
   fs::path to_;
+  FileBatch files_ = files_of_a_copy();
   std::unique_ptr<Database> rows_;
   std::optional<Clock::time_point> give_up_;
   std::set<std::string> given_up_;

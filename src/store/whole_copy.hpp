@@ -47,7 +47,8 @@ struct CopyPlan {
 /// it.
 void interrupt_copies();
 
-/// Copies the rows as of one moment into the empty folder `to`, and then the blobs that they name. Syncs nothing.
+/// Copies the rows as of one moment into the empty folder `to`, and then the blobs that they name. All of it
+/// is synced and read back.
 Copied copy_rows_and_blobs(const CopyPlan& plan, const std::filesystem::path& to);
 
 }  // namespace tieline::store

@@ -11,16 +11,16 @@ from shims import build_shim
 from harness.replica import wait_until
 
 STOPS_ONCE_IT_HAS_COPIED_THE_ROWS = """
+#include <fcntl.h>
 #include <signal.h>
-#include <sys/syscall.h>
-#include <unistd.h>
+#include <stdio.h>
 
-int syncfs(int file) {
+int rename(const char* from, const char* to) {
   static int calls;
   if (calls++ == 0) {
     raise(SIGSTOP);
   }
-  return syscall(SYS_syncfs, file);
+  return renameat(AT_FDCWD, from, AT_FDCWD, to);
 }
 """
 

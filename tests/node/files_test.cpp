@@ -4,8 +4,8 @@
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
+#include "base/file.hpp"
 #include "node/harness.hpp"
-#include "store/file.hpp"
 
 namespace tieline::node::harness {
 namespace {
@@ -20,7 +20,7 @@ TEST(Files, ASecretNarrowsTheModeOfAnOldFileButNotOfAPipe) {
   ASSERT_EQ(mkfifo(pipe.c_str(), 0), 0);
   for (const fs::path& path : {file, pipe}) {
     fs::permissions(path, fs::perms{0644});
-    const store::File reader(path, O_RDONLY | O_NONBLOCK);
+    const File reader(path, O_RDONLY | O_NONBLOCK);
     write_file(path, "secret", FileMode::owner_only);
   }
   EXPECT_EQ(fs::status(file).permissions(), fs::perms{0600});

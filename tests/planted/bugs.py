@@ -155,7 +155,7 @@ BUGS = (
     Bug(
         "skipped-fsync-of-blob",
         "src/store/blob_files.cpp",
-        "&& file.sync()",
+        "&& file.sync_and_close()",
         "",
         (gtest("real disk", "store", "Real*"),),
     ),
