@@ -72,6 +72,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Agreeing on removal](agreeing-on-removal.md) | What keeps one mistyped limit from erasing a center's history? |
 | [A disk that fills](a-disk-that-fills.md) | How many days are left, and where do old solutions go? |
 | [Reads that never go backwards](reads-that-never-go-backwards.md) | How does `latest` rise, whichever replica is asked? |
+| [Writing files durably](writing-files-durably.md) | Why did a backup to a full share pass, and what does a sync of every file cost? |
 
 ## The node
 
