@@ -13,7 +13,10 @@ class NarrowRanges : public ::testing::TestWithParam<int> {
  protected:
   static void expect_solved(std::initializer_list<int> seeds) {
     for (const int seed : seeds) {
-      const Audit found = survey_narrow_ranges(seed, GetParam());
+      const RandomStudy study = narrow_range_study(seed);
+      grid::Grid whole = study.grid;
+      enlarge(whole, 0, GetParam());
+      const Audit found = try_every_limit_state(*Federation(whole, study.outages).solve(), study, whole);
       EXPECT_THAT(found.faults, ::testing::IsEmpty()) << "seed " << seed;
       EXPECT_GT(found.both_solved, 0) << "seed " << seed;
     }

@@ -10,6 +10,7 @@
 #include "solver_support/oracle.hpp"
 #include "solver_support/parallel.hpp"
 #include "solver_support/reported.hpp"
+#include "solver_support/verdicts.hpp"
 
 namespace tieline::solver::testing {
 namespace {
@@ -28,7 +29,9 @@ constexpr double clear_fall = 0.11;
 constexpr double lowest_normal_pu = 0.95;
 constexpr double highest_normal_pu = 1.1;
 
-constexpr std::array named_lists{&Audit::faults, &Audit::undetermined, &Audit::missed, &Audit::roots_beyond_a_nose};
+constexpr std::array named_lists{
+    &Audit::faults, &Audit::undetermined,     &Audit::missed, &Audit::roots_beyond_a_nose, &Audit::below_another_state,
+    &Audit::stalls, &Audit::roots_round_turns};
 
 double lowest_pu(const CentralState& state) {
   double lowest = std::numeric_limits<double>::infinity();
@@ -367,9 +370,10 @@ Audit& Audit::operator+=(const Audit& more) {
   for (const auto list : named_lists) {
     (this->*list).insert((this->*list).end(), (more.*list).begin(), (more.*list).end());
   }
-  for (const auto count : {&Audit::both_solved, &Audit::neither_solved, &Audit::only_federation_solved,
-                           &Audit::other_limit_states, &Audit::lower_limit_states, &Audit::solved_beyond_a_nose,
-                           &Audit::collapses, &Audit::later_noses, &Audit::by_finest_steps, &Audit::unstudied}) {
+  for (const auto count :
+       {&Audit::both_solved, &Audit::neither_solved, &Audit::only_federation_solved, &Audit::other_limit_states,
+        &Audit::lower_limit_states, &Audit::solved_beyond_a_nose, &Audit::collapses, &Audit::later_noses,
+        &Audit::by_finest_steps, &Audit::unstudied, &Audit::unconnected}) {
     this->*count += more.*count;
   }
   largest_difference_pu = std::max(largest_difference_pu, more.largest_difference_pu);
@@ -380,6 +384,9 @@ Audit& Audit::operator+=(const Audit& more) {
 void Audit::demand_solutions(std::span<const std::string> may_collapse) {
   for (const std::string& name : missed) {
     faults.push_back(name + ": undetermined, but a central solver solves it");
+  }
+  for (const std::string& name : below_another_state) {
+    faults.push_back(name);
   }
   for (const std::string& name : roots_beyond_a_nose) {
     if (std::ranges::count(may_collapse, name) == 0) {
@@ -398,6 +405,7 @@ void Audit::label(const std::string& label) {
 
 Audit survey(const Solve& run, const grid::Grid& whole, std::span<const grid::Outage> outages,
              const Conditions& conditions, const grid::Grid* with_voltages) {
+  static const bool is_exact = std::getenv("TIELINE_EXACT_AUDIT") != nullptr;
   Audit total;
   std::mutex mutex;
   const auto record = [&](const std::string& name, const std::function<void(Audit&)>& judge) {
@@ -422,6 +430,13 @@ Audit survey(const Solve& run, const grid::Grid& whole, std::span<const grid::Ou
   for (int island = 0; island < std::min(base ? islands.count() : 1, islands.count()); ++island) {
     const std::string name = island == 0 ? "base case" : fmt::format("base case of island {}", island);
     record(name, [&](Audit& one) {
+      if (is_exact) {
+        const std::optional<Reported> ours = base ? island_of(*base, island) : std::nullopt;
+        one = judge_base_island(name, ours ? &*ours : nullptr, base ? peer::REASON_UNDETERMINED : run.base().refusal(),
+                                with_voltages != nullptr ? *with_voltages : whole, conditions.physics,
+                                islands.only(island));
+        return;
+      }
       judge_island(name, base ? peer::REASON_UNDETERMINED : run.base().refusal(),
                    base ? island_of(*base, island) : std::nullopt, with_voltages != nullptr ? *with_voltages : whole,
                    conditions.physics, islands.only(island), one);
@@ -431,7 +446,10 @@ Audit survey(const Solve& run, const grid::Grid& whole, std::span<const grid::Ou
     const grid::Outage& outage = outages[index];
     record(outage.id, [&](Audit& one) {
       if (is_studied(whole, outage, base->state.islands)) {
-        one = judge_outage(run, outage.id, *base, without(whole, outage), conditions.physics);
+        const grid::Grid after = without(whole, outage);
+        one = is_exact ? judge_verdict(outage.id, read_verdict(run, outage.id, *base, after, conditions.physics), *base,
+                                       after, conditions.physics)
+                       : judge_outage(run, outage.id, *base, after, conditions.physics);
       } else {
         require(run.outage(outage.id).no_solution() == peer::REASON_UNDETERMINED,
                 "it lies in no solved island, yet has a verdict");

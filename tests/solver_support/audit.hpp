@@ -26,11 +26,15 @@ struct Audit {
   int later_noses = 0;               ///< Among those: the margin is that of a second nose, beyond a turn of the curve.
   int by_finest_steps = 0;           ///< Results that ordinary steps contradict, and the finest confirm.
   int unstudied = 0;                 ///< Outages in a part that is dark or unsolved.
+  int unconnected = 0;               ///< Solved outages that say so.
   double largest_difference_pu = 0;  ///< Of a complex voltage, with the same limit states.
   double largest_margin_error = 0;
   std::vector<std::string> undetermined;         ///< Cases that no central solver solves either.
   std::vector<std::string> missed;               ///< Cases that are undetermined, and that one of them solves.
   std::vector<std::string> roots_beyond_a_nose;  ///< Confirmed collapses that the plain central solver solves.
+  std::vector<std::string> roots_round_turns;    ///< Others, which only the curve round its wide turns solves.
+  std::vector<std::string> below_another_state;  ///< Unconnected states that have sunk below one that it finds.
+  std::vector<std::string> stalls;               ///< Cases in which the oracle's own curve stalls.
 
   Audit& operator+=(const Audit& more);
   /// Makes a fault of every missed case, and of every root beyond a nose but for the outages named.

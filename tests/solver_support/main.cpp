@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <fstream>
 #include <set>
 
 #include "grid/outages.hpp"
@@ -13,6 +14,7 @@
 #include "solver_support/narrow_ranges.hpp"
 #include "solver_support/parallel.hpp"
 #include "solver_support/random_grids.hpp"
+#include "solver_support/reported.hpp"
 #include "solver_support/shocks.hpp"
 
 namespace tieline::solver::testing {
@@ -22,6 +24,7 @@ struct Options {
   std::filesystem::path study;
   std::filesystem::path kept;
   std::filesystem::path write;
+  std::filesystem::path verdicts;
   Conditions conditions;
   int areas = 0;
   int more_buses = 0;
@@ -80,6 +83,7 @@ std::size_t print(const Audit& found) {
       found.collapses, found.largest_margin_error, found.later_noses, found.roots_beyond_a_nose.size(),
       found.solved_beyond_a_nose, found.undetermined.size() + found.missed.size(), found.missed.size(), found.unstudied,
       found.by_finest_steps);
+  fmt::print("  not connected {}, stalls of the oracle {}\n", found.unconnected, found.stalls.size());
   const auto list = [](std::string_view label, std::vector<std::string> cases) {
     std::ranges::sort(cases);
     for (const std::string& each : cases) {
@@ -88,9 +92,28 @@ std::size_t print(const Audit& found) {
   };
   list("UNDETERMINED", found.undetermined);
   list("ROOT BEYOND A NOSE", found.roots_beyond_a_nose);
+  list("ROOT ROUND THE TURNS", found.roots_round_turns);
+  list("BELOW ANOTHER STATE", found.below_another_state);
+  list("STALL", found.stalls);
   list("MISSED", found.missed);
   list("FAULT", found.faults);
   return found.faults.size();
+}
+
+/// A line for each case: `label`, its name and its verdict, with tabs between. bench.verdicts compares two such files.
+void write_verdicts(const std::string& label, const Solve& run, std::span<const grid::Outage> outages,
+                    const Options& options) {
+  if (options.verdicts.empty()) {
+    return;
+  }
+  std::string lines = fmt::format("{}\tbase\t{}\n", label, peer::Reason_Name(run.base().refusal()));
+  for (const grid::Outage& outage : outages.first(run.base().refusal() == peer::REASON_NONE ? outages.size() : 0)) {
+    lines += fmt::format("{}\t{}\t{}\n", label, outage.id, peer::Reason_Name(run.outage(outage.id).no_solution()));
+  }
+  static std::mutex mutex;
+  static std::ofstream file(options.verdicts);
+  const std::scoped_lock lock(mutex);
+  require(!(file << lines << std::flush).fail(), "cannot write {}", options.verdicts.string());
 }
 
 void select(std::vector<grid::Outage>& outages, const Options& options) {
@@ -131,17 +154,25 @@ std::size_t count_faults(const Solve& run, const grid::Grid& whole, const grid::
   return print(found);
 }
 
-Audit survey_small(RandomStudy study, const Options& options) {
-  auto& [grid, outages, conditions] = study;
-  select(outages, options);
-  enlarge(grid, 0, options.idle_buses);
-  conditions.threads = 1;
-  conditions.groups = options.conditions.groups;
-  const auto run = Federation(grid, outages, conditions).solve();
+Audit survey_small(const std::string& label, RandomStudy study, const Options& options) {
+  select(study.outages, options);
+  grid::Grid whole = study.grid;
+  enlarge(whole, 0, options.idle_buses);
+  study.conditions.threads = 1;
+  study.conditions.groups = options.conditions.groups;
+  const auto run = Federation(whole, study.outages, study.conditions).solve();
   if (options.each_hard_outage) {
     print(*run, true);
   }
-  return survey(*run, grid, outages, conditions);
+  write_verdicts(label, *run, study.outages, options);
+  if (options.audit == "none") {
+    return {};
+  }
+  Audit found = survey(*run, whole, study.outages, study.conditions);
+  if (options.narrow_ranges) {
+    found += {.faults = try_every_limit_state(*run, study, whole).faults};
+  }
+  return found;
 }
 
 int run_each(std::size_t count, const Options& options, const std::function<Audit(std::size_t)>& judge) {
@@ -158,11 +189,11 @@ int run_each(std::size_t count, const Options& options, const std::function<Audi
 int run_random(const Options& options) {
   return run_each(options.seeds.second, options, [&](std::size_t index) {
     const int seed = options.seeds.first + static_cast<int>(index);
+    RandomStudy study = options.narrow_ranges ? narrow_range_study(seed) : random_study(seed, options.more_buses);
     if (!options.write.empty()) {
-      write_study_folder(random_study(seed, options.more_buses), options.write / std::to_string(seed));
+      write_study_folder(study, options.write / std::to_string(seed));
     }
-    Audit found = options.narrow_ranges ? survey_narrow_ranges(seed, options.idle_buses)
-                                        : survey_small(random_study(seed, options.more_buses), options);
+    Audit found = survey_small(std::to_string(seed), std::move(study), options);
     found.label(fmt::format("seed {}, ", seed));
     return found;
   });
@@ -172,7 +203,7 @@ int run_kept(const Options& options) {
   const std::vector<std::filesystem::path> files = kept_case_files(options.kept);
   return run_each(files.size(), options, [&](std::size_t index) {
     const KeptCase kept = read_kept_case(files[index]);
-    Audit found = survey_small(kept.study, options);
+    Audit found = survey_small(files[index].parent_path().filename() / files[index].filename(), kept.study, options);
     found.demand_solutions(kept.may_collapse);
     found.label(files[index].string() + ", ");
     return found;
@@ -219,7 +250,8 @@ int run(const Options& options) {
     const auto solved = federation.solve(snapshot);
     fmt::print("snapshot {}: {}\n", number, peer::Reason_Name(solved->base().refusal()));
     print(*solved, options.each_hard_outage);
-    if (!options.audit.empty()) {
+    write_verdicts(std::to_string(number), *solved, study.outages, options);
+    if (!options.audit.empty() && options.audit != "none") {
       faults += count_faults(*solved, grid::with_snapshot(start, snapshot), grid::with_snapshot(study.grid, snapshot),
                              study.outages, options);
     }
@@ -255,7 +287,8 @@ int main(int argc, char** argv) try {
   app.add_option("--cut-seed", options.cut_seed, "Cut the areas at random");
   app.add_option("--load-factor", options.load_factor, "Scale the case's loads and generation");
   app.add_option("--audit", options.audit, "Judge the outages by the rules and a central solver")
-      ->check(CLI::IsMember({"all", "hard"}));
+      ->check(CLI::IsMember({"all", "hard", "none"}));
+  app.add_option("--verdicts", options.verdicts, "Write every case's verdict to this file, for bench.verdicts");
   app.add_option("--threads", options.conditions.threads);
   app.add_flag("--flat", options.flat, "Forget the stored voltages");
   app.add_flag("!--no-lanes", options.conditions.lanes, "Send every outage down the general path");

@@ -74,12 +74,14 @@ bool has_ordinary_root(const grid::Grid& grid, const Islands& islands) {
 
 }  // namespace
 
-Audit survey_narrow_ranges(int seed, int idle_buses) {
-  const grid::Grid bare = draw_grid(seed);
-  const std::vector<grid::Outage> outages = grid::all_single_outages(bare);
-  grid::Grid whole = bare;
-  enlarge(whole, 0, idle_buses);
-  const auto run = Federation(whole, outages).solve();
+RandomStudy narrow_range_study(int seed) {
+  RandomStudy study{draw_grid(seed)};
+  study.outages = grid::all_single_outages(study.grid);
+  return study;
+}
+
+Audit try_every_limit_state(const Solve& run, const RandomStudy& study, const grid::Grid& whole) {
+  const auto& [bare, outages, conditions] = study;
   Audit audit;
   const auto judge = [&](const std::string& name, const std::optional<Reported>& ours, const grid::Grid& solved,
                          const grid::Grid& without_idle, const Islands& islands) {
@@ -87,17 +89,15 @@ Audit survey_narrow_ranges(int seed, int idle_buses) {
       ++audit.both_solved;
     } else if (has_ordinary_root(without_idle, islands)) {
       audit.faults.push_back(name + (ours ? ": no voltage is held" : ": it is not solved") + ", though it could be");
-    } else {
-      ++audit.neither_solved;
     }
   };
-  const bool is_solved = run->base().refusal() == peer::REASON_NONE;
-  const auto base = is_solved ? std::optional(check_report(run->report(), whole, {}, nullptr)) : std::nullopt;
+  const bool is_solved = run.base().refusal() == peer::REASON_NONE;
+  const auto base = is_solved ? std::optional(check_report(run.report(), whole, {}, nullptr)) : std::nullopt;
   judge("base case", base, whole, bare, base_islands(bare));
   for (const grid::Outage& outage : std::span(outages).first(base ? outages.size() : 0)) {
     const grid::Grid after = without(whole, outage);
-    const bool has_state = run->outage(outage.id).no_solution() == peer::REASON_NONE;
-    judge(outage.id, has_state ? std::optional(check_report(run->report(outage.id), after, {}, &*base)) : std::nullopt,
+    const bool has_state = run.outage(outage.id).no_solution() == peer::REASON_NONE;
+    judge(outage.id, has_state ? std::optional(check_report(run.report(outage.id), after, {}, &*base)) : std::nullopt,
           after, without(bare, outage), surviving_islands(without(bare, outage), base_islands(bare)));
   }
   return audit;

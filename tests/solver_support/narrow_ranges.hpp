@@ -4,11 +4,14 @@
 // states with every plant at a limit, and are so few that all can be tried.
 
 #include "solver_support/audit.hpp"
+#include "solver_support/random_grids.hpp"
 
 namespace tieline::solver::testing {
 
-/// Solves the network of that seed, with `idle_buses` more, and all its single outages. It is a fault if one of these
-/// has no ordinary result, though some limit state gives one.
-Audit survey_narrow_ranges(int seed, int idle_buses);
+RandomStudy narrow_range_study(int seed);
+
+/// It is a fault if a case of that study has no ordinary result, though some limit state gives one. `whole` is the grid
+/// that was solved, which may have idle buses too.
+Audit try_every_limit_state(const Solve& run, const RandomStudy& study, const grid::Grid& whole);
 
 }  // namespace tieline::solver::testing

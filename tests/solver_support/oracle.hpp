@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "solver_support/central_newton.hpp"
+#include "solver_support/root_search.hpp"
 
 namespace tieline::solver::testing {
 
@@ -18,9 +18,6 @@ Quality quality_of(const grid::Grid& grid, Physics physics, const CentralState& 
 /// A plant holds a voltage in every solved island.
 bool is_regulated(const grid::Grid& grid, Physics physics, const CentralState& state);
 
-/// The stored voltages, or those of `base` with its limit states, turned to the reference buses of `network`.
-CentralState start_of(const grid::Grid& grid, const WholeNetwork& network, const CentralState* base);
-
 /// From the stored voltages or, for an outage, from `base`. Nothing unless it solves each of those that `islands` marks
 /// as solved, within its headroom.
 std::optional<CentralState> solve_islands(const grid::Grid& grid, Physics physics, const Islands& islands,
@@ -29,8 +26,5 @@ std::optional<CentralState> solve_islands(const grid::Grid& grid, Physics physic
 /// The same, for the islands that the rules leave. In a base case, only the main island must have a solution.
 std::optional<CentralState> solve_centrally(const grid::Grid& grid, Physics physics,
                                             const CentralState* base = nullptr);
-
-/// The exact solution that Newton's method reaches from `state`, with the same limit states.
-std::optional<CentralState> refine(const grid::Grid& grid, Physics physics, CentralState state);
 
 }  // namespace tieline::solver::testing

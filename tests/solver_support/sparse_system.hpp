@@ -3,6 +3,7 @@
 #include <suitesparse/klu.h>
 
 #include <algorithm>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -48,7 +49,25 @@ class SparseSystem {
 
   void solve(std::vector<double>& side) { klu_solve(symbolic_, numeric_, size_, 1, side.data(), &common_); }
 
+  /// Of the determinant, after `factor`.
+  [[nodiscard]] int sign() const {
+    const std::span pivots(static_cast<const double*>(numeric_->Udiag), size_);
+    const auto negative = std::ranges::count_if(pivots, [](double pivot) { return pivot < 0; });
+    return (negative + swaps_in(numeric_->Pnum) + swaps_in(symbolic_->Q)) % 2 == 0 ? 1 : -1;
+  }
+
  private:
+  [[nodiscard]] int swaps_in(const int* permutation) const {
+    std::vector<int> order(permutation, permutation + size_);
+    int swaps = 0;
+    for (int place = 0; place < size_; ++place) {
+      for (; order[place] != place; ++swaps) {
+        std::swap(order[place], order[order[place]]);
+      }
+    }
+    return swaps;
+  }
+
   void forget() {
     klu_free_numeric(&numeric_, &common_);
     klu_free_symbolic(&symbolic_, &common_);

@@ -13,11 +13,10 @@ constexpr double infinity = std::numeric_limits<double>::infinity();
 
 void add_branch(const grid::Branch& branch, bool live, double base_mva, std::vector<WholeNetwork::Entry>& entries) {
   const grid::Circuit& circuit = branch.circuit;
-  const double scale = central_base_mva / base_mva;
-  const Phasor impedance(scale * circuit.r_pu, scale * circuit.x_pu);
-  const Phasor series = live ? 1.0 / (std::abs(impedance) < 1e-7 ? Phasor(0, 1e-7) : impedance) : 0;
-  const Phasor own = live ? series + Phasor(0, circuit.b_pu / scale / 2) : 0;
-  const Phasor ratio = std::polar(circuit.tap, circuit.shift_deg / 180 * std::numbers::pi);
+  const LineModel line = line_model(circuit, base_mva);
+  const Phasor series = live ? line.series : 0;
+  const Phasor own = live ? series + Phasor(0, line.half_charging) : 0;
+  const Phasor ratio = std::polar(circuit.tap, line.shift);
   entries.push_back({branch.from, branch.from, own / std::norm(ratio)});
   entries.push_back({branch.from, branch.to, -series / std::conj(ratio)});
   entries.push_back({branch.to, branch.from, -series / ratio});
@@ -99,6 +98,13 @@ std::vector<WholeNetwork::Source> sources_of(const grid::Grid& grid, Physics phy
 }
 
 }  // namespace
+
+LineModel line_model(const grid::Circuit& circuit, double base_mva) {
+  const double scale = central_base_mva / base_mva;
+  const Phasor impedance(scale * circuit.r_pu, scale * circuit.x_pu);
+  return {1.0 / (std::abs(impedance) < 1e-7 ? Phasor(0, 1e-7) : impedance), circuit.b_pu / scale / 2,
+          circuit.shift_deg / 180 * std::numbers::pi};
+}
 
 WholeNetwork::WholeNetwork(const grid::Grid& grid, Physics physics, Islands alive)
     : islands(std::move(alive)),

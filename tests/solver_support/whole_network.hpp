@@ -16,6 +16,14 @@ using Phasor = std::complex<double>;
 /// Whatever the file's base, so that no tolerance depends on it.
 constexpr double central_base_mva = 100;
 
+struct LineModel {
+  Phasor series;  ///< An admittance.
+  double half_charging = 0;
+  double shift = 0;
+};
+
+LineModel line_model(const grid::Circuit& circuit, double base_mva);
+
 /// The units that share one island's imbalance.
 struct Slack {
   struct Sharer {
@@ -58,6 +66,9 @@ struct WholeNetwork {
     double q_min = 0;  ///< With `q_max`, of all its sources together.
     double q_max = 0;
     bool has_unit = false;  ///< Running or not.
+
+    /// Without a reactive range it cannot hold its setpoint.
+    [[nodiscard]] bool is_plant() const { return set_point && q_max - q_min > 1e-9; }
   };
 
   /// A generator or a DC terminal.
@@ -74,6 +85,7 @@ struct WholeNetwork {
   [[nodiscard]] std::vector<Phasor> generation(const std::vector<Phasor>& voltages) const;
   /// Into a branch, at its from end and its to end.
   [[nodiscard]] std::pair<Phasor, Phasor> flows(int branch, const std::vector<Phasor>& voltages) const;
+  [[nodiscard]] Phasor shunt(int bus) const { return entries[entries.size() - sites.size() + bus].admittance; }
   /// Whether some unit takes up the imbalance in every island.
   [[nodiscard]] bool is_balanced() const;
   /// The least headroom that any island has left. `totals` is by island.

@@ -1,0 +1,410 @@
+#include "solver_support/verdicts.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <numbers>
+
+#include "solver_support/island_outage.hpp"
+#include "solver_support/root_search.hpp"
+
+namespace tieline::solver::testing {
+namespace {
+
+using Way = IslandOutage::Way;
+
+constexpr double base_tolerance_pu = 1e-5;
+constexpr double margin_tolerance = 0.05;
+/// How far the last state that held may lie from the margin, and from the curve.
+constexpr double last_share_tolerance = 0.1;
+constexpr double last_state_tolerance_pu = 0.02;
+/// The last 0.005 of the way to a nose moves a voltage about this far.
+constexpr double beside_nose_pu = 0.05;
+constexpr double same_root_pu = 0.03;
+/// A bus above this is on no low-voltage root.
+constexpr double lowest_normal_pu = 0.95;
+/// An ordinary root below this is no reason to give up another.
+constexpr double lowest_preferred_pu = 0.5;
+constexpr double finest_step_pu = 0.0005;
+
+/// A plant that is at its setpoint and at its limit, within the tolerances, may be taken for either.
+std::vector<CentralState> readings_of(const Reported& report) {
+  std::vector readings(report.state.limit == report.limit_by_output ? 1 : 2, report.state);
+  readings.back().limit = report.limit_by_output;
+  return readings;
+}
+
+Root best_reading(const Island& island, const Reported& report) {
+  std::optional<Root> best;
+  for (CentralState& state : readings_of(report)) {
+    if (!best || !best->is_ordinary()) {
+      Root root(island, std::move(state));
+      best = !best || std::pair(root.side, root.is_usual()) > std::pair(best->side, best->is_usual()) ? root : best;
+    }
+  }
+  return *best;
+}
+
+/// Near a fold, small mismatches do not show that a state is close to a solution. Infinite if there is none.
+double distance_from_exact_pu(const Island& island, const Reported& report) {
+  double least_pu = std::numeric_limits<double>::infinity();
+  for (CentralState& state : readings_of(report)) {
+    state.islands = state.islands.only(island.slack.island);
+    for (int bus = 0; bus < std::ssize(state.vm); ++bus) {
+      state.energised[bus] = state.islands.is_solved(bus);
+    }
+    if (const std::optional<CentralState> exact = refine(island.grid, island.physics, state)) {
+      least_pu = std::min(least_pu, island.distance_pu(state, *exact));
+    }
+  }
+  return least_pu;
+}
+
+/// A case that is past its nose by less than the mismatches allowed has no exact solution to be near.
+void require_exact(const Island& island, const Reported& report, double tolerance_pu,
+                   const std::function<bool()>& has_root) {
+  const double error_pu = distance_from_exact_pu(island, report);
+  require(error_pu < tolerance_pu || (std::isinf(error_pu) && !has_root()), "it is {:.1e} pu from an exact solution",
+          error_pu);
+}
+
+void require_no_better(const Root& ours, const Root& other) {
+  require((ours.is_regulated && ours.is_plausible) || !other.is_ordinary() || !other.has_headroom ||
+              other.lowest_pu <= lowest_preferred_pu,
+          "it is no ordinary state, {}; the oracle has one {}", ours.description(), other.description());
+}
+
+/// How far a voltage that is below normal lies under the other state's, if the two are different roots there.
+double sunk_by_pu(const Island& island, const Root& ours, const Root& other) {
+  double sunk_pu = 0;
+  for (const int bus : island.buses) {
+    const double gap_pu = other.state.vm[bus] - ours.state.vm[bus];
+    sunk_pu = gap_pu >= same_root_pu && ours.state.vm[bus] < lowest_normal_pu ? std::max(sunk_pu, gap_pu) : sunk_pu;
+  }
+  return sunk_pu;
+}
+
+std::string course_of(const IslandOutage& each) {
+  const std::string headroom =
+      each.headroom_end ? fmt::format(", and the headroom ends at {:.3f}", *each.headroom_end) : "";
+  const auto [lowest_pu, highest_pu] = each.island.voltage_range(each.state);
+  return fmt::format(
+      "the curve {} at {:.3f}, between {:.3f} and {:.3f} pu, with turns at [{:.3f}] of up to {:.4f} pu{}",
+      each.is_complete() ? "ends" : (each.end == Tracer::End::turned ? "turns" : "stalls"), each.share, lowest_pu,
+      highest_pu, fmt::join(each.turns, " "), each.turn_width_pu, headroom);
+}
+
+std::string_view name_of(Way way) {
+  constexpr std::array names{"the curve", "the curve with short jumps", "Newton's method", "the curve round its turns"};
+  return names.at(static_cast<std::size_t>(way));
+}
+
+/// One verdict against one set of curves.
+class Judge {
+ public:
+  Judge(const std::string& name, const Verdict& verdict, const Reported& base, const grid::Grid& after, Physics physics,
+        double step_pu)
+      : name_(name),
+        verdict_(verdict),
+        network_(after, physics, surviving_islands(after, base.state.islands)),
+        start_(after, network_, base.state, base.outputs) {
+    for (const Slack& slack : network_.slacks) {
+      if (!slack.sharers.empty()) {
+        islands_.emplace_back(Island(after, physics, network_, slack), base.state, start_, step_pu, verdict.last_share);
+      }
+    }
+  }
+
+  Audit judge() && {
+    if (std::ranges::any_of(islands_, &IslandOutage::has_stalled)) {
+      audit_.stalls.push_back(name_ + ": " + course_of(*std::ranges::find_if(islands_, &IslandOutage::has_stalled)));
+    }
+    if (verdict_.no_solution == peer::REASON_NONE) {
+      judge_solved();
+    } else {
+      judge_unsolved();
+    }
+    return std::move(audit_);
+  }
+
+ private:
+  void judge_solved() {
+    bool is_found = network_.is_balanced();
+    for (IslandOutage& each : islands_) {
+      const double distance_pu = each.island.distance_pu(verdict_.solved->state, each.state);
+      const bool is_at_end = each.is_complete() && distance_pu < outage_tolerance_pu;
+      audit_.largest_difference_pu = std::max(audit_.largest_difference_pu, is_at_end ? distance_pu : 0);
+      if (!is_at_end || !each.is_unchanged()) {
+        *verdict_.connected ? judge_connected(each, distance_pu) : judge_unconnected(each, is_at_end);
+      }
+      is_found = is_found && (is_at_end || each.solution() != nullptr);
+    }
+    if (!*verdict_.connected) {
+      require(!network_.is_balanced() || !std::ranges::all_of(islands_, leads_unbroken_to_ordinary),
+              "it is not connected, but the curve leads unbroken to that state");
+      ++audit_.unconnected;
+    }
+    ++(is_found ? audit_.both_solved : audit_.only_federation_solved);
+  }
+
+  static bool leads_unbroken_to_ordinary(IslandOutage& each) {
+    return each.is_complete() && each.turns.empty() && !each.headroom_end &&
+           (each.is_unchanged() || each.last_root().is_ordinary()) && !each.has_event_at_end();
+  }
+
+  void require_exact_root(IslandOutage& each) const {
+    require_exact(each.island, *verdict_.solved, outage_tolerance_pu, [&] { return each.solution() != nullptr; });
+  }
+
+  void judge_connected(IslandOutage& each, double distance_pu) const {
+    if (each.is_complete()) {
+      require(distance_pu < outage_tolerance_pu, "it is connected, but {:.1e} pu from the curve's end: {}", distance_pu,
+              course_of(each));
+      require(!each.is_on_lower_branch(), "it is connected, but {}", each.last_root().description());
+    } else {
+      require(each.has_stalled() || each.has_event_at_end(), "it is connected, but {}", course_of(each));
+      require_exact_root(each);
+      if (!each.has_stalled() && distance_pu < beside_nose_pu) {
+        return;
+      }
+      const Root ours = best_reading(each.island, *verdict_.solved);
+      require(ours.side != Side::lower, "it is connected, but {}; {}", ours.description(), course_of(each));
+    }
+    if (!each.is_complete() || !each.last_root().is_usual()) {
+      const Root ours = best_reading(each.island, *verdict_.solved);
+      for (const auto& [root, way] : each.roots()) {
+        if (way != Way::wide_turns) {
+          require_no_better(ours, root);
+        }
+      }
+    }
+  }
+
+  void judge_unconnected(IslandOutage& each, bool is_at_end) {
+    const Root ours = best_reading(each.island, *verdict_.solved);
+    if (!is_at_end) {
+      require(!leads_unbroken_to_ordinary(each), "it is not connected, and {}, but {}", ours.description(),
+              course_of(each));
+      require_exact_root(each);
+    }
+    require(ours.side != Side::lower && ours.is_usual(), "it is not connected, and no ordinary state: {}; {}",
+            ours.description(), course_of(each));
+    for (const auto& [root, way] : each.roots()) {
+      if (const double sunk_pu = sunk_by_pu(each.island, ours, root);
+          sunk_pu > 0 && root.is_ordinary() && root.has_headroom && way != Way::wide_turns) {
+        audit_.below_another_state.push_back(fmt::format("{}: it is {}, and {:.3f} pu below the state that {} finds",
+                                                         name_, ours.description(), sunk_pu, name_of(way)));
+        break;
+      }
+    }
+  }
+
+  /// The least direct way by which an island is solved, if all are.
+  const IslandOutage::Found* solution() {
+    const IslandOutage::Found* hardest = nullptr;
+    for (IslandOutage& each : islands_) {
+      const IslandOutage::Found* found = each.solution();
+      if (found == nullptr || !network_.is_balanced()) {
+        return nullptr;
+      }
+      hardest = hardest == nullptr || found->way > hardest->way || (found->way == hardest->way && !each.is_unchanged())
+                    ? found
+                    : hardest;
+    }
+    return hardest;
+  }
+
+  bool has_event_at_end() {
+    return std::ranges::any_of(islands_, [](IslandOutage& each) { return each.has_event_at_end(); });
+  }
+
+  void judge_unsolved() {
+    const peer::Reason reason = verdict_.no_solution;
+    const IslandOutage::Found* found = solution();
+    audit_.neither_solved += found == nullptr ? 1 : 0;
+    if (reason == peer::REASON_UNDETERMINED) {
+      (found != nullptr && found->way != Way::wide_turns && !has_event_at_end() ? audit_.missed : audit_.undetermined)
+          .push_back(name_);
+      return;
+    }
+    require(reason == peer::REASON_COLLAPSE || reason == peer::REASON_SHORTFALL, "{} is no verdict on an outage",
+            peer::Reason_Name(reason));
+    if (found != nullptr && !has_event_at_end()) {
+      // A curve on which no plant holds a voltage says little about the network.
+      const auto is_adrift = [](const IslandOutage& each) {
+        return !each.is_complete() && !each.island.is_regulated(each.state);
+      };
+      const bool is_remote =
+          found->way == Way::wide_turns ||
+          (found->way == Way::newton && reason == peer::REASON_COLLAPSE && std::ranges::none_of(islands_, is_adrift));
+      require(is_remote, "{}, but {} solves it, {}", peer::Reason_Name(reason), name_of(found->way),
+              found->root.description());
+      (found->way == Way::newton ? audit_.roots_beyond_a_nose : audit_.roots_round_turns).push_back(name_);
+    }
+    reason == peer::REASON_COLLAPSE ? judge_collapse() : judge_shortfall();
+  }
+
+  void judge_collapse() {
+    const double margin = verdict_.margin;
+    require(margin >= 0 && margin <= 1 && verdict_.last_share < 1 &&
+                std::abs(margin - verdict_.last_share) <= last_share_tolerance,
+            "a collapse at {:.3f}, but its last state is at {:.3f}", margin, verdict_.last_share);
+    require(network_.is_balanced(), "a collapse, but no unit takes up the imbalance");
+    double error = std::numeric_limits<double>::infinity();
+    for (IslandOutage& each : islands_) {
+      require(each.end != Tracer::End::turned ||
+                  (margin <= each.share + margin_tolerance && verdict_.last_share <= each.share + share_tolerance),
+              "a collapse at {:.3f} with its last state at {:.3f}, but {}", margin, verdict_.last_share,
+              course_of(each));
+      require(margin <= each.headroom_end.value_or(1) + margin_tolerance, "a collapse at {:.3f}, but {}", margin,
+              course_of(each));
+      for (const double turn : each.turns) {
+        error = std::min(error, std::abs(margin - turn));
+      }
+      if (each.has_stalled() && margin >= each.share - margin_tolerance) {
+        error = 0;
+      } else if (error > margin_tolerance && each.has_event_at_end()) {
+        error = std::min(error, 1 - margin);
+      }
+    }
+    const IslandOutage& first = *std::ranges::min_element(islands_, {}, &IslandOutage::share);
+    require(error <= margin_tolerance, "a collapse at {:.3f}, but {}", margin, course_of(first));
+    require(std::ranges::any_of(islands_, [&](const IslandOutage& each) { return holds_last_state(each); }),
+            "a collapse at {:.3f}, but its last state is not on the curve: {}", margin, course_of(first));
+    audit_.largest_margin_error = error;
+    ++audit_.collapses;
+  }
+
+  /// The stored state is that of an island that gives way.
+  [[nodiscard]] bool holds_last_state(const IslandOutage& each) const {
+    const std::vector<Phasor>& stored = verdict_.last_voltages;
+    const CentralState& own = each.at_waypoint;
+    const auto fits = [&](int bus) { return std::abs(std::abs(stored[bus]) - own.vm[bus]) <= last_state_tolerance_pu; };
+    const auto is_twisted = [&](const grid::Branch& branch) {
+      constexpr double rad_per_pu = 2.5;
+      const std::vector<int>& of_bus = network_.islands.of_bus;
+      const double twist =
+          std::arg(stored[branch.from] * std::conj(stored[branch.to])) - own.va[branch.from] + own.va[branch.to];
+      return branch.circuit.in_service && of_bus[branch.from] == each.island.slack.island &&
+             of_bus[branch.to] == each.island.slack.island &&
+             std::abs(std::remainder(twist, 2 * std::numbers::pi)) > rad_per_pu * last_state_tolerance_pu;
+    };
+    return each.has_stalled() ||
+           ((islands_.size() == 1 || !each.is_unchanged()) && std::ranges::all_of(each.island.buses, fits) &&
+            std::ranges::none_of(each.island.grid.branches, is_twisted));
+  }
+
+  void judge_shortfall() {
+    const auto lacks_headroom = [](IslandOutage& each) {
+      return each.headroom_end || each.has_stalled() || (each.is_complete() && each.has_event_at_end()) ||
+             std::ranges::any_of(each.roots(), [](const auto& found) { return !found.root.has_headroom; });
+    };
+    require(!network_.is_balanced() || std::ranges::any_of(islands_, lacks_headroom),
+            "a shortfall, but there is headroom to spare: {}",
+            islands_.empty() ? "" : course_of(*std::ranges::min_element(islands_, {}, &IslandOutage::share)));
+  }
+
+  const std::string& name_;
+  const Verdict& verdict_;
+  WholeNetwork network_;
+  OutageStart start_;
+  std::vector<IslandOutage> islands_;
+  Audit audit_;
+};
+
+}  // namespace
+
+Verdict read_verdict(const Solve& run, const std::string& id, const Reported& base, const grid::Grid& after,
+                     Physics physics) {
+  const peer::OutageResult& result = run.outage(id);
+  Verdict verdict{.no_solution = result.no_solution()};
+  if (result.no_solution() == peer::REASON_NONE) {
+    const AreaReport report = run.report(id);
+    verdict.solved = check_report(report, after, physics, &base);
+    check_public_part(result, report, after);
+    require(result.islanding() == (verdict.solved->state.energised != base.state.energised), "a loss is unlisted");
+    if (std::getenv("TIELINE_EITHER") == nullptr) {
+      verdict.connected = result.connected();
+    }
+  } else if (result.no_solution() == peer::REASON_COLLAPSE) {
+    verdict.margin = result.margin();
+    verdict.last_share = run.last_share(id);
+    verdict.last_voltages = voltages_of(run.report(id), after);
+  }
+  return verdict;
+}
+
+Audit judge_verdict(const std::string& name, const Verdict& verdict, const Reported& base, const grid::Grid& after,
+                    Physics physics) {
+  if (verdict.solved && !verdict.connected) {
+    Verdict said = verdict;
+    try {
+      said.connected = true;
+      return judge_verdict(name, said, base, after, physics);
+    } catch (const std::runtime_error& first) {
+      said.connected = false;
+      try {
+        return judge_verdict(name, said, base, after, physics);
+      } catch (const std::runtime_error& second) {
+        throw std::runtime_error(fmt::format("{} | {}", first.what(), second.what()));
+      }
+    }
+  }
+  // A plant at its limit whose voltage is off its setpoint by a rounding error, as beside a stiff line, stays there.
+  Reported start = base;
+  for (std::size_t bus = 0; bus < base.limit_by_output.size(); ++bus) {
+    start.state.limit[bus] = base.state.limit[bus] != 0 ? base.state.limit[bus] : base.limit_by_output[bus];
+  }
+  try {
+    return Judge(name, verdict, start, after, physics, usual_step_pu).judge();
+  } catch (const std::runtime_error&) {
+    // A step can hide a smooth turn that is shorter. And from a plant that is at its setpoint and at its limit, two
+    // curves can lead forward: this takes the other.
+    Audit audit = Judge(name, verdict, base, after, physics, finest_step_pu).judge();
+    audit.by_finest_steps = 1;
+    return audit;
+  }
+}
+
+Audit judge_base_island(const std::string& name, const Reported* ours, peer::Reason refusal, const grid::Grid& grid,
+                        Physics physics, const Islands& islands) {
+  const WholeNetwork network(grid, physics, islands);
+  const Island island(grid, physics, network, network.slacks.front());
+  const std::optional<Root> own = ours != nullptr ? std::optional(best_reading(island, *ours)) : std::nullopt;
+  std::vector<Root> roots = network.is_balanced() ? find_roots(island) : std::vector<Root>();
+  const auto agrees = [&](const Root& root) { return island.distance_pu(own->state, root.state) < base_tolerance_pu; };
+  if (network.is_balanced() && (!own || own->lowest_pu < lowest_normal_pu || std::ranges::none_of(roots, agrees))) {
+    if (std::optional<Root> root = root_by_loading(island); root && root->is_ordinary()) {
+      roots.push_back(std::move(*root));
+    }
+  }
+  std::erase_if(roots, [](const Root& root) { return root.side != Side::upper || !root.has_headroom; });
+  Audit audit;
+  if (!own) {
+    const auto found = std::ranges::find_if(roots, &Root::is_plausible);
+    if (refusal == peer::REASON_UNDETERMINED) {
+      (found != roots.end() ? audit.missed : audit.undetermined).push_back(name);
+    } else if (found != roots.end()) {
+      throw std::runtime_error(
+          fmt::format("{}, but the oracle solves it, {}", peer::Reason_Name(refusal), found->description()));
+    }
+    audit.neither_solved = found == roots.end() ? 1 : 0;
+    return audit;
+  }
+  require(own->side != Side::lower, "it is {}", own->description());
+  if (std::ranges::none_of(roots, agrees)) {
+    require_exact(island, *ours, base_tolerance_pu, [&] { return !roots.empty(); });
+  }
+  for (const Root& root : roots) {
+    require_no_better(*own, root);
+    const double sunk_pu = root.is_plausible ? sunk_by_pu(island, *own, root) : 0;
+    require(sunk_pu == 0, "it is {}, and {:.3f} pu below the oracle's state, {}", own->description(), sunk_pu,
+            root.description());
+  }
+  ++(roots.empty() ? audit.only_federation_solved : audit.both_solved);
+  return audit;
+}
+
+}  // namespace tieline::solver::testing
