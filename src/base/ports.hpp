@@ -107,8 +107,9 @@ class Disk {
   virtual void list_blobs(int group, std::function<void(std::vector<Digest>)> done) = 0;
   /// Looks in the data folder and the archive, and reads no blob. The answers are in the order of `digests`.
   virtual void look_for_blobs(std::vector<Digest> digests, std::function<void(std::vector<Presence>)> done) = 0;
-  /// Rises whenever the archive comes into reach, is given up, or is replaced by another.
-  [[nodiscard]] virtual std::uint64_t archive_changes() const { return 0; }
+  /// Rises whenever somebody else takes or adds blobs' files, and when the archive comes into reach, is given up, or is
+  /// replaced by another.
+  [[nodiscard]] virtual std::uint64_t outside_changes() const { return 0; }
   /// Earlier rows failed a check, and are kept for whoever can rescue them.
   [[nodiscard]] virtual bool has_rows_set_aside() const { return false; }
 };

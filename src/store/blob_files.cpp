@@ -1,12 +1,15 @@
 #include "store/blob_files.hpp"
 
+#include <absl/strings/escaping.h>
+#include <dirent.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <boost/algorithm/hex.hpp>
 #include <cerrno>
 #include <cstdio>
+#include <cstring>
+#include <memory>
 #include <system_error>
 #include <tuple>
 #include <utility>
@@ -19,9 +22,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool is_digest(std::string_view name) {
-  return name.size() == 2 * sizeof(Digest::value) &&
-         name.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+std::optional<Digest> digest_named(const char* name) {
+  constexpr std::size_t digits = 2 * sizeof(Digest::value);
+  if (std::strspn(name, "0123456789abcdef") != digits || name[digits] != '\0') {
+    return std::nullopt;
+  }
+  return Digest::from_bytes(absl::HexStringToBytes({name, digits}));
 }
 
 }  // namespace
@@ -71,20 +77,30 @@ BlobFile BlobFiles::find(const Digest& digest) const {
   return found;
 }
 
-void BlobFiles::erase(const Digest& digest) const {
+bool BlobFiles::erase(const Digest& digest) const {
   std::error_code ignored;
-  fs::remove(blob_path(folder_, digest), ignored);
+  return fs::remove(blob_path(folder_, digest), ignored);
+}
+
+bool for_each_blob_file(const fs::path& folder, int group, const std::function<void(const Digest&)>& visit) {
+  // A directory_iterator builds a whole path for each entry, which takes several times as long.
+  const std::unique_ptr<DIR, int (*)(DIR*)> listing(::opendir((folder / fmt::format("{:x}", group)).c_str()), ::closedir);
+  while (listing) {
+    errno = 0;
+    const dirent* entry = ::readdir(listing.get());
+    if (entry == nullptr) {
+      return errno == 0;
+    }
+    if (const std::optional<Digest> digest = digest_named(entry->d_name)) {
+      visit(*digest);
+    }
+  }
+  return false;
 }
 
 std::vector<Digest> list_blob_files(const fs::path& folder, int group) {
   std::vector<Digest> digests;
-  std::error_code failed;
-  for (fs::directory_iterator file(folder / fmt::format("{:x}", group), failed), end; !failed && file != end;
-       file.increment(failed)) {
-    if (const std::string name = file->path().filename(); is_digest(name)) {
-      boost::algorithm::unhex(name, digests.emplace_back().value.begin());
-    }
-  }
+  for_each_blob_file(folder, group, [&](const Digest& digest) { digests.push_back(digest); });
   return digests;
 }
 
@@ -112,7 +128,7 @@ std::vector<Disk::Presence> look_for_files(const fs::path& folder, std::span<con
   std::vector<Digest> listed;
   std::error_code failure;
   for (const Digest& digest : digests) {
-    if (const int group = digest.value.front() / Disk::blob_groups;
+    if (const int group = group_of(digest);
         listing && std::exchange(listed_group, group) != group) {
       listed = list_blob_files(folder, group);
       std::ranges::sort(listed);

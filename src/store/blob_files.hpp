@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -9,6 +10,11 @@
 #include "base/ports.hpp"
 
 namespace tieline::store {
+
+/// As for Disk::list_blobs. Each group has a folder.
+inline int group_of(const Digest& digest) {
+  return digest.value.front() / Disk::blob_groups;
+}
 
 void create_blob_folders(const std::filesystem::path& folder);
 /// Those that it creates in `folder`.
@@ -27,7 +33,9 @@ struct BlobFile {
 };
 
 BlobFile read_blob_file(const std::filesystem::path& path, const Digest& digest);
-/// As Disk::list_blobs. Files with other names are left out, and so are those that an error hides.
+/// Files with other names are left out. False if an error may have hidden some.
+bool for_each_blob_file(const std::filesystem::path& folder, int group, const std::function<void(const Digest&)>& visit);
+/// As Disk::list_blobs, but for those that an error hides.
 std::vector<Digest> list_blob_files(const std::filesystem::path& folder, int group);
 /// Which of `digests` have a file in `folder`. Many are found soonest if they come sorted.
 std::vector<Disk::Presence> look_for_files(const std::filesystem::path& folder, std::span<const Digest> digests);
@@ -42,7 +50,8 @@ class BlobFiles {
   /// True once the content and its folder entry are synced.
   [[nodiscard]] bool put(const Blob& blob) const;
   [[nodiscard]] BlobFile find(const Digest& digest) const;
-  void erase(const Digest& digest) const;
+  /// False if it had no file.
+  [[nodiscard]] bool erase(const Digest& digest) const;
 
  private:
   std::filesystem::path folder_;

@@ -4,16 +4,13 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <chrono>
 #include <regex>
 #include <system_error>
 #include <thread>
 #include <tuple>
-#include <utility>
 
 #include "base/check.hpp"
-#include "store/blob_files.hpp"
 
 namespace tieline::store {
 namespace {
@@ -111,41 +108,6 @@ std::unique_ptr<Database> recover_rows(const fs::path& folder) {
   return open_checked(folder);
 }
 
-/// It has blobs' folders, but not all that goes with them.
-bool is_half_there(const fs::path& folder) {
-  const auto is_there = [](const fs::path& path) {
-    std::error_code unknown;
-    return fs::exists(path, unknown);
-  };
-  const std::vector<fs::path> groups = blob_folders(folder / "blobs");
-  return std::ranges::any_of(groups, is_there) &&
-         !(std::ranges::all_of(groups, is_there) && is_there(folder / "rows.db"));
-}
-
-std::vector<fs::file_time_type> last_changes_of_blobs(const fs::path& folder) {
-  std::vector<fs::file_time_type> times;
-  std::error_code absent;
-  for (const fs::path& group : blob_folders(folder / "blobs")) {
-    times.push_back(fs::last_write_time(group, absent));
-  }
-  return times;
-}
-
-/// A start counts the blobs that it finds, and would not notice that a removal takes them afterwards.
-void await_end_of_removal(const fs::path& folder) {
-  // Some file systems keep times in whole seconds.
-  constexpr auto calm = std::chrono::seconds(1);
-  for (std::vector<fs::file_time_type> known; is_half_there(folder); std::this_thread::sleep_for(calm)) {
-    const std::vector<fs::file_time_type> found = last_changes_of_blobs(folder);
-    if (known.empty()) {
-      spdlog::warn("{} is partly removed, so this start waits until it stays as it is", folder.string());
-    }
-    if (std::exchange(known, found) == found) {
-      return;
-    }
-  }
-}
-
 }  // namespace
 
 std::unique_ptr<File> lock_folder(const fs::path& folder) {
@@ -168,7 +130,6 @@ bool is_in_use(const fs::path& folder) {
 }
 
 std::unique_ptr<File> claim_folder(const fs::path& folder) {
-  await_end_of_removal(folder);
   create_synced_folders(folder);
   auto lock = lock_folder(folder);
   settle_format(folder / "format");

@@ -12,8 +12,7 @@ namespace tieline::store {
 std::unique_ptr<File> lock_folder(const std::filesystem::path& folder);
 /// Whether a process, even a paused one, has locked the folder.
 bool is_in_use(const std::filesystem::path& folder);
-/// Locks the folder for a replica, and creates it if need be. Waits while somebody is removing it. Also throws if it
-/// has an unknown format.
+/// Locks the folder for a replica, and creates it if need be. Also throws if it has an unknown format.
 std::unique_ptr<File> claim_folder(const std::filesystem::path& folder);
 
 /// The rows of a claimed folder, checked and synced. A database that fails its check twice is set aside, and replaced

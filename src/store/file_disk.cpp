@@ -16,6 +16,7 @@
 
 #include "base/check.hpp"
 #include "store/blob_files.hpp"
+#include "store/blob_watch.hpp"
 #include "store/data_folder.hpp"
 #include "store/file_watch.hpp"
 #include "store/patrol.hpp"
@@ -42,6 +43,7 @@ class FileDisk final : public Disk {
         writer_(open_rows(folder)),
         files_(folder / "blobs", folder / "damaged"),
         watch_(watch_folder()),
+        blob_watch_(folder / "blobs"),
         reader_(folder / "rows.db", Database::Access::read),
         reserve_(folder / "reserve"),
         patrol_(folder / "rows.db", [this](const Damaged& damage) { stop(damage); }, patrol_interval) {
@@ -99,7 +101,7 @@ class FileDisk final : public Disk {
   }
 
   void erase_blob(const Digest& digest) override {
-    asio::post(strand_of(digest), [this, digest] { files_.erase(digest); });
+    asio::post(strand_of(digest), [this, digest] { blob_watch_.expect(digest, [&] { return files_.erase(digest) ? -1 : 0; }); });
   }
 
   void list_blobs(int group, std::function<void(std::vector<Digest>)> done) override {
@@ -132,7 +134,7 @@ class FileDisk final : public Disk {
     });
   }
 
-  std::uint64_t archive_changes() const override { return archive_ == nullptr ? 0 : archive_->changes(); }
+  std::uint64_t outside_changes() const override { return blob_watch_.surprises() + (archive_ == nullptr ? 0 : archive_->changes()); }
   bool has_rows_set_aside() const override { return store::has_rows_set_aside(folder_); }
 
  private:
@@ -177,8 +179,14 @@ class FileDisk final : public Disk {
   /// One that has a file already takes no more room.
   bool store(const Blob& blob) {
     const auto held = reserve_.hold();
-    std::error_code ignored;
-    return (reserve_.keep() || fs::exists(blob_path(folder_ / "blobs", blob.digest), ignored)) && files_.put(blob);
+    bool stored = false;
+    blob_watch_.expect(blob.digest, [&] {
+      std::error_code ignored;
+      const bool had_file = fs::exists(blob_path(folder_ / "blobs", blob.digest), ignored);
+      stored = (reserve_.keep() || had_file) && files_.put(blob);
+      return stored && !had_file ? 1 : 0;
+    });
+    return stored;
   }
 
   bool commit_rows(std::span<const Write> writes) {
@@ -219,6 +227,7 @@ class FileDisk final : public Disk {
   std::unique_ptr<Database> writer_;
   BlobFiles files_;
   std::unique_ptr<FileWatch> watch_;
+  BlobWatch blob_watch_;
   mutable std::mutex reader_mutex_;
   mutable Database reader_;
   Reserve reserve_;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "store/blob_files.hpp"
+
 namespace tieline::store {
 namespace {
 
@@ -13,9 +15,9 @@ constexpr std::int64_t newest_bytes = 16 << 20;
 
 /// Bounds how long one step holds the protocol thread.
 constexpr std::size_t rows_per_step = 1024;
-/// Each look lists whole folders, so there must be few. This many digests take 4 MB.
-constexpr std::size_t blobs_per_look = 1 << 17;
-constexpr Duration archive_watch_interval = 1s;
+/// A look lists whole folders, so it ends only where a folder does. This many digests take 4 MB.
+constexpr std::size_t least_blobs_per_look = 1 << 17;
+constexpr Duration watch_interval = 1s;
 
 constexpr Duration first_pass_delay = 10min;
 constexpr Duration pass_interval = 24h;
@@ -25,9 +27,9 @@ constexpr Duration slow_pace = 250ms;
 
 void Scrub::start(Task checked) {
   checked_ = std::move(checked);
-  take_stock("", std::make_shared<std::vector<Digest>>(), [this, changes = shelf_.archive_changes()] {
+  take_stock("", std::make_shared<std::vector<Digest>>(), [this, changes = shelf_.outside_changes()] {
     check_newest("", newest_records, newest_bytes);
-    watch_archive(changes);
+    watch_files(changes);
   });
   context_.runtime.after(first_pass_delay, [this] { check_all("", false); });
 }
@@ -41,26 +43,27 @@ void Scrub::on_damage() {
 void Scrub::take_stock(const std::string& after, const std::shared_ptr<std::vector<Digest>>& held, const Task& done) {
   const auto rows = rows_.scan(Table::blob, after, rows_per_step);
   for (const auto& [key, value] : rows) {
+    const Digest digest = to_digest(key);
+    if (held->size() >= least_blobs_per_look && group_of(digest) != group_of(held->back())) {
+      const Task go_on = [=, this, last = held->back().bytes()] { take_stock(last, held, done); };
+      shelf_.confirm(std::exchange(*held, {}), go_on);
+      return;
+    }
     if (parse_row<center::BlobState>(value).held()) {
-      held->push_back(to_digest(key));
+      held->push_back(digest);
     }
   }
   if (rows.size() < rows_per_step) {
     shelf_.confirm(*held, done);
-    return;
-  }
-  const Task go_on = [=, this, last = rows.back().first] { take_stock(last, held, done); };
-  if (held->size() < blobs_per_look) {
-    context_.runtime.after({}, go_on);
   } else {
-    shelf_.confirm(std::exchange(*held, {}), go_on);
+    context_.runtime.after({}, [=, this, last = rows.back().first] { take_stock(last, held, done); });
   }
 }
 
-void Scrub::watch_archive(std::uint64_t changes) {
-  context_.runtime.after(archive_watch_interval, [this, changes] {
-    const Task go_on = [this, now = shelf_.archive_changes()] { watch_archive(now); };
-    shelf_.archive_changes() == changes ? go_on() : take_stock("", std::make_shared<std::vector<Digest>>(), go_on);
+void Scrub::watch_files(std::uint64_t changes) {
+  context_.runtime.after(watch_interval, [this, changes] {
+    const Task go_on = [this, now = shelf_.outside_changes()] { watch_files(now); };
+    shelf_.outside_changes() == changes ? go_on() : take_stock("", std::make_shared<std::vector<Digest>>(), go_on);
   });
 }
 

@@ -12,7 +12,7 @@ namespace tieline::store {
 
 /// Reads held blobs back, so that damage is repaired before the other copies are needed. It reads the models and
 /// the newest snapshots at the start, all of them slowly every day, and all of them at once after any damage.
-/// It also looks that each has a file: at the start, and whenever the archive changes.
+/// It also looks that each has a file: at the start, and whenever somebody else has changed the files.
 class Scrub {
  public:
   Scrub(const Context& context, Rows& rows, Shelf& shelf) : context_(context), rows_(rows), shelf_(shelf) {}
@@ -24,7 +24,7 @@ class Scrub {
  private:
   /// `held` has been gathered up to `after`, and not yet sought.
   void take_stock(const std::string& after, const std::shared_ptr<std::vector<Digest>>& held, const Task& done);
-  void watch_archive(std::uint64_t changes);
+  void watch_files(std::uint64_t changes);
   void check_newest(const std::string& after, std::size_t records_left, std::int64_t bytes_left);
   void check_all(const std::string& after, bool hurried);
   void end_pass(bool hurried);

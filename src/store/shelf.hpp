@@ -55,7 +55,7 @@ class Shelf {
   /// Looks for the files of these held blobs. One that has none is wanted again.
   void confirm(const std::vector<Digest>& digests, Task done);
   [[nodiscard]] bool hangs() const;
-  [[nodiscard]] std::uint64_t archive_changes() const { return disk_.archive_changes(); }
+  [[nodiscard]] std::uint64_t outside_changes() const { return disk_.outside_changes(); }
 
   /// Up to `limit` wants with keys above `after`.
   [[nodiscard]] std::vector<Want> wants(std::string_view after, std::size_t limit) const;

@@ -3,8 +3,6 @@
 import os
 import shutil
 import subprocess
-import time
-from itertools import pairwise
 from pathlib import Path
 
 import pytest
@@ -89,18 +87,14 @@ def test_it_counts_no_blob_that_the_removal_has_yet_to_reach(federation):
     listed, ballast = replica.blobs(), Path(replica.data_dir, "blobs/0/ballast")
     for rows in Path(replica.data_dir).glob("rows.db*"):
         rows.unlink()
-    steps = [time.monotonic()]
     federation.start([replica])
 
     def is_healthy_during_the_removal():
         ballast.touch()
         ballast.unlink()
-        steps.append(time.monotonic())
         return replica.is_healthy()
 
     within(5, is_healthy_during_the_removal)
     for blob in listed:
         blob.unlink()
-    if max(later - earlier for earlier, later in pairwise([*steps, time.monotonic()])) > 0.45:
-        pytest.skip("this machine has held the removal up, so that it could pass for ended")
     promised(within(60, lambda: names(replica) >= {blob.name for blob in listed}), "it copies nothing back")
