@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.physics import expect
+from harness.processes import describe_end, spawn
 from harness.replica import PATIENCE_S, Refused, Replica, at_once, wait_until
 
 
@@ -54,6 +55,8 @@ class Federation:
         self.replicas: list[Replica] = []
         self._model_queries: dict[str, str] = {}
         self._children: list[subprocess.Popen[bytes]] = []
+        self._names: dict[int, str] = {}
+        self._killed: set[int] = set()
 
     @property
     def centers(self) -> dict[str, list[Replica]]:
@@ -83,6 +86,7 @@ class Federation:
     def kill(self, replica: Replica) -> None:
         replica.hang_up()
         if replica.is_running():
+            self._killed.add(replica.pid)
             os.kill(replica.pid, signal.SIGKILL)
             wait_until(replica.has_ended, f"process {replica.pid} is gone")
 
@@ -90,8 +94,20 @@ class Federation:
         """Starts killed replicas with their own commands."""
         for replica in replicas:
             with (self.folder / f"restarted-{replica.center}-{replica.replica}.log").open("ab") as log:
-                self._children.append(subprocess.Popen(replica.command, stdout=log, stderr=log, env=environment))
+                self._children.append(spawn(replica.command, log, environment))
             replica.pid = self._children[-1].pid
+            self._names[replica.pid] = f"{replica.center}/{replica.replica}"
+
+    def ends(self) -> list[str]:
+        """Of the replicas that `kill` did not end. Only its parent learns how a process has ended, and `up` is gone."""
+        ended = {child.pid: describe_end(code) for child in self._children if (code := child.poll()) is not None}
+        names = {each.pid: f"{each.center}/{each.replica}" for each in self.replicas if each.pid and each.has_ended()}
+        names |= {pid: self._names[pid] for pid in ended}
+        return [
+            f"{name} (process {pid}) {ended.get(pid, 'has ended')}"
+            for pid, name in names.items()
+            if pid not in self._killed
+        ]
 
     def restart(self, replicas: Sequence[Replica], environment: Mapping[str, str] | None = None) -> None:
         """Starts them, and waits until they serve."""
@@ -142,11 +158,15 @@ class Federation:
 
     @contextmanager
     def running(self) -> Iterator[Federation]:
-        """Runs the replicas for the length of the block. No process outlives it."""
+        """Runs the replicas for the length of the block. No process outlives it, and a failure says which had ended."""
         with _interrupted_by_sigterm():
             try:
                 self.up()
                 yield self
+            except Exception as failure:
+                for end in self.ends():
+                    failure.add_note(end)
+                raise
             finally:
                 with suppress(Refused, subprocess.TimeoutExpired):
                     self.down()

@@ -109,6 +109,8 @@ class Deployment(Federation):
             replica.hang_up()
         victims = [child for child in self._children if child.pid in {replica.pid for replica in replicas}]
         for child in victims:
+            if child.poll() is None:
+                self._killed.add(child.pid)
             child.kill()
         for child in victims:
             child.wait()

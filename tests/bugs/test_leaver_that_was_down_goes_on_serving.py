@@ -6,6 +6,7 @@ from contextlib import ExitStack, suppress
 from interconnection import Interconnection, ring
 from open_bugs import promised, within
 
+from harness.processes import spawn
 from harness.replica import wait_until
 
 
@@ -17,7 +18,7 @@ def status_of_latest(replica):
 def start_and_ask(replicas, for_s):
     with ExitStack() as running:
         for replica in replicas:
-            running.callback(running.enter_context(subprocess.Popen(replica.command, stderr=subprocess.DEVNULL)).kill)
+            running.callback(running.enter_context(spawn(replica.command, subprocess.DEVNULL)).kill)
         reader = replicas[0]
         wait_until(lambda: status_of_latest(reader), "it answers")
         promised(not within(for_s, lambda: status_of_latest(reader) == 200), "it gives its old solution as the latest")

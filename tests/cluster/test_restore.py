@@ -13,6 +13,7 @@ from steps import publish, told
 
 from harness.checker import Assessment
 from harness.federation import split
+from harness.processes import spawn
 from harness.replica import wait_until
 
 GRACE_S = 2
@@ -51,7 +52,7 @@ def test_it_waits_past_the_grace_for_the_only_other_holder(federation):
     shutil.rmtree(restored.data_dir)
     operate(federation, "restore", restored)
 
-    processes = [subprocess.Popen(replica.command, stderr=subprocess.DEVNULL) for replica in (restored, absent)]
+    processes = [spawn(replica.command, subprocess.DEVNULL) for replica in (restored, absent)]
     try:
         time.sleep(4 * GRACE_S)
         assert not restored.is_healthy() and not absent.is_healthy()

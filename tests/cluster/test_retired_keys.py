@@ -13,6 +13,7 @@ from steps import publish
 
 import tieline
 from harness.federation import Federation, split
+from harness.processes import spawn
 from harness.replica import PATIENCE_S, wait_until
 
 
@@ -33,7 +34,7 @@ def started_from(program, center, index):
     """Gives the replica's log."""
     log = center / "old.log"
     with log.open("wb") as output:
-        process = subprocess.Popen([program.path, "node", "--config", center / f"replica-{index}.toml"], stderr=output)
+        process = spawn([program.path, "node", "--config", center / f"replica-{index}.toml"], output)
     try:
         yield log
     finally:
