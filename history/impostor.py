@@ -8,6 +8,7 @@ import subprocess
 import time
 import tomllib
 
+from harness.processes import spawn
 from history.client import Node
 from history.machines import Machine
 from history.record import now_s
@@ -50,7 +51,7 @@ class Impostor:
         node = Node(self._folder, real.center, real.replica, real.url)
         with log_path.open("wb") as log:
             command = self._victim.command(self._center / f"replica-{real.replica}.toml")
-            process = subprocess.Popen(command, stdout=log, stderr=log)
+            process = spawn(command, log)
         give_up_s = now_s() + 60
         while "event=started" not in log_path.read_text() and process.poll() is None and now_s() < give_up_s:
             time.sleep(0.05)

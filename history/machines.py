@@ -16,6 +16,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from harness.clocks import wrong_clock
+from harness.processes import spawn
 from history import delay
 from history.client import Node
 
@@ -109,7 +110,7 @@ class Machine:
         self.has_restarted = self._log.exists()
         environment = wrong_clock(clock_offset_s, Path("/run")) if clock_offset_s else environment
         with self._log.open("ab") as log:
-            self._process = subprocess.Popen(self.command(self.settings), stdout=log, stderr=log, env=environment)
+            self._process = spawn(self.command(self.settings), log, environment)
 
     def _notice_exit(self) -> None:
         if self._process and (code := self._process.poll()) is not None:

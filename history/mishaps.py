@@ -17,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
+from harness.processes import spawn
 from history.client import Node
 from history.episode import RECOVERY_S, Episode
 from history.machines import Machine
@@ -72,7 +73,7 @@ class Mishaps(Episode):
             text = re.sub(r"(?m)^http = .*", f'http = "{url.split("//")[1]}"', text)
             settings = machine.settings.with_name(f"apart-{machine.node.replica}.toml")
             settings.write_text(f"{text}[retention]\nsolution_gb = 0.000001\n")
-            processes.append(subprocess.Popen(machine.command(settings), stderr=subprocess.DEVNULL))
+            processes.append(spawn(machine.command(settings), subprocess.DEVNULL))
             nodes.append(Node(machine.federation, machine.node.center, machine.node.replica, url))
         first = f"/v1/solutions/{min(self._workload.readers.published)}/area"
         if not _within(RECOVERY_S, lambda: all(node.status_of(first) == 410 for node in nodes)):

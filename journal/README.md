@@ -404,7 +404,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [stale-charter-hides-why-a-restore-fails](stale-charter-hides-why-a-restore-fails.md) | A stale charter hides why a restore fails |
 | [stale-opinion-erases-solutions](stale-opinion-erases-solutions.md) | Two wrong limits that never met erased a solution |
 | [stalled-peer-is-dropped](stalled-peer-is-dropped.md) | A live peer that stalled for 5 s was dropped |
-| [stalled-removal-leaves-a-healthy-replica-without-blobs](stalled-removal-leaves-a-healthy-replica-without-blobs.md) | A stalled removal leaves a healthy replica without blobs |
+| [stalled-removal-leaves-a-healthy-replica-without-blobs](stalled-removal-leaves-a-healthy-replica-without-blobs.md) | A stalled removal left a healthy replica without blobs |
 | [standby-dc-line-with-swapped-limits](standby-dc-line-with-swapped-limits.md) | A standby DC line with swapped limits was published out of balance |
 | [star-point-hides-the-lower-branch-again](star-point-hides-the-lower-branch-again.md) | Any negative reactance let an idle bus hide the lower branch |
 | [start-waits-for-dead-machines](start-waits-for-dead-machines.md) | A start waits for dead machines |

@@ -84,7 +84,8 @@ bool BlobFiles::erase(const Digest& digest) const {
 
 bool for_each_blob_file(const fs::path& folder, int group, const std::function<void(const Digest&)>& visit) {
   // A directory_iterator builds a whole path for each entry, which takes several times as long.
-  const std::unique_ptr<DIR, int (*)(DIR*)> listing(::opendir((folder / fmt::format("{:x}", group)).c_str()), ::closedir);
+  const std::unique_ptr<DIR, int (*)(DIR*)> listing(::opendir((folder / fmt::format("{:x}", group)).c_str()),
+                                                    ::closedir);
   while (listing) {
     errno = 0;
     const dirent* entry = ::readdir(listing.get());
@@ -128,8 +129,7 @@ std::vector<Disk::Presence> look_for_files(const fs::path& folder, std::span<con
   std::vector<Digest> listed;
   std::error_code failure;
   for (const Digest& digest : digests) {
-    if (const int group = group_of(digest);
-        listing && std::exchange(listed_group, group) != group) {
+    if (const int group = group_of(digest); listing && std::exchange(listed_group, group) != group) {
       listed = list_blob_files(folder, group);
       std::ranges::sort(listed);
     }

@@ -34,7 +34,8 @@ struct BlobFile {
 
 BlobFile read_blob_file(const std::filesystem::path& path, const Digest& digest);
 /// Files with other names are left out. False if an error may have hidden some.
-bool for_each_blob_file(const std::filesystem::path& folder, int group, const std::function<void(const Digest&)>& visit);
+bool for_each_blob_file(const std::filesystem::path& folder, int group,
+                        const std::function<void(const Digest&)>& visit);
 /// As Disk::list_blobs, but for those that an error hides.
 std::vector<Digest> list_blob_files(const std::filesystem::path& folder, int group);
 /// Which of `digests` have a file in `folder`. Many are found soonest if they come sorted.

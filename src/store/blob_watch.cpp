@@ -28,7 +28,8 @@ using ChangeTime = std::pair<std::int64_t, std::int64_t>;
 
 ChangeTime change_time_of(const fs::path& folder) {
   struct stat status{};
-  return ::stat(folder.c_str(), &status) == 0 ? ChangeTime(status.st_ctim.tv_sec, status.st_ctim.tv_nsec) : ChangeTime();
+  return ::stat(folder.c_str(), &status) == 0 ? ChangeTime(status.st_ctim.tv_sec, status.st_ctim.tv_nsec)
+                                              : ChangeTime();
 }
 
 /// By this thread. A busy machine, which keeps it waiting, is no reason to look less often.

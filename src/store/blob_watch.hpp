@@ -22,7 +22,8 @@ class BlobWatch {
   /// The files that are there now are taken as right.
   explicit BlobWatch(std::filesystem::path folder);
 
-  /// Runs a write or an erasure of this replica's own. `change` gives the number of files that it has added: 1, 0 or -1.
+  /// Runs a write or an erasure of this replica's own. `change` gives the number of files that it has added: 1, 0 or
+  /// -1.
   void expect(const Digest& digest, const std::function<int()>& change);
   /// Rises whenever a folder is not as expected. Any thread may ask.
   [[nodiscard]] std::uint64_t surprises() const { return surprises_; }

@@ -101,7 +101,8 @@ class FileDisk final : public Disk {
   }
 
   void erase_blob(const Digest& digest) override {
-    asio::post(strand_of(digest), [this, digest] { blob_watch_.expect(digest, [&] { return files_.erase(digest) ? -1 : 0; }); });
+    asio::post(strand_of(digest),
+               [this, digest] { blob_watch_.expect(digest, [&] { return files_.erase(digest) ? -1 : 0; }); });
   }
 
   void list_blobs(int group, std::function<void(std::vector<Digest>)> done) override {
@@ -134,7 +135,9 @@ class FileDisk final : public Disk {
     });
   }
 
-  std::uint64_t outside_changes() const override { return blob_watch_.surprises() + (archive_ == nullptr ? 0 : archive_->changes()); }
+  std::uint64_t outside_changes() const override {
+    return blob_watch_.surprises() + (archive_ == nullptr ? 0 : archive_->changes());
+  }
   bool has_rows_set_aside() const override { return store::has_rows_set_aside(folder_); }
 
  private:

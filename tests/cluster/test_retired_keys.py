@@ -2,7 +2,6 @@
 
 import shutil
 import socket
-import subprocess
 import tomllib
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
