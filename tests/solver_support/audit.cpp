@@ -268,11 +268,14 @@ std::optional<Reported> island_of(const Reported& base, int island) {
 }
 
 /// An outage is studied if an element of it has an end in a solved island, and none that is live is in an unsolved one.
-bool is_studied(const grid::Grid& whole, const grid::Outage& outage, const Islands& islands) {
+/// So is one in a dark part. An open branch from there to an unsolved island may be taken to lie in either.
+bool is_studied(const grid::Grid& whole, const grid::Outage& outage, const Islands& islands, bool has_verdict) {
   bool touches_solved = false;
   bool touches_unsolved = false;
+  bool touches_dark = false;
   bool is_all_dark = true;
   const auto touch = [&](int bus, bool in_service) {
+    touches_dark = touches_dark || islands.of_bus[bus] == Islands::dark;
     is_all_dark = is_all_dark && islands.of_bus[bus] == Islands::dark;
     touches_solved = touches_solved || islands.is_solved(bus);
     touches_unsolved =
@@ -295,7 +298,7 @@ bool is_studied(const grid::Grid& whole, const grid::Outage& outage, const Islan
       }
     }
   }
-  return is_all_dark || (touches_solved && !touches_unsolved);
+  return is_all_dark || ((touches_solved || (touches_dark && has_verdict)) && !touches_unsolved);
 }
 
 Audit judge_outage(const Solve& run, const std::string& id, const Reported& base, const grid::Grid& grid,
@@ -426,7 +429,7 @@ Audit survey(const Solve& run, const grid::Grid& whole, std::span<const grid::Ou
       return total;
     }
   }
-  const Islands islands = base_islands(whole);
+  const Islands islands = base ? base->state.islands : base_islands(whole);
   for (int island = 0; island < std::min(base ? islands.count() : 1, islands.count()); ++island) {
     const std::string name = island == 0 ? "base case" : fmt::format("base case of island {}", island);
     record(name, [&](Audit& one) {
@@ -445,14 +448,14 @@ Audit survey(const Solve& run, const grid::Grid& whole, std::span<const grid::Ou
   in_parallel(base ? outages.size() : 0, conditions.threads, [&](std::size_t index) {
     const grid::Outage& outage = outages[index];
     record(outage.id, [&](Audit& one) {
-      if (is_studied(whole, outage, base->state.islands)) {
+      const bool has_verdict = run.outage(outage.id).no_solution() != peer::REASON_UNDETERMINED;
+      if (is_studied(whole, outage, base->state.islands, has_verdict)) {
         const grid::Grid after = without(whole, outage);
         one = is_exact ? judge_verdict(outage.id, read_verdict(run, outage.id, *base, after, conditions.physics), *base,
                                        after, conditions.physics)
                        : judge_outage(run, outage.id, *base, after, conditions.physics);
       } else {
-        require(run.outage(outage.id).no_solution() == peer::REASON_UNDETERMINED,
-                "it lies in no solved island, yet has a verdict");
+        require(!has_verdict, "it lies in no solved island, yet has a verdict");
         ++one.unstudied;
       }
     });

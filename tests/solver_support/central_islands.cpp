@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <map>
 #include <numeric>
 #include <set>
 #include <tuple>
@@ -11,6 +12,8 @@ namespace tieline::solver::testing {
 namespace {
 
 constexpr int no_row = std::numeric_limits<int>::max();
+/// Two values whose bounds of 1 in 64 overlap are no further apart.
+constexpr double near_equal = 1 - 2.0 / 64;
 
 /// Buses that closed branches join.
 struct Part {
@@ -19,6 +22,7 @@ struct Part {
   int first_reference = no_row;
   double largest_mw = -std::numeric_limits<double>::infinity();
   int largest_unit = no_row;
+  std::set<int> areas;
 
   [[nodiscard]] bool has_unit() const { return largest_unit != no_row; }
   [[nodiscard]] auto rank() const {
@@ -70,6 +74,7 @@ Parts parts_of(const grid::Grid& grid) {
     if (parts.of_bus[bus] != Islands::dark) {
       Part& part = parts.all[parts.of_bus[bus]];
       part.load_w += std::llround(1e6 * std::abs(grid.buses[bus].pd_mw));
+      part.areas.insert(grid.buses[bus].area);
       part.first_reference =
           std::min(part.first_reference, grid.buses[bus].type == grid::BusType::reference ? bus : no_row);
     }
@@ -104,33 +109,85 @@ std::vector<int> labelled(const Parts& parts, const std::vector<int>& labels) {
   return of_bus;
 }
 
+/// The first in `order` is the main island or, of each island of `base`, the part that survives.
+Islands islands_in_order(const Parts& parts, const std::vector<int>& order, const Islands* base) {
+  std::vector<int> labels(parts.all.size(), Islands::dark);
+  std::set<int> taken;
+  for (const int part : order) {
+    const int island = base != nullptr ? base->of_bus[parts.all[part].first_bus] : static_cast<int>(taken.size());
+    if ((base != nullptr || taken.empty() || parts.all[part].has_unit()) && taken.insert(island).second) {
+      labels[part] = island;
+    }
+  }
+  return {labelled(parts, labels), base != nullptr ? base->solved : std::vector(taken.size(), true)};
+}
+
+/// The other centers' own largest, where they are near equals. None matters while a unit runs at a reference bus.
+std::vector<int> rivals_of_largest_unit(const grid::Grid& grid, const Islands& islands, int island) {
+  const auto pmax_mw = [&](int row) { return grid.generators[row].pmax_mw; };
+  std::map<int, int> by_area;
+  int largest = no_row;
+  for (int row = 0; row < std::ssize(grid.generators); ++row) {
+    if (const grid::Generator& unit = grid.generators[row]; unit.in_service && islands.of_bus[unit.bus] == island) {
+      if (grid.buses[unit.bus].type == grid::BusType::reference) {
+        return {};
+      }
+      int& own = by_area.try_emplace(grid.buses[unit.bus].area, row).first->second;
+      own = unit.pmax_mw > pmax_mw(own) ? row : own;
+      largest = largest == no_row || unit.pmax_mw > pmax_mw(largest) ? row : largest;
+    }
+  }
+  std::vector<int> rivals;
+  for (const auto& [area, row] : by_area) {
+    if (row != largest && pmax_mw(row) >= near_equal * pmax_mw(largest)) {
+      rivals.push_back(row);
+    }
+  }
+  return rivals;
+}
+
 }  // namespace
 
 Islands Islands::only(int island) const {
-  Islands one{of_bus, std::vector<bool>(solved.size())};
+  Islands one{of_bus, std::vector<bool>(solved.size()), preferred_units};
   one.solved[island] = true;
   return one;
 }
 
 Islands base_islands(const grid::Grid& grid) {
   const Parts parts = parts_of(grid);
-  std::vector<int> labels(parts.all.size(), Islands::dark);
-  int count = 0;
-  for (const int part : by_rank(parts)) {
-    labels[part] = count == 0 || parts.all[part].has_unit() ? count++ : Islands::dark;
-  }
-  return {labelled(parts, labels), std::vector(count, true)};
+  return islands_in_order(parts, by_rank(parts), nullptr);
 }
 
 Islands surviving_islands(const grid::Grid& after, const Islands& base) {
   const Parts parts = parts_of(after);
-  std::vector<int> labels(parts.all.size(), Islands::dark);
-  std::set<int> served;
-  for (const int part : by_rank(parts)) {
-    const int island = base.of_bus[parts.all[part].first_bus];
-    labels[part] = served.insert(island).second ? island : Islands::dark;
+  return islands_in_order(parts, by_rank(parts), &base);
+}
+
+std::vector<Islands> permitted_islands(const grid::Grid& grid, const Islands* base) {
+  const Parts parts = parts_of(grid);
+  const std::vector<int> order = by_rank(parts);
+  std::vector permitted{islands_in_order(parts, order, base)};
+  std::map<int, const Part*> main_parts;
+  for (auto rival = order.begin(); rival != order.end(); ++rival) {
+    const Part& part = parts.all[*rival];
+    const Part& main = *main_parts.try_emplace(base != nullptr ? base->of_bus[part.first_bus] : 0, &part).first->second;
+    const bool is_exact = main.areas.size() == 1 && part.areas == main.areas;
+    if (&part != &main && !is_exact && part.has_unit() == main.has_unit() && part.load_w >= near_equal * main.load_w) {
+      std::vector<int> other{*rival};
+      std::ranges::remove_copy(order, std::back_inserter(other), *rival);
+      permitted.push_back(islands_in_order(parts, other, base));
+    }
   }
-  return {labelled(parts, labels), base.solved};
+  for (int island = 0; island < permitted.front().count(); ++island) {
+    for (std::size_t index = 0, count = permitted.size(); index < count; ++index) {
+      for (const int unit : rivals_of_largest_unit(grid, permitted[index], island)) {
+        permitted.push_back(permitted[index]);
+        permitted.back().preferred_units.push_back(unit);
+      }
+    }
+  }
+  return permitted;
 }
 
 std::vector<bool> running_terminals(const grid::Grid& grid, const Islands& islands) {

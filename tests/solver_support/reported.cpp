@@ -33,8 +33,7 @@ Duty duty_to_list(double now, double before, std::optional<double> worse, double
 }
 
 /// Any but the main island may be without voltages.
-Islands solved_islands(const AreaReport& report, const grid::Grid& grid) {
-  Islands islands = base_islands(grid);
+Islands solved_islands(const AreaReport& report, const grid::Grid& grid, Islands islands) {
   std::unordered_map<std::int64_t, bool> has_voltage;
   for (const BusReport& row : report.buses) {
     has_voltage[row.bus] = row.energised;
@@ -49,9 +48,8 @@ Islands solved_islands(const AreaReport& report, const grid::Grid& grid) {
 
 class Check : public Reported {
  public:
-  Check(const AreaReport& report, const grid::Grid& grid, Physics physics, const Reported* base)
-      : network_(grid, physics,
-                 base != nullptr ? surviving_islands(grid, base->state.islands) : solved_islands(report, grid)) {
+  Check(const AreaReport& report, const grid::Grid& grid, Physics physics, const Reported* base, const Islands& islands)
+      : network_(grid, physics, base != nullptr ? islands : solved_islands(report, grid, islands)) {
     read_buses(report, grid, base);
     read_outputs(report, grid);
     check_slack(report);
@@ -263,8 +261,11 @@ std::vector<Phasor> voltages_of(const AreaReport& report, const grid::Grid& grid
 }
 
 Reported check_report(const AreaReport& report, const grid::Grid& grid, Physics physics, const Reported* base) {
-  Check check(report, grid, physics, base);
-  return std::move(static_cast<Reported&>(check));
+  return first_without_fault(permitted_islands(grid, base != nullptr ? &base->state.islands : nullptr),
+                             [&](const Islands& islands) -> Reported {
+                               Check check(report, grid, physics, base, islands);
+                               return std::move(static_cast<Reported&>(check));
+                             });
 }
 
 void check_public_part(const peer::OutageResult& result, const AreaReport& report, const grid::Grid& grid) {

@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include <exception>
 #include <stdexcept>
 #include <utility>
 #include <vector>
@@ -20,6 +21,20 @@ void require(bool holds, fmt::format_string<Values...> what, Values&&... values)
   }
 }
 
+/// The first result that `judge` gives for any of `choices`. If it faults them all, the first fault is thrown.
+template <typename Choice, typename Judge>
+auto first_without_fault(const std::vector<Choice>& choices, const Judge& judge) {
+  std::exception_ptr first;
+  for (const Choice& choice : choices) {
+    try {
+      return judge(choice);
+    } catch (const std::runtime_error&) {
+      first = first ? first : std::current_exception();
+    }
+  }
+  std::rethrow_exception(first);
+}
+
 /// A report, in the order of the whole grid.
 struct Reported {
   CentralState state;
@@ -33,7 +48,8 @@ struct Reported {
 /// By bus, unchecked. Zero where there is none.
 std::vector<Phasor> voltages_of(const AreaReport& report, const grid::Grid& grid);
 
-/// Throws std::runtime_error at the first rule that is broken. `base` is null for the base case.
+/// Throws std::runtime_error at the first rule that is broken. `base` is null for the base case. The state has
+/// the first of the permitted islands and references that the report fits.
 Reported check_report(const AreaReport& report, const grid::Grid& grid, Physics physics, const Reported* base);
 
 /// The same, for what all centers are told of a solved outage.

@@ -105,10 +105,10 @@ std::string_view name_of(Way way) {
 class Judge {
  public:
   Judge(const std::string& name, const Verdict& verdict, const Reported& base, const grid::Grid& after, Physics physics,
-        double step_pu)
+        const Islands& islands, double step_pu)
       : name_(name),
         verdict_(verdict),
-        network_(after, physics, surviving_islands(after, base.state.islands)),
+        network_(after, physics, islands),
         start_(after, network_, base.state, base.outputs) {
     for (const Slack& slack : network_.slacks) {
       if (!slack.sharers.empty()) {
@@ -357,14 +357,21 @@ Audit judge_verdict(const std::string& name, const Verdict& verdict, const Repor
   for (std::size_t bus = 0; bus < base.limit_by_output.size(); ++bus) {
     start.state.limit[bus] = base.state.limit[bus] != 0 ? base.state.limit[bus] : base.limit_by_output[bus];
   }
+  const std::vector<Islands> choices =
+      verdict.solved ? std::vector{verdict.solved->state.islands} : permitted_islands(after, &base.state.islands);
+  const auto judge = [&](const Reported& from, double step_pu) {
+    return first_without_fault(choices, [&](const Islands& islands) {
+      Audit audit = Judge(name, verdict, from, after, physics, islands, step_pu).judge();
+      audit.by_finest_steps = step_pu == finest_step_pu ? 1 : 0;
+      return audit;
+    });
+  };
   try {
-    return Judge(name, verdict, start, after, physics, usual_step_pu).judge();
+    return judge(start, usual_step_pu);
   } catch (const std::runtime_error&) {
     // A step can hide a smooth turn that is shorter. And from a plant that is at its setpoint and at its limit, two
     // curves can lead forward: this takes the other.
-    Audit audit = Judge(name, verdict, base, after, physics, finest_step_pu).judge();
-    audit.by_finest_steps = 1;
-    return audit;
+    return judge(base, finest_step_pu);
   }
 }
 

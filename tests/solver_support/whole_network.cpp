@@ -28,11 +28,14 @@ bool is_reference(const grid::Grid& grid, int bus) {
 }
 
 /// `running` are the island's units, in order.
-void share_out(const grid::Grid& grid, const std::vector<int>& running, Physics physics, Slack& slack) {
+void share_out(const grid::Grid& grid, const std::vector<int>& running, Physics physics, const Islands& islands,
+               Slack& slack) {
   if (running.empty()) {
     return;
   }
-  const int largest = std::ranges::max(running, {}, [&](int index) { return grid.generators[index].pmax_mw; });
+  const int largest = std::ranges::max(running, {}, [&](int index) {
+    return std::pair(std::ranges::count(islands.preferred_units, index), grid.generators[index].pmax_mw);
+  });
   slack.reference = slack.reference < 0 ? grid.generators[largest].bus : slack.reference;
   if (physics.slack == SlackRule::reference) {
     const int first = std::ranges::min(running, {}, [&](int index) {
@@ -67,7 +70,7 @@ std::vector<Slack> slacks_of(const grid::Grid& grid, Physics physics, const Isla
   }
   for (int island = 0; island < islands.count(); ++island) {
     slacks[island].island = island;
-    share_out(grid, running[island], physics, slacks[island]);
+    share_out(grid, running[island], physics, islands, slacks[island]);
   }
   std::erase_if(slacks, [&](const Slack& slack) { return !islands.solved[slack.island]; });
   return slacks;
