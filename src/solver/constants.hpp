@@ -213,35 +213,8 @@ inline constexpr double parameter_weight = 0.1;
 inline constexpr double farthest_start = 0.4;
 /// Newton's method takes a smaller flow that circulates at the start in its stride, as a flat start has at every tap.
 inline constexpr double least_circulating_pu = 5;
-/// Beside a series capacitor a bus may fall with the setpoints on the upper branch too: by the second part of their
-/// rise or, near a nose, of what its neighbours rise further. On its lower branch a bus falls by about its voltage or
-/// more, so one with a low voltage is allowed only the first part.
-inline constexpr double slight_fall = 0.1;
-inline constexpr double countermove = 0.3;
-inline constexpr double low_vm_pu = 0.7;
-/// A bus that falls from below this is taken to be on the lower branch with no further test.
-inline constexpr double sunk_vm_pu = 0.8;
-/// On the upper branch such a bus rises at least in proportion to its voltage. Far down the lower one it may hardly
-/// move, so less than this part of that is a sign too.
-inline constexpr double least_low_rise = 0.75;
-/// As the load goes, a lower root falls ever more steeply. One that goes on rising by this part is only in doubt.
-inline constexpr double least_clear_rise = 0.25;
-/// A line that is past its nose shows the lower branch if its angle opens by this part of the setpoints' rise.
-inline constexpr double slight_opening_rad = 0.01;
-/// A line with hardly any reactance has its nose at next to no angle, and is not tested below this one.
-inline constexpr double least_nose_angle_rad = 0.1;
 /// The angles round a ring add up to its shifts, or to a whole turn more or less. A sum of over 225 degrees is that.
 inline constexpr double circulating_rad = 3.93;
-/// A root that may be on the lower branch has its load halved up to twice. Each takes about six exchanges.
-inline constexpr int most_unloadings = 2;
-inline constexpr int unloading_exchanges = 16;
-/// The upper twin of a lower root is sought from this part of the lift, and then from the whole. That is so many times
-/// the estimated gap, or reaches the highest plausible voltage. Newton's method comes down from anywhere above the
-/// nose.
-inline constexpr float first_lift = 0.375F;
-inline constexpr double lifted_gaps = 4;
-/// Before a root passes as twinless, this many times the lift takes a bus from 1 pu to above any twin that counts.
-inline constexpr float last_lift = 2.5F;
 /// A nose is bracketed to this share of the outage. The middle is then good to 0.05, with room for the equivalents.
 inline constexpr double margin_resolution = 0.08;
 /// A margin claims no more than this beyond the last state that held.
@@ -344,8 +317,6 @@ inline constexpr double outage_tie_tolerance_pu = 1e-5;
 /// only where the curve leads to them.
 inline constexpr double lowest_plausible_vm_pu = 0.25;
 inline constexpr double highest_plausible_vm_pu = 1.5;
-/// An upper root stands up to 1.41 times as high as its nose, so a twin above this has no plausible nose either.
-inline constexpr double highest_twin_vm_pu = 2.12;
 
 /// Among several roots, one with all voltages this close to 1 pu ends the search.
 inline constexpr double ordinary_deviation_pu = 0.12;

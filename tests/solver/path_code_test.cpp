@@ -98,10 +98,11 @@ TEST(PathCode, AnExchangeTakesHalfTheBytesOfItsVoltagesAndFlowsAsDoubles) {
   options.ties = 200;
   options.contingencies = 20;
   const synth::Study study = synth::make_study(options);
-  std::size_t branch_test_bytes = 0;  // These do not travel rounded.
+  std::size_t branch_test_bytes = 0;  // These are Jacobians.
   const Tap tap = [&](CenterId, const peer::Question& question, const peer::Answer& answer) {
-    const std::size_t values = question.path().rises_size() + answer.path().by_set_points_size();
-    branch_test_bytes += question.path().outage() != 0 ? values * sizeof(double) : 0;
+    for (const peer::Blend& blend : answer.path().blends()) {
+      branch_test_bytes += question.path().outage() != 0 ? blend.ByteSizeLong() : 0;
+    }
   };
   const auto run = Federation(study.grid, study.outages, {.lanes = false, .tap = &tap}).solve();
   Cost sum;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numbers>
+
 #include "grid/split.hpp"
 #include "grid/study.hpp"
 #include "solver/constants.hpp"
@@ -33,6 +35,15 @@ class NetworkOfAnySize : public ::testing::TestWithParam<int> {
     grid.load(4, 20, qd_mvar);
     grid.line(1, 3, 0.05);
     grid.line(3, 4) = {.r_pu = 0.01, .x_pu = 0.1, .b_pu = charging_pu};
+    return grid;
+  }
+
+  /// Without branch 2, a load and its capacitor hang on a weak line.
+  static SmallGrid with_pocket(double load_mw, double bs_mvar) {
+    SmallGrid grid = one_line(load_mw);
+    grid.branches[0].circuit.x_pu = 0.6;
+    grid.line(1, 2, 0.02);
+    grid.bus(2).bs_mvar = bs_mvar;
     return grid;
   }
 
@@ -105,64 +116,86 @@ TEST_P(NetworkOfAnySize, LeavesTheLowerRootThatItsModelStates) {
 
 // With the second line gone, the capacitor puts the nose at 1.16 pu. The curve starts below it, and ends at 0.74 pu.
 TEST_P(NetworkOfAnySize, CrossesToTheUpperTwinOfAnOutageThatStartsBelowItsNose) {
-  SmallGrid grid = one_line(110);
-  grid.branches[0].circuit.x_pu = 0.6;
-  grid.line(1, 2, 0.02);
-  grid.bus(2).bs_mvar = 65;
-  for_every_cut(grid, [](const SmallGrid& cut) {
+  for_every_cut(with_pocket(110, 65), [](const SmallGrid& cut) {
     EXPECT_NEAR(bus_of(solve(enlarged(cut, 1), {branch_outage(2)})->report("branch-2"), 2).vm_pu, 1.46306, 1e-4);
   });
 }
 
-// A larger capacitor puts the nose at 2.1 pu, so the curve has one branch among the voltages that a grid could have.
-TEST_P(NetworkOfAnySize, KeepsAFallingRootThatHasNoPlausibleTwin) {
-  SmallGrid grid = one_line(140);
-  grid.branches[0].circuit.x_pu = 0.6;
-  grid.line(1, 2, 0.02);
-  grid.bus(2).bs_mvar = 110;
-  for_every_cut(grid, [](const SmallGrid& cut) {
-    EXPECT_NEAR(bus_of(solve(enlarged(cut, 1), {branch_outage(2)})->report("branch-2"), 2).vm_pu, 0.88036, 1e-4);
-  });
-}
-
-// With a smaller one the nose is below 1.5 pu. The curve ends below the nose, and only the twin stands so high.
-TEST_P(NetworkOfAnySize, PublishesNoLowerRootThoughItsTwinIsImplausible) {
-  for (const auto& [bs_mvar, twin_pu] : {std::pair(72, 1.6048), {78, 1.7391}, {85, 1.9159}, {90, 2.0592}}) {
-    SmallGrid grid = one_line(110);
-    grid.branches[0].circuit.x_pu = 0.6;
-    grid.line(1, 2, 0.02);
-    grid.bus(2).bs_mvar = bs_mvar;
-    for_every_cut(grid, [upper_pu = twin_pu](const SmallGrid& cut) {
+// With a larger one the curve starts above its nose, and ends above 1.5 pu.
+TEST_P(NetworkOfAnySize, KeepsAnImplausibleRootThatItsCurveLeadsTo) {
+  for (const auto& [bs_mvar, end_pu] : {std::pair(72, 1.6048), {78, 1.7391}}) {
+    for_every_cut(with_pocket(110, bs_mvar), [upper_pu = end_pu](const SmallGrid& cut) {
       const auto run = Federation(enlarged(cut, 1), std::vector{branch_outage(2)}).solve();
       EXPECT_NEAR(bus_of(run->report("branch-2"), 2).vm_pu, upper_pu, 2e-4);
     });
   }
 }
 
-// The curve ends at 1.03 pu, where a bus falls by a third of the setpoints' rise. Newton's method comes back from 1.5
-// pu.
-TEST_P(NetworkOfAnySize, PublishesNoLowerRootWhoseTwinOnlyAHigherLiftFinds) {
-  RandomStudy study = random_study(170'098'126);
-  std::erase_if(study.outages, [](const grid::Outage& outage) { return outage.id != "busbar-19"; });
-  enlarge(study.grid, 0, GetParam());
-  const auto run = Federation(study.grid, study.outages, study.conditions).solve();
-  EXPECT_THAT(survey(*run, study.grid, study.outages, study.conditions).faults, ::testing::IsEmpty());
+// As after one outage of case13659pegase. The curve ends near 0.9 pu, where reactive support lowers the voltage, and
+// the upper twin stands above 2 pu.
+TEST_P(NetworkOfAnySize, PublishesNoLowerRootThoughItsTwinIsImplausible) {
+  for (const auto& [load_mw, bs_mvar] : {std::pair(110, 90), {140, 110}}) {
+    for_every_cut(with_pocket(load_mw, bs_mvar), [](const SmallGrid& cut) {
+      const auto run = Federation(enlarged(cut, 1), std::vector{branch_outage(2)}).solve();
+      EXPECT_EQ(run->outage("branch-2").no_solution(), peer::REASON_UNDETERMINED) << cut.buses[1].bs_mvar;
+    });
+  }
 }
 
-// A large interconnection has dozens of these, and each exchange has every area solve.
-TEST(APocketInALargeNetwork, IsShownToHaveNoTwinWithoutAnExchange) {
-  SmallGrid grid = one_line(140, 3);
-  grid.branches[0].circuit.x_pu = 0.6;
-  grid.line(1, 2, 0.02);
-  grid.bus(2).bs_mvar = 110;
-  grid.bus(2).area = grid.bus(1).area;
-  grid.bus(3).area = grid.bus(1).area + 1;
-  grid.load(3, 10, 0);
-  grid.line(1, 3, 0.05);
-  enlarge(grid, 0, continuation::modest_area_buses);
-  const auto run = solve(grid, {branch_outage(2)});
-  EXPECT_NEAR(bus_of(run->report("branch-2"), 2).vm_pu, 0.88036, 1e-4);
-  EXPECT_LE(run->hard_outages.at("branch-2").exchanges, 5);
+// Two pockets that are both below their noses leave the determinant its sign. They pass them at different loads.
+TEST_P(NetworkOfAnySize, LeavesTwoLowerRootsThatHideEachOther) {
+  for (const auto& [one_mw, other_mw] : {std::pair(200.0, 480.0), {200.0, 499.0}, {480.0, 499.9}}) {
+    SmallGrid grid(3);
+    grid.unit(1, one_mw + other_mw);
+    for (const auto& [bus, load_mw] : {std::pair(2, one_mw), {3, other_mw}}) {
+      grid.load(bus, load_mw, 0);
+      grid.line(1, bus);
+      grid.bus(bus).vm_pu = std::sqrt(0.5 - std::sqrt(0.25 - std::pow(load_mw / 1000, 2)));
+      grid.bus(bus).va_deg = -std::acos(grid.bus(bus).vm_pu) * 180 / std::numbers::pi;
+    }
+    for_every_cut(grid, [](const SmallGrid& cut) {
+      const AreaReport report = solve(enlarged(cut, 1))->report();
+      EXPECT_GT(std::min(bus_of(report, 2).vm_pu, bus_of(report, 3).vm_pu), std::sqrt(0.5));
+    });
+  }
+}
+
+// Without the condenser, the line's losses outweigh the reactor at 1 pu, and the last voltage that is held is a weak
+// feeder's. The unit's transformer has a leg of negative reactance.
+TEST_P(NetworkOfAnySize, LeavesTheLowerRootOfAGridWithFixedReactiveOutputs) {
+  SmallGrid grid(4);
+  grid.unit(1, 0, 1);
+  grid.load(1, 500, -200);
+  grid.bus(1).bs_mvar = -200;
+  grid.unit(3, 500).qg_mvar = 247.3;
+  grid.bus(3).type = grid::BusType::pq;
+  grid.unit(4, 0, 1);
+  grid.line(1, 2);
+  grid.line(2, 3, -0.001);
+  grid.line(1, 4, 10);
+  for_every_cut(grid, [](const SmallGrid& cut) {
+    const auto run = Federation(enlarged(cut, 1), std::vector{unit_outage(1)}).solve();
+    ASSERT_EQ(run->outage("unit-1").no_solution(), peer::REASON_NONE);
+    EXPECT_NEAR(bus_of(run->report("unit-1"), 1).vm_pu, 1.09, 0.02);
+  });
+}
+
+// The small unit's voltage falls as the setpoints rise, and only the capacitor in another center explains that.
+TEST_P(NetworkOfAnySize, SolvesASmallUnitThatIsOneShortLineFromASeriesCapacitor) {
+  SmallGrid grid(4);
+  grid.unit(1, 20).vg_pu = 1.03;
+  grid::Generator& small = grid.unit(4, 5, 10);
+  small.qmin_mvar = small.qmax_mvar = 0;
+  grid.load(3, 20, 140);
+  grid.bus(3).bs_mvar = 140;
+  grid.line(1, 2, -0.28);
+  grid.line(2, 3) = {.r_pu = 0.02, .x_pu = 0.4, .b_pu = 0.1};
+  grid.line(2, 4, 0.002);
+  for_every_cut(grid, [](const SmallGrid& cut) {
+    const auto run = solve(enlarged(cut, 1));
+    ASSERT_EQ(run->base().refusal(), peer::REASON_NONE);
+    EXPECT_NEAR(bus_of(run->report(), 3).vm_pu, 1.04, 0.02);
+  });
 }
 
 // The curve ends on the lower branch with unit 1 at QMAX. Its buses fall gently, and in that limit state it has no

@@ -1,7 +1,6 @@
 #include "solver/area/interior.hpp"
 
 #include <cmath>
-#include <limits>
 #include <numeric>
 
 #include "base/malformed.hpp"
@@ -387,26 +386,6 @@ Interior Interior::restarted(std::uint64_t draw) const {
   start.set_ramp(0);
   start.evaluate();
   return start;
-}
-
-void Interior::unload() {
-  auto network = std::make_shared<Network>(*network_);
-  for (Node node = 0; node < network->bus_count(); ++node) {
-    Bus& bus = network->buses[node];
-    bus.load += network->energised[node] != 0 ? powers_[node] / 2.0 : 0.0;
-    bus.shunt.real(bus.shunt.real() / 2);  // A load of constant admittance.
-    if (is_held(state_, node)) {
-      bus.plant.q_max = std::numeric_limits<double>::infinity();
-      bus.plant.q_min = -bus.plant.q_max;
-    } else if (bus.plant.regulates) {
-      bus.plant.q_min = bus.plant.q_max = given_reactive(bus.plant, state_.modes[node]);
-    }
-  }
-  packed_ = std::make_shared<const PackedNetwork>(*problem_->layout, *network);
-  network_ = std::move(network);
-  loaded_ = std::make_shared<const State>(state_);
-  tangent_ = {};
-  is_evaluated_ = false;
 }
 
 BorderedLu::RowFiller Interior::jacobian_rows(bool divided) const {

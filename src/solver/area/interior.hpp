@@ -121,13 +121,6 @@ class Interior {
   /// other than 0 decides the limit states.
   [[nodiscard]] Interior restarted(std::uint64_t draw = 0) const;
 
-  /// From now on every bus injects half of what it does at this state, its shunt has half the conductance, and every
-  /// plant stays in its limit state. `evaluate` must follow.
-  void unload();
-  [[nodiscard]] bool is_unloaded() const { return loaded_ != nullptr; }
-  /// The bus stands lower than before it was last unloaded.
-  [[nodiscard]] bool has_sunk_with_load(Node bus) const { return loaded_ && state_.vm[bus] < loaded_->vm[bus]; }
-
   bool converge();
 
   /// Empty when the equations have changed since they were last factored.
@@ -172,7 +165,6 @@ class Interior {
   SlackRange slack_range_;
   double ramp_ = 1;
   int orientation_ = 1;
-  std::shared_ptr<const State> loaded_;
   std::shared_ptr<const std::vector<Mode>> modes_left_;  ///< Set by `stop_at_set_points`.
   std::shared_ptr<const Droops> droops_;
 

@@ -8,55 +8,28 @@
 #include "solver/constants.hpp"
 
 namespace tieline::solver {
-namespace {
 
 using std::numbers::pi;
-
-/// Higher setpoints raise every flow by twice their part. Whether this turn takes back over half of that from what the
-/// line delivers. The far end of a tie is taken to lie as far beyond the X-node.
-bool is_strained(const Line& line, bool is_half, const State& state, double nose, double turn) {
-  const Complex near = std::polar(state.vm[line.from] / line.tap, angle_across(line, state));
-  const Complex ratio = near / (is_half ? 2 * state.vm[line.to] - near : state.vm[line.to]);
-  const double past = std::abs(std::arg(ratio)) - nose;
-  const double sent_over_received = std::arg(ratio) > 0 ? std::abs(ratio) : 1 / std::abs(ratio);
-  const double delivered = sent_over_received * std::cos(past) - std::cos(nose);
-  return delivered > 0 && std::abs(turn) * sent_over_received * std::sin(past) > delivered;
-}
-
-Opening opening_of(const Line& line, bool is_half, const State& state, std::span<const Pair> rises) {
-  const double halves = is_half ? 2 : 1;
-  const double across = halves * angle_across(line, state);
-  const double turn = halves * (rises[line.from].p - rises[line.to].p);
-  const bool opens = std::abs(turn) > continuation::slight_opening_rad && across * turn > 0;
-  if (std::abs(across) > pi / 2 && (opens || is_half)) {
-    return Opening::past_right_angle;
-  }
-  if (!opens || std::abs(across) < continuation::least_nose_angle_rad) {
-    return Opening::ordinary;
-  }
-  const Complex series = line.y_ft * std::polar<double>(1, -line.shift_rad);
-  const double nose = std::atan2(std::abs(series.imag()), std::abs(series.real()));
-  if (std::abs(across) < nose) {
-    return Opening::ordinary;
-  }
-  return is_strained(line, is_half, state, nose, turn) ? Opening::strained : Opening::past_nose;
-}
-
-}  // namespace
 
 double angle_across(const Line& line, const State& state) {
   const double angle = state.va[line.from] - state.va[line.to] - line.shift_rad;
   return std::abs(angle) < pi ? angle : std::remainder(angle, 2 * pi);
 }
 
-Opening worst_opening(const Network& network, const State& state, std::span<const Pair> rises) {
-  Opening worst = Opening::ordinary;
-  for (int index = 0; index < std::ssize(network.lines); ++index) {
-    if (const Line& line = network.lines[index]; line.live) {
-      worst = std::max(worst, opening_of(line, index >= network.branch_count, state, rises));
+bool has_line_past_right_angle(const Network& network, const PackedNetwork& packed, const State& state) {
+  const auto is_past = [&](int index) {
+    const Line& line = network.lines[index];
+    const Complex near = std::polar(state.vm[line.from] / line.tap, angle_across(line, state));
+    const Complex far = index < network.branch_count ? state.vm[line.to] : 2 * state.vm[line.to] - near;
+    return line.live && (near * std::conj(far)).real() < 0;
+  };
+  for (int line = 0; const auto [from, to] : packed.ends) {
+    if ((line >= network.branch_count || std::abs(state.va[from] - state.va[to]) > pi / 4) && is_past(line)) {
+      return true;
     }
+    ++line;
   }
-  return worst;
+  return std::ranges::any_of(packed.shifting_lines, is_past);
 }
 
 Rings::Rings(int count) : parents_(count), leads_rad_(count) {

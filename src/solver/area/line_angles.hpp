@@ -4,25 +4,15 @@
 
 #include <span>
 
-#include "solver/area/network.hpp"
+#include "solver/area/packed_network.hpp"
 
 namespace tieline::solver {
 
 /// Across the series impedance, within half a turn.
 double angle_across(const Line& line, const State& state);
 
-/// The worst that some line shows as the setpoints rise.
-enum class Opening : std::uint8_t {
-  ordinary,
-  /// It is past the angle of its impedance, at which it delivers most, and opens further. So does a weak line that the
-  /// rest of a mesh holds open.
-  past_nose,
-  strained,          ///< And so fast that it delivers little more, as a line must that has its load to carry.
-  past_right_angle,  ///< It opens from beyond a right angle. Half a tie need only stand at half of one.
-};
-
-/// `rises` is by node.
-Opening worst_opening(const Network& network, const State& state, std::span<const Pair> rises);
+/// The far end of a tie is taken to lie as far beyond its X-node.
+bool has_line_past_right_angle(const Network& network, const PackedNetwork& packed, const State& state);
 
 /// Nodes, and the angles between those that are joined.
 class Rings {

@@ -2,7 +2,6 @@
 
 #include <cmath>
 #include <cstring>
-#include <numbers>
 #include <numeric>
 
 #include "base/digest.hpp"
@@ -14,7 +13,6 @@
 #include "solver/continuation/short_move.hpp"
 #include "solver/continuation/slack_ends.hpp"
 #include "solver/continuation/tracer.hpp"
-#include "solver/continuation/upper_branch.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -93,11 +91,12 @@ void take_newton_step(Interior& area, std::span<const double> boundary, double l
   answer.set_allowed_length(stride > longest_stride ? static_cast<float>(longest_stride / stride) : 0);
 }
 
-void flatten(Interior& area) {
+void flatten(Interior& area, const peer::NewtonStep& flat) {
+  const double vm = flat.raises() ? continuation::highest_plausible_vm_pu : 1;
   std::vector<Pair> step(area.network().bus_count());
   for (Node bus = 0; bus < std::ssize(step); ++bus) {
     if (area.network().energised[bus] != 0) {
-      step[bus] = {-area.state().va[bus], 1 - area.state().vm[bus]};
+      step[bus] = {flat.flattens() ? -area.state().va[bus] : 0, vm - area.state().vm[bus]};
     }
   }
   area.take(step, 1);
@@ -240,20 +239,6 @@ float sag_of(const Interior& area) {
   return static_cast<float>(std::ceil(sag / continuation::sag_step_pu) * continuation::sag_step_pu);
 }
 
-bool has_line_past_right_angle(const Interior& area) {
-  const auto is_past = [&](int index) {
-    return std::abs(angle_across(area.network().lines[index], area.state())) > std::numbers::pi / 2;
-  };
-  const std::vector<double>& va = area.state().va;
-  for (int line = 0; const auto [from, to] : area.packed().ends) {
-    if (std::abs(va[from] - va[to]) > std::numbers::pi / 4 && is_past(line)) {
-      return true;
-    }
-    ++line;
-  }
-  return std::ranges::any_of(area.packed().shifting_lines, is_past);
-}
-
 template <typename List>
 void assign(List* list, std::span<const double> values) {
   list->Assign(values.begin(), values.end());
@@ -278,15 +263,8 @@ void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
     }
   } else {
     area.end_droops();
-    if (step.flattens()) {
-      flatten(area);
-    }
-    if (step.unloads()) {
-      area.evaluate();
-      area.unload();
-    }
-    if (step.lift() != 0) {
-      lift(area, step);
+    if (step.flattens() || step.raises()) {
+      flatten(area, step);
     }
     if (step.droops()) {
       area.mark();
@@ -317,8 +295,9 @@ void describe_state(const Interior& area, Answer& answer) {
     }
   }
   answer.set_implausible(lowest_pu < continuation::lowest_plausible_vm_pu ||
-                         highest_pu > continuation::highest_plausible_vm_pu || has_line_past_right_angle(area));
-  answer.set_is_out_of_reach(highest_pu > continuation::highest_twin_vm_pu);
+                         highest_pu > continuation::highest_plausible_vm_pu ||
+                         has_line_past_right_angle(network, area.packed(), state) ||
+                         (area.ramp() == 1 && area.is_balanced() && rings_of(network, state).circulates()));
   answer.set_has_shifted(area.distance_from_mark() > continuation::longest_switchback);
   answer.set_is_balanced(area.is_balanced() && !area.droops());
   answer.set_wants_switching(area.droops() ? !area.droops()->is_at_rest() : !area.breaches().empty());
@@ -358,9 +337,6 @@ PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
   }
   describe_state(next.area, next.answer);
   next.answer.set_is_negative(next.area.sign() < 0);
-  if (next.area.ramp() == 1 && is_solved(next.answer)) {
-    assign(next.answer.mutable_by_set_points(), flows_by_set_points(next.area));
-  }
 
   const ReducedArea reduced(next.area, next.area.state().slack);
   assign(next.answer.mutable_flows(), next.area.tie_flows());

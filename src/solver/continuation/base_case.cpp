@@ -69,7 +69,7 @@ class BaseCase {
   /// only if no start that is always the same leads to one.
   Task<Verdict> solve() {
     consider(co_await solve_directly(Start::MODEL));
-    if (!is_settled() || (problem_.is_small && sag_of(best_.point) > 0)) {
+    if (!is_settled() || (has_few_ties() && sag_of(best_.point) > 0)) {
       co_await search_side_by_side();
     }
     if (problem_.has_last_solution && !is_answer(best_) && !must_restart()) {
@@ -110,8 +110,14 @@ class BaseCase {
 
   [[nodiscard]] bool must_restart() const { return problem_.parties->slack_ends.must_restart(); }
 
-  /// A small network can afford to look beyond a sound root, unless that is ordinary and has headroom.
-  [[nodiscard]] bool is_settled() const { return best_.is_sound() && (!problem_.is_small || rank_of(best_) >= 1); }
+  /// An exchange is then cheap enough for the widest search. The areas' sizes are private, and their ties are not.
+  [[nodiscard]] bool has_few_ties() const { return problem_.parties->x_count <= continuation::small_network_ties; }
+
+  /// With few ties it looks beyond a sound root, unless that has headroom, and is ordinary or what the model states.
+  [[nodiscard]] bool is_settled() const {
+    return best_.is_sound() && (!has_few_ties() || rank_of(best_) >= 1 ||
+                                (best_.reason == peer::REASON_NONE && !best_.point.any(&Answer::has_shifted)));
+  }
 
   /// Where there is no solution every search runs to its end, and one after another they would outlast the deadline
   /// between distant centers. So those that need no earlier result begin early. Results count in their turn alone.
@@ -185,16 +191,16 @@ class BaseCase {
     if (!is_settled()) {
       co_await follow_from_no_load();
     }
-    if (!best_.is_sound()) {
-      consider(co_await upper_twin_of(coordinator_, lower_, base_tolerance));
+    if (!best_.is_sound() && lower_ && origin_) {
+      consider(co_await solve_from_above(coordinator_, lower_, plain_start(), base_tolerance));
     }
     if (is_overwhelmed_ && !has_met_a_solution() && !must_restart()) {
       give_up_hope();
     }
-    if (problem_.is_small && !is_settled()) {
+    if (has_few_ties() && !is_settled()) {
       co_await fall_back(
           std::max(continuation::lockstep_exchanges - coordinator_.exchanges(), continuation::base_fallback_exchanges));
-    } else if (problem_.is_small && sag_of(best_.point) > 0) {
+    } else if (has_few_ties() && sag_of(best_.point) > 0) {
       co_await fall_back(continuation::brief_search_exchanges);
     } else if (!is_settled()) {
       co_await solve_as_textbook();
@@ -207,19 +213,15 @@ class BaseCase {
   }
 
   Task<bool> search_from_last_solution() {
-    const Verdict warm = co_await solve_directly(Start::LAST_SOLUTION);
-    consider(warm);
-    if (warm.lift && !warm.point.any(&Answer::has_shifted)) {
-      consider(co_await upper_twin_of(coordinator_, warm, base_tolerance));
-    }
+    consider(co_await solve_directly(Start::LAST_SOLUTION));
     co_await search_from(Start::LAST_SOLUTION);
     co_return true;
   }
 
   /// Only a curve vouches for a root at implausible voltages.
-  void consider(Verdict verdict, Standing least = Standing::twinless) {
-    if (verdict.lift && verdict.standing != Standing::twinless) {
-      lower_ = verdict;
+  void consider(Verdict verdict, Standing least = Standing::unregulated) {
+    if (verdict.standing == Standing::lower_branch) {
+      lower_ = verdict.point;
     }
     if (verdict.is_root() && verdict.standing < least) {
       return;
@@ -390,7 +392,7 @@ class BaseCase {
   CheckedPoint loaded_;  ///< Where the curve from no load has ended.
   CheckedPoint flat_;    ///< At 1 pu, and the angles of the vector groups.
   Verdict best_;
-  Verdict lower_;                         ///< The last root on the lower branch that may have a twin.
+  CheckedPoint lower_;                    ///< The last root on the lower branch.
   std::unique_ptr<BaseCase> warm_;        ///< The search from the last solution, once it has begun.
   std::optional<Verdict> relaxed_ahead_;  ///< From flat voltages.
   bool has_begun_from_flat_ = false;

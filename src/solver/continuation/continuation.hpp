@@ -12,9 +12,7 @@ namespace tieline::solver {
 enum class Standing : std::uint8_t {
   untested,
   lower_branch,  ///< It is never published.
-  implausible,   ///< No grid runs in such a state. A curve must lead to it or its twin, and no better be found.
-  twinless,      ///< A bus falls, but its curve has no other branch. It counts if no sound one is found.
-  doubtful,      ///< A line is past its nose, or low buses lag. It counts if no sound one is found.
+  implausible,   ///< No grid runs in such a state. A curve must lead to it, and no better be found.
   unregulated,   ///< No plant holds a voltage. It counts if no sound one is found.
   sound
 };
@@ -33,10 +31,6 @@ struct Verdict {
   bool has_met_nose = false;  ///< With headroom to spare, even if that did not come to count as a collapse.
   bool is_nose_far = false;   ///< The steps have ended at a voltage too low to follow, well before any nose.
   Standing standing = Standing::untested;
-  /// On the lower branch, if a voltage is held: the step that lifts the buses that fall to near their upper roots.
-  std::optional<peer::NewtonStep> lift;
-  bool falls_in_another_area = false;  ///< Than the conductor's own.
-  bool has_sunk = false;               ///< A bus falls from a low voltage.
 
   /// Of a collapse, whose margin then claims little more than that state shows. Without one, nothing was shown.
   void set_last_state(CheckedPoint last);

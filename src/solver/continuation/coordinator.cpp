@@ -11,7 +11,6 @@
 #include "solver/continuation/area_path.hpp"
 #include "solver/continuation/path_code.hpp"
 #include "solver/continuation/tracer.hpp"
-#include "solver/continuation/upper_branch.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -30,10 +29,6 @@ peer::Move placed(peer::Move move, std::span<const double> boundary, std::span<c
     list->Assign(part.begin(), part.end());
   };
   place(boundary, move.mutable_boundary());
-  if (move.newton().lift() != 0) {
-    auto* rises = move.mutable_newton()->mutable_rises();
-    place({rises->data(), rises->data() + rises->size()}, rises);
-  }
   if (move.has_curve()) {
     for (auto* list : {move.mutable_curve()->mutable_corrector(), move.mutable_curve()->mutable_tangent()}) {
       place({list->data(), list->data() + list->size()}, list);
@@ -215,7 +210,6 @@ bool Coordinator::must_restart_at(const Position& position) const {
 }
 
 Task<CheckedPoint> Coordinator::begin(Position position, bool restarts, std::uint64_t draw) {
-  start_ = std::make_shared<const std::vector<double>>(position.boundary);
   slack_range_.reset();
   stops_at_set_points_ = false;
   Request request{.move = plain_move(), .only_unknown = !restarts};
@@ -281,13 +275,10 @@ Task<CheckedPoint> Coordinator::step_in_lockstep(const CurvePoint& from, double 
   for (std::size_t row = 0; step.flattens() && row < position.boundary.size(); ++row) {
     position.boundary[row] = static_cast<double>(row % 2);
   }
-  for (int row = 1; row + 2 < step.rises_size(); row += 2) {
-    // A dead X-node is in no equation, so nothing would bring it back.
-    if (step.rises(row) != 0) {
-      const double opened_rad = step.closes() ? position.boundary[row - 1] - start_->at(row - 1) : 0;
-      const Pair move = lift_of(step, step.rises(row), position.boundary[row], opened_rad);
-      position.boundary[row - 1] += move.p;
-      position.boundary[row] += move.q;
+  // A dead X-node is in no equation, so nothing would bring it back. Every live one has a half in another area.
+  for (std::size_t party = 0; step.raises() && party < parties_->others.size(); ++party) {
+    for (const int x_node : parties_->others[party].x_nodes) {
+      position.boundary[2 * x_node + 1] = continuation::highest_plausible_vm_pu;
     }
   }
   if (double& slack = position.boundary.rbegin()[1]; step.droops()) {
@@ -348,8 +339,15 @@ Task<CheckedPoint> Coordinator::predict_limits(const CurvePoint& from, double sh
   return ask_in_lockstep(from->at, std::move(move), change.rank > 0 ? std::optional(change.party) : std::nullopt);
 }
 
-Task<CheckedPoint> Coordinator::test_branch(const CheckedPoint& root, std::vector<double> rises) {
-  return ask(root->at, {.rises = std::move(rises), .is_last = true}, {});
+Task<CheckedPoint> Coordinator::test_branch(CheckedPoint point) {
+  if (point.others().empty()) {
+    co_return point;
+  }
+  Request request{.tests_branch = true, .is_last = true};
+  if (std::ranges::any_of(point.others(), [](const auto& area) { return area->path == nullptr; })) {
+    request.move = plain_move();
+  }
+  co_return co_await ask(point->at, request, {});
 }
 
 Task<CheckedPoint> Coordinator::conclude(const CheckedPoint& point) {
@@ -373,10 +371,7 @@ peer::PathQuestion Coordinator::question_for(std::size_t party, const Equivalent
   if (request.nose) {
     describe_nose(*request.nose, parties_->others[party].x_nodes, question);
   }
-  if (!request.rises.empty()) {
-    const std::vector<double> rises = part_of(request.rises, parties_->others[party].x_nodes);
-    question.mutable_rises()->Assign(rises.begin(), rises.end());
-  }
+  question.set_tests_branch(request.tests_branch);
   std::vector<const Path*> links;
   for (const Path* link = area.path.get(); link != nullptr; link = link->earlier.get()) {
     links.push_back(link);

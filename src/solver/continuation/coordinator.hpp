@@ -65,7 +65,6 @@ class Coordinator {
 
   [[nodiscard]] Channel& channel() const { return *channel_; }
   [[nodiscard]] const std::shared_ptr<const Parties>& parties() const { return parties_; }
-  [[nodiscard]] bool is_of_outage() const { return outage_ != OutageKey{}; }
   [[nodiscard]] int exchanges() const { return exchanges_; }
   /// The count of exchanges at which it stops.
   [[nodiscard]] int budget() const { return budget_; }
@@ -125,8 +124,8 @@ class Coordinator {
   /// Nothing moves. Each area says whether Newton's step to `share` would break a limit rule, or one plant
   /// switches, and only its area is asked.
   Task<CheckedPoint> predict_limits(const CurvePoint& from, double share, PlantSwitch change = {});
-  /// Has the areas test their buses at a root whose boundary `rises` so with the setpoints. It may exceed the budget.
-  Task<CheckedPoint> test_branch(const CheckedPoint& root, std::vector<double> rises);
+  /// The same point, with the areas' blends in their answers. It may exceed the budget.
+  Task<CheckedPoint> test_branch(CheckedPoint point);
   /// Has the areas conclude at a point where they were not asked to. It may exceed the budget.
   Task<CheckedPoint> conclude(const CheckedPoint& point);
 
@@ -138,7 +137,7 @@ class Coordinator {
     CurvePoint nose;
     bool relieves = false;
     std::optional<std::size_t> only_switcher;
-    std::vector<double> rises;
+    bool tests_branch = false;
     bool is_last = false;  ///< The budget has kept room for it.
   };
 
@@ -172,7 +171,6 @@ class Coordinator {
   SharedHaste haste_;
   Haste last_haste_{};
   Haste last_haste_in_a_search_{};
-  std::shared_ptr<const std::vector<double>> start_;  ///< The boundary at which the last path began.
   std::optional<SlackRange> slack_range_;
   bool stops_at_set_points_ = false;
   bool wants_whole_jacobians_ = false;

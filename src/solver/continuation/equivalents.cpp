@@ -221,30 +221,6 @@ std::vector<double> Equivalents::mismatches_pu(const Position& position) const {
   return mismatches;
 }
 
-std::vector<double> Equivalents::rises(const Position& root, const ReducedArea* own, bool injects) const {
-  if (!reduction_) {
-    return solve_alone(*own, root.boundary.size()).tangent;
-  }
-  Matrix rises(2 * parties_->x_count + 1, 1);
-  for (const auto& area : areas_) {
-    add_column(area->answer.by_set_points(), -1, area->part->x_nodes, 0, rises);
-    for (const int x_node : area->part->x_nodes) {
-      rises[2 * x_node + 1][0] += injects ? 1 : 0;
-    }
-  }
-  with_updates(reduction_->without_updates(), areas_, rises);
-  if (own != nullptr) {
-    add_column(own->flows(ReducedArea::by_share), -1, own_x_nodes(), 0, rises);
-  }
-  closed_with(own).solve(rises);
-  reduction_->expand(rises);
-  std::vector<double> boundary(rises.rows() + 1, 1);
-  for (int row = 0; row < rises.rows(); ++row) {
-    boundary[row] = rises[row][0];
-  }
-  return boundary;
-}
-
 void Equivalents::solve_sides(const Position& position, Matrix& sides) const {
   const std::optional<Interior>& area = position.area;
   const auto own = area ? std::optional<ReducedArea>(std::in_place, *area, area->state().slack) : std::nullopt;

@@ -35,6 +35,9 @@ struct Parties {
   int x_count = 0;
   bool send_updates = false;     ///< A whole Jacobian would have all of a large island reduced again.
   mutable SlackEnds slack_ends;  ///< One thread at a time runs a conductor.
+  /// As its own area and the X-nodes show them. The X-nodes alone would not tell the roots of a small feeder apart.
+  mutable std::vector<std::vector<double>> lower_roots;
+  std::shared_ptr<const BoundaryPart> own_base_part;  ///< In an outage: the owner's at the base solution.
 };
 
 /// The moves that an area has made, from the last one back.
@@ -71,9 +74,8 @@ class Equivalents final : public BoundaryCondition {
 
   /// By X-node, of power or of current, where every area has answered at the position.
   [[nodiscard]] std::vector<double> mismatches_pu(const Position& position) const;
-  /// How the boundary moves at a root when all setpoints rise together, or when it `injects` reactive power at every
-  /// X-node. The share of `own` does the same in the conductor's own area.
-  [[nodiscard]] std::vector<double> rises(const Position& root, const ReducedArea* own, bool injects) const;
+  /// All the other areas, as the conductor's own X-nodes see them.
+  [[nodiscard]] BoundaryPart surroundings() const { return reduction_.value().equivalent(); }
   /// As BoundaryLu::solve, at a position where every area has answered. The island has an X-node.
   void solve_sides(const Position& position, Matrix& sides) const;
   /// From now on, injections at the X-nodes cancel their present mismatches at a share of 0.

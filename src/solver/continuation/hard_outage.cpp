@@ -37,8 +37,11 @@ bool runs_upward(const Verdict& verdict) {
 
 /// A nose may end a curve that never was the upper branch, as when a remote plant is replaced by its fixed output. A
 /// small network has looked beyond every nose already.
-bool nose_may_hide_sound_root(const IslandProblem& problem, const CheckedPoint& start) {
-  return !problem.is_small && (problem.confirms_every_nose() || falls_with_support(start->at));
+Task<bool> nose_may_hide_sound_root(Coordinator& coordinator, const IslandProblem& problem, CheckedPoint start) {
+  if (problem.is_small || problem.confirms_every_nose()) {
+    co_return !problem.is_small;
+  }
+  co_return !co_await is_upper(coordinator, start);
 }
 
 /// It needs only the start, so it can run ahead, beside the curve. No part of it runs twice.
@@ -92,16 +95,16 @@ Task<Verdict> on_upper_branch(Coordinator& coordinator, CheckedPoint start, Verd
   }
   Verdict found;
   const bool is_nose = !verdict.is_root() && verdict.reason != peer::REASON_UNDETERMINED;
-  if (has_left_upper_branch(verdict) || (is_nose && nose_may_hide_sound_root(problem, start))) {
-    found = co_await upper_twin_of(coordinator, verdict, outage_tolerance);
-    const bool is_twinless = found.standing == Standing::twinless;
-    if (is_twinless) {
-      verdict.standing = Standing::twinless;
-    } else if (found.standing == Standing::implausible && found.reason == peer::REASON_NONE) {
-      verdict = found;
+  bool is_thorough = has_left_upper_branch(verdict);
+  if (!is_thorough && is_nose) {
+    is_thorough = co_await nose_may_hide_sound_root(coordinator, problem, start);
+  }
+  if (is_thorough) {
+    if (verdict.standing == Standing::lower_branch) {
+      found = co_await solve_from_above(coordinator, verdict.point, start, outage_tolerance);
     }
     if (!found.is_sound()) {
-      found = co_await search.run(coordinator, !is_twinless);
+      found = co_await search.run(coordinator, true);
     }
   } else if (!problem.is_small && runs_upward(verdict)) {
     found = co_await search.run(coordinator, false);
@@ -127,7 +130,7 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
   }
   SoundRootSearch search(start);
   const Foresight search_ahead = [&](Coordinator& each, Verdict proposed) -> Task<Verdict> {
-    const bool thorough = nose_may_hide_sound_root(problem, start);
+    const bool thorough = co_await nose_may_hide_sound_root(each, problem, start);
     Verdict found;
     if (thorough || runs_upward(proposed)) {
       found = co_await search.run(each, thorough);
@@ -143,10 +146,7 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
   } else {
     verdict = co_await solve_in_long_steps(coordinator, problem, start, search_ahead);
   }
-  verdict = co_await with_standing(coordinator, std::move(verdict), !problem.is_modest);
-  if (problem.is_modest || verdict.standing != Standing::twinless) {
-    verdict = co_await on_upper_branch(coordinator, start, std::move(verdict), problem, search);
-  }
+  verdict = co_await on_upper_branch(coordinator, start, std::move(verdict), problem, search);
   // Even a sound root need not be the one that the whole search would have chosen.
   if (coordinator.was_cut_short()) {
     co_return Verdict{};

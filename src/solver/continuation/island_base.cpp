@@ -37,10 +37,7 @@ class TiedIsland {
   }
 
   Task<peer::BaseResult> solve(Channel& channel, SharedHaste haste) {
-    const bool is_small =
-        parties_->x_count <= continuation::small_network_ties &&
-        std::ranges::all_of(parties_->others, [&](const auto& each) { return outlines_.at(each.center).is_small(); });
-    IslandProblem problem{parties_, is_small, [this](Start::Kind kind) { return start(kind); }};
+    IslandProblem problem{.parties = parties_, .start = [this](Start::Kind kind) { return start(kind); }};
     problem.has_last_solution = midpoint_voltages(Start::LAST_SOLUTION) != midpoint_voltages(Start::MODEL);
     problem.prepare_no_load = [this](Channel& own) { return learn_no_load_angles(own); };
     problem.handover.haste = std::move(haste);

@@ -68,6 +68,7 @@ std::shared_ptr<const Parties> parties_of(const OwnerView& view, const Island& m
     std::erase_if(x_nodes, [&](int x_node) { return !main.live_ties.contains(raw(whole.x_nodes[x_node].id)); });
     if (center == view.area->base()->solver->center()) {
       parties->own_x_nodes = std::move(x_nodes);
+      parties->own_base_part = {view.interconnection, &part};
     } else {
       parties->others.push_back(
           {center, main.scopes.at(center), std::move(x_nodes),

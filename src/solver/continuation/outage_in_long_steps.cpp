@@ -3,6 +3,7 @@
 #include "solver/continuation/last_state.hpp"
 #include "solver/continuation/outage_in_lockstep.hpp"
 #include "solver/continuation/relaxation.hpp"
+#include "solver/continuation/switching.hpp"
 #include "solver/continuation/tracer.hpp"
 #include "solver/continuation/upper_branch.hpp"
 
@@ -207,8 +208,8 @@ class OutageInLongSteps {
       co_return co_await relax_nearby(coordinator_, from, share, tolerance);
     }
     Verdict found = co_await relax_to_any_root(coordinator_, from, share, tolerance);
-    if (found.standing == Standing::lower_branch) {
-      const Verdict twin = co_await upper_twin_of(coordinator_, found, tolerance);
+    if (found.standing == Standing::lower_branch && share == 1) {
+      const Verdict twin = co_await solve_from_above(coordinator_, found.point, start_, tolerance);
       co_return twin.is_sound() ? twin : found;
     }
     co_return is_on_same_side(found) ? found : Verdict{};

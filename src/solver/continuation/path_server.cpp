@@ -30,9 +30,8 @@ Reply PathServer::answer(const peer::PathQuestion& question, AnswerId id) const 
     if (!answer.failed() && point->jacobian->sent.id() != question.known_jacobian()) {
       *answer.mutable_jacobian() = point->jacobian->sent;
     }
-    if (!question.rises().empty() && !answer.failed()) {
-      const std::vector<double> rises(question.rises().begin(), question.rises().end());
-      test_branch(point->area, rises, question.outage() == 0, answer);
+    if (question.tests_branch() && !answer.failed()) {
+      test_branch(point->area, question.outage() == 0, answer);
     }
     if (question.concludes() && is_solved(answer)) {
       peer::PathQuestion whole = question;

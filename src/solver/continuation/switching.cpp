@@ -47,6 +47,7 @@ class Attempt {
       peer::NewtonStep first = plain_step(0);
       first.set_releases(kind_ / 2 == 1 || starts_flat);
       first.set_flattens(starts_flat);
+      first.set_raises(search_.raises);
       verdict = co_await switch_from(co_await coordinator_.step_in_lockstep(start.point, search_.share, first));
     }
     const int until = coordinator_.exchanges() + search_.drawing_exchanges;
@@ -67,8 +68,7 @@ class Attempt {
   }
 
   [[nodiscard]] bool is_wanted(Standing standing) const {
-    return (standing != Standing::lower_branch || search_.gives_lower_roots) &&
-           (standing != Standing::implausible || search_.gives_implausible_roots);
+    return (standing != Standing::lower_branch || search_.gives_lower_roots) && standing != Standing::implausible;
   }
 
   /// All plants that break a rule switch or, while that fails or goes round in a circle, the worst quarter of those.
@@ -82,8 +82,7 @@ class Attempt {
     }
     Places passed;
     for (int failures = 0; last;) {
-      if (here && search_.tolerance.is_met_at(here, search_.share) &&
-          (search_.gives_implausible_roots || !here.any(&Answer::implausible))) {
+      if (here && search_.tolerance.is_met_at(here, search_.share) && !here.any(&Answer::implausible)) {
         Verdict verdict = co_await with_standing(coordinator_, verdict_at_root(std::move(here)));
         co_return is_wanted(verdict.standing) ? std::move(verdict) : Verdict{};
       }
@@ -178,6 +177,16 @@ Task<Verdict> solve_as_central_solver(Coordinator& coordinator, CheckedPoint sta
                       .tolerance = tolerance,
                       .rank = std::move(rank),
                       .tries_flat_start = true};
+  co_return co_await switch_between_solves(coordinator, search);
+}
+
+Task<Verdict> solve_from_above(Coordinator& coordinator, CheckedPoint lower, CheckedPoint start, Tolerance tolerance) {
+  coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
+  const Search search{.starts = {std::move(start), std::move(lower)},
+                      .attempts = 4,
+                      .tolerance = tolerance,
+                      .rank = [](const Verdict& root) { return root.is_sound() ? 1.0 : 0.0; },
+                      .raises = true};
   co_return co_await switch_between_solves(coordinator, search);
 }
 

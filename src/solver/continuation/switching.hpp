@@ -27,7 +27,7 @@ struct Search {
   int drawing_exchanges = 0;
   bool tries_flat_start = false;  ///< The last attempt does, since the base case may itself lie on a lower branch.
   bool gives_lower_roots = false;
-  bool gives_implausible_roots = false;
+  bool raises = false;  ///< Every attempt starts from the highest plausible voltages, at the angles of its start.
 };
 
 /// Of the X-nodes and the conductor's own buses. It takes in 1 pu.
@@ -39,6 +39,10 @@ Task<Verdict> switch_between_solves(Coordinator& coordinator, const Search& sear
 /// Only the attempts that a central solver would make, the last from flat voltages.
 Task<Verdict> solve_as_central_solver(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance,
                                       std::function<double(const Verdict&)> rank);
+
+/// A root on the lower branch may have a twin across its nose, to which Newton's method comes down from above. This
+/// tries the angles of that root and of `start`, with a budget of its own.
+Task<Verdict> solve_from_above(Coordinator& coordinator, CheckedPoint lower, CheckedPoint start, Tolerance tolerance);
 
 /// One brief attempt from there.
 Task<Verdict> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share, Tolerance tolerance,

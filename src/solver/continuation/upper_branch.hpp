@@ -1,50 +1,22 @@
 #pragma once
 
-// The one rule by which a root is accepted: of a base case, a minor island or an outage, in a network of any size.
-//
-// On the upper branch of the curve every voltage rises if all setpoints rise together, and on the lower one some
-// voltage falls. Where no plant holds a voltage the setpoints move nothing, so reactive power is injected instead,
-// which must raise the voltages too.
-
-#include <vector>
+// The one test of a root: of a base case, a minor island or an outage, in a network of any size. It is on the upper
+// branch if the matrices of area/blend.hpp all have determinants of one sign. Each is the product of the areas' own and
+// the boundary system's, so the borders play no part.
 
 #include "solver/continuation/continuation.hpp"
 
 namespace tieline::solver {
 
-/// Into an area's live halves, if all its setpoints rose by 1 and its boundary stood still.
-std::vector<double> flows_by_set_points(const Interior& area);
+/// An area's side of the test.
+void test_branch(const Interior& area, bool is_base_case, peer::PathAnswer& answer);
 
-/// Says in `answer` if one of its buses falls then, while its boundary moves by `rises`, and what its angles show.
-/// The last of those is the setpoints' rise, which is 0 if reactive power is injected instead.
-void test_branch(const Interior& area, std::span<const double> rises, bool is_base_case, peer::PathAnswer& answer);
+/// At any share. That takes one exchange beyond the budget, in which every area sends five Jacobians. The start of an
+/// outage takes none if it is upper, and the other areas hardly feel what the owner has lost.
+Task<bool> is_upper(Coordinator& coordinator, CheckedPoint point);
 
-/// How `step` moves a node that `rises` so far with the setpoints, and whose angle has opened so far since the start.
-Pair lift_of(const peer::NewtonStep& step, double rise, double vm, double opened_rad);
-
-/// The area's buses take that step.
-void lift(Interior& area, const peer::NewtonStep& step);
-
-/// Whether a bus of the conductor's own area falls if reactive power is fed to all of them. That takes no exchange, so
-/// the other areas' setpoints stay, and it is only a sign of the lower branch.
-bool falls_with_support(const Position& position);
-
-/// Gives a root its `standing`, and leaves any other verdict as it is. That takes one exchange beyond the budget.
-/// A root with signs of the lower branch is then followed to less load, unless it `trusts_pockets` and is in one.
-Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict, bool trusts_pockets = false);
-
-/// The steps from a lower root with a `lift` to where its twin is sought, the nearer first.
-std::vector<peer::NewtonStep> lifts_of(const Verdict& lower, bool is_outage);
-
-/// Newton's method often fails from so high, which shows nothing. But it may find a twin that the others fall short of.
-peer::NewtonStep highest_lift_of(const Verdict& lower);
-
-/// Its buses fall too gently for a nose to be near, and no plant among them could leave a limit.
-bool may_be_twinless(const Verdict& lower);
-
-/// A root on the lower branch has a twin on the upper one, across the nose. This starts Newton's method near there, and
-/// then far above, with a budget of its own. If that only leads to the same root or out of reach, it gives
-/// that root as `twinless`. It gives nothing if it finds neither, or for any other verdict.
-Task<Verdict> upper_twin_of(Coordinator& coordinator, Verdict lower, Tolerance tolerance);
+/// Gives a root its `standing`, and leaves any other verdict as it is. An outage's root that `is_known_upper`, as the
+/// end of a chain from an upper start, takes no exchange.
+Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict, bool is_known_upper = false);
 
 }  // namespace tieline::solver

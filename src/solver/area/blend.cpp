@@ -1,0 +1,104 @@
+#include "solver/area/blend.hpp"
+
+#include <cmath>
+
+#include "base/malformed.hpp"
+#include "base/spare_threads.hpp"
+#include "solver/area/jacobian.hpp"
+#include "solver/area/starts.hpp"
+
+namespace tieline::solver {
+namespace {
+
+/// Where no plant holds a voltage J0 is singular, so each bus gets a reactor: of this size, and of this part of its
+/// lines' admittance, which outweighs their rounding.
+constexpr double least_reactor_pu = 1e-7;
+constexpr double reactor_share = 1e-12;
+
+/// At flat voltages, admittances that are turned by the true voltages have the Jacobian J. That is linear in them.
+PackedNetwork blended(const Interior& area, double weight) {
+  const Network& network = area.network();
+  const Layout& layout = *area.problem().layout;
+  const std::span voltages = area.voltages();
+  PackedNetwork packed = area.packed();
+  for (int position = 0; position < network.node_count(); ++position) {
+    const Node node = layout.pattern->node_at(position);
+    Complex unloaded;
+    for (int end = layout.end_ranges[position].first; end < layout.end_ranges[position].second; ++end) {
+      const Line& line = network.lines[layout.ends[end].line];
+      const Complex turn = line.shift_rad == 0 ? line.tap : std::polar<double>(line.tap, -line.shift_rad);
+      const Complex series = line.live ? -line.y_ft * turn : 0;
+      Complex& mutual = packed.couplings[end].mutual;
+      mutual = weight * std::conj(voltages[node]) * mutual * voltages[layout.ends[end].far] - (1 - weight) * series;
+      unloaded += series;
+    }
+    if (node < network.bus_count()) {
+      unloaded -= Complex(0, least_reactor_pu + reactor_share * std::abs(unloaded.imag()));
+    }
+    packed.own[node] = weight * std::norm(voltages[node]) * packed.own[node] + (1 - weight) * unloaded;
+  }
+  return packed;
+}
+
+Blend blend_of(const Interior& area, const State& flat, double weight) {
+  const Network& network = area.network();
+  const Problem& problem = area.problem();
+  const PackedNetwork packed = blended(area, weight);
+  const std::vector<Complex> ones(network.node_count(), 1);
+  const BorderedLu factors(problem.layout->pattern,
+                           jacobian_rows(*problem.layout, network, packed, flat, ones, problem.anchor));
+  std::vector<Pair> by_slack(network.node_count());
+  for (const Unit& unit : packed.sharing_units) {
+    by_slack[unit.bus].p -= area.slack_range().slope(unit, area.state().slack);
+  }
+  factors.forward(by_slack);
+  std::vector<double> flows;
+  for (const int tie : area.ties()) {
+    flows.insert(flows.end(), {by_slack[network.bus_count() + tie].p, by_slack[network.bus_count() + tie].q});
+  }
+  Blend blend{factors.sign(), boundary_jacobian(factors, area.ties(), flows)};
+  if (problem.anchor) {
+    // By Cramer's rule, this puts the slack's column in place of the anchor's angle.
+    factors.backward(by_slack);
+    blend.sign *= by_slack[*problem.anchor].p < 0 ? 1 : -1;
+  }
+  return blend;
+}
+
+}  // namespace
+
+std::vector<Blend> blends_of(const Interior& area) {
+  State flat = flat_state(area.network());
+  flat.modes = area.state().modes;
+  std::vector<Blend> blends(blend_weights.size());
+  for_each_index(
+      blend_weights.size(), [&](int index) { blends[index] = blend_of(area, flat, blend_weights[index]); },
+      !has_cheap_factors(area.network()));
+  return blends;
+}
+
+void tell_blends(const std::vector<Blend>& blends, peer::PathAnswer& answer) {
+  peer::Jacobian last;
+  for (const auto& [sign, jacobian] : blends) {
+    const int x_count = jacobian.rows() / 2;
+    peer::Jacobian whole = rounded(pack(jacobian), x_count);
+    peer::Blend& told = *answer.add_blends();
+    told.set_is_negative(sign < 0);
+    *told.mutable_jacobian() =
+        whole.rounded().empty() || last.rounded().empty() ? whole : change_from(last, whole, x_count);
+    last = std::move(whole);
+  }
+}
+
+std::vector<Blend> blends_in(const peer::PathAnswer& answer, int x_count) {
+  require(answer.blends_size() == blend_weights.size(), "an answer has a blend for each weight");
+  std::vector<Blend> blends;
+  peer::Jacobian last;
+  for (const peer::Blend& told : answer.blends()) {
+    last = told.jacobian().has_changed_from() ? with_change(last, told.jacobian(), x_count) : told.jacobian();
+    blends.push_back({told.is_negative() ? -1 : 1, unpack(last, x_count)});
+  }
+  return blends;
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,33 @@
+#pragma once
+
+// The matrices (1 - t) J0 + t J, by which a root is shown to be on the upper branch.
+//
+// J is the Jacobian at the root, by the angles and the logarithms of the magnitudes. J0 is that of the series
+// impedances alone at flat voltages, in the same limit states. So t raises all flows and shunts from nothing, and a
+// determinant that changes its sign on the way has passed a nose. A series capacitor turns the sign at every t alike.
+
+#include <array>
+#include <vector>
+
+#include "proto/peer.pb.h"
+#include "solver/area/interior.hpp"
+
+namespace tieline::solver {
+
+/// The values of t. Two noses between neighbours would hide each other, and most lie near 1.
+inline constexpr std::array blend_weights{0.0, 0.5, 0.8, 0.95, 1.0};
+
+/// One area's part in one of those matrices.
+struct Blend {
+  int sign = 1;     ///< Of its buses' determinant or, if it is the whole island, of the whole.
+  Matrix jacobian;  ///< With those eliminated, as in a BoundaryPart.
+};
+
+/// One for each weight. `area` is evaluated.
+std::vector<Blend> blends_of(const Interior& area);
+
+void tell_blends(const std::vector<Blend>& blends, peer::PathAnswer& answer);
+/// Of an area with that many live halves.
+std::vector<Blend> blends_in(const peer::PathAnswer& answer, int x_count);
+
+}  // namespace tieline::solver
