@@ -433,7 +433,7 @@ Audit survey(const Solve& run, const grid::Grid& whole, std::span<const grid::Ou
   for (int island = 0; island < std::min(base ? islands.count() : 1, islands.count()); ++island) {
     const std::string name = island == 0 ? "base case" : fmt::format("base case of island {}", island);
     record(name, [&](Audit& one) {
-      if (is_exact) {
+      if (is_exact || permitted_islands(whole, nullptr).size() > 1) {
         const std::optional<Reported> ours = base ? island_of(*base, island) : std::nullopt;
         one = judge_base_island(name, ours ? &*ours : nullptr, base ? peer::REASON_UNDETERMINED : run.base().refusal(),
                                 with_voltages != nullptr ? *with_voltages : whole, conditions.physics,
@@ -451,9 +451,10 @@ Audit survey(const Solve& run, const grid::Grid& whole, std::span<const grid::Ou
       const bool has_verdict = run.outage(outage.id).no_solution() != peer::REASON_UNDETERMINED;
       if (is_studied(whole, outage, base->state.islands, has_verdict)) {
         const grid::Grid after = without(whole, outage);
-        one = is_exact ? judge_verdict(outage.id, read_verdict(run, outage.id, *base, after, conditions.physics), *base,
-                                       after, conditions.physics)
-                       : judge_outage(run, outage.id, *base, after, conditions.physics);
+        one = is_exact || permitted_islands(after, &base->state.islands).size() > 1
+                  ? judge_verdict(outage.id, read_verdict(run, outage.id, *base, after, conditions.physics), *base,
+                                  after, conditions.physics)
+                  : judge_outage(run, outage.id, *base, after, conditions.physics);
       } else {
         require(!has_verdict, "it lies in no solved island, yet has a verdict");
         ++one.unstudied;

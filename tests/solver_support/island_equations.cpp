@@ -30,6 +30,10 @@ double largest_of(std::span<const double> values) {
   return largest;
 }
 
+int interval_of(const std::vector<double>& ends, double value) {
+  return static_cast<int>(std::upper_bound(ends.begin() + 1, ends.end() - 1, value) - ends.begin()) - 1;
+}
+
 bool is_live(const grid::Branch& branch, const Islands& islands, int island) {
   return branch.circuit.in_service && islands.of_bus[branch.from] == island && islands.of_bus[branch.to] == island;
 }
@@ -142,7 +146,8 @@ void IslandEquations::add_nodes(const grid::Grid& grid, const WholeNetwork& netw
 }
 
 void IslandEquations::find_kinks() {
-  kinks_ = {-infinity, 0, infinity};
+  constexpr double least_sharp_part = 0.02;
+  kinks_ = sharp_kinks_ = {-infinity, 0, infinity};
   for (const double side : {-1.0, 1.0}) {
     const auto room = [side](const Slack::Sharer& sharer) { return side > 0 ? sharer.up : sharer.down; };
     std::vector<Slack::Sharer> order = slack_.sharers;
@@ -154,25 +159,29 @@ void IslandEquations::find_kinks() {
     double stopped_pu = 0;
     for (const Slack::Sharer& sharer : order) {
       kinks_.push_back(side * (stopped_pu + room(sharer) / sharer.weight * moving_weight));
+      if (sharer.weight > least_sharp_part * moving_weight) {
+        sharp_kinks_.push_back(kinks_.back());
+      }
       stopped_pu += room(sharer);
       moving_weight -= sharer.weight;
     }
   }
-  std::ranges::sort(kinks_);
   const auto is_same = [](double one, double other) { return one == other || other - one < same_kink_pu; };
-  kinks_.erase(std::unique(kinks_.begin(), kinks_.end(), is_same), kinks_.end());
+  for (std::vector<double>* kinks : {&kinks_, &sharp_kinks_}) {
+    std::ranges::sort(*kinks);
+    kinks->erase(std::unique(kinks->begin(), kinks->end(), is_same), kinks->end());
+  }
 }
 
-int IslandEquations::slack_piece_of(double slack) const {
-  return static_cast<int>(std::upper_bound(kinks_.begin() + 1, kinks_.end() - 1, slack) - kinks_.begin()) - 1;
-}
-
-void IslandEquations::take_slack_piece(int piece) {
-  if (std::exchange(slack_piece_, piece) == piece) {
+void IslandEquations::share_slack(const Point& point) {
+  const double least = sharp_kinks_[point.slack_piece] + same_kink_pu / 2;
+  const double most = sharp_kinks_[point.slack_piece + 1] - same_kink_pu / 2;
+  const int kink = interval_of(kinks_, std::max(least, std::min(point.x[0], most)));
+  if (std::exchange(last_kink_, kink) == kink) {
     return;
   }
-  const double low = kinks_[piece];
-  const double high = kinks_[piece + 1];
+  const double low = kinks_[kink];
+  const double high = kinks_[kink + 1];
   const double inside = std::isinf(low) ? high - 1 : (std::isinf(high) ? low + 1 : (low + high) / 2);
   for (const int node : sharing_nodes_) {
     nodes_[node].slack_part = nodes_[node].slack_offset = 0;
@@ -193,7 +202,7 @@ Point IslandEquations::point_of(const CentralState& state) const {
     point.limit.push_back(node.is_plant ? state.limit[node.bus] : 0);
   }
   point.x[0] = state.slack[slack_.island];
-  point.slack_piece = slack_piece_of(point.x[0]);
+  point.slack_piece = interval_of(sharp_kinks_, point.x[0]);
   return point;
 }
 
@@ -228,8 +237,8 @@ Point IslandEquations::start_at(const CentralState& state, std::span<const Phaso
 
 Point IslandEquations::unload_from(const CentralState& state) {
   Point point = point_of(state);
-  is_unloading_ = true;
   evaluate(point);
+  is_unloading_ = true;
   for (int index = 0; index < size(); ++index) {
     Node& node = nodes_[index];
     node.injection = {node.drawn, 0};
@@ -261,7 +270,9 @@ double IslandEquations::q_made(int node) const {
 
 std::vector<double> IslandEquations::evaluate(const Point& point) {
   at_ = point;
-  take_slack_piece(point.slack_piece);
+  if (!is_unloading_) {
+    share_slack(point);
+  }
   const double left = loading();
   for (int index = 0; index < size(); ++index) {
     Node& node = nodes_[index];
@@ -409,8 +420,8 @@ std::vector<double> IslandEquations::gaps() const {
                               : limit * (node.set_point.at(at_.share) - at_.x[2 * index + 1]));
     gaps.push_back(limit == 0 ? q_made(index) - node.q_min : infinity);
   }
-  gaps.push_back(kinks_[at_.slack_piece + 1] - at_.x[0]);
-  gaps.push_back(at_.x[0] - kinks_[at_.slack_piece]);
+  gaps.push_back(sharp_kinks_[at_.slack_piece + 1] - at_.x[0]);
+  gaps.push_back(at_.x[0] - sharp_kinks_[at_.slack_piece]);
   return gaps;
 }
 
@@ -451,7 +462,7 @@ bool IslandEquations::solve_at_share(Point& point) {
   constexpr int most_iterations = 10;
   constexpr double longest_step_pu = 0.3;
   for (int iteration = 0; iteration < most_iterations && voltage_range(point).first > 0; ++iteration) {
-    point.slack_piece = slack_piece_of(point.x[0]);
+    point.slack_piece = interval_of(sharp_kinks_, point.x[0]);
     Coordinates step{evaluate(point)};
     if (is_balanced(step.x)) {
       return true;

@@ -115,8 +115,7 @@ class IslandEquations {
   void add_nodes(const grid::Grid& grid, const WholeNetwork& network);
   void find_kinks();
   [[nodiscard]] Point point_of(const CentralState& state) const;
-  [[nodiscard]] int slack_piece_of(double slack) const;
-  void take_slack_piece(int piece);
+  void share_slack(const Point& point);
   [[nodiscard]] bool is_held(const Point& point, int node) const;
   [[nodiscard]] double q_made(int node) const;
   /// What is left of the shunts, the charging and the logarithms of the ratios.
@@ -133,8 +132,9 @@ class IslandEquations {
   std::vector<int> node_of_;                     ///< By bus, or -1.
   std::vector<std::pair<int, int>> idle_buses_;  ///< Each with the bus whose voltage it has.
   std::vector<int> sharing_nodes_;
-  std::vector<double> kinks_;  ///< The totals of slack at which a unit stops, between two infinities.
-  int slack_piece_ = -1;
+  std::vector<double> kinks_;        ///< The totals of slack at which a unit stops, between two infinities.
+  std::vector<double> sharp_kinks_;  ///< Those that end a piece. At the others, one of very many units stops.
+  int last_kink_ = -1;
   bool is_unloading_ = false;
   int extra_held_ = -1;
   Point at_;
