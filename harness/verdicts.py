@@ -24,7 +24,7 @@ def check_reason(entry: Any) -> None:
 
 
 def unstudied(case: Case, outages: dict[str, Outage], base: State) -> set[str]:
-    """The outages with a live element in an unsolved island, or with an idle one there and none in a solved one."""
+    """The outages with a live element in an unsolved island."""
     ends = {
         "branch": np.stack(branch_ends(case)),
         "generator": case.positions(case.gen["bus"])[None],
@@ -32,18 +32,8 @@ def unstudied(case: Case, outages: dict[str, Outage], base: State) -> set[str]:
     }
     alive = base.islands.of_bus != DARK
     live = {kind: (case.table(kind)["status"] > 0) & alive[buses].all(axis=0) for kind, buses in ends.items()}
-    in_solved = {kind: base.live[buses].any(axis=0) for kind, buses in ends.items()}
     in_failed = {kind: live[kind] & ~base.live[buses].all(axis=0) for kind, buses in ends.items()}
-    at_failed = {kind: (alive & ~base.live)[buses].any(axis=0) for kind, buses in ends.items()}
-    return {
-        name
-        for name, lost in outages.items()
-        if (
-            any(at_failed[kind][row - 1] for kind, row in lost)
-            and not any(in_solved[kind][row - 1] for kind, row in lost)
-        )
-        or any(in_failed[kind][row - 1] for kind, row in lost)
-    }
+    return {name for name, lost in outages.items() if any(in_failed[kind][row - 1] for kind, row in lost)}
 
 
 def check_outage_verdicts(entries: dict[str, Any], case: Case, outages: dict[str, Outage], base: State) -> None:

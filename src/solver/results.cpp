@@ -151,6 +151,12 @@ std::map<std::uint32_t, AnswerId> answers_by_island(CenterId center, const peer:
   return answers;
 }
 
+bool was_solved_in(const std::map<std::uint32_t, AnswerId>& islands, const peer::OutageResult& outage) {
+  const auto is_among = [&](std::uint32_t island) { return islands.contains(island); };
+  return outage.no_solution() == peer::REASON_NONE &&
+         (outage.has_reach() ? std::ranges::any_of(outage.reach().islands(), is_among) : is_among(0));
+}
+
 }  // namespace
 
 std::string stable_bytes(const peer::BaseResult& base) {
@@ -192,6 +198,7 @@ peer::Assessment assess(SnapshotId snapshot, const peer::BaseResult& base,
   for (const peer::Manifest* manifest : manifests) {
     outages.MergeFrom(manifest->outages());
   }
+  std::ranges::for_each(outages, &peer::OutageResult::clear_reach);
   std::sort(outages.pointer_begin(), outages.pointer_end(), [](const auto* a, const auto* b) {
     return std::pair(a->center(), a->key()) < std::pair(b->center(), b->key());
   });
@@ -246,15 +253,23 @@ std::vector<AnswerId> misread_answers(CenterId center, std::span<const peer::Man
 
 AreaRecord collect(CenterId center, const peer::BaseResult& base, std::span<const peer::Manifest* const> manifests,
                    const FindDetail& find) {
+  const std::map<std::uint32_t, AnswerId> own_islands = answers_by_island(center, base);
   std::map<AnswerId, std::vector<std::uint64_t>> wanted;
   for (const peer::Manifest* manifest : manifests) {
+    std::vector<bool> has_answer(manifest->outages_size());
     for (const peer::UsedAnswer& used : manifest->used()) {
       if (CenterId{used.center()} == center) {
         auto& keys = wanted[AnswerId{used.answer()}];
         for (const std::uint32_t position : used.outages()) {
           keys.push_back(manifest->outages().at(static_cast<int>(position)).key());
+          has_answer[position] = true;
         }
       }
+    }
+    // An outage with no state would read as the base case.
+    for (int position = 0; position < manifest->outages_size(); ++position) {
+      require(has_answer[position] || !was_solved_in(own_islands, manifest->outages(position)),
+              "a manifest names an answer of every area that a solved outage reaches");
     }
   }
 

@@ -17,8 +17,10 @@ class Mutator {
 
   /// Notes the fields that `message` has.
   void study(google::protobuf::Message& message);
-  /// Leaves out a field that was seen.
-  void spare(const std::string& field) { appearances_.erase(field); }
+  /// Leaves out all other fields that were seen.
+  void keep_to(const std::string& field) {
+    std::erase_if(appearances_, [&](const auto& each) { return each.first != field; });
+  }
   /// Picks one of the fields that were seen, each kind as likely as another however rare, and one of its appearances.
   void aim();
   /// Spoils `message` if it has that appearance. It does so once for each aim.

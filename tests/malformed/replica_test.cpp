@@ -76,15 +76,15 @@ class Ambush {
   bool is_studying_ = true;
 };
 
-TEST(MalformedMessage, NeverStopsAReplicaNorIsPublished) {
-  const auto [first, count] = seeds(24);
+/// With a `field`, only that one is struck.
+void expect_no_harm(int seed_count, const std::string& field = {}) {
+  const auto [first, count] = seeds(seed_count);
   std::uint64_t refused = 0;
   int published = 0;
   for (int seed = first; seed < first + count; ++seed) {
     Ambush ambush(seed, false);
-    // These may truly be otherwise, or absent: the message is then well formed, and is believed.
-    for (const char* field : {"Manifest.used", "UsedAnswer.outages", "Outline.halves", "Equivalent.island"}) {
-      ambush.mutator.spare(std::string("tieline.peer.") + field);
+    if (!field.empty()) {
+      ambush.mutator.keep_to("tieline.peer." + field);
     }
     for (int snapshot = first_struck; snapshot <= last_struck; ++snapshot) {
       const peer::Record outcome = ambush.strike_at(snapshot);
@@ -103,6 +103,27 @@ TEST(MalformedMessage, NeverStopsAReplicaNorIsPublished) {
   EXPECT_GT(refused, 0);
   EXPECT_GT(published, count * (last_struck - first_struck));
 }
+
+TEST(MalformedMessage, NeverStopsAReplicaNorIsPublished) {
+  expect_no_harm(24);
+}
+
+/// A message in which these are otherwise, or absent, is still well formed. Only another part of it, or another
+/// message, shows the flaw.
+class InconsistentMessage : public ::testing::TestWithParam<const char*> {};
+
+TEST_P(InconsistentMessage, NeverStopsAReplicaNorIsPublished) {
+  expect_no_harm(4, GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Fields, InconsistentMessage,
+                         ::testing::Values("Manifest.used", "UsedAnswer.outages", "Outline.halves",
+                                           "Equivalent.island"),
+                         [](const auto& test) {
+                           std::string name = test.param;
+                           std::erase(name, '.');
+                           return name;
+                         });
 
 TEST(MessageUnderAnotherCharter, IsDroppedAndNotCalledMalformed) {
   Federation federation(1, {});

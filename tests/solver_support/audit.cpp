@@ -267,17 +267,10 @@ std::optional<Reported> island_of(const Reported& base, int island) {
   return one;
 }
 
-/// An outage is studied if an element of it has an end in a solved island, and none that is live is in an unsolved one.
-/// So is one in a dark part. An open branch from there to an unsolved island may be taken to lie in either.
-bool is_studied(const grid::Grid& whole, const grid::Outage& outage, const Islands& islands, bool has_verdict) {
-  bool touches_solved = false;
+/// An outage is studied unless a live element of it is in an unsolved island.
+bool is_studied(const grid::Grid& whole, const grid::Outage& outage, const Islands& islands) {
   bool touches_unsolved = false;
-  bool touches_dark = false;
-  bool is_all_dark = true;
   const auto touch = [&](int bus, bool in_service) {
-    touches_dark = touches_dark || islands.of_bus[bus] == Islands::dark;
-    is_all_dark = is_all_dark && islands.of_bus[bus] == Islands::dark;
-    touches_solved = touches_solved || islands.is_solved(bus);
     touches_unsolved =
         touches_unsolved || (in_service && !islands.is_solved(bus) && islands.of_bus[bus] != Islands::dark);
   };
@@ -298,7 +291,7 @@ bool is_studied(const grid::Grid& whole, const grid::Outage& outage, const Islan
       }
     }
   }
-  return is_all_dark || ((touches_solved || (touches_dark && has_verdict)) && !touches_unsolved);
+  return !touches_unsolved;
 }
 
 Audit judge_outage(const Solve& run, const std::string& id, const Reported& base, const grid::Grid& grid,
@@ -449,7 +442,7 @@ Audit survey(const Solve& run, const grid::Grid& whole, std::span<const grid::Ou
     const grid::Outage& outage = outages[index];
     record(outage.id, [&](Audit& one) {
       const bool has_verdict = run.outage(outage.id).no_solution() != peer::REASON_UNDETERMINED;
-      if (is_studied(whole, outage, base->state.islands, has_verdict)) {
+      if (is_studied(whole, outage, base->state.islands)) {
         const grid::Grid after = without(whole, outage);
         one = is_exact || permitted_islands(after, &base->state.islands).size() > 1
                   ? judge_verdict(outage.id, read_verdict(run, outage.id, *base, after, conditions.physics), *base,

@@ -21,6 +21,11 @@ class InIsland final : public Conductor {
       question.set_island(number_);
     }
     mark_island(step.detail, number_);
+    for (peer::OutageResult& outage : *step.finished.mutable_outages()) {
+      if (number_ != 0) {
+        mark_reach(outage, {number_});
+      }
+    }
     for (std::shared_ptr<Conductor>& offshoot : step.offshoots) {
       if (dynamic_cast<OutageConductor*>(offshoot.get()) == nullptr) {
         offshoot = std::make_shared<InIsland>(std::move(offshoot), number_);

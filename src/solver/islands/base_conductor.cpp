@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/malformed.hpp"
 #include "solver/continuation/island_base.hpp"
 #include "solver/islands/dc_lines.hpp"
 #include "solver/islands/ties.hpp"
@@ -35,6 +36,7 @@ class BaseConductor final : public ScriptedConductor {
         parts_(parts_of(outlines_, ties_.dead)),
         dc_lines_(match_dc_ends(outlines_, parts_)) {
     for (const auto& [center, outline] : outlines_) {
+      require(outline.stored_voltages_size() == 2 * outline.halves_size(), "an outline has a voltage for every half");
       base_decades_ = std::min(base_decades_, outline.base_decades());
       forget_ = forget_ || outline.rejoins();
     }

@@ -1,5 +1,6 @@
 #include "solver/islands/island_map.hpp"
 
+#include "base/malformed.hpp"
 #include "grid/dc_lines.hpp"
 
 namespace tieline::solver {
@@ -24,15 +25,12 @@ std::shared_ptr<const Settled> dark_area(const AreaSolver& owner, double slack) 
 struct Whereabouts {
   std::set<std::uint32_t> islands;
   std::optional<std::uint32_t> first_solved;
-  bool at_solved = false;
-  bool at_unsolved = false;
   bool changes_unsolved = false;
 
   void note(const OwnIsland* island, bool is_live) {
     if (island == nullptr) {
       return;
     }
-    (island->base ? at_solved : at_unsolved) = true;
     if (island->base && !first_solved) {
       first_solved = island->number;
     }
@@ -59,12 +57,10 @@ IslandMap::IslandMap(std::shared_ptr<const SettledArea> area, const PerCenter<pe
     for (const peer::DcEnd& end : first.untied_dc_ends()) {
       far_ends_[id_of(center, end)].push_back({center});
     }
-    for (const std::uint32_t tie : first.open_ties()) {
-      open_at_solved_buses_.insert(TieId{tie});
-    }
-    for (const peer::DcEnd& end : first.idle_dc_ends()) {
-      idle_at_solved_buses_.insert(id_of(center, end));
-    }
+  }
+  for (const auto& [number, center] : area_->members()) {
+    require(others.empty() || center == area_->whole().solver->center() || members[number].contains(center),
+            "every area of an island gives its equivalent there");
   }
   for (const auto& [number, equivalents] : members) {
     for (const auto& [center, equivalent] : equivalents) {
@@ -130,7 +126,6 @@ IslandMap::Reach IslandMap::reach_of(int outage) const {
     if (const auto far = island_of(grid.ties[tie].id)) {
       found.islands.insert(*far);
     }
-    found.at_solved = found.at_solved || open_at_solved_buses_.contains(grid.ties[tie].id);
   }
   for (const int position : grid::terminals_of(grid, lost)) {
     const grid::DcTerminal& terminal = grid.dc_terminals[position];
@@ -138,13 +133,12 @@ IslandMap::Reach IslandMap::reach_of(int outage) const {
     found.note(island, terminal.in_service);
     if (terminal.peer != CenterId{}) {
       const DcLineId line = id_of(area_->whole().solver->center(), DcLink{raw(terminal.peer), terminal.link});
-      found.at_solved = found.at_solved || idle_at_solved_buses_.contains(line);
       // Areas tell only of their solved islands.
       const bool runs = island != nullptr && island->base && island->runs(position);
       found.changes_unsolved = found.changes_unsolved || (runs && far_ends(line).empty());
     }
   }
-  if (found.changes_unsolved || (found.at_unsolved && !found.at_solved && found.islands.empty())) {
+  if (found.changes_unsolved) {
     return {.unstudied = peer::OutageResult::ISLAND_UNSOLVED};
   }
   // One that changes nothing is asked about like any other, so that peers do not learn what is out of service.

@@ -46,8 +46,6 @@ class IslandMap {
   std::map<std::uint32_t, std::shared_ptr<const OwnerView>> views_;
   std::map<std::uint32_t, PerCenter<peer::Equivalent>> foreign_;
   std::map<TieId, std::uint32_t> island_of_tie_;
-  std::set<TieId> open_at_solved_buses_;
-  std::set<DcLineId> idle_at_solved_buses_;
   std::map<DcLineId, std::vector<FarEnd>> far_ends_;
 };
 

@@ -271,6 +271,9 @@ class OutageStudy {
         return no_solution(reason);
       }
     }
+    std::vector<std::uint32_t> islands(targets.size());
+    std::ranges::transform(targets, islands.begin(), &Target::island);
+    mark_reach(result(), std::move(islands));
     for (Target& target : targets) {
       IslandOutcome& outcome = target.outcome.value();
       add(outcome.result(), target.island);
@@ -394,6 +397,7 @@ peer::OutageResult result_without_solve(const SettledArea& area, int outage, pee
   result.set_unstudied(unstudied);
   if (unstudied == peer::OutageResult::STUDIED) {
     result.set_connected(true);
+    mark_reach(result, {});
     result.set_max_tie_mismatch_pu(static_cast<float>(area.base_mismatch_pu()));
   } else {
     result.set_no_solution(peer::REASON_UNDETERMINED);

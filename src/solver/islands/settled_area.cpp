@@ -29,13 +29,18 @@ SettledArea::SettledArea(std::shared_ptr<const Division> division, const peer::B
           *model.solver);
     }
   }
-  for (const peer::Island& island : base.islands()) {
+  for (int number = 0; number < base.islands_size(); ++number) {
+    const peer::Island& island = base.islands(number);
+    for (const peer::Island::Member& member : island.members()) {
+      if (member.has_answer() && !island.ties().empty()) {
+        members_.emplace(number, CenterId{member.center()});
+      }
+    }
     if (island.no_solution() != peer::REASON_NONE) {
       unsolved_ties_.insert(island.ties().begin(), island.ties().end());
     }
   }
   describe_islands();
-  describe_idle_ends();
   sow(base);
 }
 
@@ -56,28 +61,6 @@ void SettledArea::describe_islands() {
     }
   }
   equivalent_.mutable_untied_dc_ends()->Add(untied_ends.begin(), untied_ends.end());
-}
-
-void SettledArea::describe_idle_ends() {
-  for (int position = 0; position < std::ssize(whole().grid->dc_terminals); ++position) {
-    const grid::DcTerminal& terminal = whole().grid->dc_terminals[position];
-    if (const OwnIsland* island = island_at(terminal.bus);
-        terminal.peer != CenterId{} && island != nullptr && island->base && !island->runs(position)) {
-      peer::DcEnd& end = *equivalent_.add_idle_dc_ends();
-      end.set_line(terminal.link);
-      end.set_peer(raw(terminal.peer));
-    }
-  }
-  for (int position = 0; position < std::ssize(whole().grid->ties); ++position) {
-    const grid::HalfTie& tie = whole().grid->ties[position];
-    if (const OwnIsland* island = island_at(tie.bus); island != nullptr && island->base) {
-      const Network& network = island->network();
-      if (!network.lines[network.branch_count + island->model.in_island(&grid::Selection::ties, position).value()]
-               .live) {
-        equivalent_.add_open_ties(raw(tie.id));
-      }
-    }
-  }
 }
 
 void SettledArea::sow(const peer::BaseResult& result) const {
@@ -143,6 +126,13 @@ std::shared_ptr<const OutageOwner> SettledArea::own(const PerCenter<peer::Equiva
                                                     SharedHaste haste) const {
   return std::make_shared<const AreaOwner>(std::make_shared<const IslandMap>(shared_from_this(), others),
                                            std::move(haste));
+}
+
+void mark_reach(peer::OutageResult& outage, std::vector<std::uint32_t> islands) {
+  std::erase_if(islands, [](std::uint32_t number) { return number >= first_untied_island; });
+  if (islands != std::vector<std::uint32_t>{0}) {
+    outage.mutable_reach()->mutable_islands()->Assign(islands.begin(), islands.end());
+  }
 }
 
 void mark_island(std::optional<center::Detail>& detail, std::uint32_t number) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "solver/island.hpp"
@@ -39,12 +40,13 @@ class SettledArea final : public AreaBase, public std::enable_shared_from_this<S
   [[nodiscard]] const OwnIsland* island_at(Node bus) const;
   [[nodiscard]] bool is_live_in_unsolved_island(TieId tie) const { return unsolved_ties_.contains(raw(tie)); }
   [[nodiscard]] double base_mismatch_pu() const { return base_mismatch_pu_; }
+  /// Each island with a tie that is solved, and its centers.
+  [[nodiscard]] const std::set<std::pair<std::uint32_t, CenterId>>& members() const { return members_; }
   [[nodiscard]] std::span<const CenterId> precedence() const { return precedence_; }
 
  private:
   [[nodiscard]] Reply answer_one(const peer::Question& question, AnswerId id) const;
   void describe_islands();
-  void describe_idle_ends();
   void sow(const peer::BaseResult& result) const;
 
   std::shared_ptr<const Division> division_;
@@ -55,9 +57,13 @@ class SettledArea final : public AreaBase, public std::enable_shared_from_this<S
   peer::Equivalent equivalent_;
   double base_mismatch_pu_;
   std::vector<CenterId> precedence_;
+  std::set<std::pair<std::uint32_t, CenterId>> members_;
 };
 
 /// Says which island the states and findings are of.
 void mark_island(std::optional<center::Detail>& detail, std::uint32_t number);
+
+/// Says which islands an outage was solved in. Those with no tie stay untold.
+void mark_reach(peer::OutageResult& outage, std::vector<std::uint32_t> islands);
 
 }  // namespace tieline::solver
