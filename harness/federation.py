@@ -131,7 +131,8 @@ class Federation:
         header, *rows = (folder / "contingencies.csv").read_text().splitlines()
         files = {"case": (folder / "model.m").read_text(), "contingencies": "\n".join([header, *rows[::-1], ""])}
         admin = replace(self.centers[center][0], token=(folder / "keys/admin.token").read_text().strip())
-        version: str = admin.succeed("POST", "/v1/models", json.dumps(files).encode()).json()["model_version"]
+        path = f"/v1/models?rank={admin.get('/v1/models/ranks')['next_rank']}"
+        version: str = admin.succeed("POST", path, json.dumps(files).encode()).json()["model_version"]
         admin.hang_up()
         self._model_queries[center] = f"&model_version={version}"
         return version

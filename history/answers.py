@@ -51,11 +51,18 @@ def _check_decided(record: Record, every: dict[int, Life]) -> Iterator[Violation
 
 
 def _check_undecided(record: Record, every: dict[int, Life]) -> Iterator[Violation]:
+    refused_alone = grouped(
+        (call for call in record.answered("state") if call.answer["state"] == "incomplete" and call.answer["overdue"]),
+        lambda call: (call.center, call.snapshot),
+    )
     for call in (call for call in record.calls if call.what == "state"):
         is_pending = call.answer.get("state") == "pending"
         held_s = call.end_s - call.start_s + TIMER_TOLERANCE_S
         if (is_pending or call.status == 404) and held_s < call.sent.get("wait", 0):
             yield Violation("pending", call.end_s, f"{call} did not wait")
+        shown = [each for each in refused_alone.get((call.center, call.snapshot), []) if each.end_s < call.start_s]
+        if shown and (is_pending or call.status == 404):
+            yield Violation("pending", call.end_s, f"{shown[0]} and then {call}")
         if is_pending:
             submits = every[call.snapshot].submits if call.snapshot in every else []
             yield from _check_pending(record, call, [each for each in submits if each.start_s < call.end_s])

@@ -117,21 +117,21 @@ class Node:
         recorder.add(call)
         return call
 
-    def events(self, recorder: Recorder, after: int) -> Iterator[Call | None]:
+    def events(self, recorder: Recorder, after: str) -> Iterator[Call | None]:
         """One stream, until it breaks. Gives None for a comment line, so that the caller can stop."""
         with suppress(OSError, HTTPException), closing(self._connect(EVENT_SILENCE_S)) as connection:
-            start_s, position = now_s(), 0
-            connection.request("GET", "/v1/events", headers=self._headers() | {"Last-Event-ID": str(after)})
+            start_s, event_id = now_s(), after
+            connection.request("GET", "/v1/events", headers=self._headers() | {"Last-Event-ID": after})
             response = connection.getresponse()
             while response.status == 200 and (line := self._next_line(recorder, response)).endswith(b"\n"):
                 if line.startswith(b"id:"):
-                    position = int(line[3:])
+                    event_id = line[3:].strip().decode()
                 elif line.startswith(b"data:"):
-                    state = json.loads(line[5:]) | {"id": position}
+                    state = json.loads(line[5:]) | {"id": event_id}
                     call = Call(self.center, self.replica, "event", state["snapshot"], {"after": after}, start_s)
                     call.end_s, call.status, call.answer, call.final = now_s(), 200, state, self.final
                     recorder.add(call)
-                    after = position
+                    after = event_id
                     yield call
                 elif line.startswith(b":"):
                     yield None

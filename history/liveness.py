@@ -59,7 +59,7 @@ def check_outcomes(record: Record) -> Iterator[Violation]:
             yield Violation("named inputs", event[0].end_s, f"{event[0]} was never submitted")
     for snapshot, life in every.items():
         if life.outcome is None:
-            if taken := next((call for call in life.submits if call.ok or call.status in (409, 410)), None):
+            if taken := next((call for call in life.submits if call.ok or call.status == 409), None):
                 yield Violation("decided", taken.end_s, f"{taken} never got an outcome")
         elif not shows_published(life.outcome):
             overtaken = any(key > snapshot and start_s < life.outcome.end_s for key, start_s in starts_s.items())
@@ -96,6 +96,8 @@ def _check_refusal(record: Record, life: Life, outcome: Call, overtaken: bool) -
         # Behind a stalled snapshot it would be the only sign of the stall.
         if not overtaken or (took_s > record.run.deadline_s and not may_miss):
             yield Violation("publishes", outcome.end_s, f"{outcome} after {took_s:.1f} s")
+        if missing:
+            yield Violation("names the absent", outcome.end_s, f"{outcome} blames centers that still had time")
     elif reason not in ("unreachable", "late") or not may_miss or took_s < record.run.deadline_s:
         yield Violation("publishes", outcome.end_s, f"{outcome} after {took_s:.1f} s")
     elif not missing <= may_miss | paused or (reason == "unreachable" and not missing):
@@ -117,6 +119,8 @@ def _check_absence(record: Record, snapshot: int, life: Life) -> Iterator[Violat
     if absent.issuperset(call.center for call in life.submits):  # Nobody else has heard of it.
         return
     outcome = life.outcome
+    if outcome and outcome.end_s < due_s and outcome.answer["reason"] == "superseded":
+        return
     if absent and not (outcome and outcome.end_s < due_s and absent <= set(outcome.answer["missing_areas"])):
         yield Violation("names the absent", due_s, f"snapshot {snapshot} lacked {sorted(absent)}, but got {outcome}")
     elif outcome and absent - life.withheld(record) and outcome.answer["reason"] != "unreachable":

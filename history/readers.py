@@ -106,7 +106,7 @@ class Readers:
             self._read(self._crowd.nodes[name], "health", 0)
 
     def _listen(self, name: str) -> None:
-        after = 0
+        after = "0"
         while not self.stopping.wait(4 * RETRY_S):
             for event in self._crowd.nodes[name].events(self._crowd.recorder, after):
                 after = event.answer["id"] if event else after
@@ -134,7 +134,7 @@ class Readers:
         give_up_s = now_s() + PATIENCE_S
         insist("state", self.last_id, wait=1)
         insist("latest", 0)
-        for event in node.events(self._crowd.recorder, 0):
+        for event in node.events(self._crowd.recorder, "0"):
             if now_s() > give_up_s or (event and event.snapshot == self.last_id):
                 break
         for snapshot in sample(self.published, FINAL_READS):

@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-FORMAT = 3
+FORMAT = 4
 DECISION_S = 4
 """How long after its deadline a refusal may take."""
 _EPOCH_S = time.time() - time.monotonic()

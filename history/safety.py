@@ -30,11 +30,14 @@ def check_submissions(record: Record) -> Iterator[Violation]:
         confirmed = {call.sent["draft"]: call for call in calls if call.ok}
         if len(confirmed) > 1:
             yield Violation("one submission", calls[-1].end_s, " and ".join(map(str, confirmed.values())))
-        for call in (call for call in calls if call.status in (409, 410)):
+        beaten = [call for call in calls if call.status == 409]
+        if calls[0].snapshot in published and {call.sent["draft"] for call in calls} == {
+            call.sent["draft"] for call in beaten
+        }:
+            yield Violation("one submission", beaten[-1].end_s, f"{beaten[-1]} and all its rivals, but one was solved")
+        for call in beaten:
             draft = call.sent["draft"]
-            if call.status == 410 and (confirmed or call.snapshot in published):
-                yield Violation("one submission", call.end_s, f"{call} says that it was tied, but one was taken")
-            elif draft in confirmed:
+            if draft in confirmed:
                 yield Violation("one submission", call.end_s, f"the same content got {call} and {confirmed[draft]}")
             elif not any(rival.sent["draft"] != draft and rival.start_s < call.end_s for rival in calls):
                 yield Violation("one submission", call.end_s, f"{call} had no rival")
@@ -118,24 +121,33 @@ def check_latest(record: Record) -> Iterator[Violation]:
 
 def check_events(record: Record) -> Iterator[Violation]:
     """All streams tell one story, without a gap or a repeat, in which the published IDs rise."""
-    story = {position: calls[0] for position, calls in sorted(grouped(record.answered("event"), _position).items())}
-    following = dict(itertools.pairwise([0, *story]))
-    for call in record.answered("event"):
-        if following.get(call.sent["after"]) != _position(call):
+    events = record.answered("event")
+    story = {event_id: calls[0] for event_id, calls in grouped(events, _event_id).items()}
+    following = {
+        after: _event_id(calls[0]) for after, calls in grouped(events, lambda call: call.sent["after"]).items()
+    }
+    # IDs are opaque, so the order is that in which they lead from 0 to each other.
+    order, after = {}, "0"
+    while after in following and following[after] not in order:
+        after = following[after]
+        order[after] = story[after]
+    ordered = set(itertools.pairwise(["0", *order]))
+    for call in events:
+        if (call.sent["after"], _event_id(call)) not in ordered:
             yield Violation("events", call.end_s, f"{call} does not follow event {call.sent['after']}")
-        if call.answer | {"age_s": 0} != story[_position(call)].answer | {"age_s": 0}:
-            yield Violation("events", call.end_s, f"{story[_position(call)]} and {call}")
+        if call.answer | {"age_s": 0} != story[_event_id(call)].answer | {"age_s": 0}:
+            yield Violation("events", call.end_s, f"{story[_event_id(call)]} and {call}")
     for calls in grouped(story.values(), lambda call: call.snapshot).values():
         if len(calls) > 1:
             yield Violation("one outcome", calls[1].end_s, f"{calls[0]} and {calls[1]}")
-    published = list(filter(shows_published, story.values()))
+    published = list(filter(shows_published, order.values()))
     for earlier, later in itertools.pairwise(published):
         if earlier.snapshot >= later.snapshot:
             yield Violation("events", later.end_s, f"{earlier} comes before {later}")
 
 
-def _position(event: Call) -> int:
-    return int(event.answer["id"])
+def _event_id(event: Call) -> str:
+    return str(event.answer["id"])
 
 
 def check_ages(record: Record) -> Iterator[Violation]:
@@ -195,7 +207,7 @@ def _is_fair(record: Record, error: Call) -> bool:
         return _has_new_token(record, error)
     if error.status == 507:
         return is_write and _has_full_disk(record, error)
-    return (error.status in (409, 410) and error.what == "submit") or (error.status == 404 and not is_write)
+    return (error.status == 409 and error.what == "submit") or (error.status == 404 and not is_write)
 
 
 CHECKS = (

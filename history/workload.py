@@ -221,9 +221,7 @@ class Workload:
         recipe |= {"draft": submission.draft, "fingerprint": fingerprint(content)}
         for node in self._crowd.in_turn(member.center, submission.first, patience_s):
             call = node.call(self.recorder, "submit", submission.snapshot, timeout_s, submission.query, content, recipe)
-            if call.status == 410:  # It tied with its rival, and the snapshot is decided.
-                self._outcomes[submission.snapshot].set()
-            if call.ok or call.status in (409, 410):
+            if call.ok or call.status == 409:
                 return call.ok
         return False
 
@@ -252,9 +250,11 @@ class Workload:
         member, snapshot = submission.member, submission.snapshot
         if submission.step == "flawed first":
             self._submit_flawed(submission)
-        if not self._submit(submission, content):
+        # One that was beaten follows too, since its rival may have been tied with it.
+        if is_taken := self._submit(submission, content):
+            self._confirmed.append(submission)
+        elif not submission.step.startswith("rival"):
             return
-        self._confirmed.append(submission)
         for node in self._crowd.in_turn(member.center, submission.first, 3 * self.deadline_s):
             call = node.call(self.recorder, "state", snapshot, 1.5, {"wait": 1})
             if call.answer.get("state") in ("published", "incomplete"):
@@ -262,7 +262,7 @@ class Workload:
                 break
         if call.answer.get("state") == "published":
             self.readers.follow(node, snapshot, [each.center for each in self._layouts[member.layout]])
-        if random.random() < 0.2:  # A confirmed submission outlives whatever has happened since.
+        if is_taken and random.random() < 0.2:  # A confirmed submission outlives whatever has happened since.
             self._stopping.wait(random.uniform(0, self.deadline_s))
             rival = replace(submission, draft=2, first=submission.first + 1)
             self._submit(rival, rival.content())

@@ -9,3 +9,9 @@
 **Fix.** If the note's rank for the folder's own model is above that of the center's newest, the files are registered again at that rank.
 
 **Test.** `test_a_return_to_an_earlier_model_is_made_again`, whose four cases failed without the fix. The tester's script now holds.
+
+**What that left.** `up` guessed the order from two ranks. It did not return to A if a later model C had been lost too, nor if A's files lay elsewhere.
+
+**Second fix, which replaces the first.** The note keeps every version's rank, and `up` sends those that the center has lost to `POST /v1/models/ranks`, which needs no files. Ranks merge by the maximum, so
+machines may do that in any order. If the highest is still gone, `up` fails and names it. It leaves the replicas running, since the cure is a registration. An earlier release's note has the highest rank
+without its version, and fails the same way. The three cases of `test_a_return_is_made_again_and_*` and `*_whose_files_are_elsewhere_*` failed without it.

@@ -44,7 +44,7 @@ class Outcome:
     reason: str | None
     missing_areas: tuple[str, ...]
     disputed_ties: tuple[int, ...]
-    event_id: int | None = None
+    event_id: str | None = None
     """Set on an event. `Client.events(after=event_id)` resumes from it."""
     suspect_areas: tuple[str, ...] = ()
     """The centers whose data kept it from publishing."""
@@ -65,7 +65,7 @@ class Outcome:
         return self.state == "published"
 
     @classmethod
-    def of(cls, answer: Any, event_id: int | None = None) -> Outcome:
+    def of(cls, answer: Any, event_id: str | None = None) -> Outcome:
         missing, disputed = tuple(answer["missing_areas"]), tuple(answer["disputed_ties"])
         look, unfinished = answer["where_to_look"] or {}, answer["unfinished"] or {}
         return cls(

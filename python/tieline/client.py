@@ -172,9 +172,9 @@ class Client:
             if time.monotonic() >= deadline:
                 raise TimeoutError(f"snapshot {snapshot} has no outcome after {timeout_s} s: {cause}")
 
-    def events(self, after: int | None = None) -> Iterator[Outcome]:
+    def events(self, after: str | Literal[0] | None = None) -> Iterator[Outcome]:
         """Every outcome from this call on, or after the event `after`; 0 gives all. None is skipped or repeated."""
-        start = self.status()["position"] if after is None else after
+        start = self.status()["event_id"] if after is None else str(after)
         return (Outcome.of(data, event_id) for event_id, data in self._replicas.events(start))
 
     def solution(self, snapshot: SolutionId = "latest") -> Solution:

@@ -15,10 +15,6 @@ from tieline.retirements import refusing_retired_keys
 
 TRANSIENT = (503, 507)
 UNAUTHORIZED = 401
-CONFLICT = 409
-ANOTHER_HISTORY = (
-    "the federation now has another history, as after every center has been restored: it lacks the last event's outcome"
-)
 PAUSE_S = 0.2
 LONGEST_SILENCE_S = 15
 """A replica sends a heartbeat every 5 s, so a stream this quiet comes from a paused or unreachable one."""
@@ -134,27 +130,16 @@ class Replicas:
     def get(self, path: str, **parameters: str | float | None) -> Any:
         return self.open("GET", path, parameters).json()
 
-    def events(self, after: int) -> Iterator[tuple[int, Any]]:
-        """The ID and data of each event after `after`, resumed at another replica whenever a stream ends.
-
-        A new stream begins with the outcome that was given last, which shows whether the history is still the same.
-        """
-        last = None
+    def events(self, after: str) -> Iterator[tuple[str, Any]]:
+        """The ID and data of each event after `after`, resumed at another replica whenever a stream ends."""
         while True:
-            awaits_repeat = last is not None
-            headers = {"Last-Event-ID": str(after)}
+            headers = {"Last-Event-ID": after}
             response = self.open("GET", "/v1/events", headers=headers, silence_s=LONGEST_SILENCE_S, stream=True)
             serving = self._urls[0]
             try:
                 for event in _whole_events(response):
-                    event_id, data = int(event["id"]), json.loads(event["data"])
-                    outcome = event_id, data["snapshot"], data["state"]
-                    if not awaits_repeat:
-                        last, after = outcome, event_id - 1
-                        yield event_id, data
-                    elif outcome != last:
-                        raise Refused(CONFLICT, "conflict", ANOTHER_HISTORY)
-                    awaits_repeat = False
+                    after = event["id"]
+                    yield after, json.loads(event["data"])
             except httpx.TransportError:
                 pass
             finally:

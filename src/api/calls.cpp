@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "api/event_id.hpp"
 #include "api/json_writer.hpp"
 #include "api/render_area.hpp"
 #include "api/render_solution.hpp"
@@ -68,6 +69,23 @@ node::ModelFiles read_model_files(const std::string& body) {
     *text = std::move(value.get_ref<std::string&>());
   }
   return files;
+}
+
+std::map<std::string, std::uint64_t> read_ranks(const std::string& body) {
+  using Json = nlohmann::json;
+  constexpr const char* form = R"(the body must be JSON of the form {"ranks": {VERSION: RANK}})";
+  const auto shallow = [&](int depth, Json::parse_event_t /*event*/, Json& /*parsed*/) {
+    if (depth > 2) {
+      throw InputError(form);
+    }
+    return true;
+  };
+  const Json json = Json::parse(body, shallow, false);
+  if (!json.contains("ranks") || json.size() != 1 || !json["ranks"].is_object() ||
+      !std::all_of(json["ranks"].begin(), json["ranks"].end(), std::mem_fn(&Json::is_number_unsigned))) {
+    throw InputError(form);
+  }
+  return json["ranks"];
 }
 
 std::optional<peer::Amendment> lawful_amendment(const node::FederationConfig& present,
@@ -176,6 +194,13 @@ void Calls::status(Request& /*request*/, const Respond& respond) {
 void Calls::model_ranks(Request& /*request*/, const Respond& respond) {
   desk_.model_ranks(or_refuse<store::RankedModels>(
       respond, [respond](const store::RankedModels& models) { respond({.start = render_ranks(models)}); }));
+}
+
+void Calls::raise_ranks(Request& request, const Respond& respond) {
+  desk_.raise_ranks(read_ranks(request.body),
+                    or_refuse<store::RankedModels>(respond, [respond](const store::RankedModels& models) {
+                      respond({.start = render_ranks(models)});
+                    }));
 }
 
 void Calls::register_model(Request& request, const Respond& respond) {
@@ -358,19 +383,26 @@ void Calls::area_case(Request& request, const Respond& respond) {
 }
 
 void Calls::events(Request& request, const Respond& respond) {
-  const ledger::Slot last =
-      request.last_event_id ? parse_count(*request.last_event_id, "Last-Event-ID") : desk_.position();
-  // An id with no data fires no event, but a standard client resumes from it if the stream breaks before the first.
-  const std::string opening = request.last_event_id ? "" : fmt::format("id: {}\n\n", last);
-  const auto open = [=, self = shared_from_this(), wanted = request.wanted](const auto& /*outcomes*/) {
-    // A stream from beyond the ledger would pass over every outcome up to there.
-    const ledger::Slot position = self->desk_.position();
-    respond(last > position
-                ? failure({node::Obstacle::unavailable,
-                           fmt::format("Last-Event-ID is {}, but this replica's ledger ends at {}; ask a sibling, or "
-                                       "check that it is an event's id from this federation",
-                                       last, position)})
-                : self->event_piece(opening, last, wanted));
+  const ledger::Slot last = request.last_event_id ? slot_of_event(*request.last_event_id) : desk_.position();
+  const auto open = [=, self = shared_from_this(), given = request.last_event_id,
+                     wanted = request.wanted](const auto& /*outcomes*/) {
+    // It may be of another history, or ahead in this one, and nothing tells which until the ledger has grown.
+    if (const ledger::Slot position = self->desk_.position(); last > position) {
+      respond(failure({node::Obstacle::unavailable,
+                       fmt::format("Last-Event-ID is of record {}, but this replica's ledger ends at {}; ask a "
+                                   "sibling. If every center has been restored since, it is of another history",
+                                   last, position)}));
+      return;
+    }
+    const std::string id = event_id(last, last == 0 ? Digest() : self->desk_.chain_at(last));
+    if (given.value_or(id) != id) {
+      respond(failure({node::Obstacle::conflict,
+                       "Last-Event-ID is of another history, as after every center has been restored; begin afresh, "
+                       "with 0 for all that this one has"}));
+      return;
+    }
+    // An id with no data fires no event, but a standard client resumes from it if the stream breaks before the first.
+    respond(self->event_piece(given ? "" : fmt::format("id: {}\n\n", id), last, wanted));
   };
   desk_.check_health([=, self = shared_from_this()](const auto& hindrance) {
     if (hindrance) {
@@ -388,7 +420,8 @@ Response Calls::event_piece(std::string text, ledger::Slot last, const node::Wan
     auto answer = [self, last, wanted, respond](const std::vector<node::SnapshotState>& states) {
       std::string events;
       for (const node::SnapshotState& state : states) {
-        events += fmt::format("id: {}\ndata: {}\n\n", *state.slot, render_state(state, self->identity_.membership));
+        events += fmt::format("id: {}\ndata: {}\n\n", event_id(*state.slot, state.chain),
+                              render_state(state, self->identity_.membership));
       }
       respond(self->event_piece(std::move(events), states.empty() ? last : *states.back().slot, wanted));
     };

@@ -29,6 +29,7 @@ class Calls : public std::enable_shared_from_this<Calls> {
   void health(Request& request, const Respond& respond);
   void status(Request& request, const Respond& respond);
   void model_ranks(Request& request, const Respond& respond);
+  void raise_ranks(Request& request, const Respond& respond);
   void register_model(Request& request, const Respond& respond);
   void recover(Request& request, const Respond& respond);
   void approve(Request& request, const Respond& respond);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "api/event_id.hpp"
 #include "api/http.hpp"
 #include "api/names.hpp"
 #include "api/render_diagnosis.hpp"
@@ -152,6 +153,7 @@ std::string render_status(const node::Overview& overview, const Identity& identi
         .field("version", TIELINE_VERSION)
         .field("healthy", overview.healthy)
         .field("position", overview.position)
+        .field("event_id", event_id(overview.position, overview.chain))
         .field("revision", membership.revision)
         .field("cycle_s", seconds(identity.settings.cycle))
         .field("deadline_s", seconds(identity.settings.deadline));
@@ -161,6 +163,8 @@ std::string render_status(const node::Overview& overview, const Identity& identi
     write_disk(json, disk);
     json.key("model_versions");
     overview.model_versions ? json.array(*overview.model_versions, write_text) : json.value(std::nullopt);
+    json.key("newest_models");
+    overview.model_versions ? json.array(overview.newest_models, write_text) : json.value(std::nullopt);
     json.objects("centers", overview.centers, [&](const node::Overview::Peer& peer) {
       json.field("center", membership.name_of(peer.center)).field("reachable", has_majority(peer, membership));
       json.key("replicas_connected").array(peer.connected, [&](bool connected) { json.value(connected); });
@@ -184,8 +188,8 @@ std::string render_ranks(const store::RankedModels& models) {
   JsonWriter json;
   json.object([&] {
     json.field("next_rank", models.next_rank).key("ranks").object([&] {
-      for (std::size_t place = 0; place < models.digests.size(); ++place) {
-        json.field(round::model_version(models.digests[place]), models.ranks[place]);
+      for (const store::RankedModel& model : models.all) {
+        json.field(round::model_version(model.digest), model.placing.rank);
       }
     });
   });
@@ -195,7 +199,8 @@ std::string render_ranks(const store::RankedModels& models) {
 std::string render_registration(const node::Registration& saved) {
   JsonWriter json;
   json.object([&] {
-    json.field("model_version", saved.version).field("new", saved.is_new).field("compared_with", saved.compared_with);
+    json.field("model_version", saved.version).field("new", saved.is_new).field("newest", saved.is_newest);
+    json.field("compared_with", saved.compared_with);
     json.key("counts").object([&] {
       for (const auto& each : saved.tables) {
         json.field(each.table, each.rows);

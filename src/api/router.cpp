@@ -16,6 +16,7 @@ using node::Role;
 constexpr std::size_t most_snapshot_bytes = 32 << 20;
 constexpr std::size_t most_charter_bytes = 256 << 10;
 constexpr std::size_t most_certificate_bytes = 16 << 10;
+constexpr std::size_t most_ranks_bytes = 1 << 20;
 constexpr std::size_t most_model_bytes = 128 << 20;
 
 /// What stands for {id} in `path`, if it fits `pattern`.
@@ -154,6 +155,7 @@ const std::vector<Route>& routes() {
       {"GET", "/v1/charter", Role::read, {}, 0, &Calls::charter},
       // A registration's first step, which readers must not crowd out.
       {"GET", "/v1/models/ranks", Role::admin, {}, 0, &Calls::model_ranks, CallKind::write},
+      {"POST", "/v1/models/ranks", Role::admin, {}, most_ranks_bytes, &Calls::raise_ranks, CallKind::write},
       {"POST", "/v1/models", Role::admin, {"rank"}, most_model_bytes, &Calls::register_model, CallKind::write},
       {"POST", "/v1/approvals", Role::admin, {"dry_run"}, most_charter_bytes, &Calls::approve, CallKind::write},
       {"POST", "/v1/recovery", Role::admin, {"accept_loss"}, 0, &Calls::recover},

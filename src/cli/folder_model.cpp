@@ -23,6 +23,7 @@ namespace tieline::cli {
 namespace {
 
 namespace fs = std::filesystem;
+using Ranks = std::map<std::string, std::uint64_t>;
 
 constexpr std::string_view note_file = "last-up";
 
@@ -76,20 +77,37 @@ struct Note {
   std::string files;  ///< Their digest.
   std::string version;
   std::uint64_t rank = 0;      ///< Of the model that was the newest.
-  std::uint64_t own_rank = 0;  ///< Of `version`.
+  std::uint64_t own_rank = 0;  ///< Of `version`. 1 may stand for none.
+  Ranks ranks;                 ///< The highest that each version was ever seen to have.
 
   static Note read(const fs::path& center) {
     Note note;
-    std::istringstream(read_file_if_there(center / note_file)) >> note.files >> note.version >> note.rank >>
-        note.own_rank;
+    std::istringstream text(read_file_if_there(center / note_file));
+    text >> note.files >> note.version >> note.rank >> note.own_rank;
+    std::string model;
+    for (std::uint64_t rank = 0; text >> model >> rank;) {
+      note.add(model, rank);
+    }
+    if (note.own_rank > 1) {  // An earlier release noted no other.
+      note.add(note.version, note.own_rank);
+    }
     return note;
   }
   void write(const fs::path& center) const {
-    node::replace_file(center / note_file, fmt::format("{} {} {} {}\n", files, version, rank, own_rank));
+    std::string text = fmt::format("{} {} {} {}\n", files, version, rank, own_rank);
+    for (const auto& [model, its_rank] : ranks) {
+      text += fmt::format("{} {}\n", model, its_rank);
+    }
+    node::replace_file(center / note_file, text);
   }
-  /// Whether its model was the newest, and at a higher rank than `newest`. An own rank of 1 may stand for none.
-  [[nodiscard]] bool led_above(std::uint64_t newest) const {
-    return own_rank >= rank && own_rank > std::max<std::uint64_t>(newest, 1);
+  void add(const std::string& model, std::uint64_t its_rank) { ranks[model] = std::max(ranks[model], its_rank); }
+  /// Names the model that was the newest, if the center has had none as new since.
+  [[nodiscard]] std::optional<std::string> lost_above(std::uint64_t newest) const {
+    const auto highest = std::ranges::max_element(ranks, {}, &Ranks::value_type::second);
+    if (highest != ranks.end() && highest->second > newest && highest->second >= rank) {
+      return "model " + highest->first;
+    }
+    return rank > newest ? std::optional("model") : std::nullopt;
   }
   /// Whether the files gave that model when they were loaded, even if this program reads them as another.
   [[nodiscard]] bool is_source_of(const std::string& model, std::uint64_t model_rank) const {
@@ -103,9 +121,25 @@ std::vector<std::string> registered_versions(Contact& contact, const std::functi
   return expect(contact.insist(get, keep_trying)).at("model_versions");
 }
 
-std::map<std::string, std::uint64_t> ranks_by_version(Contact& contact, const std::function<bool()>& keep_trying) {
+Ranks ranks_by_version(Contact& contact, const std::function<bool()>& keep_trying) {
   const std::optional<Json> answer = read_ranks(contact, keep_trying);
   return answer ? answer->at("ranks") : Json::object();
+}
+
+/// Ranks only rise, so the notes of any number of machines may be sent in any order. Gives whether one rose.
+bool restore_ranks(Contact& contact, const Note& note, const std::function<bool()>& keep_trying) {
+  Ranks lost;
+  for (const auto& [version, rank] : ranks_by_version(contact, keep_trying)) {
+    if (const auto noted = note.ranks.find(version); noted != note.ranks.end() && noted->second > rank) {
+      lost.insert(*noted);
+    }
+  }
+  if (!lost.empty()) {
+    const std::string body = Json{{"ranks", lost}}.dump();
+    const auto post = [&](Client& client) { return client.send("POST", "/v1/models/ranks", "application/json", body); };
+    expect(contact.insist(post, keep_trying));
+  }
+  return !lost.empty();
 }
 
 std::string register_files(Contact& contact, const Files& files, const std::function<bool()>& keep_trying,
@@ -138,15 +172,19 @@ void print_change(std::string_view center, const Files& files, const std::string
 
 }  // namespace
 
-std::string load_folder_model(Contact& contact, const fs::path& center, std::string_view center_key,
-                              const Listing& listed, const std::function<bool()>& keep_trying) {
+Loaded load_folder_model(Contact& contact, const fs::path& center, std::string_view center_key, const Listing& listed,
+                         const std::function<bool()>& keep_trying) {
   const Files files = files_in(center);
   const std::string digest = files.digest();
+  const std::string name = center.filename().string();
+  const Note before = Note::read(center);
+  if (restore_ranks(contact, before, keep_trying)) {
+    fmt::print("{} has its models in the order again that they had before a restore.\n", name);
+  }
   std::vector<std::string> versions = registered_versions(contact, keep_trying);
-  std::map<std::string, std::uint64_t> ranks = ranks_by_version(contact, keep_trying);
+  Ranks ranks = ranks_by_version(contact, keep_trying);
   const bool has_ranks = !ranks.empty();  // An earlier release's replicas give none.
   const auto is_registered = [&](const std::string& version) { return std::ranges::count(versions, version) > 0; };
-  const std::string name = center.filename().string();
   const auto keep_newest_in_place_of = [&](const std::optional<std::string>& own) {
     if (own != versions.back()) {
       fmt::print("{} keeps its model {}. To put {} in force, use `tieline submit --model`.\n", name, versions.back(),
@@ -154,7 +192,6 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
     }
   };
 
-  const Note before = Note::read(center);
   Note last = before.files.empty() ? Note{.version = listed.version} : before;
   if (last.rank == 0) {
     last.rank = ranks[last.version];
@@ -163,15 +200,12 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
   const auto own = is_unchanged || versions.empty() ? std::nullopt : files.version(center_key);
   const bool is_known = own && is_registered(*own);
   // A model that a restore has lost must pass no later one, whichever machine is the first to load its own.
-  // It may also have lost only the return to these files' model.
-  const bool return_was_lost =
-      is_unchanged && has_ranks && last.led_above(ranks[versions.back()]) && files.version(center_key) == last.version;
-  const bool was_lost = return_was_lost || (last.files == digest && !is_unchanged && !is_known && last.own_rank != 0);
+  const bool was_lost = last.files == digest && !is_unchanged && !is_known && last.own_rank != 0;
   const bool is_passed_over =
       !versions.empty() && !is_known &&
       (was_lost ? ranks[versions.back()] >= last.own_rank : last.files.empty() && !files.are_newer_than(listed.file));
   std::string version;
-  if (is_unchanged && !return_was_lost) {
+  if (is_unchanged) {
     version = last.version;
   } else if (is_passed_over) {
     version = versions.back();
@@ -180,7 +214,7 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
              std::ranges::find(versions, *own) < std::ranges::find(versions, last.version)) {
     // Those replicas cannot put an earlier model back in force, so the change is left for a later call to find.
     fmt::print("{} keeps its model {} until an `up` after its replicas have been upgraded.\n", name, versions.back());
-    return last.version;
+    return {last.version};
   } else if (is_known && (*own == last.version || ranks[*own] >= last.rank)) {
     // These files bring nothing that the center has not had in force, or passed over, since the last call.
     version = *own;
@@ -195,10 +229,22 @@ std::string load_folder_model(Contact& contact, const fs::path& center, std::str
   const bool stands_in =
       ranks[version] > 0 && !last.is_source_of(version, ranks[version]) && files.version(center_key) != version;
   const std::uint64_t own_rank = std::max<std::uint64_t>(ranks[version] - (stands_in ? 1 : 0), 1);
-  if (const Note now{digest, version, ranks[versions.back()], own_rank}; now != before) {
+  const std::uint64_t newest = ranks[versions.back()];
+  Note now{digest, version, std::max(newest, before.rank), own_rank, before.ranks};
+  for (const auto& [model, rank] : ranks) {
+    if (rank > 0) {
+      now.add(model, rank);
+    }
+  }
+  if (now != before) {
     now.write(center);
   }
-  return version;
+  Loaded loaded{version};
+  if (const auto lost = has_ranks ? now.lost_above(newest) : std::nullopt) {
+    loaded.loss = fmt::format("{} has lost its newest {}, as after a restore, and would go on with {}", name, *lost,
+                              versions.back());
+  }
+  return loaded;
 }
 
 bool has_load_note(const fs::path& center) {
@@ -210,13 +256,16 @@ void note_registration(const fs::path& model, const std::optional<fs::path>& out
                        std::uint64_t rank) try {
   const fs::path center = fs::absolute(model).parent_path();
   Note note = Note::read(center);
-  if (const std::string digest = Files{model, outages}.digest();
-      !note.files.empty() && digest == files_in(center).digest()) {
+  if (note.files.empty()) {
+    return;
+  }
+  note.add(version, rank);
+  if (const std::string digest = Files{model, outages}.digest(); digest == files_in(center).digest()) {
     note.files = digest;
     note.version = version;
     note.own_rank = rank;
-    note.write(center);
   }
+  note.write(center);
 } catch (const std::runtime_error& error) {
   fmt::print(stderr, "The next `up` may load {} again: {}\n", model.string(), error.what());
 }

@@ -26,6 +26,7 @@ using Clock = std::chrono::steady_clock;
 
 /// How long past the deadline an outcome may take to be decided and read.
 constexpr double grace_s = 15;
+constexpr std::chrono::seconds wait_for_models(1);
 constexpr std::uint64_t most_skipped_ids = 100'000;
 
 struct ReplayOptions {
@@ -78,21 +79,61 @@ std::uint64_t next_id(Contact& anyone, std::uint64_t last) {
   throw std::runtime_error(fmt::format("the {} IDs from {} on are all taken", most_skipped_ids, first));
 }
 
-Witness take_part(Member& member, Submission submission, const std::function<bool()>& keep_trying) {
-  Witness witness{.center = member.name, .began = Clock::now()};
-  const auto get = [&](const std::string& path) {
-    return member.contact.insist([&](Client& client) { return client.get(path, std::chrono::seconds(5)); },
-                                 keep_trying);
-  };
-  try {
-    if (const Json versions = expect(get("/v1/status")).at("model_versions"); !versions.empty()) {
-      submission.model_version = text_of(versions.back());
+Response get_from(Member& member, const std::string& path, const std::function<bool()>& keep_trying) {
+  return member.contact.insist([&](Client& client) { return client.get(path, std::chrono::seconds(5)); }, keep_trying);
+}
+
+struct UnknownNewest : InputError {
+  using InputError::InputError;
+};
+
+/// None if the center has no model, which it says better itself.
+std::optional<std::string> newest_model(Member& member, const std::function<bool()>& keep_trying) {
+  const Json newest = expect(get_from(member, "/v1/status", keep_trying)).at("newest_models");
+  if (newest.size() > 1) {
+    throw UnknownNewest(
+        fmt::format("{}'s newest model may be any of {}, since a registration had no rank; register the right one with "
+                    "`tieline submit --model`",
+                    member.name, text_of(newest)));
+  }
+  return newest.empty() ? std::nullopt : std::optional(text_of(newest.front()));
+}
+
+using Version = std::shared_future<std::optional<std::string>>;
+
+/// A center that cannot name its model ends the run before any other has used up the ID. One that is down does not.
+std::vector<Version> newest_models(std::vector<Member>& members, const std::function<bool()>& keep_trying,
+                                   std::atomic<bool>& refused) {
+  std::vector<Version> versions;
+  std::ranges::transform(members, std::back_inserter(versions), [&](Member& member) {
+    return std::async(std::launch::async, newest_model, std::ref(member), keep_trying).share();
+  });
+  const Clock::time_point until = Clock::now() + wait_for_models;
+  for (const Version& version : versions) {
+    try {
+      if (version.wait_until(until) == std::future_status::ready) {
+        version.get();
+      }
+    } catch (const UnknownNewest&) {
+      refused = true;
+      throw;
+    } catch (const std::exception&) {
+      continue;  // Its part tells of it.
     }
+  }
+  return versions;
+}
+
+Witness take_part(Member& member, const Version& version, Submission submission,
+                  const std::function<bool()>& keep_trying) {
+  Witness witness{.center = member.name, .began = Clock::now()};
+  try {
+    submission.model_version = version.get();
     witness.began = Clock::now();
     expect(submit(member.contact, submission, keep_trying));
     witness.state = expect(member.contact.await_outcome(submission.snapshot, keep_trying));
     if (witness.state.at("state") == "published") {
-      Response read = get(solution_path(submission.snapshot));
+      Response read = get_from(member, solution_path(submission.snapshot), keep_trying);
       if (!read.ok()) {
         expect(read);
       }
@@ -116,12 +157,14 @@ std::vector<Witness> play(std::vector<Member>& members, std::uint64_t id, Snapsh
   const std::string measured_at = absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone());
   std::atomic<bool> refused = false;
   const std::function<bool()> keep_trying = [&, patient = for_seconds(patience_s)] { return !refused && patient(); };
+  const std::vector<Version> versions = newest_models(members, keep_trying, refused);
   std::vector<std::future<Witness>> parts;
   parts.reserve(members.size());
   for (std::size_t index = 0; index < members.size(); ++index) {
     parts.push_back(std::async(std::launch::async, [&, index] {
-      Witness witness = take_part(
-          members[index], {.snapshot = id, .measured_at = measured_at, .text = std::move(texts[index])}, keep_trying);
+      Witness witness =
+          take_part(members[index], versions[index],
+                    {.snapshot = id, .measured_at = measured_at, .text = std::move(texts[index])}, keep_trying);
       if (!witness.state.is_null() && witness.state.at("state") == "incomplete") {
         refused = true;
       }

@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 #include <cstdio>
 #include <thread>
 
@@ -31,25 +30,21 @@ void leave_a_cut_off_center(Contact& contact) {
 }
 
 /// Prints a stream's events, and remembers where to resume at another replica.
-///
-/// An ID is a place in the ledger, and names other outcomes once every center has gone back to a backup. So a new
-/// stream begins with the outcome that was printed last, which shows whether the history is still the same.
 class Watcher {
  public:
-  Watcher(const WatchOptions& options, std::uint64_t after) : options_(options), after_(after) {}
+  Watcher(const WatchOptions& options, std::string after) : options_(options), after_(std::move(after)) {}
 
   void run(Contact& contact) {
     const auto follow = [&](Client& client) {
       heartbeats_ = 0;
-      awaits_repeat_ = printed_ > 0;
-      return client.follow("/v1/events", std::to_string(after_), [&](std::string_view line) { return take(line); });
+      return client.follow("/v1/events", after_, [&](std::string_view line) { return take(line); });
     };
     while (options_.count == 0 || printed_ < options_.count) {
       const Response response = contact.ask(follow);
-      if (history_changed_) {
+      if (response.status == 409) {
         throw std::runtime_error(
-            "the federation now has another history, as after every center has been restored: it lacks the outcome "
-            "that was printed last. Watch again, with --from-start to see all that it has");
+            "the federation now has another history, as after every center has been restored. Watch again, with "
+            "--from-start to see all that it has");
       }
       if (response.ok()) {
         if (heartbeats_ > 1) {
@@ -73,33 +68,23 @@ class Watcher {
   bool take(std::string_view line) {
     said_lately_ = nullptr;
     if (line.starts_with("id: ")) {
-      std::from_chars(line.data() + 4, line.data() + line.size(), coming_id_);
+      coming_id_ = line.substr(4);
     } else if (line.starts_with(':')) {
       return ++heartbeats_ < 2;  // The first opens the stream.
     } else if (line.starts_with("data: ")) {
       const Json state = Json::parse(line.substr(6), nullptr, false);
-      Json outcome = {coming_id_,
-                      state.is_object() ? Json{state.value("snapshot", Json()), state.value("state", Json())} : Json()};
-      if (std::exchange(awaits_repeat_, false)) {
-        history_changed_ = outcome != last_outcome_;
-        return !history_changed_;
-      }
       fmt::print("{}\n", options_.json || !state.is_object() ? printable(line.substr(6)) : state_line(state));
-      last_outcome_ = std::move(outcome);
-      after_ = coming_id_ - 1;
+      after_ = coming_id_;
       return ++printed_ != options_.count;
     }
     return true;
   }
 
   const WatchOptions& options_;
-  std::uint64_t after_;  ///< Where the next stream begins.
-  std::uint64_t coming_id_ = 0;
-  Json last_outcome_;
+  std::string after_;  ///< Where the next stream begins.
+  std::string coming_id_;
   std::size_t printed_ = 0;
-  std::size_t heartbeats_ = 0;  ///< In this stream.
-  bool awaits_repeat_ = false;
-  bool history_changed_ = false;
+  std::size_t heartbeats_ = 0;         ///< In this stream.
   std::function<bool()> said_lately_;  ///< That no replica is serving.
 };
 
@@ -118,7 +103,7 @@ void add_watch(CLI::App& app) {
     if (!options->json) {
       fmt::print(stderr, "Watching at {}. Ctrl-C stops.\n", text_of(status.at("center")));
     }
-    Watcher(*options, options->from_start ? 0 : status.at("position").get<std::uint64_t>()).run(contact);
+    Watcher(*options, options->from_start ? "0" : status.at("event_id").get<std::string>()).run(contact);
   });
 }
 

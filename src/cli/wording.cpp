@@ -89,7 +89,8 @@ std::string explain(const Json& state) {
   const std::string suspects = text_of(state.at("suspect_areas"));
   return fmt::format("{}: {}{}{}{}", reason, cause, unfinished_text(state.at("unfinished")),
                      suspects.empty() ? "" : "; suspect: the data of " + suspects,
-                     missing.empty() ? "" : "; missing: " + missing + "; call them first");
+                     // Those that an earlier release listed for a superseded snapshot were not at fault.
+                     missing.empty() || reason == "superseded" ? "" : "; missing: " + missing + "; call them first");
 }
 
 std::string where_to_look(const Json& state) {

@@ -47,7 +47,8 @@ std::vector<CenterId> Deadline::missing() const {
 
 Pending Deadline::pending() const {
   const Instant now = site_.runtime.now();
-  const bool refused = refused_for_ || refused_before_;
+  // A sibling may have written the mark.
+  const bool refused = refused_for_ || site_.vault.has_refused(snapshot_);
   std::vector<CenterId> centers = refused_for_ ? *refused_for_ : missing();
   if (refused_before_ && submitted_) {  // A run that begins overdue announces nothing.
     std::erase(centers, site_.self.center);
@@ -59,11 +60,19 @@ Pending Deadline::pending() const {
           .missing = std::move(centers)};
 }
 
-peer::Testimony Deadline::view() const {
+// Others may have given up their connections during a long pause, or have started meanwhile.
+bool Deadline::has_just_woken() const {
   const Instant now = site_.runtime.now();
   const auto woke_at = site_.liveness.woke_at();
+  const Instant long_pause_ended_at = site_.ledger.awake_since();
+  return (woke_at && now - *woke_at < alone_after) ||
+         (long_pause_ended_at > site_.started_at && now - long_pause_ended_at < reconnection_span);
+}
+
+peer::Testimony Deadline::view() const {
+  const Instant now = site_.runtime.now();
   peer::Testimony testimony;
-  testimony.set_witness(now - began_at_ >= site_.settings.deadline / 4 && !(woke_at && now - *woke_at < alone_after));
+  testimony.set_witness(now - began_at_ >= site_.settings.deadline / 4 && !has_just_woken());
   for (const CenterId center : roll_.unannounced()) {
     testimony.add_unannounced(raw(center));
   }
@@ -102,7 +111,7 @@ void Deadline::supersede() {
 void Deadline::end() {
   if (!over()) {
     final_view_ = view();
-    queued_at_ = quorum_seen_at_ = site_.runtime.now();
+    ended_at_ = queued_at_ = quorum_seen_at_ = site_.runtime.now();
   }
 }
 
@@ -212,16 +221,19 @@ void Deadline::ask_siblings() {
   }
 }
 
-// Only the others together can show that it was this center which was cut off, and not they.
+// Only the others together can show that it was this center which was cut off, and not they. And with no witness, a
+// center is blamed for its silence now, which shows nothing until its links have had the time to return.
 bool Deadline::awaits_reconnection() const {
+  const Instant recently = site_.runtime.now() - reconnection_span;
   const bool was_cut_off = 2 * final_view_->unreachable_size() > std::ssize(site_.membership.centers);
-  return was_cut_off && site_.runtime.now() - reconnection_span < cut_off_at_ &&
-         std::ranges::any_of(
-             site_.membership.centers,
-             [this](const Center& center) {
-               return std::ranges::count(testimonies_ | std::views::keys, center.id, &ReplicaId::center) <
-                      center.majority();
-             });
+  const bool is_unwitnessed = std::ranges::none_of(testimonies_ | std::views::values, &peer::Testimony::witness);
+  return !superseded_ &&
+         ((was_cut_off && recently < cut_off_at_) ||
+          (is_unwitnessed && recently < std::max(ended_at_, site_.ledger.awake_since()))) &&
+         std::ranges::any_of(site_.membership.centers, [this](const Center& center) {
+           return std::ranges::count(testimonies_ | std::views::keys, center.id, &ReplicaId::center) <
+                  center.majority();
+         });
 }
 
 // Testimonies add up over inquiries, so a lossy link needs only a few.
@@ -245,13 +257,16 @@ void Deadline::conclude() {
     return;
   }
   peer::Record record;
-  peer::Incomplete& incomplete = *record.mutable_incomplete() = blame(testimonies_, site_.membership);
-  incomplete.set_snapshot(raw(snapshot_));
-  if (superseded_) {
+  peer::Incomplete& incomplete = *record.mutable_incomplete();
+  if (superseded_) {  // Its time has not run out, so no center can be said to have missed it.
     incomplete.set_reason(peer::REASON_SUPERSEDED);
-  } else if (incomplete.reason() == peer::REASON_LATE) {
+  } else {
+    incomplete = blame(testimonies_, site_.membership);
+  }
+  if (incomplete.reason() == peer::REASON_LATE) {
     name_unfinished(testimonies_, site_.membership, incomplete);
   }
+  incomplete.set_snapshot(raw(snapshot_));
   proposed_ = true;
   site_.ledger.propose(std::move(record));
 }

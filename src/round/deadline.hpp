@@ -50,6 +50,7 @@ class Deadline {
   [[nodiscard]] bool is_overdue_at(const Center& center) const;
   [[nodiscard]] bool is_overdue_somewhere() const;
   [[nodiscard]] bool awaits_reconnection() const;
+  [[nodiscard]] bool has_just_woken() const;
   void end();
   void inquire();
   void conclude();
@@ -70,6 +71,7 @@ class Deadline {
   std::optional<store::Saved> seal_;
   bool superseded_ = false;
   std::optional<peer::Testimony> final_view_;
+  Instant ended_at_;
   Instant queued_at_;  ///< Turns count from here.
   Instant quorum_seen_at_;
   Instant cut_off_at_ = Instant::min();  ///< The deadline, or the last time without a quorum since.

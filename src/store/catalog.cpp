@@ -160,7 +160,6 @@ void Catalog::log(Record& record) {
 }
 
 void Catalog::index(const Record& before, const Record& after) {
-  head_.set_highest_rank(std::max(head_.highest_rank(), after.rank()));
   const auto snapshot = snapshot_of(after);
   if (!snapshot) {
     return;

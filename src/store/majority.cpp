@@ -1,6 +1,7 @@
 #include "store/majority.hpp"
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <ranges>
 #include <set>
@@ -33,17 +34,6 @@ bool is_contested(const Replies& replies) {
   return count_of(replies, Reply::NO) + count_of(replies, Reply::MAY_CHANGE) + count_of(replies, Reply::TIED) > 0;
 }
 
-/// Among those that vote against. With more, the ID may yet end as tied.
-bool has_one_rival(const Replies& replies) {
-  std::set<std::string> rivals;
-  for (const auto& [replica, reply] : replies) {
-    for (const Record& record : reply.records()) {
-      rivals.insert(record.content().seen().begin(), record.content().seen().end());
-    }
-  }
-  return rivals.size() == 1;
-}
-
 center::StoredAttempt describe(const Bundle& bundle) {
   center::StoredAttempt attempt;
   attempt.set_seal(bundle.seal.digest.bytes());
@@ -72,17 +62,17 @@ void Majority::write_content(const std::string& name, Blob content, Vault::Done 
   write_until_final({name, std::move(content), std::move(done), context_.runtime.now()}, repeat);
 }
 
-void Majority::write_model(Blob model, std::optional<std::uint64_t> rank, std::function<bool()> is_awaited,
-                           Vault::Done done) {
+void Majority::write_model(Blob model, Placing placing, Vault::Done done) {
   const std::string name = name_of(model.digest);
-  write_until_final({name, std::move(model), std::move(done), context_.runtime.now(), std::move(is_awaited), rank},
-                    false);
+  write_until_final({name, std::move(model), std::move(done), context_.runtime.now(), placing}, false);
 }
 
-std::uint64_t Majority::rank_after(std::uint64_t highest) const {
-  const auto now =
-      std::chrono::duration_cast<std::chrono::microseconds>(context_.runtime.wall_time().time_since_epoch());
-  return std::max<std::uint64_t>(highest + 1, now.count());
+void Majority::write_rank(const Digest& model, std::uint64_t rank, Vault::Done done) {
+  Record fact;
+  fact.set_name(name_of(model));
+  fact.mutable_content()->set_confirmed(model.bytes());
+  fact.set_rank(rank);
+  write_to_all(fact, {}, fact, [done = std::move(done)](Saved saved, const Replies&) { done(saved); });
 }
 
 void Majority::write_until_final(const ContentWrite& content, bool repeat) {
@@ -101,45 +91,34 @@ void Majority::write_until_final(const ContentWrite& content, bool repeat) {
 }
 
 bool Majority::is_final(Saved saved, const Replies& replies) const {
-  if (saved == Saved::conflict) {
-    // A bare majority's votes for a rival can be lost with a disk, until that is confirmed.
-    return count_of(replies, Reply::OVERRULED) > 0 ||
-           (count_of(replies, Reply::NO) == context_.center.replicas && has_one_rival(replies));
+  if (saved != Saved::conflict) {
+    return saved != Saved::unwitnessed && (saved != Saved::unavailable || !is_contested(replies));
   }
-  if (saved == Saved::tied) {
-    // One that has not called it a tie may hold earlier votes, and with an excuse it can confirm them.
-    return std::ranges::all_of(std::views::iota(0U, context_.center.replicas), [&](std::uint32_t replica) {
-      return (replies.contains(replica) && replies.at(replica).verdict() == Reply::TIED) ||
-             context_.witness.declared(replica).excused.empty();
-    });
+  // A bare majority's votes for a rival can be lost with a disk, until that is confirmed.
+  if (count_of(replies, Reply::OVERRULED) > 0 || count_of(replies, Reply::NO) == context_.center.replicas) {
+    return true;
   }
-  return saved != Saved::unwitnessed && (saved != Saved::unavailable || !is_contested(replies));
+  // One that has not called it a tie may hold earlier votes, and with an excuse it can confirm them.
+  return count_of(replies, Reply::TIED) > spare() &&
+         std::ranges::all_of(std::views::iota(0U, context_.center.replicas), [&](std::uint32_t replica) {
+           return (replies.contains(replica) && replies.at(replica).verdict() == Reply::TIED) ||
+                  context_.witness.declared(replica).excused.empty();
+         });
 }
 
 void Majority::write_once(const ContentWrite& content, bool repeat, Written done) {
-  Record news;
-  news.set_name(content.name);
-  news.set_content_bytes(content.blob.content->size());
-  Record proposal = news;
+  Record fact;
+  fact.set_name(content.name);
+  fact.set_content_bytes(content.blob.content->size());
+  Record proposal = fact;
   proposal.mutable_content()->add_seen(content.blob.digest.bytes());
-  news.mutable_content()->set_confirmed(content.blob.digest.bytes());
-  const auto fact = std::make_shared<Record>(std::move(news));
-  const auto at_majority = [this, fact, is_awaited = content.is_awaited, rank = content.rank](const Replies& replies) {
-    if (snapshot_of(*fact)) {
-      accepted_(*fact);
-      calls_.tell_accepted(*fact);
-    } else if (is_awaited()) {
-      fact->set_rank(rank.value_or(rank_after(highest(replies, &Reply::highest_rank))));
-    }
-    return *fact;
-  };
-  write_to_all(std::move(proposal), {.blobs = {content.blob}, .blobs_only_if_asked = repeat}, at_majority,
+  fact.mutable_content()->set_confirmed(content.blob.digest.bytes());
+  fact.set_rank(content.placing.rank);
+  fact.set_first_offered_at(content.placing.offered_at);
+  fact.set_last_offered_at(content.placing.offered_at);
+  write_to_all(std::move(proposal), {.blobs = {content.blob}, .blobs_only_if_asked = repeat}, fact,
                [this, fact, done = std::move(done)](Saved saved, const Replies& replies) {
-                 if (saved == Saved::yes) {
-                   write_to_all(*fact, {}, [fact](const Replies&) { return *fact; }, done);
-                 } else {
-                   done(saved, replies);
-                 }
+                 saved == Saved::yes ? write_to_all(fact, {}, fact, done) : done(saved, replies);
                });
 }
 
@@ -156,14 +135,13 @@ void Majority::write_mark(SnapshotId snapshot, const std::optional<Bundle>& bund
   news.set_name(proposal.name());
   news.mutable_mark()->set_confirmed(proposal.mark().seen(0));
   const auto confirm = [this, news](Record vote, Calls::Call voting, Vault::Done confirmed) {
-    write_to_all(
-        std::move(vote), std::move(voting), [news](const Replies&) { return news; },
-        [this, news, confirmed = std::move(confirmed)](Saved saved, const Replies&) {
-          if (saved == Saved::yes) {
-            write(news, {}, [](Saved, const Replies&) {});
-          }
-          confirmed(saved);
-        });
+    write_to_all(std::move(vote), std::move(voting), news,
+                 [this, news, confirmed = std::move(confirmed)](Saved saved, const Replies&) {
+                   if (saved == Saved::yes) {
+                     write(news, {}, [](Saved, const Replies&) {});
+                   }
+                   confirmed(saved);
+                 });
   };
   if (!bundle) {
     confirm(std::move(proposal), {}, std::move(done));
@@ -184,23 +162,35 @@ void Majority::rank_models(std::function<void(std::optional<RankedModels>)> done
   Request request;
   request.set_list_models(true);
   ask(std::move(request), [this, done = std::move(done)](const Replies& replies) {
-    std::set<std::pair<std::uint64_t, Digest>, std::greater<>> by_rank;
+    std::map<std::string, Record> merged;
     for (const auto& [replica, reply] : replies) {
       for (const Record& model : reply.records()) {
-        by_rank.emplace(model.rank(), to_digest(model.content().confirmed()));
+        merge(merged.try_emplace(model.name(), model).first->second, model, 0);
       }
     }
-    RankedModels models{.next_rank = rank_after(by_rank.empty() ? 0 : by_rank.begin()->first)};
-    std::set<Digest> listed;
-    for (const auto& [rank, model] : by_rank) {
-      if (listed.insert(model).second) {
-        models.digests.push_back(model);
-        models.ranks.push_back(rank);
+    const auto records = merged | std::views::values;
+    const auto clock = context_.runtime.wall_time().time_since_epoch() / std::chrono::microseconds(1);
+    done(replies.empty() ? std::nullopt : std::optional(order_models({records.begin(), records.end()}, clock)));
+  });
+}
+
+void Majority::find_refusals(std::vector<SnapshotId> snapshots,
+                             std::function<void(std::optional<std::set<SnapshotId>>)> done) {
+  Request request;
+  Request::Names& names = *request.mutable_refusals();
+  for (const SnapshotId snapshot : snapshots) {
+    names.add_records(name_of(snapshot));
+  }
+  ask(std::move(request), [snapshots = std::move(snapshots), done = std::move(done)](const Replies& replies) {
+    std::set<SnapshotId> found;
+    for (const auto& [replica, reply] : replies) {
+      for (int place = 0; place < reply.held_size() && place < std::ssize(snapshots); ++place) {
+        if (reply.held(place)) {
+          found.insert(snapshots[place]);
+        }
       }
     }
-    std::ranges::reverse(models.digests);
-    std::ranges::reverse(models.ranks);
-    done(replies.empty() ? std::nullopt : std::optional(std::move(models)));
+    done(replies.empty() ? std::nullopt : std::optional(std::move(found)));
   });
 }
 
@@ -236,16 +226,19 @@ void Majority::write(Record proposal, Calls::Call call, Written done) {
 struct Majority::Confirmation {
   Instant began_at;
   std::uint64_t began_after_slot = 0;
-  AtMajority at_majority;
-  std::optional<Record> fact;
-  Instant patient_until;
+  Record fact;
+  bool is_submissions_vote = false;
+  std::optional<Instant> patient_until;  ///< Set once a majority has said yes.
   bool confirmed = false;
 };
 
-void Majority::write_to_all(Record proposal, Calls::Call call, AtMajority at_majority, Written done) {
-  const auto confirmation = std::make_shared<Confirmation>(Confirmation{.began_at = context_.runtime.now(),
-                                                                        .began_after_slot = context_.witness.position(),
-                                                                        .at_majority = std::move(at_majority)});
+void Majority::write_to_all(Record proposal, Calls::Call call, Record fact, Written done) {
+  const bool is_vote = !proposal.content().seen().empty();
+  const auto confirmation =
+      std::make_shared<Confirmation>(Confirmation{.began_at = context_.runtime.now(),
+                                                  .began_after_slot = context_.witness.position(),
+                                                  .fact = std::move(fact),
+                                                  .is_submissions_vote = is_vote && snapshot_of(proposal)});
   const auto overtaken = [this, confirmation] {
     return context_.witness.recovered_slot() > confirmation->began_after_slot;
   };
@@ -255,8 +248,7 @@ void Majority::write_to_all(Record proposal, Calls::Call call, AtMajority at_maj
     return is_tied(own) ||
            (ended_unconfirmed(own) && context_.witness.declared(context_.self.index).excused != excused);
   };
-  call.goes_on = [=, this, name = proposal.name(),
-                  is_vote = !proposal.content().seen().empty()](const Replies& replies) {
+  call.goes_on = [=, this, name = proposal.name()](const Replies& replies) {
     const Record own = is_vote ? catalog_.get(name) : Record();
     if (result_of(replies) == Saved::conflict) {
       // Nobody takes a rival over once its ID is decided, so only the last reply can make this final.
@@ -288,12 +280,15 @@ bool Majority::confirms(Confirmation& confirmation, const Replies& replies) {
       expecting = expecting || (reply == replies.end() && excuses_.expected(replica));
     }
   }
-  if (!confirmation.fact) {
-    confirmation.fact = confirmation.at_majority(replies);
+  if (!confirmation.patient_until) {
     confirmation.patient_until = now + (now - confirmation.began_at) + patience_with_the_last;
+    if (confirmation.is_submissions_vote) {
+      accepted_(confirmation.fact);
+      calls_.tell_accepted(confirmation.fact);
+    }
   }
-  if (!expecting || now >= confirmation.patient_until) {
-    return missing.empty() || excuses_.confirm_without(missing, *confirmation.fact);
+  if (!expecting || now >= *confirmation.patient_until) {
+    return missing.empty() || excuses_.confirm_without(missing, confirmation.fact);
   }
   if (!std::exchange(review_due_, true)) {
     context_.runtime.after(review_interval, [this] {
@@ -305,17 +300,14 @@ bool Majority::confirms(Confirmation& confirmation, const Replies& replies) {
 }
 
 std::optional<Saved> Majority::result_of(const Replies& replies) const {
-  const std::size_t spare = context_.center.replicas - context_.center.majority();
   if (count_of(replies, Reply::YES) + count_of(replies, Reply::CHANGED_TO_YES) >= context_.center.majority()) {
     return Saved::yes;
   }
-  if (count_of(replies, Reply::OVERRULED) > 0 || count_of(replies, Reply::NO) > spare) {
+  if (count_of(replies, Reply::OVERRULED) > 0 || count_of(replies, Reply::NO) > spare() ||
+      count_of(replies, Reply::TIED) > spare()) {
     return Saved::conflict;
   }
-  if (count_of(replies, Reply::TIED) > spare) {
-    return Saved::tied;
-  }
-  if (count_of(replies, Reply::DISK_FULL) > spare) {
+  if (count_of(replies, Reply::DISK_FULL) > spare()) {
     return Saved::disk_full;
   }
   return std::nullopt;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "store/calls.hpp"
@@ -30,29 +31,25 @@ class Majority {
   /// they have synced that news, so that no restart can leave a saved submission in doubt.
   /// If the write is a `repeat`, only those that lack the content are sent it.
   void write_content(const std::string& name, Blob content, Vault::Done done, bool repeat = false);
-  void write_model(Blob model, std::optional<std::uint64_t> rank, std::function<bool()> is_awaited, Vault::Done done);
+  void write_model(Blob model, Placing placing, Vault::Done done);
+  void write_rank(const Digest& model, std::uint64_t rank, Vault::Done done);
   /// Writes `sealed` with a bundle, and `refused` without.
   void write_mark(SnapshotId snapshot, const std::optional<Bundle>& bundle, Vault::Done done);
   void rank_models(std::function<void(std::optional<RankedModels>)> done);
+  void find_refusals(std::vector<SnapshotId> snapshots, std::function<void(std::optional<std::set<SnapshotId>>)> done);
   void read_position(std::uint64_t known, Position done);
 
  private:
   using Written = std::function<void(Saved, const Replies&)>;
 
-  /// Is called once, when a majority has said yes, and gives the fact that the write then confirms.
-  using AtMajority = std::function<Record(const Replies&)>;
   struct Confirmation;
   struct ContentWrite {
     std::string name;
     Blob blob;
     Vault::Done done;
     Instant began_at;
-    std::function<bool()> is_awaited = nullptr;        ///< Of a model.
-    std::optional<std::uint64_t> rank = std::nullopt;  ///< Likewise.
+    Placing placing{};  ///< Of a model.
   };
-
-  /// No sibling knows of a rank until its fact is sent. The clock puts one that is drawn meanwhile after it.
-  [[nodiscard]] std::uint64_t rank_after(std::uint64_t highest) const;
 
   /// Asks for the votes again while they are stale, or give an answer that might yet change.
   void write_until_final(const ContentWrite& content, bool repeat);
@@ -60,9 +57,11 @@ class Majority {
   void write_once(const ContentWrite& content, bool repeat, Written done);
 
   void write(Record proposal, Calls::Call call, Written done);
-  /// Says yes only once each replica has, or is excused.
-  void write_to_all(Record proposal, Calls::Call call, AtMajority at_majority, Written done);
+  /// Says yes only once each replica has, or is excused. That confirms `fact`.
+  void write_to_all(Record proposal, Calls::Call call, Record fact, Written done);
   [[nodiscard]] bool confirms(Confirmation& confirmation, const Replies& replies);
+  /// How many replicas a majority can do without.
+  [[nodiscard]] std::size_t spare() const { return context_.center.replicas - context_.center.majority(); }
   /// Nothing while more replies could change the result.
   [[nodiscard]] std::optional<Saved> result_of(const Replies& replies) const;
   /// Gives the replies that said yes, or none if they are no majority.

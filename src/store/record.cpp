@@ -75,6 +75,11 @@ void merge(Record& record, const Record& facts, std::uint64_t voting_boot) {
   }
   record.set_content_bytes(std::max(record.content_bytes(), facts.content_bytes()));
   record.set_rank(std::max(record.rank(), facts.rank()));
+  record.set_last_offered_at(std::max(record.last_offered_at(), facts.last_offered_at()));
+  if (facts.first_offered_at() != 0 &&
+      (record.first_offered_at() == 0 || facts.first_offered_at() < record.first_offered_at())) {
+    record.set_first_offered_at(facts.first_offered_at());
+  }
   for (const auto& attempt : facts.attempts()) {
     if (find_attempt(record, attempt.seal()) == nullptr) {
       *record.add_attempts() = attempt;

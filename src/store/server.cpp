@@ -56,6 +56,8 @@ void Server::serve(std::uint32_t from, const Request& request, const std::vector
     raise_position(request.raise_position(), respond);
   } else if (request.has_list_models()) {
     list_models(respond);
+  } else if (request.has_refusals()) {
+    list_refusals(request.refusals(), respond);
   }
 }
 
@@ -78,9 +80,6 @@ void Server::accept(std::uint32_t from, const Record& proposal, const std::vecto
                     const Respond& respond) {
   const Record own = catalog_.get(proposal.name());
   Reply reply = with_verdict(split_votes_.qualify(proposal, judge(own, proposal, context_.boot)));
-  if (reply.verdict() == Reply::NO) {
-    *reply.add_records() = own;
-  }
   if (reply.verdict() != Reply::YES && reply.verdict() != Reply::CHANGED_TO_YES) {
     context_.count(reply.verdict() == Reply::ABSTAINED ? "abstained" : "voted_against");
     rows_.flush(respond_once_synced(std::move(reply), respond));
@@ -94,7 +93,6 @@ void Server::accept(std::uint32_t from, const Record& proposal, const std::vecto
   const References references = references_of(catalog_.learn(proposal));
   split_votes_.given(proposal, from);
   std::erase_if(needed, [&](const Digest& digest) { return !references.live.contains(digest); });
-  reply.set_highest_rank(catalog_.head().highest_rank());
   // The record and its blobs sync side by side. A record that outlives its blobs in a crash merely wants them.
   const auto synced = after_all(needed.size() + 1, respond_once_synced(std::move(reply), respond));
   for (const Digest& digest : needed) {
@@ -122,6 +120,15 @@ void Server::list_models(const Respond& respond) const {
   Reply reply = with_verdict(Reply::YES);
   for (Record& model : catalog_.models()) {
     *reply.add_records() = std::move(model);
+  }
+  respond(std::move(reply));
+}
+
+void Server::list_refusals(const Request::Names& asked, const Respond& respond) const {
+  Reply reply = with_verdict(Reply::YES);
+  for (const std::string& name : asked.records()) {
+    const center::WriteOnce mark = catalog_.get(name).mark();
+    reply.add_held(mark.confirmed() == "refused" || std::ranges::count(mark.seen(), "refused") > 0);
   }
   respond(std::move(reply));
 }

@@ -19,24 +19,6 @@ void Takeover::watch(SnapshotId snapshot) {
   }
 }
 
-void Takeover::confirm_rival(SnapshotId snapshot, const Digest& beaten, const Vault::Done& done) {
-  const Record record = catalog_.get(name_of(snapshot));
-  const auto vote = vote_of(record.content(), context_.boot);
-  if (!record.decided() || !vote || *vote == beaten.bytes()) {
-    done(Saved::conflict);
-    return;
-  }
-  finder_.find(to_digest(*vote), Finder::Purpose::read, [this, snapshot, done](const Finder::Found& found) {
-    if (!found.blob) {
-      done(Saved::conflict);
-      return;
-    }
-    context_.count("submission_taken_over");
-    const auto answer = [done](Saved saved) { done(saved == Saved::yes ? Saved::conflict : saved); };
-    majority_.write_content(name_of(snapshot), *found.blob, answer, true);
-  });
-}
-
 void Takeover::submit_after(SnapshotId snapshot, Duration delay) {
   context_.runtime.after(delay, [this, snapshot, delay] {
     const Record record = catalog_.get(name_of(snapshot));

@@ -25,9 +25,6 @@ class Takeover {
   /// Submits this replica's vote again and again, until the ID is confirmed or decided.
   void watch(SnapshotId snapshot);
   [[nodiscard]] bool watching() const { return !watched_.empty(); }
-  /// Answers a submission that has met a conflict. If the snapshot has ended with its rival unconfirmed, a disk that is
-  /// put back could still tie the votes. So the rival is first submitted again, as its own client might.
-  void confirm_rival(SnapshotId snapshot, const Digest& beaten, const Vault::Done& done);
 
  private:
   void submit_after(SnapshotId snapshot, Duration delay);

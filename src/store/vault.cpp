@@ -126,8 +126,12 @@ class ReplicatedVault final : public Vault {
 
   void carry_on_from(const center::LogCursor& end) override { context_.carries_on = !catalog_.went_back_since(end); }
 
-  void add_model(Blob model, std::optional<std::uint64_t> rank, std::function<bool()> is_awaited, Done done) override {
-    majority_.write_model(std::move(model), rank, std::move(is_awaited), std::move(done));
+  void add_model(Blob model, Placing placing, Done done) override {
+    majority_.write_model(std::move(model), placing, std::move(done));
+  }
+
+  void raise_rank(const Digest& model, std::uint64_t rank, Done done) override {
+    majority_.write_rank(model, rank, std::move(done));
   }
 
   void rank_models(std::function<void(std::optional<RankedModels>)> done) override {
@@ -140,10 +144,7 @@ class ReplicatedVault final : public Vault {
       context_.runtime.after({}, [done = std::move(done)] { done(Saved::conflict); });
       return;
     }
-    auto answer = [this, snapshot, digest = submission.digest, done = std::move(done)](Saved saved) {
-      saved == Saved::conflict ? takeover_.confirm_rival(snapshot, digest, done) : done(saved);
-    };
-    majority_.write_content(name_of(snapshot), std::move(submission), std::move(answer));
+    majority_.write_content(name_of(snapshot), std::move(submission), std::move(done));
   }
 
   [[nodiscard]] Duration age_of(SnapshotId snapshot) const override {
@@ -163,6 +164,11 @@ class ReplicatedVault final : public Vault {
 
   [[nodiscard]] bool has_refused(SnapshotId snapshot) const override {
     return catalog_.get(name_of(snapshot)).mark().confirmed() == "refused";
+  }
+
+  void find_refusals(std::vector<SnapshotId> snapshots,
+                     std::function<void(std::optional<std::set<SnapshotId>>)> done) override {
+    majority_.find_refusals(std::move(snapshots), std::move(done));
   }
 
   void settle(SnapshotId snapshot, std::optional<Digest> seal) override {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,14 +12,14 @@
 #include "base/federation.hpp"
 #include "base/ports.hpp"
 #include "proto/vault.pb.h"
+#include "store/model_order.hpp"
 #include "store/witness.hpp"
 
 namespace tieline::store {
 
 enum class Saved {
   yes,          ///< Synced on a majority of the center's replicas.
-  conflict,     ///< The write-once value is already something else.
-  tied,         ///< The snapshot has been decided while rival submissions of it split the votes.
+  conflict,     ///< The write-once value can never be this one: it is another, or rivals have tied it for good.
   unavailable,  ///< No majority answered in time. The write may still take effect.
   unwitnessed,  ///< A majority has it, but the ledger has not excused the others. It may still take effect.
   disk_full,
@@ -42,13 +43,6 @@ using Rebuilt = std::function<void(const std::shared_ptr<const Bundle>&)>;
 struct Wait {
   Indices absent;        ///< The siblings that do not answer.
   std::string obstacle;  ///< Why it cannot do without them, if it has found that.
-};
-
-/// A center's models, in the order in which each was last added.
-struct RankedModels {
-  std::vector<Digest> digests;
-  std::vector<std::uint64_t> ranks;
-  std::uint64_t next_rank = 0;  ///< What a model that is added now would get.
 };
 
 struct Retention {
@@ -118,18 +112,15 @@ class Vault {
   /// Before the first task of that next run. If the disk still reaches that end, this replica has forgotten nothing.
   virtual void carry_on_from(const center::LogCursor& end) = 0;
 
-  /// It moves to the end of the list only if `is_awaited` still holds once a majority has said where that is. So it
-  /// never passes a model that was added after its client had given up. With a `rank`, it moves only up to that.
-  virtual void add_model(Blob model, std::optional<std::uint64_t> rank, std::function<bool()> is_awaited,
-                         Done done) = 0;
-  void add_model(Blob model, Done done) {
-    add_model(std::move(model), std::nullopt, [] { return true; }, std::move(done));
-  }
+  virtual void add_model(Blob model, Placing placing, Done done) = 0;
+  void add_model(Blob model, Done done) { add_model(std::move(model), {}, std::move(done)); }
+  /// Moves a model that the center has up to `rank`, unless it is there already.
+  virtual void raise_rank(const Digest& model, std::uint64_t rank, Done done) = 0;
   /// Every model that a majority has confirmed. Nothing without a majority.
   virtual void rank_models(std::function<void(std::optional<RankedModels>)> done) = 0;
   void list_models(std::function<void(std::optional<std::vector<Digest>>)> done) {
-    rank_models([done = std::move(done)](std::optional<RankedModels> models) {
-      done(models ? std::optional(std::move(models->digests)) : std::nullopt);
+    rank_models([done = std::move(done)](const std::optional<RankedModels>& models) {
+      done(models ? std::optional(models->digests()) : std::nullopt);
     });
   }
 
@@ -143,6 +134,10 @@ class Vault {
   virtual void refuse(SnapshotId snapshot, Done done) = 0;
   /// This replica knows that mark to be confirmed.
   [[nodiscard]] virtual bool has_refused(SnapshotId snapshot) const = 0;
+  /// Those of `snapshots` for which one of a majority knows of a vote for that mark. They include all for which any
+  /// replica has been told yes. Nothing without a majority.
+  virtual void find_refusals(std::vector<SnapshotId> snapshots,
+                             std::function<void(std::optional<std::set<SnapshotId>>)> done) = 0;
   /// The ledger has decided. `seal` names the bundle to keep, if the snapshot was published; the others may go.
   /// It is harmless to say this again.
   virtual void settle(SnapshotId snapshot, std::optional<Digest> seal) = 0;

@@ -119,10 +119,41 @@ class DeskTest : public testing::Test {
     return answer->value();
   }
 
+  std::uint64_t next_rank(ReplicaId at) { return value(ask<store::RankedModels>(at, &Desk::model_ranks)).next_rank; }
+
+  static ModelFiles files_of(const grid::Model& model, std::optional<std::uint64_t> rank) {
+    return {.case_text = grid::write_matpower(model.grid, ""),
+            .outages_text = grid::write_outages(model.outages, model.grid),
+            .rank = rank};
+  }
+
   Answer<Registration> register_model(ReplicaId at, const grid::Model& model) {
-    return ask<Registration>(at, &Desk::register_model,
-                             ModelFiles{.case_text = grid::write_matpower(model.grid, ""),
-                                        .outages_text = grid::write_outages(model.outages, model.grid)});
+    return ask<Registration>(at, &Desk::register_model, files_of(model, next_rank(at)));
+  }
+
+  Registration register_without_rank(ReplicaId at, const grid::Model& model) {
+    return value(ask<Registration>(at, &Desk::register_model, files_of(model, std::nullopt)));
+  }
+
+  /// The first center's model, with one outage of this name.
+  [[nodiscard]] grid::Model variant(std::string name) const {
+    grid::Model model{models.at(first.center).grid, {models.at(first.center).outages.back()}};
+    model.outages[0].id = std::move(name);
+    return model;
+  }
+
+  void cut_off_first_center() {
+    for (const CenterId other : {CenterId{2}, CenterId{3}}) {
+      world.partition(membership.replicas_of(first.center), membership.replicas_of(other));
+    }
+  }
+
+  /// Neither in its own answer, nor in the overview.
+  void expect_not_pending(ReplicaId at, std::uint64_t id) {
+    for (const SnapshotState& listed : overview(at).pending) {
+      EXPECT_NE(listed.stage, Stage::pending) << "in the overview of replica " << at.index;
+    }
+    EXPECT_EQ(value(state(at, id)).stage, Stage::incomplete) << "at replica " << at.index;
   }
 
   SnapshotFile file(CenterId center, std::uint64_t id) {
@@ -382,40 +413,74 @@ TEST_F(DeskTest, TheOverviewLooksBackPastAnyNumberOfRestarts) {
   EXPECT_FALSE(overview(first).refusal.has_value());
 }
 
-TEST_F(DeskTest, ARegistrationWhoseClientLeavesAtAnyStepDoesNotBecomeTheNewest) {
-  const grid::Model& older = models.at(first.center);
-  const std::string newest = value(register_model(first, {older.grid, {older.outages.back()}})).version;
-  for (const int looks : {0, 1}) {
-    const ModelFiles files{.case_text = grid::write_matpower(older.grid, ""),
-                           .outages_text = grid::write_outages(older.outages, older.grid),
-                           .wanted = [left = std::make_shared<int>(looks)] { return (*left)-- > 0; }};
-    EXPECT_EQ(obstacle(ask<Registration>(second, &Desk::register_model, files)), Obstacle::unavailable);
-    EXPECT_THAT(overview(first).model_versions.value(), ElementsAre(versions[first.center], newest));
+TEST_F(DeskTest, ARegistrationWhoseClientHasLeftSavesNothing) {
+  ModelFiles files = files_of(variant("abandoned"), std::nullopt);
+  files.wanted = [] { return false; };
+  EXPECT_EQ(obstacle(ask<Registration>(second, &Desk::register_model, files)), Obstacle::unavailable);
+  EXPECT_THAT(overview(first).model_versions.value(), ElementsAre(versions[first.center]));
+}
+
+TEST_F(DeskTest, ARegistrationThatIsPausedAtAnyStepDoesNotPassALaterOne) {
+  for (int step = 0; step < 40; ++step) {
+    const auto rank = step % 2 == 0 ? std::optional(next_rank(first)) : std::nullopt;
+    world.machine(third).pause();  // The writer waits a little for it.
+    desks[first]->register_model(files_of(variant(fmt::format("abandoned-{}", step)), rank), [](const auto&) {});
+    world.run_for(step * step * 200us);
+    world.machine(first).pause();
+    world.machine(third).resume();
+    const std::string newest = value(register_model(second, variant(fmt::format("later-{}", step)))).version;
+    world.machine(first).resume();
+    world.run_for(1min);
+    EXPECT_EQ(overview(second).model_versions.value().back(), newest) << step;
+    EXPECT_THAT(overview(second).newest_models, testing::Contains(newest)) << step;
+    EXPECT_TRUE(!rank || overview(second).newest_models.size() == 1) << step;
   }
 }
 
-TEST_F(DeskTest, ARegistrationThatIsPausedOnceItHasItsRankDoesNotPassALaterOne) {
-  const grid::Model& whole_list = models.at(first.center);
-  for (std::size_t outage = 0; outage < 2 * whole_list.outages.size(); ++outage) {
-    const auto named = [&](std::string_view name) {
-      grid::Model model{whole_list.grid, {whole_list.outages[outage / 2]}};
-      model.outages[0].id = fmt::format("{}-{}", name, outage);
-      return model;
-    };
-    const auto looks = std::make_shared<int>(0);
-    world.machine(third).pause();  // The writer waits a little for it.
-    desks[first]->register_model({.case_text = grid::write_matpower(whole_list.grid, ""),
-                                  .outages_text = grid::write_outages(named("abandoned").outages, whole_list.grid),
-                                  .wanted = [looks] { return ++*looks <= 2; }},
-                                 [](const Answer<Registration>&) {});
-    ASSERT_TRUE(world.run_until([&] { return *looks == 2; }, 1min));
-    world.machine(first).pause();
-    world.machine(third).resume();
-    const std::string newest = value(register_model(second, named("later"))).version;
-    world.machine(first).resume();
-    world.run_for(1min);
-    EXPECT_EQ(overview(second).model_versions.value().back(), newest) << outage;
+TEST_F(DeskTest, ARegistrationWithoutARankIsSavedButTakesNoOtherModelsPlace) {
+  const std::string newest = value(register_model(first, variant("newer"))).version;
+  EXPECT_TRUE(register_without_rank(second, variant("newer")).is_newest);
+  EXPECT_THAT(overview(third).newest_models, ElementsAre(newest));
+
+  const Registration unseen = register_without_rank(second, variant("older"));
+  const Registration known = register_without_rank(third, models.at(first.center));
+  for (const Registration& late : {unseen, known}) {
+    EXPECT_FALSE(late.is_newest);
+    EXPECT_THAT(late.remarks, ElementsAre(HasSubstr("no rank")));
   }
+  for (const ReplicaId id : {first, second, third}) {
+    world.machine(id).restart();
+  }
+  await_health();
+  EXPECT_THAT(overview(first).model_versions.value(), ElementsAre(unseen.version, known.version, newest));
+  EXPECT_THAT(overview(first).newest_models, ElementsAre(newest, unseen.version, known.version));
+
+  SnapshotFile next = file(first.center, 1);
+  next.model_version = unseen.version;
+  EXPECT_EQ(value(submit(first, next)), unseen.version);
+  EXPECT_TRUE(value(register_model(first, variant("older"))).is_newest);
+  EXPECT_THAT(overview(second).newest_models, ElementsAre(unseen.version));
+}
+
+TEST_F(DeskTest, ARankThatWasDrawnBeforeARegistrationWithoutOneSettlesNothing) {
+  const std::uint64_t early = next_rank(first);
+  const std::string offered = register_without_rank(second, variant("offered")).version;
+  const auto delayed = value(ask<Registration>(third, &Desk::register_model, files_of(variant("delayed"), early)));
+  EXPECT_FALSE(delayed.is_newest);
+  EXPECT_THAT(overview(first).newest_models, ElementsAre(delayed.version, offered));
+}
+
+TEST_F(DeskTest, RanksOnlyRiseAndOnlyForModelsThatTheCenterHas) {
+  using Ranks = std::map<std::string, std::uint64_t>;
+  const auto raise = [&](const Ranks& ranks) { return ask<store::RankedModels>(second, &Desk::raise_ranks, ranks); };
+  const std::string older = versions[first.center];
+  const std::string newer = value(register_model(first, variant("newer"))).version;
+  value(raise({{older, 2}, {newer, 1}}));
+  EXPECT_EQ(obstacle(raise({{older, next_rank(first)}, {"unknown", 1}})), Obstacle::bad_input);
+  EXPECT_EQ(obstacle(raise({{older, std::numeric_limits<std::uint64_t>::max()}})), Obstacle::bad_input);
+  EXPECT_THAT(overview(third).model_versions.value(), ElementsAre(older, newer));
+  value(raise({{older, next_rank(first)}}));
+  EXPECT_THAT(overview(third).model_versions.value(), ElementsAre(newer, older));
 }
 
 TEST_F(DeskTest, ARegistrationWithARankPassesNoLaterOneEvenWhileTheClockIsBehind) {
@@ -428,14 +493,13 @@ TEST_F(DeskTest, ARegistrationWithARankPassesNoLaterOneEvenWhileTheClockIsBehind
                                               .outages_text = grid::write_outages(std::vector{outage}, model.grid),
                                               .rank = rank}));
   };
-  const auto next_rank = [&] { return value(ask<store::RankedModels>(first, &Desk::model_ranks)).next_rank; };
   for (int round = 0; round < 8; ++round) {
     if (round == 2) {
       register_at(std::numeric_limits<std::int64_t>::max(), "from the future");
-      ASSERT_LT(next_rank(), std::uint64_t{1} << 53);
+      ASSERT_LT(next_rank(first), std::uint64_t{1} << 53);
     }
-    const std::uint64_t early = next_rank();
-    const Registration later = register_at(next_rank(), fmt::format("later-{}", round));
+    const std::uint64_t early = next_rank(first);
+    const Registration later = register_at(next_rank(first), fmt::format("later-{}", round));
     const Registration delayed = register_at(early, fmt::format("delayed-{}", round / 2));
     EXPECT_EQ(overview(third).model_versions.value().back(), later.version) << round;
     EXPECT_THAT(later.remarks, testing::IsEmpty());
@@ -512,6 +576,64 @@ TEST_F(DeskTest, ACenterCutOffFromTheOthersIsStillSureOfItsLatest) {
   EXPECT_EQ(refused.stage, Stage::incomplete);
   EXPECT_THAT(refused.missing, ElementsAre(CenterId{2}, CenterId{3}));
   EXPECT_EQ(value(latest(second)).solution->record.snapshot(), 1);
+}
+
+TEST_F(DeskTest, NoSiblingCallsASnapshotPendingThatOneHasShownAsRefused) {
+  // The third replica hears of it later, and so comes to its own refusal later.
+  world.machine(third).pause();
+  value(submit({CenterId{2}, 0}, file(CenterId{2}, 1)));
+  world.run_for(700ms);
+  world.machine(third).resume();
+  world.run_for(1s);
+  cut_off_first_center();
+  ASSERT_EQ(value(state(first, 1, 2min)).stage, Stage::incomplete);
+  expect_not_pending(third, 1);
+}
+
+TEST_F(DeskTest, NorDoesOneThatWasExcusedFromTheRefusal) {
+  value(submit(first, file(first.center, 1)));
+  const auto about_records = [](ReplicaId from, ReplicaId to, const wire::CenterEnvelope& sent) {
+    return from != to && (from == third || to == third) &&
+           (sent.vault().request().has_write() || sent.vault().request().has_pull());
+  };
+  siblings.drop_if(about_records);
+  for (const ReplicaId writer : {first, second}) {
+    value(register_model(writer, variant("excuses the third")));
+  }
+  cut_off_first_center();
+  ASSERT_EQ(value(state(first, 1, 2min)).stage, Stage::incomplete);
+  ASSERT_FALSE(vaults[third]->has_refused(SnapshotId{1}));
+  EXPECT_THAT(overview(third).pending, testing::IsEmpty());
+  EXPECT_EQ(obstacle(state(third, 1)), Obstacle::unavailable);
+  siblings.drop_if({});
+  expect_not_pending(third, 1);
+}
+
+TEST_F(DeskTest, ARefusalThatWasShownOutlastsACrashBeforeItsConfirmationIsSynced) {
+  cut_off_first_center();
+  value(submit(first, file(first.center, 1)));
+  std::map<ReplicaId, simulation::SimulatedDisk::Image> synced;
+  siblings.drop_if([&](ReplicaId, ReplicaId, const wire::CenterEnvelope& sent) {
+    if (!sent.vault().request().write().mark().confirmed().empty()) {
+      for (const ReplicaId id : {first, second, third}) {
+        synced.try_emplace(id, world.machine(id).disk().image());
+      }
+    }
+    return false;
+  });
+  ASSERT_EQ(value(state(first, 1, 2min)).stage, Stage::incomplete);
+  for (const ReplicaId id : {first, second, third}) {
+    world.machine(id).crash();
+    world.machine(id).disk().restore(synced.at(id));
+    world.machine(id).start();
+  }
+  siblings.drop_if({});
+  world.heal();
+  peers.drop_if([](ReplicaId, ReplicaId, const wire::PeerEnvelope& sent) { return sent.round().has_inquiry(); });
+  await_health();
+  for (const ReplicaId id : {first, second, third}) {
+    expect_not_pending(id, 1);
+  }
 }
 
 TEST_F(DeskTest, ARestartedReplicaRefusesUntilItHasCaughtUp) {

@@ -20,12 +20,14 @@ class ScriptedDesk : public node::Desk {
   MOCK_METHOD(node::Answer<node::Override>, override_wait, (bool, const std::vector<ReplicaId>&), (override));
   MOCK_METHOD(void, overview, (std::function<void(node::Overview)>), (override));
   MOCK_METHOD(void, model_ranks, (Answered<store::RankedModels>), (override));
+  MOCK_METHOD(void, raise_ranks, ((std::map<std::string, std::uint64_t>), Answered<store::RankedModels>), (override));
   MOCK_METHOD(void, register_model, (node::ModelFiles, Answered<node::Registration>), (override));
   MOCK_METHOD(void, submit, (node::SnapshotFile, Answered<std::string>), (override));
   MOCK_METHOD(void, approve, (node::ApprovalRequest, Answered<std::vector<CenterId>>), (override));
   MOCK_METHOD(void, snapshot, (SnapshotId, Duration, node::Wanted, Answered<node::SnapshotState>), (override));
   MOCK_METHOD(void, outcomes, (ledger::Slot, Duration, Answered<std::vector<node::SnapshotState>>), (override));
   MOCK_METHOD(ledger::Slot, position, (), (const, override));
+  MOCK_METHOD(Digest, chain_at, (ledger::Slot), (const, override));
   MOCK_METHOD(void, latest, (bool, Answered<node::SolutionRead>), (override));
   MOCK_METHOD(void, solution, (SnapshotId, bool, Answered<node::SolutionRead>), (override));
   MOCK_METHOD(void, area,

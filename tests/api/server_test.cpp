@@ -18,6 +18,7 @@
 
 #include "api/assets.hpp"
 #include "api/connection.hpp"
+#include "api/event_id.hpp"
 #include "api/router.hpp"
 #include "api/scripted_desk.hpp"
 #include "cli/client.hpp"
@@ -399,29 +400,64 @@ TEST_F(ServerTest, EventsResumeKeepAliveAndBreakOffWhenTheDeskRefuses) {
   const node::SnapshotState refused{.snapshot = SnapshotId{3},
                                     .stage = node::SnapshotState::Stage::incomplete,
                                     .slot = 12,
+                                    .chain = Digest::of("twelve"),
                                     .reason = peer::REASON_LATE,
                                     .missing = {CenterId{2}}};
   ON_CALL(desk, position).WillByDefault(Return(10));
+  ON_CALL(desk, chain_at(10)).WillByDefault(Return(Digest::of("ten")));
   EXPECT_CALL(desk, outcomes(10, _, _))
       .WillOnce(InvokeArgument<2>(States{}))
       .WillOnce(InvokeArgument<2>(States{refused}));
   EXPECT_CALL(desk, outcomes(12, _, _)).WillOnce(InvokeArgument<2>(node::Refusal{node::Obstacle::unavailable}));
   std::string lines;
-  const cli::Response end = client("reader").follow("/v1/events", "10", [&](std::string_view line) {
-    lines += fmt::format("{}|", line);
-    return true;
-  });
+  const cli::Response end =
+      client("reader").follow("/v1/events", event_id(10, Digest::of("ten")), [&](std::string_view line) {
+        lines += fmt::format("{}|", line);
+        return true;
+      });
   EXPECT_THAT(lines,
-              testing::MatchesRegex(
-                  R"((:[^|]*\|\|){2}id: 12\|data: \{"snapshot":3,[^|]*"late","missing_areas":\["south"\][^|]*\|\|)"));
+              testing::MatchesRegex(R"((:[^|]*\|\|){2}id: )" + event_id(12, refused.chain) +
+                                    R"(\|data: \{"snapshot":3,[^|]*"late","missing_areas":\["south"\][^|]*\|\|)"));
   EXPECT_TRUE(end.transient());
 }
 
 TEST_F(ServerTest, ANewStreamOpensWithTheIdToResumeFrom) {
   ON_CALL(desk, position).WillByDefault(Return(41));
+  ON_CALL(desk, chain_at(41)).WillByDefault(Return(Digest::of("ours")));
   ON_CALL(desk, outcomes).WillByDefault(InvokeArgument<2>(node::Refusal{node::Obstacle::unavailable}));
   Socket stream = connect(head("GET", "/v1/events", ""));
-  EXPECT_THAT(std::string(std::istreambuf_iterator(stream), {}), HasSubstr("\r\nid: 41\n\n"));
+  EXPECT_THAT(std::string(std::istreambuf_iterator(stream), {}),
+              HasSubstr("\r\nid: " + event_id(41, Digest::of("ours")) + "\n\n"));
+}
+
+TEST_F(ServerTest, AStreamResumesOnlyFromAnIdOfItsOwnHistory) {
+  ON_CALL(desk, position).WillByDefault(Return(41));
+  ON_CALL(desk, chain_at(7)).WillByDefault(Return(Digest::of("ours")));
+  ON_CALL(desk, outcomes).WillByDefault(InvokeArgument<2>(std::vector<node::SnapshotState>()));
+  const auto status_after = [&](const std::string& id) {
+    return client("reader").follow("/v1/events", id, [](std::string_view /*line*/) { return false; }).status;
+  };
+  const std::string own = event_id(7, Digest::of("ours"));
+  EXPECT_EQ(status_after("0"), 200);
+  EXPECT_EQ(status_after(own), 200);
+  EXPECT_EQ(status_after(event_id(7, Digest::of("another"))), 409);
+  EXPECT_EQ(status_after(event_id(42, Digest::of("ours"))), 503);
+  for (const std::string& malformed : {std::string("7"), std::string("latest"), "0" + own, own + "0", "-" + own}) {
+    EXPECT_EQ(status_after(malformed), 400) << malformed;
+  }
+}
+
+TEST_F(ServerTest, RanksAreRaisedOnlyForABodyOfVersionsAndWholeNumbers) {
+  const auto post = [&](std::string_view body) {
+    return client("keeper").send("POST", "/v1/models/ranks", "application/json", body).status;
+  };
+  EXPECT_CALL(desk, raise_ranks(testing::ElementsAre(testing::Pair("v1", 7)), _))
+      .WillOnce(InvokeArgument<1>(store::RankedModels{}));
+  EXPECT_EQ(post(R"({"ranks": {"v1": 7}})"), 200);
+  for (const char* body : {"", "[]", "{}", R"({"ranks": [7]})", R"({"ranks": {"v1": -7}})", R"({"ranks": {"v1": 7.5}})",
+                           R"({"ranks": {"v1": {"a": {}}}})", R"({"ranks": {}, "more": 1})"}) {
+    EXPECT_EQ(post(body), 400) << body;
+  }
 }
 
 TEST_F(ServerTest, AScrapeAsksTheDeskOnTheProtocolThreadAndTellsItsHealth) {

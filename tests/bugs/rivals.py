@@ -3,7 +3,7 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-DEADLINE_S, TIED = 3, 410
+DEADLINE_S, TIED = 3, 409
 
 
 def send_rivals(federation, snapshot, measured_at, timeout_s):

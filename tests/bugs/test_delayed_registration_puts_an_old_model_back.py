@@ -8,7 +8,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from tiny import Network
 
 import tieline
@@ -56,6 +56,13 @@ def proxy_that_holds_writes(replica):
             proxy.shutdown()
 
 
+def register(replica, case, folder):
+    """With a rank."""
+    (file := folder / "registered.m").write_text(case)
+    with tieline.Client(replica.url, replica.token) as admin:
+        return admin.register_model(file)
+
+
 @pytest.mark.parametrize("client", ["python", "command"])
 def test_a_try_that_one_of_our_clients_gave_up_passes_no_later_registration(program, tmp_path, client):
     with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
@@ -69,14 +76,13 @@ def test_a_try_that_one_of_our_clients_gave_up_passes_no_later_registration(prog
             else:
                 token = sibling.folder / "keys/admin.token"
                 program.succeed("submit", f"{url},{sibling.url}", "--token-file", token, "--model", file)
-        newest = sibling.load_model(newer)
+        newest = register(sibling, newer, tmp_path)
 
         answer = behind_proxy.succeed("POST", *held[0]).json()
         promised(sibling.get("/v1/status")["model_versions"][1:] == [answer["model_version"], newest], answer)
         assert answer["remarks"] == [f"model {newest} was registered after this call began, and stays the newest"]
 
 
-@open_bug("delayed-registration-puts-an-old-model-back")
 def test_a_request_without_a_rank_passes_no_later_registration(program, tmp_path):
     with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
         behind_proxy, sibling, _ = federation.centers["area-2"]
@@ -87,3 +93,23 @@ def test_a_request_without_a_rank_passes_no_later_registration(program, tmp_path
 
         status = pass_on(delayed, behind_proxy)
         promised(sibling.get("/v1/status")["model_versions"][-1] == newest, f"after {status}, the older is the newest")
+
+
+def test_nor_one_whose_model_the_center_has_never_seen_and_replay_does_not_guess(program, tmp_path):
+    with Deployment(program, Network().write(tmp_path / "study"), tmp_path).running() as federation:
+        behind_proxy, sibling, _ = federation.centers["area-2"]
+        older, newer = (sibling.model().replace("\t1\t100\t", f"\t1\t{load}\t") for load in (101, 102))
+        delayed = given_up_at_a_proxy(behind_proxy, older)
+        newest = register(sibling, newer, tmp_path)
+
+        assert pass_on(delayed, behind_proxy) == 200
+        status = sibling.get("/v1/status")
+        promised(status["model_versions"][-1] == newest, "the older is the newest")
+        replayed = program.run("replay", federation.folder, "--period", 0)
+        assert replayed.returncode == 2
+        assert f"area-2's newest model may be any of {newest}, {status['newest_models'][1]}" in replayed.stderr
+        assert federation.replicas[0].call("GET", "/v1/snapshots/1").status == 404
+
+        register(sibling, newer, tmp_path)
+        program.succeed("replay", federation.folder, "--period", 0)
+        assert sibling.get("/v1/solutions/1")["solution"]["areas"][1]["model_version"] == newest

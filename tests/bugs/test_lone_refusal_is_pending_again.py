@@ -5,7 +5,7 @@ import time
 from contextlib import contextmanager
 
 from deployment import Deployment
-from open_bugs import open_bug, promised, skipped_without_its_scene, within
+from open_bugs import promised, within
 from shims import build_shim
 from tiny import Network
 
@@ -38,8 +38,6 @@ def two_centers(program, tmp_path):
         yield federation, *federation.centers.values()
 
 
-@open_bug("lone-refusal-is-pending-again", is_race=True)
-@skipped_without_its_scene()
 def test_at_a_sibling_of_the_replica_that_refused(program, tmp_path):
     """The sibling hears of the snapshot a little later, so that its deadline is later too."""
     with two_centers(program, tmp_path) as (federation, center, away):
@@ -54,8 +52,6 @@ def test_at_a_sibling_of_the_replica_that_refused(program, tmp_path):
         promised(not within(1, lambda: "pending" in map(state_at, center)), "a sibling calls it pending")
 
 
-@open_bug("lone-refusal-is-pending-again", is_race=True)
-@skipped_without_its_scene()
 def test_after_a_crash_of_the_center_just_then(program, tmp_path):
     """Slow disks widen the moment between the answer and the write."""
     with two_centers(program, tmp_path) as (federation, center, away):

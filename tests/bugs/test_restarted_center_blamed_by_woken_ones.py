@@ -3,13 +3,11 @@
 import time
 
 from deployment import Deployment, synth
-from open_bugs import open_bug, promised, skipped_without_its_scene
+from open_bugs import promised
 
 DEADLINE_S = 4
 
 
-@open_bug("restarted-center-blamed-by-woken-ones", is_race=True)
-@skipped_without_its_scene()
 def test_it_restarts_just_before_they_wake(program, tmp_path):
     study = synth(program, tmp_path, "--areas 3 --buses 90 --ties 6 --contingencies 3")
     with Deployment(program, study, tmp_path, "--deadline", DEADLINE_S).running() as federation:

@@ -1,4 +1,4 @@
-"""410, "use a new ID", is a final answer."""
+"""409, "use a new ID", is a final answer."""
 
 import time
 

@@ -10,6 +10,7 @@ from open_bugs import promised
 from tiny import Line, Network
 
 from harness.federation import split
+from harness.replica import Refused
 
 
 def newest_after_a_restore(federation, backup, machines):
@@ -73,6 +74,49 @@ def test_a_return_to_an_earlier_model_is_made_again(program, tmp_path, order, ba
 
         newest = newest_after_a_restore(federation, tmp_path / "backup", [machines[each] for each in order])
         promised(newest == versions[-1], "the withdrawn model is in force")
+
+
+@pytest.mark.parametrize("has_every_rank", [True, False], ids=["note", "note of an earlier release"])
+def test_a_return_is_made_again_and_a_later_model_that_was_lost_too_is_named(program, tmp_path, has_every_rank):
+    study = Network(lines=[Line()] * 3, outages=["branch-1"]).write(tmp_path / "study")
+    with split(program, study, tmp_path / "federation", "--replicas", 1).running() as federation:
+        center, other = federation.folder / "centers/area-1", tmp_path / "other.csv"
+        load = "submit", center, "--model", center / "model.m", "--contingencies"
+        other.write_text("id,kind,element\nbranch-2,branch,2\n")
+        program.succeed(*load, other)
+        program.succeed("backup", "--config", center / "replica-0.toml", tmp_path / "backup")
+        program.succeed(*load, center / "contingencies.csv")
+        other.write_text("id,kind,element\nbranch-3,branch,3\n")
+        program.succeed(*load, other)
+        federation.up()
+        withdrawn, returned, later = federation.replicas[0].get("/v1/status")["model_versions"]
+        note = center / "last-up"
+        files = {} if has_every_rank else {note: note.read_text().splitlines(keepends=True)[0]}
+
+        named = f"area-1 has lost its newest model{f' {later}' if has_every_rank else ''},"
+        with pytest.raises(Refused, match=named):
+            newest_after_a_restore(federation, tmp_path / "backup", [files])
+        with pytest.raises(Refused, match=named):
+            federation.up()
+        assert federation.replicas[0].get("/v1/status")["model_versions"] == [withdrawn, returned]
+        program.succeed(*load, other)
+        federation.up()
+        assert federation.replicas[0].get("/v1/status")["model_versions"] == [withdrawn, returned, later]
+
+
+def test_a_return_to_a_model_whose_files_are_elsewhere_is_made_again(program, tmp_path):
+    study = Network(lines=[Line()] * 3, outages=["branch-1"]).write(tmp_path / "study")
+    with split(program, study, tmp_path / "federation", "--replicas", 1).running() as federation:
+        center, other = federation.folder / "centers/area-1", tmp_path / "other.csv"
+        load = "submit", center, "--model", center / "model.m", "--contingencies"
+        other.write_text("id,kind,element\nbranch-2,branch,2\n")
+        for outages in other, center / "contingencies.csv":
+            program.succeed(*load, outages)
+        program.succeed("backup", "--config", center / "replica-0.toml", tmp_path / "backup")
+        program.succeed(*load, other)
+        returned = federation.replicas[0].get("/v1/status")["model_versions"][-1]
+
+        promised(newest_after_a_restore(federation, tmp_path / "backup", [{}]) == returned, "the withdrawn is in force")
 
 
 def test_a_return_that_was_undone_is_not_made_again(program, tmp_path):

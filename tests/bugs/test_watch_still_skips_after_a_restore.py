@@ -1,6 +1,9 @@
 """H7, Y4. A follower that has had no event yet passes over no outcome in silence either."""
 
-from open_bugs import open_bug, promised
+from itertools import islice
+
+import pytest
+from open_bugs import promised
 from test_watch_skips_outcomes_after_a_restore import LATER, federation, go_back_and_go_on  # noqa: F401
 
 import tieline
@@ -9,7 +12,6 @@ ALSO_LOST = range(5, 35)
 """Far more than the records of a start, so that the first outcome of the new history lies before the follower."""
 
 
-@open_bug("watch-still-skips-after-a-restore")
 def test_a_quiet_follower_is_told_when_every_center_has_gone_back(federation):  # noqa: F811
     for snapshot in ALSO_LOST:
         federation.must_publish(snapshot)
@@ -27,3 +29,12 @@ def test_a_quiet_follower_is_told_when_every_center_has_gone_back(federation):  
             promised("another history" in str(refusal), refusal)
         else:
             promised(first == LATER[0], f"it went on in another history, with snapshot {first}")
+
+
+def test_so_is_one_that_comes_back_with_an_id_that_it_has_kept(federation):  # noqa: F811
+    with tieline.Client.from_folder(federation.center_folder("area-1")) as client:
+        backed_up, lost = (outcome.event_id for outcome in islice(client.events(after=0), 2))
+        go_back_and_go_on(federation, federation.replicas)
+        assert next(client.events(after=backed_up)).snapshot == LATER[0]
+        with pytest.raises(tieline.Refused, match="another history"):
+            next(client.events(after=lost))

@@ -32,6 +32,7 @@ def calls_for(folder, snapshot, key):
         *(("GET", solution + view, which, query, None) for view, query in views for which in ("latest", snapshot)),
         ("GET", "/v1/snapshots/{id}", snapshot + 1, "wait=1", None),
         ("POST", "/v1/models", "", "", json.dumps({"case": (folder / "model.m").read_text()}).encode()),
+        ("POST", "/v1/models/ranks", "", "", b'{"ranks": {}}'),
         ("POST", "/v1/approvals", "", "dry_run=true", (folder.parents[1] / "federation.toml").read_bytes()),
         ("POST", "/v1/certificates", "", "", b"no certificate"),
         ("POST", "/v1/recovery", "", "", None),

@@ -213,7 +213,7 @@ def test_a_question_that_could_only_get_an_empty_answer_is_told_so(federation):
     assert "no tie 999999" in replica.get(f"{path}/contingencies?tie=999999")["remark"]
     assert_refused(replica.call("GET", f"{path}/area?contingency={key}&lists=base_violations"), 400, "base case")
     with closing(replica.connect()) as connection:
-        connection.request("GET", "/v1/events", headers=bearer(replica.token) | {"Last-Event-ID": "999999"})
+        connection.request("GET", "/v1/events", headers=bearer(replica.token) | {"Last-Event-ID": f"999999-{0:016}"})
         assert connection.getresponse().status == 503
 
 

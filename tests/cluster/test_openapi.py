@@ -60,6 +60,7 @@ def test_every_answer_fits_the_document(program, study, tmp_path):
         check("post", "/v1/certificates", body=(folder / "keys/replica-1.pem").read_bytes())
         check("post", "/v1/models", body=json.dumps({"case": (folder / "model.m").read_text()}).encode())
         check("get", "/v1/models/ranks")
+        check("post", "/v1/models/ranks", body=b'{"ranks": {}}')
         check("post", "/v1/recovery", status=409)
         for other in (replica, *federation.replicas[2:]):
             federation.kill(other)

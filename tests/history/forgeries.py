@@ -118,7 +118,14 @@ def refuses_a_repeat(record):
     record.calls.append(replace(record.last("submit"), status=409))
 
 
-def calls_a_beaten_rival_tied(record):
+def refuses_every_rival_of_a_published_snapshot(record):
+    calls = record.reads(record.published[-1], "submit")
+    for call in (call for call in calls if call.center == calls[0].center):
+        call.status = 409
+    record.calls.append(replace(calls[0], sent=calls[0].sent | {"draft": 7}))
+
+
+def calls_a_beaten_rival_expired(record):
     call = record.reads(record.published[-1], "submit")[0]
     record.calls.append(replace(call, sent=call.sent | {"draft": 7}, status=410))
 
@@ -154,7 +161,7 @@ def stale_latest_at_a_sibling(record):
 
 def skips_an_event(record):
     call = record.last("event")
-    call.sent = {"after": 0}
+    call.sent = {"after": "0"}
 
 
 def publishes_out_of_order(record):
@@ -575,6 +582,12 @@ def _pending(record, sent, **members):
     return record.calls[-1]
 
 
+def is_pending_after_a_lone_refusal(record):
+    later = _pending(record, {})
+    shown = _pending(record, {}, state="incomplete", reason="unreachable", overdue=True)
+    shown.start_s, shown.end_s = later.start_s - 2e-6, later.start_s - 1e-6
+
+
 def does_not_wait(record):
     _pending(record, {"wait": 1})
 
@@ -634,7 +647,7 @@ FORGERIES = {
         gives_numbers_without_a_solution,
         gives_a_solved_outage_a_margin,
     ],
-    "one submission": [confirms_both_rivals, refuses_a_repeat, calls_a_beaten_rival_tied],
+    "one submission": [confirms_both_rivals, refuses_a_repeat, refuses_every_rival_of_a_published_snapshot],
     "bad input": [takes_a_flawed_submission, publishes_measurements_apart],
     "identical": [
         one_center_reads_another_solution,
@@ -664,7 +677,13 @@ FORGERIES = {
         stays_pending_while_cut_off,
     ],
     "true reason": [calls_a_dead_center_late, calls_a_late_center_unreachable, gives_an_unknown_reason],
-    "pending": [does_not_wait, waits_for_nobody, is_overdue_at_once, has_heard_of_what_nobody_submitted],
+    "pending": [
+        does_not_wait,
+        waits_for_nobody,
+        is_overdue_at_once,
+        has_heard_of_what_nobody_submitted,
+        is_pending_after_a_lone_refusal,
+    ],
     "names the absent": [
         blames_a_healthy_center,
         refuses_long_after_the_deadline,
@@ -687,6 +706,7 @@ FORGERIES = {
     "members only": [a_former_member_reads_on, an_impostor_gets_in, serves_a_neighbour],
     "no false error": [
         reports_broken_data,
+        calls_a_beaten_rival_expired,
         says_that_a_roomy_disk_is_full,
         refuses_its_own_token,
         gives_an_error_without_its_cause,

@@ -187,6 +187,31 @@ TEST(Deadline, NamesTheCentersThatWerePausedBesideAnEarlySubmission) {
   EXPECT_THAT(federation.outcome(1).incomplete().missing_centers(), ElementsAre(raw(first), raw(second)));
 }
 
+/// The first center restarts while the others hang, so their links return only some time after they wake.
+TEST(Deadline, DoesNotNameACenterThatRestartedBesidePausedOnes) {
+  for (const Duration wake_at : {8'500ms, 16'000ms}) {
+    for (int snapshot = 1; snapshot < 5; ++snapshot) {
+      Federation federation(snapshot, {});
+      federation.submit(snapshot, first);
+      federation.submit(snapshot, second);
+      federation.world().run_for(400ms);
+      federation.each_replica_of(second, &Machine::pause);
+      federation.each_replica_of(third, &Machine::pause);
+      federation.world().run_for(wake_at - 2'400ms);
+      federation.cut_off(first);
+      federation.each_replica_of(first, &Machine::restart);
+      federation.world().run_for(2s);
+      federation.each_replica_of(second, &Machine::resume);
+      federation.each_replica_of(third, &Machine::resume);
+      federation.world().after(2'300ms, [&] { federation.world().heal(); });
+      const peer::Record record = federation.outcome(snapshot);
+      ASSERT_TRUE(record.has_incomplete());
+      EXPECT_THAT(record.incomplete().missing_centers(), ::testing::Not(::testing::Contains(raw(first))))
+          << "woken after " << wake_at / 1ms << " ms";
+    }
+  }
+}
+
 TEST(Deadline, DoesNotNameTheHalfThatStayedTogether) {
   Federation federation(1, {.centers = 4});
   federation.cut_off(first);

@@ -157,7 +157,7 @@ void expect_tie_to_end(Federation& federation) {
         .submit(SnapshotId{1}, Blob::of(std::to_string(index)), [&](auto saved) { answers.push_back(saved); });
   }
   federation.world().run_for(1s);
-  EXPECT_THAT(answers, ElementsAre(store::Saved::tied, store::Saved::tied));
+  EXPECT_THAT(answers, ElementsAre(store::Saved::conflict, store::Saved::conflict));
   federation.publish(2);
 }
 
@@ -291,6 +291,13 @@ TEST(Refusal, SnapshotBelowTheLatestSolutionIsSupersededAtOnce) {
   federation.publish(5);
   federation.submit_everywhere(4);
   EXPECT_EQ(federation.outcome(4, 2s).incomplete().reason(), peer::REASON_SUPERSEDED);
+}
+
+TEST(Refusal, SupersededSnapshotNamesNoCenterThatHadYetToSubmit) {
+  Federation federation(1, {});
+  federation.publish(5);
+  federation.submit(4, CenterId{1});
+  expect_refusal(federation, 4, peer::REASON_SUPERSEDED, {});
 }
 
 TEST(Refusal, CutOffCenterRefusesAloneAndBlamesNobodyWhenItReturns) {

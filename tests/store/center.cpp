@@ -87,7 +87,9 @@ Saved SimulatedCenter::refuse(std::uint32_t at, std::uint64_t snapshot) {
 }
 
 Saved SimulatedCenter::add_model(std::uint32_t at, const Blob& model) {
-  return await<Saved>([&](const auto& done) { vault(at).add_model(model, done); });
+  const auto ranked = await<std::optional<RankedModels>>([&](const auto& done) { vault(at).rank_models(done); });
+  const Placing placing{.rank = ranked ? ranked->next_rank : 0};
+  return await<Saved>([&](const auto& done) { vault(at).add_model(model, placing, done); });
 }
 
 std::optional<std::vector<Digest>> SimulatedCenter::list_models(std::uint32_t at) {

@@ -121,8 +121,8 @@ TEST_F(Rivals, ThatAreTiedStaySoWhenTheThirdReplicaWakesAndVotes) {
   }
   center.world.run_for(4s);
   for (int turn = 0; turn < 2; ++turn) {
-    EXPECT_EQ(center.submit(0, 1, first), Saved::tied);
-    EXPECT_EQ(center.submit(1, 1, second), Saved::tied);
+    EXPECT_EQ(center.submit(0, 1, first), Saved::conflict);
+    EXPECT_EQ(center.submit(1, 1, second), Saved::conflict);
     center.machine(2).resume();
     center.world.run_for(5s);
   }
@@ -130,12 +130,12 @@ TEST_F(Rivals, ThatAreTiedStaySoWhenTheThirdReplicaWakesAndVotes) {
 
 TEST_F(Rivals, ThatAreTiedStaySoWhenAWriterWakesWithAMajority) {
   tie_beside_a_paused_writer();
-  ASSERT_EQ(center.submit(0, 1, first), Saved::tied);
+  ASSERT_EQ(center.submit(0, 1, first), Saved::conflict);
   center.machine(2).resume();
   center.world.run_for(1s);
   center.world.heal();
   center.world.run_for(5s);
-  EXPECT_EQ(center.submit(0, 1, first), Saved::tied);
+  EXPECT_EQ(center.submit(0, 1, first), Saved::conflict);
 }
 
 TEST_F(Rivals, AreNotCalledTiedWhileAnAbsentWriterCanConfirmOne) {
@@ -149,7 +149,7 @@ TEST_F(Rivals, AreNotCalledTiedWhileAnAbsentWriterCanConfirmOne) {
   EXPECT_EQ(center.submit(0, 1, first), Saved::yes);
 }
 
-TEST_F(Rivals, AThirdContentIsNotToldOfAConflictThatBecomesATie) {
+TEST_F(Rivals, AThirdContentsConflictStaysWhenTheOthersEndAsTied) {
   center.ledger.cut_off = {0, 1, 2};
   center.settle(1, std::nullopt);
   center.network.drop_if([](ReplicaId, ReplicaId, const auto& message) { return message.request().has_pull(); });
@@ -159,10 +159,10 @@ TEST_F(Rivals, AThirdContentIsNotToldOfAConflictThatBecomesATie) {
   center.world.run_for(20ms);
   center.world.heal();
   const Blob third = submission_of(1, 2);
-  EXPECT_EQ(center.submit(0, 1, third), Saved::unavailable);
+  EXPECT_EQ(center.submit(0, 1, third), Saved::conflict);
   center.network.drop_if({});
   center.world.run_for(15s);
-  EXPECT_EQ(center.submit(0, 1, third), Saved::tied);
+  EXPECT_EQ(center.submit(0, 1, third), Saved::conflict);
 }
 
 TEST_F(Rivals, OneThatAllHaveTakenBeatsAnotherThoughItsWriterDiedAfterTheSnapshotsEnd) {
@@ -175,6 +175,35 @@ TEST_F(Rivals, OneThatAllHaveTakenBeatsAnotherThoughItsWriterDiedAfterTheSnapsho
   ASSERT_TRUE(center.start_all(5s));
   EXPECT_EQ(center.submit(1, 1, second), Saved::conflict);
   EXPECT_EQ(center.submit(1, 1, first), Saved::yes);
+}
+
+TEST_F(Rivals, AConflictStaysWhenAnOldDiskBringsBackAVoteThatNobodyHadRead) {
+  center.settle(1, std::nullopt);
+  center.world.run_for(5s);
+  const auto leave_a_vote = [&](const Blob& content) {
+    center.isolate(0);
+    ASSERT_EQ(center.submit(0, 1, content), Saved::unavailable);
+    center.machine(0).crash();
+    center.world.heal();
+  };
+  leave_a_vote(first);
+  const auto lost = center.disk(0).image();
+  center.disk(0).restore({});
+  ASSERT_TRUE(center.start_all());
+  leave_a_vote(second);
+  auto without_the_blob = center.disk(0).image();
+  ASSERT_EQ(without_the_blob.blobs.erase(second.digest), 1);
+  center.disk(0).restore(without_the_blob);
+  ASSERT_TRUE(center.start_all());
+  center.world.run_for(5s);
+  const Blob third = submission_of(1, 2);
+  ASSERT_EQ(center.submit(0, 1, third), Saved::conflict);
+
+  center.machine(0).crash();
+  center.disk(0).restore(lost);
+  ASSERT_TRUE(center.start_all());
+  center.world.run_for(5s);
+  EXPECT_EQ(center.submit(0, 1, third), Saved::conflict);
 }
 
 TEST_F(Rivals, NoneIsToldOfAConflictWithVotesThatMayYetBeLost) {

@@ -48,16 +48,15 @@ void Workload::step() {
 
 void Workload::submit(std::uint32_t at, std::uint64_t snapshot) {
   const std::uint64_t variant = center_.world.random().below(2);
-  const auto check = [this, snapshot, variant, settled = snapshots_[snapshot].submitted.has_value(),
-                      beaten = snapshots_[snapshot].in_conflict.contains(variant)](Saved saved) {
+  const auto check = [this, snapshot, variant](Saved saved) {
     Snapshot& known = snapshots_[snapshot];
-    require(saved != Saved::tied || (known.decided && !settled), "only a decided ID with none saved is tied", snapshot);
-    require(saved != Saved::tied || !beaten, "a conflict does not become a tie", snapshot);
     if (saved == Saved::yes) {
       require(known.submitted.value_or(variant) == variant, "one submission is saved", snapshot);
       known.submitted = variant;
     } else if (saved == Saved::conflict) {
       known.in_conflict.insert(variant);
+      require(known.in_conflict.size() < 2 || known.decided, "both rivals lose only once their ID is decided",
+              snapshot);
     }
     require(!known.submitted || !known.in_conflict.contains(*known.submitted), "a conflict is never saved", snapshot);
   };

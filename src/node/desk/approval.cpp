@@ -61,7 +61,7 @@ void record_approval(const Desk::Context& context, Horizon& horizon, const Appro
     return;
   }
   // A majority answers only once it has caught up, so one change of replicas is complete before the next begins.
-  context.vault.list_models([&context, &horizon, request, done](const auto& models) {
+  context.vault.rank_models([&context, &horizon, request, done](const auto& models) {
     if (!models) {
       done(Refusal{Obstacle::unavailable, "a majority of this center's replicas must be healthy to approve"});
       return;
@@ -70,11 +70,11 @@ void record_approval(const Desk::Context& context, Horizon& horizon, const Appro
       request.dry_run ? done(context.ledger.awaited(request.amendment))
                       : propose(context, horizon, request.amendment, done);
     };
-    if (models->empty() || request.physics == context.physics) {
+    if (models->all.empty() || request.physics == context.physics) {
       go_on();
       return;
     }
-    context.library.load(models->back(), [=](const std::shared_ptr<const solver::AreaSolver>& newest) {
+    context.library.load(models->newest().back(), [=](const std::shared_ptr<const solver::AreaSolver>& newest) {
       const std::optional<Refusal> refusal = objection_to(request.physics, newest.get());
       refusal ? done(*refusal) : go_on();
     });

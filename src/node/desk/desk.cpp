@@ -63,6 +63,10 @@ class ReplicaDesk final : public Desk {
   }
   [[nodiscard]] ledger::Slot position() const override { return context_.ledger.position(); }
 
+  [[nodiscard]] Digest chain_at(ledger::Slot slot) const override {
+    return context_.ledger.entries(slot - 1, 1).at(0).chain;
+  }
+
   [[nodiscard]] double age_s(const peer::Published& record) const override {
     return std::max(0.0,
                     std::chrono::duration<double>(context_.runtime.wall_time() - oldest_measurement(record)).count());
@@ -107,34 +111,43 @@ class ReplicaDesk final : public Desk {
       done(Overview{.hindrance = std::move(hindrance),
                     .other_histories = context_.ledger.other_histories(),
                     .position = position(),
+                    .chain = context_.ledger.chain(),
                     .centers = reachability()});
     };
     const auto unsure = [this, hindered](const Refusal& refusal) {
       hindered(without_majority(context_, refusal.message));
     };
-    auto answer = [this, unsure, done = std::move(done)](const std::optional<std::vector<Digest>>& models) {
+    auto answer = [this, unsure, done = std::move(done)](const std::optional<store::RankedModels>& models) {
       if (!models) {
         unsure(out_of_touch());
         return;
       }
       Overview overview = healthy_overview();
-      std::ranges::transform(*models, std::back_inserter(overview.model_versions.emplace()), round::model_version);
-      horizon_.before_showing(
-          overview.latest ? *overview.latest->slot : 0,
-          then<ledger::Slot>(unsure, [=, this](ledger::Slot) { diagnose_refusal(overview, done); }));
+      std::ranges::transform(models->digests(), std::back_inserter(overview.model_versions.emplace()),
+                             round::model_version);
+      std::ranges::transform(models->newest(), std::back_inserter(overview.newest_models), round::model_version);
+      const auto tell = [this, done](Overview checked) { diagnose_refusal(std::move(checked), done); };
+      horizon_.before_showing(overview.latest ? *overview.latest->slot : 0,
+                              then<ledger::Slot>(unsure, [=, this](ledger::Slot) {
+                                leave_out_refused(overview, then<Overview>(unsure, tell));
+                              }));
     };
     check_health([this, hindered, answer = std::move(answer)](std::optional<Hindrance> hindrance) {
       hindrance ? hindered(std::move(*hindrance))
-                : context_.vault.list_models(
-                      or_nothing_after<std::vector<Digest>>(context_.runtime, horizon_.patience(), answer));
+                : context_.vault.rank_models(
+                      or_nothing_after<store::RankedModels>(context_.runtime, horizon_.patience(), answer));
     });
   }
 
   void model_ranks(Answered<store::RankedModels> done) override {
     if (serving(done)) {
-      context_.vault.rank_models([done = std::move(done)](std::optional<store::RankedModels> models) {
-        models ? done(std::move(*models)) : done(no_majority());
-      });
+      read_ranks(context_, std::move(done));
+    }
+  }
+
+  void raise_ranks(std::map<std::string, std::uint64_t> ranks, Answered<store::RankedModels> done) override {
+    if (serving(done)) {
+      node::raise_ranks(context_, std::move(ranks), std::move(done));
     }
   }
 
@@ -359,16 +372,12 @@ class ReplicaDesk final : public Desk {
         done(*refusal);
       } else if (!ended() && context_.runtime.now() < until) {
         await_outcome(snapshot, until, wanted, done);
-      } else if (const auto pending = context_.rounds.pending(snapshot); pending && pending->in_doubt) {
-        done(
-            Refusal{Obstacle::unavailable,
-                    fmt::format("snapshot {} is past its deadline, and this replica cannot know its outcome while most "
-                                "centers are out of reach",
-                                raw(snapshot))});
-      } else if (std::optional<SnapshotState> state = state_of(snapshot)) {
-        show(std::move(*state), done);
+      } else if (ended()) {
+        show(*state_of(snapshot), done);
       } else {
-        done(Refusal{Obstacle::not_found, fmt::format("no center has announced snapshot {}", raw(snapshot))});
+        horizon_.confirm_refusal(snapshot, [=, this](const Answer<bool>& refused) {
+          ended() ? show(*state_of(snapshot), done) : show_undecided(snapshot, refused, done);
+        });
       }
     };
     const Duration wait = std::min(until - context_.runtime.now(), longest_unchecked_wait);
@@ -385,12 +394,46 @@ class ReplicaDesk final : public Desk {
         });
   }
 
+  void show_undecided(SnapshotId snapshot, const Answer<bool>& refused, const Answered<SnapshotState>& done) {
+    const std::optional<round::Pending> pending = context_.rounds.pending(snapshot);
+    if (const bool* is_refused = std::get_if<bool>(&refused); is_refused != nullptr && *is_refused) {
+      show(refused_state(snapshot), done);
+    } else if (pending && pending->in_doubt) {
+      done(Refusal{Obstacle::unavailable,
+                   fmt::format("snapshot {} is past its deadline, and this replica cannot know its outcome while most "
+                               "centers are out of reach",
+                               raw(snapshot))});
+    } else if (is_refused == nullptr) {
+      done(std::get<Refusal>(refused));
+    } else if (pending) {
+      show(state_in(*pending), done);
+    } else {
+      done(Refusal{Obstacle::not_found, fmt::format("no center has announced snapshot {}", raw(snapshot))});
+    }
+  }
+
+  /// An overview waits for no write. So it says nothing of a snapshot that a sibling may have shown as refused.
+  void leave_out_refused(Overview overview, const Answered<Overview>& done) {
+    std::vector<SnapshotId> pending;
+    for (const SnapshotState& state : overview.pending) {
+      if (state.stage == Stage::pending) {
+        pending.push_back(state.snapshot);
+      }
+    }
+    const auto answer = [overview = std::move(overview), done](const std::set<SnapshotId>& refused) mutable {
+      std::erase_if(overview.pending, [&](const SnapshotState& state) { return refused.contains(state.snapshot); });
+      done(std::move(overview));
+    };
+    horizon_.find_refusals(std::move(pending), then<std::set<SnapshotId>>(done, answer));
+  }
+
   [[nodiscard]] std::optional<SnapshotState> state_in(const ledger::Entry& entry) const {
     if (entry.record.has_published()) {
       const peer::Published& record = entry.record.published();
       return SnapshotState{.snapshot = SnapshotId{record.snapshot()},
                            .stage = Stage::published,
                            .slot = entry.slot,
+                           .chain = entry.chain,
                            .combiner = combiner_of(record),
                            .age_s = age_s(record)};
     }
@@ -401,6 +444,7 @@ class ReplicaDesk final : public Desk {
     return SnapshotState{.snapshot = SnapshotId{record.snapshot()},
                          .stage = Stage::incomplete,
                          .slot = entry.slot,
+                         .chain = entry.chain,
                          .reason = record.reason(),
                          .missing = ids_in<CenterId>(record.missing_centers()),
                          .disputed_ties = ids_in<TieId>(record.disputed_ties()),
@@ -426,12 +470,17 @@ class ReplicaDesk final : public Desk {
     if (const std::optional<round::Pending> pending = context_.rounds.pending(snapshot)) {
       return state_in(*pending);
     }
-    if (!context_.vault.has_refused(snapshot)) {
-      return std::nullopt;
-    }
-    // A start opens no round for a snapshot that this center never submitted, and nobody has announced it since.
+    return context_.vault.has_refused(snapshot) ? std::optional(refused_state(snapshot)) : std::nullopt;
+  }
+
+  [[nodiscard]] SnapshotState refused_state(SnapshotId snapshot) const {
     round::Pending refused{.snapshot = snapshot, .overdue = true, .refused = true};
-    std::ranges::transform(context_.membership.centers, std::back_inserter(refused.missing), &Center::id);
+    if (const std::optional<round::Pending> pending = context_.rounds.pending(snapshot)) {
+      refused.missing = pending->missing;
+    } else {
+      // A start opens no round for a snapshot that this center never submitted, and nobody has announced it since.
+      std::ranges::transform(context_.membership.centers, std::back_inserter(refused.missing), &Center::id);
+    }
     return state_in(refused);
   }
 
@@ -463,6 +512,7 @@ class ReplicaDesk final : public Desk {
     Overview overview{.healthy = true,
                       .other_histories = context_.ledger.other_histories(),
                       .position = position(),
+                      .chain = context_.ledger.chain(),
                       .centers = reachability()};
     const std::vector<ReplicaId> replicas = context_.membership.replicas_of(context_.self.center);
     std::ranges::copy_if(replicas, std::back_inserter(overview.excused), [&](ReplicaId replica) {

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -57,13 +58,14 @@ struct ModelFiles {
   std::string case_name = "case";           ///< For messages.
   std::optional<std::string> outages_text;  ///< Without it, every single outage.
   std::string outages_name = "contingencies";
-  std::optional<std::uint64_t> rank;  ///< The `next_rank` of when its client began. Without it, that of its arrival.
+  std::optional<std::uint64_t> rank;  ///< The `next_rank` of when its client began. Without it, nothing is reordered.
   Wanted wanted = [] { return true; };
 };
 
 struct Registration {
   std::string version;
   bool is_new = false;
+  bool is_newest = true;                     ///< No other model is, or may be.
   std::optional<std::string> compared_with;  ///< The version that was the newest, from which `tables` count changes.
   std::vector<grid::TableRevision> tables;
   std::vector<std::string> remarks;
@@ -103,6 +105,7 @@ struct SnapshotState {
   SnapshotId snapshot{};
   Stage stage = Stage::pending;
   std::optional<ledger::Slot> slot;  ///< Once the ledger has decided.
+  Digest chain;                      ///< At `slot`.
   bool overdue = false;
   peer::Reason reason = peer::REASON_NONE;
   std::vector<CenterId> missing;
@@ -168,12 +171,14 @@ struct Overview {
   std::vector<ReplicaId> other_histories;
   std::vector<ReplicaId> excused;  ///< The siblings that may lack what this center has confirmed.
   ledger::Slot position = 0;
+  Digest chain;  ///< At `position`.
   std::vector<Peer> centers;
   std::vector<SnapshotState> pending;
   std::vector<Outcome> recent;  ///< Newest first.
   std::optional<SnapshotState> latest;
   std::optional<SnapshotState> refusal;                    ///< The last one of a snapshot that is newer than `latest`.
-  std::optional<std::vector<std::string>> model_versions;  ///< Oldest first. Absent without a majority.
+  std::optional<std::vector<std::string>> model_versions;  ///< As in RankedModels. Absent without a majority.
+  std::vector<std::string> newest_models;
 };
 
 struct ApprovalRequest {
@@ -225,6 +230,8 @@ class Desk {
   virtual void overview(std::function<void(Overview)> done) = 0;
 
   virtual void model_ranks(Answered<store::RankedModels> done) = 0;
+  /// Moves models, by version, up to the ranks that they once had. Gives all ranks afterwards.
+  virtual void raise_ranks(std::map<std::string, std::uint64_t> ranks, Answered<store::RankedModels> done) = 0;
   /// Both give the model's version, once a majority of the center has synced the write.
   virtual void register_model(ModelFiles files, Answered<Registration> done) = 0;
   virtual void submit(SnapshotFile file, Answered<std::string> done) = 0;
@@ -240,6 +247,8 @@ class Desk {
   virtual void outcomes(ledger::Slot after, Duration wait, Answered<std::vector<SnapshotState>> done) = 0;
   /// The slot after which every outcome is still to come.
   [[nodiscard]] virtual ledger::Slot position() const = 0;
+  /// For a slot from 1 to `position`.
+  [[nodiscard]] virtual Digest chain_at(ledger::Slot slot) const = 0;
 
   /// Never older than one that any replica of this center gave before, unless it is marked as possibly stale.
   virtual void latest(bool allow_stale, Answered<SolutionRead> done) = 0;

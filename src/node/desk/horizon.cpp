@@ -1,5 +1,7 @@
 #include "node/desk/horizon.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <memory>
 #include <utility>
@@ -102,6 +104,34 @@ void Horizon::before_showing(ledger::Slot slot, const Answered<ledger::Slot>& do
   } else {
     offer(slot, then<ledger::Slot>(done, [slot, done](ledger::Slot /*position*/) { done(slot); }));
   }
+}
+
+void Horizon::find_refusals(std::vector<SnapshotId> snapshots, const Answered<std::set<SnapshotId>>& done) {
+  using Found = std::set<SnapshotId>;
+  if (snapshots.empty()) {
+    done(Found());
+    return;
+  }
+  const auto answer = [done](std::optional<Found> found) { found ? done(std::move(*found)) : done(out_of_touch()); };
+  context_.vault.find_refusals(std::move(snapshots), or_nothing_after<Found>(context_.runtime, majority_limit, answer));
+}
+
+void Horizon::confirm_refusal(SnapshotId snapshot, const Answered<bool>& done) {
+  const auto answer = [snapshot, done](std::optional<store::Saved> saved) {
+    if (saved == store::Saved::yes) {
+      done(true);
+    } else {
+      done(Refusal{Obstacle::unavailable,
+                   fmt::format("snapshot {} is past its deadline, and this replica cannot know yet whether its center "
+                               "has refused it",
+                               raw(snapshot))});
+    }
+  };
+  find_refusals({snapshot}, then<std::set<SnapshotId>>(done, [=, this](const std::set<SnapshotId>& found) {
+                  found.empty() ? done(false)
+                                : context_.vault.refuse(snapshot, or_nothing_after<store::Saved>(
+                                                                      context_.runtime, majority_limit, answer));
+                }));
 }
 
 void Horizon::keep_up() {

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <set>
+#include <vector>
 
 #include "node/desk/desk.hpp"
 
@@ -30,6 +32,11 @@ class Horizon {
   void keep_up();
   /// Raises the read position to this replica's newest solution, and gives it once this replica has reached it.
   void reach(const Answered<ledger::Slot>& done);
+
+  /// Those of these undecided snapshots that a sibling may have shown as refused by this center alone.
+  void find_refusals(std::vector<SnapshotId> snapshots, const Answered<std::set<SnapshotId>>& done);
+  /// False if no sibling can have shown that. Otherwise it sees the refusal through, since its writer may be gone.
+  void confirm_refusal(SnapshotId snapshot, const Answered<bool>& done);
 
   /// How long a read that can do without a majority waits for one.
   [[nodiscard]] Duration patience() const;

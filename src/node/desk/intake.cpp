@@ -33,9 +33,7 @@ Answer<Digest> pick_model(const std::vector<Digest>& models, const std::optional
       return models.front();
     }
     return Refusal{Obstacle::bad_input,
-                   "model_version is required, since this center has several models (the last "
-                   "registered last): " +
-                       versions_of(models)};
+                   "model_version is required, since this center has several models: " + versions_of(models)};
   }
   const auto named = std::ranges::find(models, *version, round::model_version);
   if (named == models.end()) {
@@ -54,11 +52,8 @@ Answer<std::string> receipt(store::Saved saved, std::string_view what, const Dig
     case store::Saved::conflict:
       return Refusal{Obstacle::conflict,
                      fmt::format("{} was already submitted with other readings, or another measured_at, model_version "
-                                 "or partial; a submission never changes, so use a new ID",
+                                 "or partial; this submission will never be taken, so use a new ID",
                                  what)};
-    case store::Saved::tied:
-      return Refusal{Obstacle::expired,
-                     fmt::format("{} has ended while rival submissions of it were tied; use a new ID", what)};
     case store::Saved::disk_full:
       return Refusal{Obstacle::disk_full, fmt::format("{} is not confirmed: a replica's disk is full. It may still "
                                                       "take effect once there is room; send the same again",

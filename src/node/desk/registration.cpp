@@ -15,10 +15,8 @@ namespace {
 
 /// How far a client's rank may be ahead of this replica's next: a sibling gave it, by its own clock.
 constexpr std::uint64_t most_rank_lead_us = 60'000'000;
-
-Refusal client_gone() {
-  return {Obstacle::unavailable, "the client closed its side of the connection, so the model was not put in force"};
-}
+/// Far beyond any clock, and far below where a JSON number stops being exact.
+constexpr std::uint64_t highest_rank = std::uint64_t{1} << 52;
 
 class Registering : public std::enable_shared_from_this<Registering> {
  public:
@@ -61,16 +59,16 @@ class Registering : public std::enable_shared_from_this<Registering> {
       done_(no_majority());
       return;
     }
-    fit_rank(*ranked);
-    const std::vector<Digest>& models = ranked->digests;
+    files_.rank ? place_at(*files_.rank, *ranked) : offer(*ranked);
+    const std::vector<Digest> models = ranked->digests();
     is_new_ = std::ranges::count(models, blob_.digest) == 0;
     if (!models.empty()) {
-      to_load_.push_back(models.back());
+      to_load_.push_back(ranked->newest().back());
     }
     if (const std::optional<ledger::Entry> latest = context_.ledger.latest_published(); latest && is_new_) {
       for (const peer::SealedArea& area : latest->record.published().areas()) {
         const auto used = std::ranges::find(models, area.model(), &Digest::bytes);
-        if (CenterId{area.center()} == context_.self.center && used != models.end() && *used != models.back()) {
+        if (CenterId{area.center()} == context_.self.center && used != models.end() && *used != to_load_.front()) {
           to_load_.push_back(*used);
         }
       }
@@ -78,18 +76,44 @@ class Registering : public std::enable_shared_from_this<Registering> {
     load_from(0);
   }
 
-  void fit_rank(const store::RankedModels& models) {
-    std::optional<std::uint64_t>& rank = files_.rank;
-    if (!rank) {
+  void place_at(std::uint64_t rank, const store::RankedModels& models) {
+    placing_.rank = std::min(rank, models.next_rank + most_rank_lead_us);
+    if (models.all.empty()) {
       return;
     }
-    rank = std::min(*rank, models.next_rank + most_rank_lead_us);
-    if (!models.digests.empty() && models.digests.back() != blob_.digest && models.ranks.back() >= *rank) {
+    const store::RankedModel& last = models.all.back();
+    if (last.digest != blob_.digest && last.placing.rank > 0 && last.placing.rank >= placing_.rank) {
       // Two clients get the same rank while the clock is behind the highest.
-      rank = std::min(*rank, models.ranks.back() - 1);
-      case_.remarks.push_back(fmt::format("model {} was registered after this call began, and stays the newest",
-                                          round::model_version(models.digests.back())));
+      placing_.rank = std::min(placing_.rank, last.placing.rank - 1);
+      yield(fmt::format("model {} was registered after this call began, and stays the newest",
+                        round::model_version(last.digest)));
+      return;
     }
+    const std::uint64_t highest = std::max(placing_.rank, last.placing.rank);
+    const auto rival = std::ranges::find_if(models.all, [&](const store::RankedModel& model) {
+      return model.digest != blob_.digest && model.placing.offered_at >= highest;
+    });
+    if (rival != models.all.end()) {
+      yield(fmt::format("model {} came without a rank after this call began, so either may be the newest",
+                        round::model_version(rival->digest)));
+    }
+  }
+
+  void offer(const store::RankedModels& models) {
+    placing_.offered_at = models.next_rank;
+    std::vector<Digest> others = models.newest();
+    std::erase(others, blob_.digest);
+    if (!others.empty()) {
+      yield(
+          fmt::format("this call has no rank, so it may have been delayed, and does not take the place of model {} as "
+                      "the newest; submissions can name either",
+                      round::model_version(others.back())));
+    }
+  }
+
+  void yield(std::string remark) {
+    is_newest_ = false;
+    case_.remarks.push_back(std::move(remark));
   }
 
   void load_from(std::size_t next) {
@@ -120,8 +144,10 @@ class Registering : public std::enable_shared_from_this<Registering> {
     if (is_new_) {
       refuse_cut_files();
     }
-    Registration registration{
-        .version = round::model_version(blob_.digest), .is_new = is_new_, .remarks = case_.remarks};
+    Registration registration{.version = round::model_version(blob_.digest),
+                              .is_new = is_new_,
+                              .is_newest = is_newest_,
+                              .remarks = case_.remarks};
     if (in_force_.empty()) {
       registration.tables = grid::compare({}, model_);
     } else {
@@ -152,16 +178,13 @@ class Registering : public std::enable_shared_from_this<Registering> {
     }
   }
 
-  /// A client that has left may have registered this model at a sibling since, and then another.
   void save(const Registration& registration) {
-    const auto answer = [done = done_, registration, wanted = files_.wanted](const std::string& /*version*/) {
-      wanted() ? done(registration) : done(client_gone());
-    };
     if (!files_.wanted()) {
-      done_(client_gone());
+      done_(Refusal{Obstacle::unavailable, "the client closed its side of the connection, so nothing was saved"});
       return;
     }
-    context_.vault.add_model(blob_, files_.rank, files_.wanted,
+    const auto answer = [done = done_, registration](const std::string& /*version*/) { done(registration); };
+    context_.vault.add_model(blob_, placing_,
                              [done = then<std::string>(done_, answer), digest = blob_.digest](store::Saved saved) {
                                done(receipt(saved, "the model", digest));
                              });
@@ -174,15 +197,60 @@ class Registering : public std::enable_shared_from_this<Registering> {
   grid::OutageList list_;
   grid::Model model_;
   Blob blob_;
+  store::Placing placing_;
   bool is_new_ = true;
+  bool is_newest_ = true;
   std::vector<Digest> to_load_;
   std::vector<Earlier> in_force_;  ///< The newest first.
 };
+
+/// From the back, where the highest is. So a call that breaks off puts no outdated model in front.
+void raise_each(const Desk::Context& context, std::vector<store::RankedModel> models,
+                const Answered<store::RankedModels>& done) {
+  if (models.empty()) {
+    read_ranks(context, done);
+    return;
+  }
+  const store::RankedModel model = models.back();
+  models.pop_back();
+  const auto next = [&context, models, done](const std::string& /*version*/) { raise_each(context, models, done); };
+  context.vault.raise_rank(model.digest, model.placing.rank,
+                           [done = then<std::string>(done, next), digest = model.digest](store::Saved saved) {
+                             done(receipt(saved, "a model's rank", digest));
+                           });
+}
 
 }  // namespace
 
 void save_model(const Desk::Context& context, ModelFiles files, Answered<Registration> done) {
   std::make_shared<Registering>(context, std::move(files), std::move(done))->start();
+}
+
+void read_ranks(const Desk::Context& context, Answered<store::RankedModels> done) {
+  context.vault.rank_models([done = std::move(done)](std::optional<store::RankedModels> models) {
+    models ? done(std::move(*models)) : done(no_majority());
+  });
+}
+
+void raise_ranks(const Desk::Context& context, std::map<std::string, std::uint64_t> ranks,
+                 Answered<store::RankedModels> done) {
+  auto raise = [&context, ranks = std::move(ranks), done](const store::RankedModels& models) {
+    const std::vector<Digest> known = models.digests();
+    std::vector<store::RankedModel> raised;
+    for (const auto& [version, rank] : ranks) {
+      const auto found = std::ranges::find(known, version, round::model_version);
+      if (found == known.end() || rank > highest_rank) {
+        done(Refusal{Obstacle::bad_input, found == known.end()
+                                              ? fmt::format("this center has no model {}", version)
+                                              : fmt::format("model {} cannot have had the rank {}", version, rank)});
+        return;
+      }
+      raised.push_back({*found, {.rank = rank}});
+    }
+    std::ranges::sort(raised, {}, [](const store::RankedModel& model) { return model.placing.rank; });
+    raise_each(context, std::move(raised), done);
+  };
+  read_ranks(context, then<store::RankedModels>(std::move(done), std::move(raise)));
 }
 
 std::string version_of(std::string_view center_key, const grid::Model& model) {

@@ -7,6 +7,11 @@ namespace tieline::node {
 /// Reads a center's model, checks against the models in force that no file was cut off, and saves it.
 void save_model(const Desk::Context& context, ModelFiles files, Answered<Registration> done);
 
+void read_ranks(const Desk::Context& context, Answered<store::RankedModels> done);
+/// See Desk::raise_ranks.
+void raise_ranks(const Desk::Context& context, std::map<std::string, std::uint64_t> ranks,
+                 Answered<store::RankedModels> done);
+
 /// What a registration of `model` would answer.
 std::string version_of(std::string_view center_key, const grid::Model& model);
 
