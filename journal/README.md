@@ -106,6 +106,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 |---|---|
 | [Comparing with other solvers](comparing-with-other-solvers.md) | When two solvers differ, which is right? |
 | [A continuation as the oracle](a-continuation-as-the-oracle.md) | Which root is the connected one, and where does a curve end? |
+| [An oracle from limit to limit](an-oracle-from-limit-to-limit.md) | How are verdicts judged with none of the solver's rules, and what did the closing run find? |
 | [Auditing what crosses](auditing-what-crosses.md) | How would a leak between centers be noticed? |
 | [Ledger bugs](ledger-bugs-the-checks-found.md) | What did Spin and the simulator find? |
 | [The whole system, simulated](one-simulator-for-the-whole-system.md) | What did all faults at once find, and what do they miss? |
