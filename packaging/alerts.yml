@@ -50,6 +50,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot read its archive, so old solutions have a copy less."}
+      - alert: TielineSolutionsLost
+        expr: max(tieline_lost_solutions) > (max(max_over_time(tieline_lost_solutions[1d] offset 1h)) or vector(0))
+        labels: {severity: critical}
+        annotations: {summary: "This center has lost its part of {{ $value }} solutions. `tieline status` says which."}
       - alert: TielineCertificateExpiring
         expr: tieline_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -115,6 +115,7 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
   node.replica().subscribe({.superseded = [&] { node.runtime().after(parting, succeed); }});
   const auto metrics = [&](bool healthy) {
     node.metrics().ready.Set(healthy ? 1 : 0);
+    node.metrics().lost_solutions.Set(static_cast<double>(node.replica().vault().loss().solutions));
     if (const auto disk = node.disk_outlook()) {
       node.metrics().record(*disk);
     }

@@ -37,6 +37,7 @@ Metrics::Metrics()
       connected_peers(gauge(registry_, "connected_peers", "Other replicas, of any center, that are connected.")),
       ready(gauge(registry_, "ready", "1 while it has caught up, and a majority of its center answers.")),
       other_histories(gauge(registry_, "other_histories", "Replicas whose ledger contradicts this one's.")),
+      lost_solutions(gauge(registry_, "lost_solutions", "Solutions of which this center has lost its part.")),
       certificate_expiry_s(gauge(registry_, "certificate_expiry_timestamp_seconds", "When the certificate expires.")),
       disk_free_bytes_(gauge(registry_, "disk_free_bytes", "Room left on the data folder's file system.")),
       disk_size_bytes_(gauge(registry_, "disk_size_bytes", "The size of that file system.")),

@@ -44,6 +44,7 @@ class Metrics {
   prometheus::Gauge& connected_peers;
   prometheus::Gauge& ready;
   prometheus::Gauge& other_histories;
+  prometheus::Gauge& lost_solutions;
   prometheus::Gauge& certificate_expiry_s;
 
  private:

@@ -59,7 +59,8 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
                 .grace = config_.grace,
                 .retention = config_.retention,
                 .provenance = provenance_,
-                .host = host_of(config_)},
+                .host = host_of(config_),
+                .former_host = former_host_of(config_)},
                {runtime_, *disk_, transport_->peers(), transport_->siblings()}) {
   metrics_.certificate_expiry_s.Set(std::chrono::system_clock::to_time_t(*expiry(config_.certificate_pem)));
   metrics_.record_position(replica_.ledger());
@@ -84,6 +85,15 @@ std::vector<std::string> Node::warnings() {
   }
   for (const std::filesystem::path& file : misplaced_keys(config_)) {
     found.push_back(fmt::format("{} does not belong on this replica's machine; see tieline pack", file.string()));
+  }
+  if (const store::Loss loss = replica_.vault().loss(); loss.solutions > 0) {
+    const std::string which = loss.solutions == 1 ? fmt::format("solution {}", raw(loss.first))
+                                                  : fmt::format("{} solutions, from {} to {}", loss.solutions,
+                                                                raw(loss.first), raw(loss.last));
+    found.push_back(
+        fmt::format("this center has lost its part of {}, at every replica. Calls for what is lost answer 503 unless a "
+                    "backup or an archive brings it back",
+                    which));
   }
   if (charter_file_.warning()) {
     found.push_back(*charter_file_.warning());

@@ -29,7 +29,7 @@ class Node {
   [[nodiscard]] Replica& replica() { return replica_; }
   [[nodiscard]] KnownCertificates& certificates() { return certificates_; }
   [[nodiscard]] CharterFile& charter_file() { return charter_file_; }
-  /// What is amiss with this machine's clock, keys and charter.
+  /// What is amiss with this machine's clock, keys and charter, and what its center has lost.
   [[nodiscard]] std::vector<std::string> warnings();
   /// Why peers that answer are not connected.
   [[nodiscard]] std::vector<std::string> disputes();

@@ -33,7 +33,8 @@ class Replica {
     Duration grace = std::chrono::seconds(10);
     store::Retention retention;
     ledger::Provenance provenance = ledger::Provenance::own;
-    std::uint64_t host = 0;  ///< As for Vault::create.
+    std::uint64_t host = 0;  ///< These two are as for Vault::create.
+    std::optional<std::uint64_t> former_host;
   };
 
   struct Ports {

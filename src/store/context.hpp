@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -21,6 +22,7 @@ struct Context {
   std::vector<std::uint32_t> siblings;
   std::uint64_t boot = 0;  ///< Random, and never 0.
   std::uint64_t host = 0;
+  std::optional<std::uint64_t> former_host;
   /// How long a call waits for replies.
   Duration patience = std::chrono::seconds(10);
   Runtime& runtime;

@@ -69,8 +69,9 @@ std::set<std::uint64_t> Hosts::learn(const Reply& page) {
       known.stays[each.replica()].insert({each.host(), each.tenure()});
       continue;
     }
-    own_stays_.insert({each.host(), each.tenure()});
-    if (each.host() != context_.host) {
+    const std::uint64_t host = each.host() == context_.former_host ? context_.host : each.host();
+    own_stays_.insert({host, each.tenure()});
+    if (host != context_.host) {
       elsewhere.insert(each.boot());
     }
   }

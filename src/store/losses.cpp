@@ -60,7 +60,9 @@ void Losses::await_polls(const Witness::Holdings& holdings, const Polls& polls) 
 }
 
 void Losses::move_past(const Witness::Holdings& holdings) {
-  context_.runtime.after(step_interval, [this, slot = holdings.last_slot] { look_after(slot); });
+  lost_.review(holdings.solutions, [this, slot = holdings.last_slot] {
+    context_.runtime.after(step_interval, [this, slot] { look_after(slot); });
+  });
 }
 
 }  // namespace tieline::store

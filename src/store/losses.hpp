@@ -7,6 +7,7 @@
 
 #include "store/catalog.hpp"
 #include "store/follower.hpp"
+#include "store/lost_solutions.hpp"
 
 namespace tieline::store {
 
@@ -17,8 +18,8 @@ namespace tieline::store {
 /// that began later. A start cannot do this, since its ledger may be as old as its records.
 class Losses {
  public:
-  Losses(const Context& context, Catalog& catalog, std::deque<Follower>& followers)
-      : context_(context), catalog_(catalog), followers_(followers) {}
+  Losses(const Context& context, Catalog& catalog, std::deque<Follower>& followers, LostSolutions& lost)
+      : context_(context), catalog_(catalog), followers_(followers), lost_(lost) {}
 
   /// Goes once through the ledger. If an operator has `accepted` the loss of what absent replicas hold, it asks nobody.
   void start(bool accepted);
@@ -32,6 +33,7 @@ class Losses {
   const Context& context_;
   Catalog& catalog_;
   std::deque<Follower>& followers_;
+  LostSolutions& lost_;
   bool accepted_ = false;
   std::uint64_t last_slot_ = 0;  ///< What is decided once this boot has enrolled cannot have been lost before it.
 };

@@ -49,6 +49,7 @@ class ReplicatedVault final : public Vault {
         catalog_(context_, rows_, shelf_,
                  [this](const Record& before, const Record& after) {
                    split_votes_.changed(before, after);
+                   lost_solutions_.changed(after);
                    changed(before, after);
                  }),
         hosts_(context_, rows_),
@@ -67,7 +68,8 @@ class ReplicatedVault final : public Vault {
         scrub_(context_, rows_, shelf_),
         sweep_(context_, rows_, shelf_, disk),
         expiry_(context_, retention, rows_, catalog_, calls_),
-        catch_up_(context_, {rows_, shelf_, catalog_, calls_, finder_, followers_}, [this] { become_healthy(); }) {
+        catch_up_(context_, {rows_, shelf_, catalog_, calls_, finder_, followers_}, [this] { become_healthy(); }),
+        lost_solutions_(context_, catalog_, shelf_, disk) {
     for (const std::uint32_t sibling : context_.siblings) {
       followers_.emplace_back(context_, sibling, rows_, catalog_, hosts_, calls_, [this] { catch_up_.advance(); });
     }
@@ -113,6 +115,8 @@ class ReplicatedVault final : public Vault {
     }
     return std::nullopt;
   }
+  [[nodiscard]] Loss loss() const override { return lost_solutions_.summary(); }
+  [[nodiscard]] bool has_lost(SnapshotId snapshot) const override { return lost_solutions_.contains(snapshot); }
   void override_wait() override { catch_up_.override_wait(); }
 
   void hand_over(std::function<void(std::optional<center::LogCursor>)> done) override {
@@ -317,16 +321,18 @@ class ReplicatedVault final : public Vault {
   Expiry expiry_;
   std::deque<Follower> followers_;
   CatchUp catch_up_;
-  Losses losses_{context_, catalog_, followers_};
+  LostSolutions lost_solutions_;
+  Losses losses_{context_, catalog_, followers_, lost_solutions_};
 };
 
 }  // namespace
 
 std::unique_ptr<Vault> Vault::create(ReplicaId self, Center center, Retention retention, Witness& witness,
                                      Runtime& runtime, Disk& disk, Link<center::VaultMessage>& link, Events events,
-                                     std::uint64_t host) {
+                                     std::uint64_t host, std::optional<std::uint64_t> former_host) {
   Context context = make_context(self, std::move(center), runtime, witness, events);
   context.host = host;
+  context.former_host = former_host;
   return std::make_unique<ReplicatedVault>(std::move(context), retention, disk, link, std::move(events));
 }
 

@@ -45,6 +45,13 @@ struct Wait {
   std::string obstacle;  ///< Why it cannot do without them, if it has found that.
 };
 
+/// The published solutions of which a center has lost its part at every replica.
+struct Loss {
+  std::uint64_t solutions = 0;
+  SnapshotId first{};
+  SnapshotId last{};
+};
+
 struct Retention {
   Duration detail_age = std::chrono::hours(24);
   std::uint64_t detail_bytes = std::uint64_t{8} << 30;
@@ -89,10 +96,10 @@ class Vault {
   };
 
   /// Starts at once, and calls no event before it returns. No two processes of a replica that run at the same time may
-  /// have the same `host`.
+  /// have the same `host`. Siblings may still know that by its `former_host`, of which the same must be true.
   static std::unique_ptr<Vault> create(ReplicaId self, Center center, Retention retention, Witness& witness,
                                        Runtime& runtime, Disk& disk, Link<center::VaultMessage>& link, Events events,
-                                       std::uint64_t host);
+                                       std::uint64_t host, std::optional<std::uint64_t> former_host = {});
 
   virtual ~Vault() = default;
 
@@ -104,6 +111,9 @@ class Vault {
   [[nodiscard]] virtual Wait wait() const = 0;
   /// Why a replica that has caught up, and serves, must not be counted on as one of the center's copies now.
   [[nodiscard]] virtual std::optional<std::string> ailment() const = 0;
+  /// These two are known soon after it has caught up.
+  [[nodiscard]] virtual Loss loss() const = 0;
+  [[nodiscard]] virtual bool has_lost(SnapshotId snapshot) const = 0;
   /// An operator accepts the loss of what only the absent siblings hold. Any majority is then enough for this start.
   virtual void override_wait() = 0;
   /// For a run that another follows in the same process. Gives the end of its log of changes once that is synced, or

@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from open_bugs import within
 
 from harness.replica import at_once
 
@@ -22,13 +23,19 @@ def position_at(replica):
     return replica.call("GET", "/v1/health").json()["position"]
 
 
+def has_stopped(full, sound):
+    """One that merely lags, on a busy machine, moves on when it is left alone."""
+    position = position_at(full)
+    return position_at(sound) - position > BEHIND and not within(5, lambda: position_at(full) > position)
+
+
 def stall_ledger(federation, full, sound, disk):
     """A snapshot with an ID above `MOST_RECORDS` has been published."""
     # An ID below the latest is the quickest way to a record.
     for first in range(1, MOST_RECORDS, 20):
         fill(disk)
         at_once(range(first, first + 20), federation.decide)
-        if first + 20 >= LEAST_RECORDS and position_at(sound) - position_at(full) > BEHIND:
+        if first + 20 >= LEAST_RECORDS and has_stopped(full, sound):
             break
     else:
         pytest.fail("the full replica's ledger never stopped")

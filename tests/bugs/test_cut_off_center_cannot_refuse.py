@@ -5,7 +5,7 @@ from namespaces import in_namespaces
 from open_bugs import open_bug, promised
 
 
-@open_bug("cut-off-center-cannot-refuse", is_race=True)
+@open_bug("cut-off-center-cannot-refuse")
 @in_namespaces
 def test_a_center_that_loses_a_replica_as_it_is_cut_off_refuses_at_the_deadline(program, study, tmp_path):
     answer = answer_past_the_deadline(program, study, tmp_path)

@@ -8,7 +8,7 @@ from spare_machine import LATEST, replacing_the_first, three_centers
 from stalled_ledger import stall_ledger
 
 
-@open_bug("full-old-machine-never-exits", is_race=True)  # A busy machine can make a lag look like a stop.
+@open_bug("full-old-machine-never-exits")
 @in_namespaces
 def test_it_exits_though_its_ledger_has_stopped(program, tmp_path):
     federation = three_centers(program, tmp_path)

@@ -69,3 +69,16 @@ tests:
         eval_time: 3m
         exp_samples:
           - {labels: '{instance="b"}', value: 1}
+  - name: solutions are lost, which is told for an hour, and not again when a replica restarts
+    interval: 10m
+    input_series:
+      - {series: 'tieline_lost_solutions{instance="a"}', values: 0x11 7x11 0 7x11}
+    alert_rule_test:
+      - {alertname: TielineSolutionsLost, eval_time: 110m}
+      - alertname: TielineSolutionsLost
+        eval_time: 130m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "This center has lost its part of 7 solutions. `tieline status` says which."}
+      - {alertname: TielineSolutionsLost, eval_time: 250m}
+      - {alertname: TielineSolutionsLost, eval_time: 300m}

@@ -202,6 +202,10 @@ void SimulatedDisk::list_blobs(int group, std::function<void(std::vector<Digest>
 }
 
 void SimulatedDisk::look_for_blobs(std::vector<Digest> digests, std::function<void(std::vector<Presence>)> done) {
+  for (int group = 0; group < blob_groups; ++group) {
+    const auto is_in_it = [group](const Digest& digest) { return digest.value.front() / blob_groups == group; };
+    looks_[group] += std::ranges::any_of(digests, is_in_it) ? 1 : 0;
+  }
   machine_.after(world_.conditions().sync.least / 4, [this, digests = std::move(digests), done = std::move(done)] {
     std::vector<Presence> found;
     found.reserve(digests.size());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -41,6 +42,8 @@ class SimulatedDisk final : public Disk {
   /// While it lasts, no write is synced or refused.
   void hang_writes(bool hang);
   [[nodiscard]] std::size_t hung_writes() const { return hung_writes_.size(); }
+  /// How often `look_for_blobs` has been asked for any blob of this group.
+  [[nodiscard]] int looks_in(int group) const { return looks_[group]; }
   /// A full disk refuses every write, except a commit that only erases.
   void set_full(bool full) { full_ = full; }
   /// Crashes the machine once `count` more writes are synced, before the program hears of the last. 0 disarms it.
@@ -79,6 +82,7 @@ class SimulatedDisk final : public Disk {
   std::map<std::uint64_t, Blob> unsynced_blobs_;
   std::uint64_t blobs_put_ = 0;
   Duration last_sync_{};
+  std::array<int, blob_groups> looks_{};
   bool full_ = false;
   bool refuses_blobs_ = false;
   bool writes_hang_ = false;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "store/center.hpp"
+#include "store/rows.hpp"
 
 namespace tieline::store {
 namespace {
@@ -35,6 +36,28 @@ TEST_F(LostBlobs, AStartIsNotHealthyUntilItHasCopiedWhatHasNoFile) {
   center.machine(0).start();
   ASSERT_TRUE(center.await_healthy(0, 5s));
   EXPECT_EQ(center.holders(oldest), 3);
+}
+
+// A real disk lists a whole folder for each look.
+TEST_F(LostBlobs, AStartLooksOnceInEachFolderHoweverFullAndMissesNothing) {
+  center.machine(0).crash();
+  center.disk(0).mislay(oldest.digest);
+  simulation::SimulatedDisk::Image image = center.disk(0).image();
+  center::BlobState held;
+  held.set_references(1);
+  held.set_held(true);
+  const int own_group = oldest.digest.value.front() / Disk::blob_groups;
+  ASSERT_GT(own_group, 0);
+  for (int number = 0; number < 300'000; ++number) {
+    Blob blob = Blob::of(std::to_string(number));
+    blob.digest.value.front() = (own_group - 1) * Disk::blob_groups;
+    image.rows[full_key(Table::blob, blob.digest.bytes())] = held.SerializeAsString();
+    image.blobs[blob.digest] = blob.content;
+  }
+  const int looks_before = center.disk(0).looks_in(own_group - 1);
+  center.restart_with(0, std::move(image));
+  ASSERT_TRUE(center.world.run_until([&] { return center.holders(oldest) == 3; }, 1h));
+  EXPECT_EQ(center.disk(0).looks_in(own_group - 1), looks_before + 1);
 }
 
 TEST_F(LostBlobs, ARunningReplicaVouchesOnlyForFilesThatItHas) {

@@ -59,24 +59,30 @@ Physics physics_of(const center::Seal& seal) {
 Archive::Archive(const Desk::Context& context)
     : context_(context), solutions_(context.runtime, 3), parts_(context.runtime, 2), states_(context.runtime, 1) {}
 
-void Archive::fetch(const std::string& digest, std::string what, Answered<Blob> done) {
+void Archive::fetch(const std::string& digest, Subject what, Answered<Blob> done) {
   const std::optional<Digest> name = Digest::from_bytes(digest);
   if (!name) {
-    done(Refusal{Obstacle::broken, fmt::format("the record of {} has a malformed digest", what)});
+    done(Refusal{Obstacle::broken, fmt::format("the record of {} has a malformed digest", what.text)});
     return;
   }
-  context_.vault.fetch(*name, [what = std::move(what), done = std::move(done)](store::Vault::Fetched fetched) {
+  context_.vault.fetch(*name, [this, what = std::move(what), done = std::move(done)](store::Vault::Fetched fetched) {
     if (fetched.blob) {
       done(std::move(*fetched.blob));
     } else if (fetched.expired) {
-      done(Refusal{Obstacle::expired, fmt::format("{} has expired under this center's retention limits", what)});
+      done(Refusal{Obstacle::expired, fmt::format("{} has expired under this center's retention limits", what.text)});
+    } else if (context_.vault.has_lost(what.snapshot)) {
+      done(Refusal{
+          Obstacle::unavailable,
+          fmt::format(
+              "{} was lost at every replica of this center. Only a backup or an archive that has it can bring it back",
+              what.text)});
     } else {
-      done(Refusal{Obstacle::unavailable, fmt::format("no replica in reach has {} now", what)});
+      done(Refusal{Obstacle::unavailable, fmt::format("no replica in reach has {} now", what.text)});
     }
   });
 }
 
-void Archive::fetch_roster(const Blob& assessment, const std::string& what, const Answered<Blob>& done) {
+void Archive::fetch_roster(const Blob& assessment, const Subject& what, const Answered<Blob>& done) {
   if (const std::optional<std::string> digest = solver::roster_of(*assessment.content); !digest) {
     done(Blob::of(""));
   } else if (last_roster_ && last_roster_->digest.bytes() == *digest) {
@@ -97,7 +103,7 @@ void Archive::solution(const ledger::Entry& entry, Answered<std::shared_ptr<cons
     // Publish latency ends with the newest solution. Readers of older ones must not get ahead of a solve.
     const std::optional<ledger::Entry> newest = context_.ledger.latest_published();
     const Urgency urgency = newest && newest->slot > entry.slot ? Urgency::read : Urgency::critical;
-    const std::string what = fmt::format("solution {}", record.snapshot());
+    const Subject what{SnapshotId{record.snapshot()}, fmt::format("solution {}", record.snapshot())};
     auto read = [this, record, chain = entry.chain, urgency, what, loaded](const Blob& blob) {
       fetch_roster(blob, what, then<Blob>(loaded, [=, this](const Blob& roster) {
                      auto work = [record, chain, blob, roster] {
@@ -121,13 +127,14 @@ void Archive::load_part(const SharedSolution& solution, const Answered<SharedPar
   const peer::Published& record = solution->record;
   const auto own = std::ranges::find(record.areas(), raw(context_.self.center), &peer::SealedArea::center);
   check(own != record.areas().end(), "a solution that was read has this center in it");
-  const std::string what = fmt::format("this center's part of solution {}", record.snapshot());
+  const Subject what{SnapshotId{record.snapshot()},
+                     fmt::format("this center's part of solution {}", record.snapshot())};
   fetch(own->seal(), what, then<Blob>(done, [this, solution, area = *own, what, done](const Blob& seal) {
           auto part = std::make_shared<Part>();
           part->solution = solution;
           const std::optional<Digest> model = Digest::from_bytes(area.model());
           if (!model || !part->seal.ParseFromString(*seal.content)) {
-            done(Refusal{Obstacle::broken, fmt::format("the seal of {} is malformed", what)});
+            done(Refusal{Obstacle::broken, fmt::format("the seal of {} is malformed", what.text)});
             return;
           }
           context_.library.load(*model, [=, this](std::shared_ptr<const solver::AreaSolver> solver) {
@@ -137,10 +144,10 @@ void Archive::load_part(const SharedSolution& solution, const Answered<SharedPar
         }));
 }
 
-void Archive::load_results(const peer::SealedArea& area, const std::string& what, std::shared_ptr<Part> part,
+void Archive::load_results(const peer::SealedArea& area, const Subject& what, std::shared_ptr<Part> part,
                            const Answered<SharedPart>& done) {
   if (!part->solver) {
-    done(Refusal{Obstacle::unavailable, fmt::format("no replica in reach has the model for {} now", what)});
+    done(Refusal{Obstacle::unavailable, fmt::format("no replica in reach has the model for {} now", what.text)});
     return;
   }
   fetch(area.submission(), what, then<Blob>(done, [this, what, part = std::move(part), done](const Blob& submission) {
@@ -161,7 +168,7 @@ void Archive::load_results(const peer::SealedArea& area, const std::string& what
 void Archive::report_outage(const SharedPart& part, int position, const Answered<AreaRead>& done) {
   const SnapshotId snapshot{part->solution->record.snapshot()};
   const auto load = [&](const Answered<SharedStates>& loaded) {
-    fetch(part->seal.outage_states(), fmt::format("the detail of solution {}'s outages", raw(snapshot)),
+    fetch(part->seal.outage_states(), {snapshot, fmt::format("the detail of solution {}'s outages", raw(snapshot))},
           then<Blob>(loaded, [this, loaded](const Blob& blob) {
             auto index = [blob] { return std::make_shared<const solver::StateIndex>(blob.content); };
             compute_answer(context_.runtime, Urgency::read, std::move(index), loaded);

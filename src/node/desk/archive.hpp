@@ -39,11 +39,17 @@ class Archive {
   using SharedPart = std::shared_ptr<const Part>;
   using SharedStates = std::shared_ptr<const solver::StateIndex>;
 
-  void fetch(const std::string& digest, std::string what, Answered<Blob> done);
+  /// What a blob belongs to, for the message if it is not found.
+  struct Subject {
+    SnapshotId snapshot{};
+    std::string text;
+  };
+
+  void fetch(const std::string& digest, Subject what, Answered<Blob> done);
   /// Empty for an assessment that has none.
-  void fetch_roster(const Blob& assessment, const std::string& what, const Answered<Blob>& done);
+  void fetch_roster(const Blob& assessment, const Subject& what, const Answered<Blob>& done);
   void load_part(const SharedSolution& solution, const Answered<SharedPart>& done);
-  void load_results(const peer::SealedArea& area, const std::string& what, std::shared_ptr<Part> part,
+  void load_results(const peer::SealedArea& area, const Subject& what, std::shared_ptr<Part> part,
                     const Answered<SharedPart>& done);
   /// `position` is the outage's in the assessment.
   void report_outage(const SharedPart& part, int position, const Answered<AreaRead>& done);
