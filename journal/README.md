@@ -73,6 +73,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [A disk that fills](a-disk-that-fills.md) | How many days are left, and where do old solutions go? |
 | [Reads that never go backwards](reads-that-never-go-backwards.md) | How does `latest` rise, whichever replica is asked? |
 | [Writing files durably](writing-files-durably.md) | Why did a backup to a full share pass, and what does a sync of every file cost? |
+| [Lost solutions and drawn addresses](lost-solutions-and-drawn-addresses.md) | How does a center tell of what it has lost, and which addresses name a host? |
 
 ## The node
 
