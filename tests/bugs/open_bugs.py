@@ -1,7 +1,6 @@
 """Marks the test of a bug that is still open. Whoever cures the bug removes the mark, and its line in the README."""
 
 import time
-from contextlib import contextmanager
 
 import pytest
 
@@ -13,17 +12,6 @@ class BrokenPromise(Exception):
 def open_bug(name, *, is_race=False):
     """A test that passes fails the run, so that a cure shows, unless it is a race that the bug may lose."""
     return pytest.mark.xfail(reason=f"open bug: {name}", raises=BrokenPromise, strict=not is_race)
-
-
-@contextmanager
-def skipped_without_its_scene():
-    """Decorates the test of an open bug whose scene depends on timing. It goes when the mark goes."""
-    try:
-        yield
-    except BrokenPromise:
-        raise
-    except Exception as mishap:
-        pytest.skip(f"the scene could not be set: {mishap!r}")
 
 
 def promised(holds, complaint):
