@@ -79,6 +79,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 
 | Entry | Question |
 |---|---|
+| [Clients in a real control center](clients-in-a-real-control-center.md) | What do proxies, slow name servers and a low limit on files ask of the HTTP service? |
 | [Starting hundreds of replicas](starting-hundreds-of-replicas.md) | What grew with the square of the replicas? |
 | [The transport](transport-between-replicas.md) | What carries the messages, and at what cost? |
 | [Bytes and queues on a wide-area link](bytes-and-queues-on-a-wide-area-link.md) | Where does the time go when links are slow? |

@@ -13,7 +13,8 @@ import httpx
 
 from tieline.retirements import refusing_retired_keys
 
-TRANSIENT = (503, 507)
+TRANSIENT = (502, 503, 504, 507)
+"""502 and 504 are a proxy's words for a replica that gave no answer."""
 UNAUTHORIZED = 401
 PAUSE_S = 0.2
 LONGEST_SILENCE_S = 15

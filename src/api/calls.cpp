@@ -431,6 +431,7 @@ Response Calls::event_piece(std::string text, ledger::Slot last, const node::Wan
   };
   return {.content_type = "text/event-stream",
           .start = text.empty() ? ": no new outcome yet\n\n" : std::move(text),
+          .headers = {{"X-Accel-Buffering", "no"}},  // Or nginx holds events back until its buffer is full.
           .more = std::move(more)};
 }
 

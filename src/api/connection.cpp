@@ -149,7 +149,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
       return;
     }
     if (const std::optional<CallKind> kind = admitted_.kind; kind && !hub_->connections.begin_call(this, *kind)) {
-      const Quota& quota = quotas.at(raw(*kind));
+      const Quota quota = hub_->connections.quota(*kind);
       write(failure(503, "unavailable",
                     fmt::format("this replica is at its limit of {} {}", quota.most_calls, quota.name)));
       return;

@@ -5,8 +5,16 @@
 
 namespace tieline::api {
 
+ConnectionTable::ConnectionTable(std::size_t descriptors)
+    : descriptors_(std::min(descriptors, most_client_descriptors)) {}
+
+Quota ConnectionTable::quota(CallKind kind) const {
+  const Quota& whole = quotas.at(raw(kind));
+  return {share_of(whole.most_calls), whole.name};
+}
+
 void ConnectionTable::add(Key key, Task close) {
-  if (entries_.size() >= most_connections) {
+  if (entries_.size() >= share_of(most_connections)) {
     const auto idlest = std::ranges::min_element(
         entries_, {}, [](const auto& each) { return each.second.call ? Instant::max() : each.second.idle_since; });
     idlest->second.close();
@@ -28,7 +36,7 @@ void ConnectionTable::close_all() {
 
 bool ConnectionTable::begin_call(Key key, CallKind kind) {
   const auto found = entries_.find(key);
-  if (found == entries_.end() || calls_.at(raw(kind)) == quotas.at(raw(kind)).most_calls) {
+  if (found == entries_.end() || calls_.at(raw(kind)) == quota(kind).most_calls) {
     return false;
   }
   ++calls_.at(raw(kind));

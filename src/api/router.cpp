@@ -14,7 +14,7 @@ namespace {
 using node::Role;
 
 constexpr std::size_t most_snapshot_bytes = 32 << 20;
-constexpr std::size_t most_charter_bytes = 256 << 10;
+constexpr std::size_t most_charter_bytes = 4 << 20;  // A card takes 0.9 kB, and 1.5 kB while its authority changes.
 constexpr std::size_t most_certificate_bytes = 16 << 10;
 constexpr std::size_t most_ranks_bytes = 1 << 20;
 constexpr std::size_t most_model_bytes = 128 << 20;

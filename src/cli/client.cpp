@@ -9,6 +9,7 @@
 
 #include "base/check.hpp"
 #include "base/files.hpp"
+#include "cli/name_lookup.hpp"
 #include "node/certificates.hpp"
 #include "node/layout.hpp"
 
@@ -18,6 +19,9 @@ namespace {
 constexpr long connect_timeout_ms = 3000;
 /// A replica sends a heartbeat every few seconds, so a stream this quiet comes from a paused or unreachable one.
 constexpr long longest_silence_s = 15;
+/// No replica gives these.
+constexpr int bad_gateway = 502;
+constexpr int gateway_timeout = 504;
 
 using Sink = std::function<bool(std::string_view)>;
 
@@ -36,6 +40,18 @@ int status_of(CURL* handle) {
   long status = 0;
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
   return static_cast<int>(status);
+}
+
+using List = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
+
+/// Empty for a malformed URL, which the call itself reports.
+std::string part_of(const std::string& url, CURLUPart part) {
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
+  char* text = nullptr;
+  curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), CURLU_GUESS_SCHEME);
+  curl_url_get(parsed.get(), part, &text, CURLU_DEFAULT_PORT);
+  const std::unique_ptr<char, decltype(&curl_free)> owned(text, curl_free);
+  return text == nullptr ? "" : text;
 }
 
 /// What the operator has retired, and what the replicas on this machine have seen. It may change while a command runs.
@@ -82,12 +98,25 @@ std::optional<std::string> perform(CURL* handle, const Endpoint& endpoint, std::
     headers.push_back("Authorization: Bearer " + endpoint.token);
   }
   headers.emplace_back("Expect:");  // Waiting for "100 Continue" would cost a round trip.
-  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> list(nullptr, curl_slist_free_all);
+  List list(nullptr, curl_slist_free_all);
   for (const std::string& header : headers) {
     list.reset(curl_slist_append(list.release(), header.c_str()));
   }
   const std::string url = endpoint.url.substr(0, endpoint.url.find_last_not_of('/') + 1).append(path);
+  // libcurl would count its own lookup in the call's time limits, which are meant for the replica.
+  const std::string host = part_of(url, CURLUPART_HOST);
+  List resolved(nullptr, curl_slist_free_all);
+  if (!host.empty() && !host.starts_with('[')) {
+    const NameLookup found = look_up(host);
+    if (found.addresses.empty()) {
+      return fmt::format("{}: cannot resolve {}: {}", endpoint.url, host, found.failure);
+    }
+    const std::string entry =
+        fmt::format("{}:{}:{}", host, part_of(url, CURLUPART_PORT), fmt::join(found.addresses, ","));
+    resolved.reset(curl_slist_append(nullptr, entry.c_str()));
+  }
   std::array<char, CURL_ERROR_SIZE> error{};
+  curl_easy_setopt(handle, CURLOPT_RESOLVE, resolved.get());
   curl_easy_setopt(handle, CURLOPT_URL, url.c_str());
   curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
   curl_easy_setopt(handle, CURLOPT_PROXY, "");  // A proxy from the environment would see the token and the model.
@@ -110,8 +139,15 @@ std::optional<std::string> perform(CURL* handle, const Endpoint& endpoint, std::
     curl_easy_setopt(handle, CURLOPT_PREREQDATA, &inspection);
   }
   const CURLcode result = curl_easy_perform(handle);
+  const int status = status_of(handle);
+  if (status == 0) {
+    doubt_addresses_of(host);
+  }
   if (!inspection.refusal.empty()) {
     return fmt::format("{}: {}", endpoint.url, inspection.refusal);
+  }
+  if (status == bad_gateway || status == gateway_timeout) {
+    return fmt::format("{}: its proxy got no answer from the replica (HTTP status {})", endpoint.url, status);
   }
   if (result == CURLE_OK) {
     return std::nullopt;

@@ -23,6 +23,7 @@
 #include "api/scripted_desk.hpp"
 #include "cli/client.hpp"
 #include "node/certificates.hpp"
+#include "node/charter.hpp"
 #include "node/metrics.hpp"
 #include "node/threaded_runtime.hpp"
 
@@ -327,6 +328,7 @@ TEST_F(ServerTest, WaitingReadsAreLimitedAndThoseWhoHangUpFreeTheirPlace) {
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &files), 0);
+  start();  // Its quotas follow the limit.
   std::vector<node::Answered<node::SnapshotState>> held;
   constexpr std::size_t most_waiting = quotas.at(raw(CallKind::waiting_read)).most_calls;
   std::latch all_wait(most_waiting);
@@ -445,6 +447,23 @@ TEST_F(ServerTest, AStreamResumesOnlyFromAnIdOfItsOwnHistory) {
   for (const std::string& malformed : {std::string("7"), std::string("latest"), "0" + own, own + "0", "-" + own}) {
     EXPECT_EQ(status_after(malformed), 400) << malformed;
   }
+}
+
+TEST_F(ServerTest, TheCharterOfAThousandCentersIsReadWhileAllChangeTheirAuthorities) {
+  node::FederationConfig next;
+  for (std::uint32_t id = 1; id <= 1000; ++id) {
+    const CenterId center{id};
+    next.membership.centers.push_back({center, fmt::format("center-{}", id), 3});
+    next.cards[center].authority_pem =
+        node::make_authority(center).certificate_pem + node::make_authority(center).certificate_pem;
+    for (const int replica : {0, 1, 2}) {
+      next.cards[center].replicas.push_back({fmt::format("replica-{}.center-{}.example", replica, id), 7400});
+    }
+  }
+  ON_CALL(desk, healthy).WillByDefault(Return(false));
+  const cli::Response response =
+      client("keeper").send("POST", "/v1/approvals?dry_run=true", "application/toml", node::charter_text(next), 2min);
+  EXPECT_EQ(response.message(), node::not_caught_up().message);
 }
 
 TEST_F(ServerTest, RanksAreRaisedOnlyForABodyOfVersionsAndWholeNumbers) {

@@ -4,6 +4,7 @@ import gzip
 import os
 import resource
 import socket
+import subprocess
 import time
 from contextlib import ExitStack
 from email.utils import parsedate_to_datetime
@@ -141,3 +142,20 @@ def test_a_partial_or_compressed_body_is_refused_as_such(federation, headers, en
     answer = replica.call("PUT", f"{snapshot}?measured_at={now()}", body, token | headers)
     assert (answer.status, cause in answer.json()["message"]) == (status, True)
     assert replica.call("GET", snapshot).status == 404
+
+
+def test_idle_clients_leave_a_replica_the_files_that_it_needs(program, study, tmp_path, federation):
+    """The module's federation has raised this process's own limit."""
+    with split(program, study, tmp_path / "limited", "--replicas", 1).running() as limited, ExitStack() as idle:
+        replica = limited.replicas[0]
+        limited.kill(replica)
+        too_few = subprocess.run(["prlimit", "--nofile=200:200", *replica.command], capture_output=True, timeout=60)
+        assert (too_few.returncode, b"ulimit -n" in too_few.stderr) == (2, True)
+
+        replica.command = ["prlimit", "--nofile=500:500", *replica.command]
+        limited.restart([replica])
+        for _ in range(600):
+            connection = idle.enter_context(ask(replica, "/v1/health"))
+            connection.settimeout(30)
+            assert connection.recv(12) == b"HTTP/1.1 200"
+        publish(limited, 1)
