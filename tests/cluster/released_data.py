@@ -23,6 +23,8 @@ PUBLISHED = 1, 2, 4
 REFUSED = 3
 SYNTH = "--areas 3 --buses 60 --ties 7 --contingencies 24 --snapshots 4 --multi-element-share 0.1 --limited-share 0.3"
 KEPT = "study/case.m", "answers.json", *(f"fed/centers/*/{name}" for name in ("*.m", "*.csv", "snapshots", "data"))
+LEFT_OUT = "replica-of", "started-with"
+"""These name the founders' certificates and a path, which are new in every run."""
 
 
 def set_center_keys(federation: Path) -> None:
@@ -53,9 +55,13 @@ def add_rare_elements(study: Path) -> int:
         106: Bus(2, pd=5),  # Behind one line.
         107: Bus(2, pd=33),  # Weakly tied.
         108: Bus(3, PV, pd=60),  # Its unit reaches its reactive limit after an outage.
+        109: Bus(1, pd=-6),  # An infeed behind one line.
+        110: Bus(1, pd=-4),  # With the next, dark in the base case.
+        111: Bus(1, pd=7),
     }
     lines = [Line(hub[1], 101), Line(102, 103), Line(hub[2], 106), Line(hub[1], hub[3], x=0.3)]
     lines += [Line(hub[1], bus, x=1) for bus in (104, 105, 107, 108) for _ in range(2)]
+    lines += [Line(hub[1], 109), Line(110, 111)]
     added = {
         "bus": [bus.row(number) for number, bus in buses.items()],
         "gen": [Unit(102, pg=20, pmax=50).row(), Unit(108, pg=10, pmax=20, qmax=6).row()],
@@ -93,7 +99,9 @@ def record_answers(federation: Federation) -> dict[str, Any]:
     return answers
 
 
-def anonymous(entry: tarfile.TarInfo) -> tarfile.TarInfo:
+def anonymous(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
+    if Path(entry.name).name in LEFT_OUT:
+        return None
     entry.uid = entry.gid = entry.mtime = 0
     entry.uname = entry.gname = ""
     return entry

@@ -1,5 +1,6 @@
 """What an area's answers say of odd units, dark parts and collapses, on networks that can be solved by hand."""
 
+import re
 import sys
 
 import pytest
@@ -8,6 +9,7 @@ from steps import publish
 from tiny import Bus, Line, Network, Unit
 
 from harness.case import REFERENCE
+from harness.federation import split
 
 PV = 2
 
@@ -100,3 +102,46 @@ def test_an_outages_view_names_the_buses_that_gave_way_in_every_collapse(collaps
     assert [each["gave_way"][0]["bus"] for each in unsolved] == [3, 2]
     for query in (f"contingency={keys['branch-7']}", f"contingency={keys['branch-2']}&last_state=true"):
         assert view(federation, "area-2", query)["no_solution"] == unsolved
+
+
+def test_dead_equipment_raises_no_alarm_and_a_lost_infeed_is_no_lost_load(start, program):
+    buses = [Bus(1, REFERENCE), Bus(2, pd=200), Bus(2), Bus(2), Bus(2, pd=-80)]
+    lines = [Line(), Line(2, 3, status=0), Line(3, 4), Line(2, 5)]
+    federation = start(Network(buses, [Unit(1, 120)], lines, ["branch-3", "branch-4"]), "--replicas", 1)
+    assessment = publish(federation, 1)
+    assert assessment.solution["contingencies"]["no_solution"] == 0
+    dead = assessment.outages["branch-3"]
+    assert (dead["status"], dead["connected"], dead["islanding"]) == ("solved", True, False)
+    assert assessment.areas_after("branch-3")[1]["buses"] == assessment.areas[1]["buses"]
+    for told in (*assessment.areas[1]["losses"], assessment.areas_after("branch-4")[1]):
+        assert (told["lost_load_mw"], told["lost_generation_mw"]) == approx((0, 80))
+    assert "NOT STUDIED" not in program.succeed("show", federation.folder)
+
+
+def two_like_plants():
+    """The reference bus goes dark with the first line, and the second plant is larger by a thousandth."""
+    buses = [Bus(1, REFERENCE), Bus(1, PV, pd=100), Bus(2, PV, pd=100)]
+    return Network(buses, [Unit(1, 20), Unit(2, 60, 1000), Unit(3, 120, 1001)], [Line(), Line(2, 3)], ["branch-1"])
+
+
+def edit_precedence(line):
+    def edit(folder):
+        file = folder / "federation.toml"
+        file.write_text(re.sub(r"precedence = .*", line, file.read_text()))
+
+    return edit
+
+
+@pytest.mark.parametrize(("edit", "reference"), [(lambda folder: None, 3), (edit_precedence(""), 2)])
+def test_the_public_order_decides_between_nearly_equal_units(start, edit, reference):
+    assessment = publish(start(two_like_plants(), "--replicas", 1, edit=edit), 1)
+    angles = {bus["bus"]: bus["va_deg"] for area in assessment.areas_after("branch-1") for bus in area["buses"]}
+    assert [bus for bus in (2, 3) if abs(angles[bus]) < 1e-3] == [reference]
+
+
+def test_a_precedence_with_a_stranger_is_refused_by_name(program, tmp_path):
+    folder = split(program, two_like_plants().write(tmp_path / "study"), tmp_path / "federation").folder
+    edit_precedence('precedence = ["area-2", "area-7"]')(folder)
+    result = program.run("node", "--config", folder / "centers/area-1/replica-0.toml")
+    assert result.returncode == 2
+    assert re.search(r"precedence.*area-7", result.stderr)
