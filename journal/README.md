@@ -11,6 +11,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | [Area factors and equivalents](area-factors-and-equivalents.md) | Why a bordered block LU, and not KLU? |
 | [Every island](every-island.md) | How are many islands, and DC lines between them, solved by a solver of one? |
 | [Which part survives](which-part-survives.md) | How is the main part found without telling loads, whatever the borders? |
+| [Near equals by a public order](near-equals-by-a-public-order.md) | How are equal units and loads told apart without telling them? |
 | [The per-unit base](the-per-unit-base.md) | What should tolerances be a share of, if not the file's base? |
 | [The boundary system](boundary-system.md) | Why merge neighbouring areas, and not factor it whole? |
 | [Thousands of ties](thousands-of-ties.md) | Why did a large case cut at random take so long? |
@@ -131,6 +132,8 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | Bug | In short |
 |---|---|
 | [a-blob-takes-the-reserve](a-blob-takes-the-reserve.md) | A blob took the rows' reserve |
+| [a-coupler-on-a-feeder](a-coupler-on-a-feeder.md) | A state that was stored whole kept the error of a coupler's rounding |
+| [idle-equipment-and-negative-load](idle-equipment-and-negative-load.md) | Dead equipment raised an alarm, and a lost infeed was lost load |
 | [abandoned-work-locks-out-submissions](abandoned-work-locks-out-submissions.md) | Work for refused snapshots locked out submissions |
 | [absent-sibling-seconds-a-fast-clock](absent-sibling-seconds-a-fast-clock.md) | An absent sibling seconds a fast clock |
 | [amendment-beside-damage-ends-the-replica](amendment-beside-damage-ends-the-replica.md) | A replica that lost its database at an amendment took itself for replaced |

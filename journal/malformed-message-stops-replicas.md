@@ -20,9 +20,13 @@ borrowed threads, and each caller must say what follows. The simulators fail if 
 
 **A wrong guess.** I demanded two halves of every live tie among the equivalents. Sound networks have ties with one.
 
-**What remains.** A well-formed lie is believed: a manifest that names fewer answers, an equivalent that names no island,
-a further half tie, or another number in a ledger's record. Those got a wrong solution or two outcomes in the simulator,
-and the tests spare them or demand only that no process ends. Damaged rows still stop a running replica, whose next start
+**Well formed, but inconsistent.** A manifest that names fewer answers, an equivalent that names no island and a further half tie
+each got a wrong solution or two outcomes in the simulator, and at first the test spared those fields. A checksum would have passed
+it and caught nothing, since a sender's bug would be summed too. So each is held to something that is derived apart from it:
+the islands that an outage was solved in, the members of the base result, and the outline's voltages. `InconsistentMessage`
+strikes each of the four fields 24 times, and fails for all four without those checks.
+
+**What remains.** Another number in a ledger's record is a lie that is believed, and its test demands only that no process ends. Damaged rows still stop a running replica, whose next start
 sets them aside. Stored blobs were not mutated, apart from details. Some thousand mutations ran under the address
 sanitizer, which is no proof that no index is left unchecked.
 
