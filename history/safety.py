@@ -121,7 +121,7 @@ def check_latest(record: Record) -> Iterator[Violation]:
 
 def check_events(record: Record) -> Iterator[Violation]:
     """All streams tell one story, without a gap or a repeat, in which the published IDs rise."""
-    events = record.answered("event")
+    events = list(record.answered("event"))
     story = {event_id: calls[0] for event_id, calls in grouped(events, _event_id).items()}
     following = {
         after: _event_id(calls[0]) for after, calls in grouped(events, lambda call: call.sent["after"]).items()
