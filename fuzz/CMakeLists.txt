@@ -10,9 +10,9 @@ find_path(HDF5_HEADERS hdf5.h PATH_SUFFIXES hdf5/serial REQUIRED)
 
 add_executable(fuzz parsers.cpp ../src/base/check.cpp ../src/base/federation.cpp ../src/base/files.cpp
                ../src/base/malformed.cpp ../src/api/http.cpp ../src/api/json_writer.cpp)
-foreach(name arithmetic case_fields change_table csv csv_numbers csv_splits dc_lines fields foreign_formats hdf5_paths
-             islands mat_file mat_sizes matlab matpower_reader matpower_writer numbering outages review revision snapshot
-             text unit_limits)
+foreach(name arithmetic case_fields change_table csv csv_numbers csv_rows csv_splits dc_lines fields foreign_formats
+             hdf5_paths islands mat_file mat_sizes matlab matpower_reader matpower_writer named_text names numbering
+             outages review revision schema snapshot text topology unit_limits validation)
   target_sources(fuzz PRIVATE ../src/grid/${name}.cpp)
 endforeach()
 target_include_directories(fuzz PRIVATE ../src ../build)

@@ -9,9 +9,11 @@
 #include "api/http.hpp"
 #include "base/check.hpp"
 #include "grid/matpower.hpp"
+#include "grid/named_text.hpp"
 #include "grid/outages.hpp"
 #include "grid/review.hpp"
 #include "grid/snapshot.hpp"
+#include "grid/topology.hpp"
 
 namespace tieline {
 namespace {
@@ -46,7 +48,17 @@ void fuzz_case(std::string_view input) {
     const grid::Grid read = grid::read_matpower(text, "case.m");
     std::ignore = grid::review(read);
     std::ignore = grid::all_single_outages(read);
-    return grid::write_matpower(read, "");
+    return read.equipment ? grid::write_named_text(read) : grid::write_matpower(read, "");
+  });
+}
+
+void fuzz_named(std::string_view input) {
+  round_trip(input, [](std::string_view text) {
+    const grid::Grid read = grid::read_named_text(text, "model.csv", {});
+    std::ignore = grid::review(read);
+    std::ignore = grid::bus_branch_outages({read, grid::all_single_outages(read)});
+    std::ignore = grid::write_matpower(grid::matpower_view(read), "");
+    return grid::write_named_text(read);
   });
 }
 
@@ -87,6 +99,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   using namespace tieline;
   static const auto parser = std::map<std::string, void (*)(std::string_view)>{
       {"case", fuzz_case},
+      {"named", fuzz_named},
       {"snapshot", fuzz_snapshot},
       {"outages", fuzz_outages},
       {"query", fuzz_query}}.at(std::getenv("PARSER"));

@@ -8,27 +8,34 @@ from typing import Any, Literal
 
 import pandas as pd
 
+_BRANCH = "name label from_bus to_bus from_name to_name"
 COLUMNS = {
     "areas": "center model_version measured_at partial",
     "tie_flows": "id from_center to_center p_from_mw q_from_mvar p_to_mw q_to_mvar mismatch_pu from_closed to_closed "
     "energised base_limit_mva outage_limit_mva unsolved",
     "outages": "key center status reason margin unstudied islanding max_tie_mismatch_pu overloaded_ties connected",
-    "buses": "bus vm_pu va_deg",
-    "generators": "element p_mw q_mvar",
-    "branches": "element p_from_mw q_from_mvar p_to_mw q_to_mvar",
-    "ties": "id p_mw q_mvar",
-    "dc_terminals": "line bus running p_mw q_mvar",
+    "buses": "bus vm_pu va_deg name label voltage_level substation",
+    "generators": "element p_mw q_mvar name label",
+    "branches": f"element p_from_mw q_from_mvar p_to_mw q_to_mvar {_BRANCH} limit unit loading_percent",
+    "ties": f"id p_mw q_mvar element {_BRANCH} limit unit loading_percent",
+    "dc_terminals": "line bus running p_mw q_mvar name label",
     "islands": "centers status reason ties",
-    "violations": "contingency center kind element value base_value limit standing",
+    "violations": f"contingency center kind element value base_value limit standing unit {_BRANCH} "
+    "end limit_name limit_duration_s allowed_s",
     "losses": "contingency center lost_load_mw dark_buses lost_generation_mw",
     "no_solution": "contingency center reason margin unstudied",
     "unconnected": "contingency center",
-    "gave_way": "contingency center margin bus vm_pu base_vm_pu",
+    "gave_way": "contingency center margin bus vm_pu base_vm_pu name label",
 }
 
 
+_NAMES = {"name", "label", "voltage_level", "substation", "from_name", "to_name", "limit_name"}
+"""Columns that a table has only if the model fills them."""
+
+
 def table(kind: str, rows: list[Any]) -> pd.DataFrame:
-    frame = pd.DataFrame(rows, columns=COLUMNS[kind].split())
+    columns = [name for name in COLUMNS[kind].split() if name not in _NAMES or any(name in row for row in rows)]
+    frame = pd.DataFrame(rows, columns=columns)
     return frame.astype({"margin": float}) if "margin" in frame else frame
 
 
@@ -135,9 +142,14 @@ class Solution:
         )
 
 
+def _with_numbers(state: pd.DataFrame) -> pd.DataFrame:
+    kinds = {name: "Int64" if name in ("element", "from_bus", "to_bus") else "float64" for name in state.columns}
+    return state.astype({name: kind for name, kind in kinds.items() if name not in _NAMES and name != "unit"})
+
+
 def _state_tables(answer: Any) -> dict[str, pd.DataFrame]:
     tables = {kind: table(kind, answer[kind]) for kind in ("buses", "generators", "branches", "ties")}
-    return {kind: state.set_index(state.columns[0]).astype(float) for kind, state in tables.items()}
+    return {kind: _with_numbers(state.set_index(state.columns[0])) for kind, state in tables.items()}
 
 
 def _outage_tables(answer: Any, *kinds: str) -> dict[str, pd.DataFrame]:
@@ -145,6 +157,7 @@ def _outage_tables(answer: Any, *kinds: str) -> dict[str, pd.DataFrame]:
     lists = answer | {"gave_way": [outage | bus for outage in answer["no_solution"] for bus in outage["gave_way"]]}
     tables = {kind: table(kind, lists[kind]) for kind in kinds}
     for frame in tables.values():
+        frame.rename(columns={"name": "element_name"}, inplace=True)
         frame.insert(1, "name", frame["contingency"].map(names.get))
     return tables
 

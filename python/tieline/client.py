@@ -27,6 +27,8 @@ RANKS_SILENCE_S = 15
 
 def _case_text(file: Path) -> str:
     content = file.read_bytes()
+    if b"tieline model" in content[:4096].lower() and not mat_file.is_mat_file(content):
+        return _outage_text(file)  # A named model, whose letters count too.
     # Old case files have Latin-1 letters in their comments.
     return mat_file.case_text(file) if mat_file.is_mat_file(content) else content.decode("utf-8", "replace")
 

@@ -21,6 +21,9 @@ def _value_text(name: str, value: Any) -> str:
     table = value.toarray() if hasattr(value, "toarray") else value
     if table.dtype.kind == "O":  # A structure with no fields holds None.
         is_text = all(cell is not None and (cell.dtype.kind == "U" or cell.size == 0) for cell in table.flat)
+        if is_text and name == "bus_name":
+            names = ("".join(filter(str.isprintable, "".join(cell.flat))) if cell.size else "" for cell in table.flat)
+            return "{" + "\n".join("'" + each.replace("'", "''") + "'" for each in names) + "}"
         return "{}" if table.size == 0 else "{'text'}" if is_text else "{numbers}"
     if table.size == 0:
         return "[]"

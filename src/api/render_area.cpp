@@ -10,6 +10,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "api/equipment_names.hpp"
 #include "api/names.hpp"
 #include "api/verdicts.hpp"
 #include "base/check.hpp"
@@ -22,6 +23,8 @@ constexpr std::array<std::string_view, 12> list_names = {
     "buses",       "generators", "branches",     "ties",           "contingencies",   "violations",
     "no_solution", "losses",     "dc_terminals", "unsolved_buses", "base_violations", "unconnected"};
 
+using grid::Table;
+
 class AreaWriter {
  public:
   AreaWriter(const node::Solution& solution, const node::AreaRead& area, const AreaChoice& choice,
@@ -31,7 +34,8 @@ class AreaWriter {
         report_(*area.report),
         share_(area.share),
         choice_(choice),
-        membership_(membership) {}
+        membership_(membership),
+        names_(solver_, *area.readings, json_) {}
 
   std::string write() {
     json_.field("snapshot", solution_.record.snapshot())
@@ -68,30 +72,57 @@ class AreaWriter {
     json_.field(p_name, if_solved(mva.real())).field(q_name, if_solved(mva.imag()));
   }
 
+  void write_loading(const solver::Loading& loading) {
+    const auto if_rated = [&](auto value) { return loading.limit > 0 ? std::optional(value) : std::nullopt; };
+    json_.field("limit", if_rated(loading.limit))
+        .field("unit", if_rated(unit_name(loading.unit)))
+        .field("loading_percent", if_rated(100 * loading.share));
+  }
+
   void write_state() {
-    list("buses", report_.buses, [&](const solver::BusReport& bus) {
+    const grid::Grid& model = solver_.model().grid;
+    const std::vector<grid::BusIndex> nodes = names_.shown_nodes();
+    list("buses", nodes, [&](grid::BusIndex node) {
+      const solver::BusReport& bus = report_.buses[names_.bus_of(node)];
       const auto if_energised = [&](double value) { return bus.energised ? std::optional(value) : std::nullopt; };
-      json_.field("bus", bus.bus).field("vm_pu", if_energised(bus.vm_pu)).field("va_deg", if_energised(bus.va_deg));
+      json_.field("bus", model.buses[node].number);
+      names_.write_node(node);
+      json_.field("vm_pu", if_energised(bus.vm_pu)).field("va_deg", if_energised(bus.va_deg));
     });
     list("generators", report_.generators, [&](const solver::GeneratorReport& generator) {
       json_.field("element", generator.element);
+      names_.write_name(Table::gen, &generator - report_.generators.data());
       power("p_mw", "q_mvar", generator.power_mva, generator.unsolved);
     });
-    list("branches", report_.branches, [&](const solver::BranchReport& branch) {
+    const auto is_listed = [&](const solver::BranchReport& branch) {
+      return names_.position_of(Table::branch, branch.element).has_value();
+    };
+    list("branches", report_.branches | std::views::filter(is_listed), [&](const solver::BranchReport& branch) {
       json_.field("element", branch.element);
+      names_.write_branch(names_.position_of(Table::branch, branch.element).value());
       power("p_from_mw", "q_from_mvar", branch.from_mva, branch.unsolved);
       power("p_to_mw", "q_to_mvar", branch.to_mva, branch.unsolved);
+      write_loading(branch.loading);
     });
     list("ties", report_.ties, [&](const solver::TieReport& tie) {
-      json_.field("id", raw(tie.id));
+      const std::int32_t position = names_.position_of(tie.id);
+      json_.field("id", raw(tie.id)).field("element", grid::number_at(model, Table::branch, position));
+      names_.write_branch(position);
       power("p_mw", "q_mvar", tie.power_mva, tie.unsolved);
+      write_loading(tie.loading);
     });
     list("dc_terminals", report_.dc_terminals, [&](const solver::DcTerminalReport& terminal) {
-      json_.field("line", terminal.line).field("bus", terminal.bus).field("running", terminal.running);
+      const auto position = static_cast<std::int32_t>(&terminal - report_.dc_terminals.data());
+      json_.field("line", terminal.line);
+      names_.write_name(Table::dcline, position);
+      json_.field("bus", model.buses[model.dc_terminals[position].bus].number).field("running", terminal.running);
       power("p_mw", "q_mvar", terminal.power_mva, terminal.unsolved);
     });
-    list("unsolved_buses", report_.buses | std::views::filter(&solver::BusReport::unsolved),
-         [&](const solver::BusReport& bus) { json_.field("bus", bus.bus); });
+    const auto is_unsolved = [&](grid::BusIndex node) { return report_.buses[names_.bus_of(node)].unsolved; };
+    list("unsolved_buses", nodes | std::views::filter(is_unsolved), [&](grid::BusIndex node) {
+      json_.field("bus", model.buses[node].number);
+      names_.write_node(node);
+    });
   }
 
   void write_names() {
@@ -100,21 +131,32 @@ class AreaWriter {
     });
   }
 
+  void write_violation(const solver::ViolationReport& violation) {
+    const bool is_flow = violation.kind == center::VIOLATION_KIND_FLOW;
+    write_outage(violation.outage);
+    json_.field("kind", is_flow ? "flow" : "voltage").field("element", violation.element);
+    const std::int32_t position = names_.position_of(is_flow ? Table::branch : Table::bus, violation.element).value();
+    is_flow ? names_.write_branch(position) : names_.write_node(position);
+    json_.field("value", violation.value)
+        .field("base_value", violation.base_value)
+        .field("limit", violation.limit)
+        .field("unit", !is_flow           ? "pu"
+                       : violation.passed ? unit_name(violation.passed->unit)
+                                          : "MVA")
+        .field("standing", violation.standing);
+    if (violation.passed) {
+      names_.write_limit(*violation.passed, position);
+    }
+  }
+
   void write_findings() {
     find_owners();
-    const auto write_violation = [&](const solver::ViolationReport& violation) {
-      write_outage(violation.outage);
-      json_.field("kind", violation.kind == center::VIOLATION_KIND_FLOW ? "flow" : "voltage")
-          .field("element", violation.element)
-          .field("value", violation.value)
-          .field("base_value", violation.base_value)
-          .field("limit", violation.limit)
-          .field("standing", violation.standing);
-    };
-    list("violations", report_.violations, write_violation);
+    const auto write = [&](const solver::ViolationReport* violation) { write_violation(*violation); };
+    const std::vector<const solver::ViolationReport*> violations = names_.one_for_each_bus(report_.violations);
+    list("violations", violations, write);
     if (choice_.lists) {  // It repeats a part of the other, so it must be asked for.
-      const auto is_base = [](const solver::ViolationReport& violation) { return !violation.outage; };
-      list("base_violations", report_.violations | std::views::filter(is_base), write_violation);
+      const auto is_base = [](const solver::ViolationReport* violation) { return !violation->outage; };
+      list("base_violations", violations | std::views::filter(is_base), write);
     }
     // The parts of an outage are concluded one by one, and a dark one may be before another is found to collapse.
     const auto is_solved = [&](const solver::LossReport& loss) { return !unsolved_.contains(loss.outage); };
@@ -141,7 +183,9 @@ class AreaWriter {
           .field("margin", margin_of(*outage))
           .field("unstudied", unstudied_name(*outage));
       json_.objects("gave_way", gave_way(solver::OutageKey{outage->key()}), [&](const solver::WeakBusReport& weak) {
-        json_.field("bus", weak.bus).field("vm_pu", weak.vm_pu).field("base_vm_pu", weak.base_vm_pu);
+        json_.field("bus", weak.bus);
+        names_.write_name(Table::bus, names_.position_of(Table::bus, weak.bus));
+        json_.field("vm_pu", weak.vm_pu).field("base_vm_pu", weak.base_vm_pu);
       });
     });
   }
@@ -204,6 +248,7 @@ class AreaWriter {
   std::unordered_map<solver::OutageKey, std::string> owners_;  ///< Of the outages that the report mentions.
   std::unordered_set<solver::OutageKey> unsolved_;             ///< Among those.
   JsonWriter json_;
+  EquipmentNames names_;
 };
 
 }  // namespace

@@ -41,6 +41,17 @@ struct Center {
   [[nodiscard]] std::uint32_t majority() const { return replicas / 2 + 1; }
 };
 
+/// An X-node that two centers' cards know by one public name.
+struct Boundary {
+  std::string name;
+  TieId tie{};
+  CenterId from{};
+  CenterId to{};
+  double base_kv = 0;
+
+  bool operator==(const Boundary&) const = default;
+};
+
 struct Membership {
   std::vector<Center> centers;  ///< In order of ID.
   /// Those that have left. Old solutions name them, so their IDs and names stay taken.
@@ -48,6 +59,7 @@ struct Membership {
   /// How many amendments the ledger has adopted, and the digest of the last one's charter.
   std::uint64_t revision = 0;
   Digest charter;
+  std::vector<Boundary> boundaries;  ///< In order of name.
 
   /// Null for a stranger.
   [[nodiscard]] const Center* find(CenterId id) const;

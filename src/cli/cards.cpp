@@ -8,6 +8,8 @@
 #include <map>
 
 #include "grid/agreement.hpp"
+#include "grid/equipment.hpp"
+#include "grid/names.hpp"
 #include "node/replace_file.hpp"
 #include "node/toml_table.hpp"
 
@@ -120,12 +122,76 @@ void review_dc_line(const Center& owner, const DcLineEnd& end, std::span<const P
   }
 }
 
+BoundaryEnd read_boundary(const node::TomlTable& table) {
+  table.allow_only({"name", "base_kv"});
+  BoundaryEnd end{table.text("name"), table.number("base_kv", 0.001, 10'000)};
+  if (end.name.empty() || end.name.size() > grid::longest_name || !grid::is_one_line(end.name)) {
+    table.refuse("name", "must be one short line of text");
+  }
+  return end;
+}
+
+/// The first card's owner has the from end, and gives the nominal voltage.
+void review_boundaries(std::span<const PublicCard> cards, std::span<const Boundary> present, TieReview& review) {
+  // Far above the numbers that owners give, and 380 and 400 kV are one level where 220 and 275 kV are two.
+  constexpr std::uint32_t first_tie = 1'000'001;
+  constexpr double same_level = 1.2;
+  std::map<std::string, std::vector<std::pair<const Center*, double>>> declared;
+  std::uint32_t next_tie = first_tie;
+  for (const PublicCard& card : cards) {
+    for (const BoundaryEnd& end : card.boundaries) {
+      declared[end.name].emplace_back(&card.center, end.base_kv);
+    }
+    for (const TieEnd& end : card.ties) {
+      next_tie = std::max(next_tie, raw(end.id) + 1);
+    }
+  }
+  for (const Boundary& boundary : present) {
+    next_tie = std::max(next_tie, raw(boundary.tie) + 1);
+  }
+  for (const auto& [name, ends] : declared) {
+    const auto& [from, from_kv] = ends.front();
+    const auto& [to, to_kv] = ends.back();
+    if (ends.size() == 1) {
+      review.outer_boundaries.push_back(fmt::format("{} of {}", name, from->name));
+    } else if (ends.size() > 2 || from == to) {
+      std::vector<std::string> owners;
+      std::ranges::transform(ends, std::back_inserter(owners), [](const auto& end) { return end.first->name; });
+      review.faults.push_back(
+          fmt::format("boundary {}: it needs two owners, and has {}", name, fmt::join(owners, ", ")));
+    } else if (std::max(from_kv, to_kv) > same_level * std::min(from_kv, to_kv)) {
+      review.faults.push_back(
+          fmt::format("boundary {}: base_kv is {} at {} and {} at {}", name, from_kv, from->name, to_kv, to->name));
+    } else {
+      const auto known = std::ranges::find(present, name, &Boundary::name);
+      const bool stays = known != present.end() && known->from == from->id && known->to == to->id;
+      review.boundaries.push_back(stays ? *known : Boundary{name, TieId{next_tie++}, from->id, to->id, from_kv});
+      ++review.matched;
+    }
+  }
+}
+
 }  // namespace
+
+std::vector<BoundaryEnd> boundary_ends(const grid::Grid& grid) {
+  std::vector<BoundaryEnd> ends;
+  for (std::size_t tie = 0; grid.equipment && tie < grid.ties.size(); ++tie) {
+    if (const std::string& name = grid.equipment->ties[tie].boundary; !name.empty()) {
+      ends.push_back({name, grid.ties[tie].base_kv});
+    }
+  }
+  // The model's own order is none of the others' business.
+  std::ranges::sort(ends, {}, &BoundaryEnd::name);
+  return ends;
+}
 
 std::vector<TieEnd> tie_ends(const grid::Grid& grid) {
   std::vector<TieEnd> ends;
   ends.reserve(grid.ties.size());
   for (const grid::HalfTie& tie : grid.ties) {
+    if (grid.equipment && !grid.equipment->ties[&tie - grid.ties.data()].boundary.empty()) {
+      continue;
+    }
     const grid::Circuit& circuit = tie.circuit;
     ends.push_back({tie.id, tie.peer, tie.from_end, circuit.in_service, grid.base_mva, tie.base_kv, circuit.r_pu,
                     circuit.x_pu, circuit.b_pu, tie.own_half});
@@ -146,7 +212,7 @@ std::vector<DcLineEnd> dc_line_ends(const grid::Grid& grid) {
 
 PublicCard read_card(const std::filesystem::path& file) {
   const node::TomlTable table = node::versioned(node::TomlTable::read(file));
-  table.allow_only({"format", "lists_dc_lines", "center", "ties", "dc_lines"});
+  table.allow_only({"format", "lists_dc_lines", "center", "ties", "dc_lines", "boundaries"});
   auto [center, card] = node::read_member(table.table("center"));
   PublicCard read{.center = std::move(center), .card = std::move(card)};
   if (table.has("ties")) {
@@ -156,6 +222,9 @@ PublicCard read_card(const std::filesystem::path& file) {
     std::ranges::transform(table.tables("dc_lines"), std::back_inserter(read.dc_lines.emplace()), read_dc_line);
   } else if (table.has("lists_dc_lines") && table.flag("lists_dc_lines")) {
     read.dc_lines.emplace();
+  }
+  if (table.has("boundaries")) {
+    std::ranges::transform(table.tables("boundaries"), std::back_inserter(read.boundaries), read_boundary);
   }
   return read;
 }
@@ -176,10 +245,13 @@ void write_card(const std::filesystem::path& file, const PublicCard& card) {
     text += fmt::format("\n[[dc_lines]]\nline = {}\npeer = {}\nfrom_end = {}\nin_service = {}\n", end.line,
                         raw(end.peer), end.from_end, end.in_service);
   }
+  for (const BoundaryEnd& end : card.boundaries) {
+    text += fmt::format("\n[[boundaries]]\nname = {}\nbase_kv = {}\n", node::in_quotes(end.name), end.base_kv);
+  }
   node::replace_file(file, text);
 }
 
-TieReview review_ties(std::span<const PublicCard> cards) {
+TieReview review_ties(std::span<const PublicCard> cards, std::span<const Boundary> present) {
   std::map<TieId, std::vector<Declaration>> declared;
   for (const PublicCard& card : cards) {
     for (const TieEnd& end : card.ties) {
@@ -207,6 +279,7 @@ TieReview review_ties(std::span<const PublicCard> cards) {
       review_dc_line(card.center, end, cards, review);
     }
   }
+  review_boundaries(cards, present, review);
   return review;
 }
 

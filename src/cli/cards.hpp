@@ -36,18 +36,27 @@ struct DcLineEnd {
   bool in_service = true;
 };
 
+/// A center's end of a tie that it knows only by the X-node's public name.
+struct BoundaryEnd {
+  std::string name;
+  double base_kv = 0;
+};
+
 struct PublicCard {
   Center center;
   node::Card card;
   std::vector<TieEnd> ties;
   std::optional<std::vector<DcLineEnd>> dc_lines;  ///< A card of 0.4.0 or earlier does not say.
+  std::vector<BoundaryEnd> boundaries;
 };
 
 inline std::filesystem::path card_file(const std::filesystem::path& center) {
   return center / "card.toml";
 }
 
+/// The numbered ones.
 std::vector<TieEnd> tie_ends(const grid::Grid& grid);
+std::vector<BoundaryEnd> boundary_ends(const grid::Grid& grid);
 std::vector<DcLineEnd> dc_line_ends(const grid::Grid& grid);
 /// Throws InputError.
 PublicCard read_card(const std::filesystem::path& file);
@@ -56,10 +65,12 @@ void write_card(const std::filesystem::path& file, const PublicCard& card);
 struct TieReview {
   std::size_t matched = 0;
   std::vector<std::string> faults;
-  std::vector<std::string> remarks;  ///< On ties that lack a partner but are open, and so do no harm.
+  std::vector<std::string> remarks;           ///< On ties that lack a partner but are open, and so do no harm.
+  std::vector<Boundary> boundaries;           ///< Those that two cards name. `matched` counts them.
+  std::vector<std::string> outer_boundaries;  ///< Those that one card names, in words.
 };
 
-/// And the DC lines, which `matched` does not count.
-TieReview review_ties(std::span<const PublicCard> cards);
+/// And the DC lines, which `matched` does not count. A boundary that is among `present` keeps its tie's number.
+TieReview review_ties(std::span<const PublicCard> cards, std::span<const Boundary> present = {});
 
 }  // namespace tieline::cli

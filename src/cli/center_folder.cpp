@@ -32,8 +32,8 @@ std::vector<TieEnd> declare_ties(const grid::Grid& grid, CenterId own) {
 void publish_card(const fs::path& folder, const PublicCard& card) {
   write_card(card_file(folder), card);
   fmt::print("{} is center {}, with {} replicas, {} ties and the fingerprint {}.\nSend {} to the other centers.\n",
-             card.center.name, raw(card.center.id), card.card.replicas.size(), card.ties.size(),
-             card.card.fingerprint(), card_file(folder).string());
+             card.center.name, raw(card.center.id), card.card.replicas.size(),
+             card.ties.size() + card.boundaries.size(), card.card.fingerprint(), card_file(folder).string());
 }
 
 PublicCard own_card(const fs::path& folder) {
@@ -48,9 +48,10 @@ PublicCard own_card(const fs::path& folder) {
 
 PublicCard fresh_card(const fs::path& folder) {
   PublicCard card = own_card(folder);
-  const grid::Grid grid = grid::read_case_file(folder / "model.m", grid::physics_without_limits);
+  const grid::Grid grid = grid::read_case_file(grid::model_file(folder), grid::physics_without_limits);
   card.ties = declare_ties(grid, card.center.id);
   card.dc_lines = dc_line_ends(grid);
+  card.boundaries = boundary_ends(grid);
   return card;
 }
 

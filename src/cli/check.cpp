@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -12,6 +13,7 @@
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
 #include "cli/user_tables.hpp"
+#include "grid/equipment.hpp"
 #include "grid/matpower.hpp"
 #include "grid/review.hpp"
 #include "grid/study.hpp"
@@ -31,12 +33,13 @@ struct CheckOptions {
   SettingsOptions settings;
 };
 
-void describe(const fs::path& file, const grid::Grid& grid) {
+void describe(const fs::path& file, const grid::Grid& model) {
+  const grid::Grid grid = grid::with_snapshot(model, {});
   double load_mw = 0;
   double generation_mw = 0;
   std::map<CenterId, std::vector<std::uint32_t>> ties_by_peer;
   for (const grid::Bus& bus : grid.buses) {
-    load_mw += bus.pd_mw;
+    load_mw += bus.pd_mw + bus.impedance_load_mw;
   }
   for (const grid::Generator& unit : grid.generators) {
     generation_mw += unit.in_service ? unit.pg_mw : 0;
@@ -47,10 +50,18 @@ void describe(const fs::path& file, const grid::Grid& grid) {
   fmt::print("{}: {} buses, {} generators, {} branches, {} ties; {:.1f} MW of load, {:.1f} MW of generation\n",
              file.string(), grid.buses.size(), grid.generators.size(), grid.branches.size(), grid.ties.size(), load_mw,
              generation_mw);
+  if (model.equipment) {
+    const grid::Equipment& equipment = *model.equipment;
+    fmt::print(
+        "  {} nodes, {} switches, {} loads, {} shunts, {} tap changers, {} limits, {} ties at named boundaries\n",
+        model.buses.size(), equipment.switches.size(), equipment.loads.size(), equipment.shunts.size(),
+        equipment.taps.size(), model.limits.size(),
+        std::ranges::count_if(equipment.ties, [](const auto& tie) { return !tie.boundary.empty(); }));
+  }
   for (const auto& [peer, ties] : ties_by_peer) {
     fmt::print("  Ties to center {}: {}\n", raw(peer), fmt::join(ties, ", "));
   }
-  for (const std::string& remark : grid::review(grid)) {
+  for (const std::string& remark : grid::review(model)) {
     fmt::print("  {}\n", remark);
   }
 }
@@ -66,9 +77,8 @@ Settings agreed_settings(const fs::path& model) {
 /// Goes on past a bad file, so that one run names them all.
 void run_check(CheckOptions options) {
   const fs::path folder = fs::is_directory(options.model) ? options.model : fs::path();
-  const bool is_study = !folder.empty() && !fs::exists(folder / "model.m") && fs::exists(grid::case_file(folder));
-  const fs::path own_file = is_study ? grid::case_file(folder) : folder / "model.m";
-  const fs::path file = folder.empty() ? options.model : own_file;
+  const bool is_study = !folder.empty() && !fs::exists(grid::model_file(folder)) && fs::exists(grid::case_file(folder));
+  const fs::path file = folder.empty() ? options.model : is_study ? grid::case_file(folder) : grid::model_file(folder);
   const Physics physics = options.settings.applied_to(agreed_settings(file)).physics;
   const grid::CaseFile case_file = grid::read_case(file, physics);
   const grid::Grid& grid = case_file.grid;

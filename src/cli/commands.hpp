@@ -24,6 +24,7 @@ void add_demo(CLI::App& app);
 void add_synth(CLI::App& app);
 void add_split(CLI::App& app);
 void add_check(CLI::App& app);
+void add_convert(CLI::App& app);
 void add_init(CLI::App& app);
 void add_card(CLI::App& app);
 void add_place(CLI::App& app);

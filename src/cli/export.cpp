@@ -33,16 +33,23 @@ const std::map<std::string, Columns>& tables() {
       {"solution",
        {"snapshot", "center", "contingency", "name", "measured_at", "age_s", "partial", "lost_load_mw",
         "lost_generation_mw", "unsolved_load_mw", "slack_mw", "unrated_branches", "connected"}},
-      {"unsolved_buses", {"bus"}},
-      {"buses", {"bus", "vm_pu", "va_deg"}},
-      {"generators", {"element", "p_mw", "q_mvar"}},
-      {"branches", {"element", "p_from_mw", "q_from_mvar", "p_to_mw", "q_to_mvar"}},
-      {"ties", {"id", "p_mw", "q_mvar"}},
-      {"violations", {"contingency", "name", "center", "kind", "element", "value", "base_value", "limit", "standing"}},
+      {"unsolved_buses", {"bus", "name", "label", "voltage_level", "substation"}},
+      {"buses", {"bus", "vm_pu", "va_deg", "name", "label", "voltage_level", "substation"}},
+      {"generators", {"element", "p_mw", "q_mvar", "name", "label"}},
+      {"branches",
+       {"element", "p_from_mw", "q_from_mvar", "p_to_mw", "q_to_mvar", "name", "label", "from_bus", "to_bus",
+        "from_name", "to_name", "limit", "unit", "loading_percent"}},
+      {"ties",
+       {"id", "p_mw", "q_mvar", "element", "name", "label", "from_bus", "to_bus", "from_name", "to_name", "limit",
+        "unit", "loading_percent"}},
+      {"violations",
+       {"contingency", "name",       "center",           "kind",     "element",  "value",  "base_value", "limit",
+        "standing",    "unit",       "element_name",     "label",    "from_bus", "to_bus", "from_name",  "to_name",
+        "end",         "limit_name", "limit_duration_s", "allowed_s"}},
       {"losses", {"contingency", "name", "center", "lost_load_mw", "dark_buses", "lost_generation_mw"}},
       {"no_solution", {"contingency", "name", "center", "reason", "margin", "unstudied"}},
       {"unconnected", {"contingency", "name", "center"}},
-      {"gave_way", {"contingency", "name", "center", "margin", "bus", "vm_pu", "base_vm_pu"}}};
+      {"gave_way", {"contingency", "name", "center", "margin", "bus", "vm_pu", "base_vm_pu", "element_name", "label"}}};
   return all;
 }
 
@@ -64,6 +71,29 @@ std::string cell(const Json& value) {
   }
   const std::string written = grid::csv_cell(marked);
   return written == marked && marked.find_first_of(";\t|") != std::string::npos ? '"' + marked + '"' : written;
+}
+
+/// In a table with outages, `name` is the outage's.
+void add_outage_names(Json& rows, const Names& names) {
+  for (Json& row : rows) {
+    if (row.contains("contingency")) {
+      if (row.contains("name")) {
+        row["element_name"] = row.at("name");
+      }
+      const auto own = names.find(text_of(row.at("contingency")));
+      row["name"] = own == names.end() ? Json() : Json(own->second);
+    }
+  }
+}
+
+Columns without_unused_names(Columns columns, const Json& rows) {
+  const bool has_outages = std::ranges::count(columns, "contingency") > 0;
+  std::erase_if(columns, [&](const std::string& column) {
+    const bool is_of_model = column.ends_with("_name") || column == "label" || column == "voltage_level" ||
+                             column == "substation" || (column == "name" && !has_outages);
+    return is_of_model && std::none_of(rows.begin(), rows.end(), [&](const Json& row) { return row.contains(column); });
+  });
+  return columns;
 }
 
 void write_tables(Json area, const Json& solution, const fs::path& folder) {
@@ -98,16 +128,14 @@ void write_tables(Json area, const Json& solution, const fs::path& folder) {
       fs::remove(draft_of(table), ignored);
     }
   };
-  for (const auto& [table, columns] : tables()) {
+  for (const auto& [table, all_columns] : tables()) {
+    add_outage_names(area.at(table), names);
+    const Columns columns = without_unused_names(all_columns, area.at(table));
     // Without a byte-order mark, Excel reads names in the system's own encoding.
     std::string text = fmt::format("\xEF\xBB\xBF{}\r\n", fmt::join(columns, ","));
     for (Json& row : area.at(table)) {
-      if (row.contains("contingency")) {
-        const auto own = names.find(text_of(row.at("contingency")));
-        row["name"] = own == names.end() ? Json() : Json(own->second);
-      }
       for (const std::string& column : columns) {
-        text.append(cell(row.at(column))).append(&column == &columns.back() ? "\r\n" : ",");
+        text.append(cell(row[column])).append(&column == &columns.back() ? "\r\n" : ",");
       }
     }
     write_file(draft_of(table), text, FileMode::owner_only);

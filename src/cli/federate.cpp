@@ -44,6 +44,9 @@ std::vector<PublicCard> read_cards(const std::vector<fs::path>& files) {
 
 void check_ties(const std::vector<PublicCard>& cards) {
   const TieReview review = review_ties(cards);
+  for (const std::string& boundary : review.outer_boundaries) {
+    fmt::print("No other card has the boundary {}, so the power that its owner states is drawn there\n", boundary);
+  }
   for (const std::string& remark : review.remarks) {
     fmt::print("{}; it must stay open\n", remark);
   }
@@ -102,6 +105,8 @@ void run_federate(const FederateOptions& options) {
     next.membership.revision = present->membership.revision + 1;
     retire(present->membership, options.leaving, next.membership);
   }
+  next.membership.boundaries =
+      review_ties(cards, present ? present->membership.boundaries : std::vector<Boundary>()).boundaries;
   next.settings = options.settings.applied_to(next.settings);
   next = node::parse_federation(node::charter_text(next), "the merged cards");
   if (present) {
@@ -110,6 +115,9 @@ void run_federate(const FederateOptions& options) {
     for (const PublicCard& card : cards) {
       fmt::print("  {} has the fingerprint {}\n", card.center.name, card.card.fingerprint());
     }
+  }
+  if (present && present->membership.boundaries != next.membership.boundaries) {
+    fmt::print("Once it is adopted, the owners of those boundaries register their models again.\n");
   }
   node::replace_file(*options.out, node::charter_text(next));
   fmt::print(

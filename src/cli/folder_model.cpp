@@ -12,8 +12,10 @@
 #include "base/check.hpp"
 #include "base/digest.hpp"
 #include "base/files.hpp"
+#include "cli/center_folder.hpp"
 #include "cli/submission.hpp"
 #include "cli/user_tables.hpp"
+#include "grid/boundaries.hpp"
 #include "grid/study.hpp"
 #include "grid/unit_limits.hpp"
 #include "node/desk/registration.hpp"
@@ -46,9 +48,15 @@ struct Files {
   }
 
   /// None if they are flawed, which the center tells better.
-  [[nodiscard]] std::optional<std::string> version(std::string_view center_key) const try {
-    const grid::Grid grid = grid::read_case_file(model, grid::physics_without_limits);
-    return node::version_of(center_key, {grid, read_outage_list(outages, grid)});
+  [[nodiscard]] std::optional<std::string> version(std::string_view center_key,
+                                                   std::span<const std::string> registered) const try {
+    grid::Grid grid = grid::read_case_file(model, grid::physics_without_limits);
+    if (!boundary_ends(grid).empty()) {
+      const CenterId center = own_card(model.parent_path()).center.id;
+      const auto federation = node::read_federation(federation_file_of(model.parent_path()));
+      grid = grid::with_boundaries(std::move(grid), center, federation.membership.boundaries);
+    }
+    return node::version_of(center_key, {grid, read_outage_list(outages, grid)}, registered);
   } catch (const InputError&) {
     return std::nullopt;
   }
@@ -69,7 +77,7 @@ struct Files {
 };
 
 Files files_in(const fs::path& center) {
-  return {center / "model.m", grid::outages_file(center)};
+  return {grid::model_file(center), grid::outages_file(center)};
 }
 
 /// What was last known of a folder's files.
@@ -197,7 +205,7 @@ Loaded load_folder_model(Contact& contact, const fs::path& center, std::string_v
     last.rank = ranks[last.version];
   }
   const bool is_unchanged = last.files == digest && is_registered(last.version);
-  const auto own = is_unchanged || versions.empty() ? std::nullopt : files.version(center_key);
+  const auto own = is_unchanged || versions.empty() ? std::nullopt : files.version(center_key, versions);
   const bool is_known = own && is_registered(*own);
   // A model that a restore has lost must pass no later one, whichever machine is the first to load its own.
   const bool was_lost = last.files == digest && !is_unchanged && !is_known && last.own_rank != 0;
@@ -226,8 +234,8 @@ Loaded load_folder_model(Contact& contact, const fs::path& center, std::string_v
     ranks = ranks_by_version(contact, keep_trying);
   }
   // Files that were passed over go below the model that stands in for them.
-  const bool stands_in =
-      ranks[version] > 0 && !last.is_source_of(version, ranks[version]) && files.version(center_key) != version;
+  const bool stands_in = ranks[version] > 0 && !last.is_source_of(version, ranks[version]) &&
+                         files.version(center_key, versions) != version;
   const std::uint64_t own_rank = std::max<std::uint64_t>(ranks[version] - (stands_in ? 1 : 0), 1);
   const std::uint64_t newest = ranks[versions.back()];
   Note now{digest, version, std::max(newest, before.rank), own_rank, before.ranks};

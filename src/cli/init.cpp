@@ -74,13 +74,13 @@ void run_init(InitOptions options) {
   const std::vector<grid::Outage> outages = read_outage_list(options.outages, grid);
   const fs::path folder = node::center_folder(options.federation, center.name);
   const node::Card card = node::provision_center(folder, center, places, node::federation_file("../.."));
-  write_file(folder / "model.m", model_text);
+  write_file(folder / (grid.equipment ? "model.csv" : "model.m"), model_text);
   if (options.outages) {
     const std::string text = read_file(*options.outages);
     write_file(folder / "contingencies.csv",
                grid::is_change_table(text, options.outages->string()) ? grid::write_outages(outages, grid) : text);
   }
-  publish_card(folder, {center, card, ties, dc_line_ends(grid)});
+  publish_card(folder, {center, card, ties, dc_line_ends(grid), boundary_ends(grid)});
 }
 
 void run_place(const fs::path& folder, std::uint32_t index, const std::string& address) {
@@ -121,7 +121,7 @@ void add_init(CLI::App& app) {
           "The number that neighbours give as PEER in their ties")
       ->check(positive_id())
       ->required();
-  command.add_option("--model", options->model, "The center's MATPOWER file, with its ties")->required();
+  command.add_option("--model", options->model, "The center's model file, with its ties")->required();
   command.add_option("--contingencies", options->outages, "Its outage list. Default: every single outage");
   command.add_option("--replica", options->replicas, "HOST:PORT for peers, once for each replica. HTTP takes PORT+1")
       ->allow_extra_args(false)
@@ -131,7 +131,7 @@ void add_init(CLI::App& app) {
 
 void add_card(CLI::App& app) {
   const auto options = std::make_shared<CenterOptions>();
-  add_center_command(app, "card", "Write a center's public card anew, with the ties of its model.m", options->folder)
+  add_center_command(app, "card", "Write a center's public card anew, with the ties of its model", options->folder)
       .callback([options] { publish_card(options->folder, fresh_card(options->folder)); });
 }
 

@@ -164,7 +164,7 @@ void run_pack(const fs::path& folder, std::uint32_t index, const fs::path& out) 
                                  keys / "submit.token", keys / "admin.token"}) {
     files[secret] = read_private_file(folder / secret);
   }
-  std::vector<fs::path> others = {node::authority_file(""), "model.m"};
+  std::vector<fs::path> others = {node::authority_file(""), grid::model_file(folder).filename()};
   if (const std::optional<fs::path> list = grid::outages_file(folder)) {
     others.push_back(list->filename());
   }

@@ -20,6 +20,7 @@ void add_commands(CLI::App& app) {
   // Preparing centers.
   add_split(app);
   add_check(app);
+  add_convert(app);
 
   // Founding and changing a federation.
   add_init(app);

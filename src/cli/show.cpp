@@ -53,6 +53,34 @@ std::string outage_text(const Json& key, const Json& center, const Names& names)
   return own != names.end() ? printable(own->second) : fmt::format("{} of {}", text_of(key), text_of(center));
 }
 
+/// What people call a row's equipment: its label, or else its identifier. Empty if it has neither.
+std::string name_of(const Json& row) {
+  return printable(row.value("label", row.value("name", "")));
+}
+
+std::string with_name(const Json& row, const char* number) {
+  const std::string name = name_of(row);
+  return text_of(row.at(number)) + (name.empty() ? "" : " " + name);
+}
+
+/// Such as "12 to 14". A neighbour's end has no number here.
+std::string ends_of(const Json& row) {
+  const auto end = [&](const char* field) {
+    return row.value(field, Json()).is_null() ? "the border" : text_of(row.at(field));
+  };
+  return row.contains("from_bus") ? fmt::format("{} to {}", end("from_bus"), end("to_bus")) : "";
+}
+
+/// Such as "TATL at the to end: 60 s allowed". Empty unless it is of a limit at an end.
+std::string passed_limit_text(const Json& found) {
+  if (!found.contains("end")) {
+    return "";
+  }
+  const std::string name =
+      printable(found.value("limit_label", found.value("limit_name", "limit " + text_of(found.at("limit_element")))));
+  return fmt::format("{} at the {} end: {} s allowed", name, text_of(found.at("end")), fixed(found.at("allowed_s"), 0));
+}
+
 /// Such as "collapse, margin 0.62".
 std::string verdict_text(const Json& outage) {
   if (const Json& unstudied = outage.at("unstudied"); !unstudied.is_null()) {
@@ -120,14 +148,26 @@ void print_violations(const Json& area, const Names& names, std::size_t rows) {
     const double excess = std::abs(found.at("value").get<double>() - found.at("limit").get<double>());
     return found.at("kind") == "flow" ? excess / found.at("limit").get<double>() / 0.02 : excess / 0.005;
   };
-  Table table({"element", ">value", ">limit", "unit", ">base case", "outage"});
-  for (const Json* found : worst_first(area.at("violations"), severity)) {
+  const Json& violations = area.at("violations");
+  const bool has_end_limits =
+      std::any_of(violations.begin(), violations.end(), [](const Json& found) { return found.contains("end"); });
+  Table::Row headings = {"element", ">value", ">limit", "unit", ">base case", "outage", "ends", "passes"};
+  headings.resize(headings.size() - (has_end_limits ? 0 : 1));
+  Table table(headings);
+  for (const Json* found : worst_first(violations, severity)) {
     const bool flow = found->at("kind") == "flow";
     const int decimals = flow ? 1 : 4;
-    table.add({(flow ? "branch " : "bus ") + text_of(found->at("element")), fixed(found->at("value"), decimals),
-               fixed(found->at("limit"), decimals), flow ? "MVA" : "pu", fixed(found->at("base_value"), decimals),
-               found->at("standing") == true ? "standing"
-                                             : outage_text(found->at("contingency"), found->at("center"), names)});
+    Table::Row row = {
+        (flow ? "branch " : "bus ") + with_name(*found, "element"),
+        fixed(found->at("value"), decimals),
+        fixed(found->at("limit"), decimals),
+        found->value("unit", flow ? "MVA" : "pu"),
+        fixed(found->at("base_value"), decimals),
+        found->at("standing") == true ? "standing" : outage_text(found->at("contingency"), found->at("center"), names),
+        ends_of(*found),
+        passed_limit_text(*found)};
+    row.resize(headings.size());
+    table.add(std::move(row));
   }
   table.print("Violations, worst first", rows);
 }
@@ -142,7 +182,7 @@ void print_unsolved(const Json& area, const Names& names, std::size_t rows) {
         buses.emplace_back("...");
         break;
       }
-      buses.push_back(text_of(weak.at("bus")));
+      buses.push_back(with_name(weak, "bus"));
     }
     table.add({outage_text(entry.at("contingency"), entry.at("center"), names),
                entry.at("unstudied").is_null() ? text_of(entry.at("reason")) : verdict_text(entry),
@@ -185,15 +225,32 @@ void print_findings(const Json& area, std::size_t rows) {
   print_violations(area, names, rows);
 }
 
-/// One row per item, with the named fields.
+/// One row per item, with the named fields, and its ends, loading and name if the items have them.
 void print_list(const Json& list, std::string_view title, const Table::Row& fields, std::size_t rows) {
+  const bool has_ends = !list.empty() && list.front().contains("from_bus");
+  const bool has_names = std::any_of(list.begin(), list.end(), [](const Json& item) { return !name_of(item).empty(); });
   Table::Row headings;
   std::ranges::transform(fields, std::back_inserter(headings), [](const std::string& field) { return ">" + field; });
+  if (has_ends) {
+    headings.insert(headings.end(), {"ends", ">limit", ">loading"});
+  }
+  if (has_names) {
+    headings.emplace_back("name");
+  }
   Table table(headings);
   for (const Json& item : list) {
     Table::Row row{text_of(item.at(fields.front()))};
     std::transform(fields.begin() + 1, fields.end(), std::back_inserter(row),
                    [&](const std::string& field) { return fixed(item.at(field), field.ends_with("vm_pu") ? 4 : 2); });
+    if (has_ends) {
+      const bool is_rated = !item.at("limit").is_null();
+      row.insert(row.end(),
+                 {ends_of(item), is_rated ? fixed(item.at("limit"), 0) + " " + text_of(item.at("unit")) : "-",
+                  is_rated ? fixed(item.at("loading_percent"), 0) + "%" : "-"});
+    }
+    if (has_names) {
+      row.push_back(name_of(item));
+    }
     table.add(std::move(row));
   }
   table.print(title, rows);

@@ -16,6 +16,7 @@
 #include "cli/options.hpp"
 #include "cli/user_tables.hpp"
 #include "grid/matpower.hpp"
+#include "grid/named_text.hpp"
 #include "grid/outages.hpp"
 #include "grid/study.hpp"
 #include "node/provision.hpp"
@@ -124,7 +125,12 @@ void provision(const fs::path& folder, const grid::Grid& whole, const Models& mo
 void write_models(const fs::path& folder, const Models& models) {
   for (const auto& [center, model] : models) {
     const fs::path home = node::center_folder(folder, center_name(center));
-    write_file(home / "model.m", grid::write_matpower(model.grid, "The private model of " + center_name(center) + "."));
+    if (model.grid.equipment) {
+      write_file(home / "model.csv", grid::write_named_text(model.grid));
+    } else {
+      write_file(home / "model.m",
+                 grid::write_matpower(model.grid, "The private model of " + center_name(center) + "."));
+    }
     write_file(home / "contingencies.csv", grid::write_outages(model.outages, model.grid));
     create_synced_folders(home / "snapshots");
   }
@@ -174,7 +180,7 @@ void run_split(const SplitOptions& options) {
   }
   grid::Study study = load_study(options);
   if (options.areas) {
-    grid::partition(study.grid, *options.areas);
+    grid::partition(study.grid, *options.areas, study.outages);
   }
   const Models models = grid::split(study.grid, study.outages);
   const Draft draft(options.federation);
@@ -191,7 +197,7 @@ void add_split(CLI::App& app) {
   const auto options = std::make_shared<SplitOptions>();
   CLI::App& command =
       *app.add_subcommand("split", "Cut a study into centers, each with its own model, keys and settings");
-  command.add_option("STUDY", options->study, "A study folder, or a MATPOWER case alone")->required();
+  command.add_option("STUDY", options->study, "A study folder, or a model file alone")->required();
   command.add_option("FED", options->federation, "The folder to write the federation in")->required();
   command.add_option("--replicas", options->replicas, "Replicas in each center")
       ->check(CLI::Range(1, 9))

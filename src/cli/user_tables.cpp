@@ -4,11 +4,13 @@
 
 #include <tuple>
 
+#include <boost/locale/encoding_utf.hpp>
 #include "base/files.hpp"
 #include "cli/wording.hpp"
 #include "grid/foreign_formats.hpp"
 #include "grid/mat_file.hpp"
 #include "grid/matpower.hpp"
+#include "grid/named_text.hpp"
 #include "grid/outages.hpp"
 #include "grid/text.hpp"
 #include "grid/unit_limits.hpp"
@@ -23,6 +25,10 @@ void print_remarks(const std::filesystem::path& file, const std::vector<std::str
 
 std::string read_model_text(const std::filesystem::path& file) {
   std::string bytes = read_file(file);
+  // A call replaces what is not UTF-8, which could merge two names. The reader says where that is.
+  if (grid::is_named_text(bytes) && boost::locale::conv::utf_to_utf<char>(bytes) != bytes) {
+    std::ignore = grid::read_named_text(bytes, file.string(), grid::physics_without_limits);
+  }
   if (!grid::is_mat_file(bytes)) {
     return bytes;
   }

@@ -17,41 +17,27 @@ namespace {
 
 constexpr std::string_view separators = ",;\t|";
 constexpr std::size_t most_title_rows = 100;
-constexpr std::size_t most_columns = 16384;
 /// Any other column, such as a unit or a quality flag, could change what the row means.
 constexpr std::array<std::string_view, 8> remark_columns = {"comment", "comments", "description", "name",
                                                             "note",    "notes",    "remark",      "remarks"};
-
-std::string_view trimmed(std::string_view cell) {
-  constexpr std::string_view no_break_space = "\xC2\xA0";
-  while (cell.starts_with(' ') || cell.starts_with('\t') || cell.starts_with(no_break_space)) {
-    cell.remove_prefix(cell.starts_with(no_break_space) ? no_break_space.size() : 1);
-  }
-  while (cell.ends_with(' ') || cell.ends_with('\t') || cell.ends_with(no_break_space)) {
-    cell.remove_suffix(cell.ends_with(no_break_space) ? no_break_space.size() : 1);
-  }
-  return cell;
-}
-
-/// Tells most cells apart from those that need trimming or unquoting by one look at each end.
-constexpr bool is_bare(std::string_view cell) {
-  const auto is_plain = [](unsigned char letter) { return letter > '"' && letter < 0x80; };
-  return cell.empty() || (is_plain(cell.front()) && is_plain(cell.back()));
-}
 
 /// Whether a line has three cells or more, among them a table's name and a number, whatever its separator, its quotes
 /// and the order of its columns.
 bool reads_as_data(std::string_view line) {
   std::size_t cells = 0;
   bool has_table = false;
+  bool has_further_table = false;
   bool has_number = false;
   for (const absl::string_view piece : absl::StrSplit(std::string(line), absl::ByAnyChar(",;\t|\""))) {
     const std::string_view cell = trimmed(without_byte_order_mark({piece.data(), piece.size()}));
     cells += cell.empty() ? 0 : 1;
-    has_table = has_table || table_named(cell);
+    if (const std::optional<Table> table = table_named(cell)) {
+      (*table <= Table::dcline ? has_table : has_further_table) = true;
+    }
     has_number = has_number || parse_number(cell);
   }
-  return cells >= 3 && has_table && has_number;
+  // Words such as "load" are common in titles.
+  return has_number && ((cells >= 3 && has_table) || (cells >= 4 && has_further_table));
 }
 
 /// Of the lines of `text` that read as data, the one after `skipped` others. They count from 0.
@@ -70,7 +56,7 @@ std::optional<std::size_t> find_data_line(std::string_view text, std::size_t ski
 }  // namespace
 
 CsvReader::CsvReader(std::string_view text, std::string_view file_name, std::initializer_list<std::string_view> columns)
-    : file_name_(file_name), columns_(columns), places_(columns.size()) {
+    : CsvRows({}, file_name), columns_(columns), places_(columns.size()) {
   try {
     text_ = plain_text(text, file_name);
     require_header();
@@ -101,17 +87,10 @@ void CsvReader::require_header() {
   }
 }
 
-void CsvReader::rewind() {
-  offset_ = 0;
-  next_line_ = 1;
-}
-
 bool CsvReader::find_header(std::vector<std::string_view>& closest_missing) {
   for (const char separator : separators) {
-    separator_ = separator;
-    ends_cell_ = {};
-    ends_cell_[separator] = ends_cell_['\n'] = ends_cell_['\r'] = true;
-    rewind();
+    use_separator(separator);
+    move_to(0, 1);
     while (next_line_ <= most_title_rows && offset_ < text_.size()) {
       read_row();
       std::vector<std::string_view> missing;
@@ -153,13 +132,15 @@ void CsvReader::check_title_rows() {
   if (const auto line = find_data_line(text_.substr(0, row_offset_), 0)) {
     reject(file_name_, *line + 1, cause + "; files that are joined need the same separator and columns");
   }
-  // A row whose table is misspelt.
+  // A row whose table is misspelt, or whose element is a name.
   const std::size_t element = std::ranges::find(columns_, "element") - columns_.begin();
-  rewind();
+  move_to(0, 1);
   for (read_row(); row_line_ < header_line; read_row()) {
     const bool filled =
         std::ranges::all_of(places_, [&](auto place) { return place < cells_.size() && !cells_[place].empty(); });
-    if (filled && parse_number(absl::StrReplaceAll(std::string(text(element)), {{",", "."}}))) {
+    const bool has_table =
+        filled && std::ranges::any_of(places_, [&](auto at) { return table_named(cells_[at]).has_value(); });
+    if (has_table || (filled && parse_number(absl::StrReplaceAll(std::string(text(element)), {{",", "."}})))) {
       fail(cause);
     }
   }
@@ -175,64 +156,6 @@ void CsvReader::check_quoted_lines() const {
   }
 }
 
-std::string_view CsvReader::read_quoted_cell() {
-  const std::size_t start = ++offset_;
-  std::string* unescaped = nullptr;
-  for (std::size_t piece = start; offset_ < text_.size(); ++offset_) {
-    next_line_ += text_[offset_] == '\n' ? 1 : 0;
-    quotes_line_end_ = quotes_line_end_ || text_[offset_] == '\n' || text_[offset_] == '\r';
-    if (text_[offset_] != '"') {
-      continue;
-    }
-    if (!text_.substr(offset_).starts_with("\"\"")) {
-      const std::string_view rest = text_.substr(piece, offset_++ - piece);
-      return unescaped == nullptr ? rest : unescaped->append(rest);
-    }
-    unescaped = unescaped == nullptr ? &unescaped_.emplace_back() : unescaped;
-    unescaped->append(text_.substr(piece, ++offset_ - piece));
-    piece = offset_ + 1;
-  }
-  open_quote_ = true;
-  return {};
-}
-
-std::string_view CsvReader::read_plain_cell() {
-  const char* const start = text_.data() + offset_;
-  const char* const end =
-      std::find_if(start, text_.data() + text_.size(), [this](unsigned char letter) { return ends_cell_[letter]; });
-  offset_ += end - start;
-  return {start, end};
-}
-
-std::string_view CsvReader::unwrap(std::string_view cell) {
-  cell = trimmed(cell);
-  if (cell.starts_with('"')) {
-    offset_ = cell.data() - text_.data();
-    cell = trimmed(read_quoted_cell());
-    open_quote_ |= !trimmed(read_plain_cell()).empty();
-  }
-  return cell;
-}
-
-void CsvReader::read_row() {
-  cells_.clear();
-  unescaped_.clear();
-  open_quote_ = false;
-  quotes_line_end_ = false;
-  row_offset_ = offset_;
-  row_line_ = next_line_++;
-  char stop = 0;
-  do {
-    const std::string_view cell = read_plain_cell();
-    if (cells_.size() == most_columns) {
-      fail(fmt::format("the row has more than {} cells", most_columns));
-    }
-    cells_.push_back(is_bare(cell) ? cell : unwrap(cell));
-    stop = offset_ < text_.size() ? text_[offset_++] : '\n';
-  } while (stop == separator_);
-  offset_ += stop == '\r' && text_.substr(offset_).starts_with('\n') ? 1 : 0;
-}
-
 bool CsvReader::row_is_header() const {
   for (std::size_t column = 0; column < columns_.size(); ++column) {
     if (!is_word(text(column), columns_[column])) {
@@ -245,9 +168,7 @@ bool CsvReader::row_is_header() const {
 bool CsvReader::next() {
   while (offset_ < text_.size()) {
     read_row();
-    if (open_quote_) {
-      fail("a quoted cell is not closed, or text follows its closing quote");
-    }
+    require_closed_quotes();
     if (quotes_line_end_) {
       check_quoted_lines();
     }
@@ -305,21 +226,6 @@ double CsvReader::number(std::size_t column) {
     fail(fmt::format("{} is {}, which is not a plain number", columns_[column], excerpt(text(column))));
   }
   return *value;
-}
-
-void CsvReader::fail(std::string_view cause) const {
-  reject(file_name_, row_line_, cause);
-}
-
-std::string csv_cell(std::string_view text) {
-  if (text.find_first_of(",\"\r\n") == std::string_view::npos) {
-    return std::string(text);
-  }
-  std::string cell = "\"";
-  for (const char letter : text) {
-    cell.append(letter == '"' ? 2 : 1, letter);
-  }
-  return cell + '"';
 }
 
 }  // namespace tieline::grid

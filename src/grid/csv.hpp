@@ -1,8 +1,6 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
-#include <deque>
 #include <initializer_list>
 #include <memory>
 #include <optional>
@@ -11,13 +9,14 @@
 #include <vector>
 
 #include "grid/csv_numbers.hpp"
+#include "grid/csv_rows.hpp"
 #include "grid/csv_splits.hpp"
 
 namespace tieline::grid {
 
 /// Reads a table as spreadsheets and energy-management systems export it: any of four separators, either decimal
 /// mark, quotes, title and blank rows, and columns in any order and letter case. Every failure throws InputError.
-class CsvReader {
+class CsvReader : public CsvRows {
  public:
   /// Finds the header, which must name all of `columns`. One of them is "element". Cells are then asked for by their
   /// position in `columns`. No line that reads as a row of data is passed over as a title or a remark.
@@ -33,7 +32,6 @@ class CsvReader {
   }
   /// The remark after this cell, if only a comma and a space part them, as they would the words of one text.
   [[nodiscard]] std::string_view run_on(std::size_t column) const;
-  [[nodiscard]] std::size_t line() const { return row_line_; }
 
   /// Without quotes and surrounding spaces; valid until `next`.
   [[nodiscard]] std::string_view text(std::size_t column) const {
@@ -42,15 +40,8 @@ class CsvReader {
   [[nodiscard]] std::int64_t integer(std::size_t column) const;
   double number(std::size_t column);
 
-  [[noreturn]] void fail(std::string_view cause) const;
-
  private:
   void require_header();
-  void rewind();
-  void read_row();
-  std::string_view read_plain_cell();
-  std::string_view read_quoted_cell();
-  std::string_view unwrap(std::string_view cell);
   [[nodiscard]] bool row_is_header() const;
   bool find_header(std::vector<std::string_view>& closest_missing);
   [[nodiscard]] bool is_known_column(std::size_t place) const;
@@ -58,27 +49,12 @@ class CsvReader {
   void check_title_rows();
   void check_quoted_lines() const;
 
-  std::string_view text_;
-  std::string_view file_name_;
   std::vector<std::string_view> columns_;
   std::vector<std::size_t> places_;  ///< Of each column within a row.
   std::vector<bool> may_hold_text_;  ///< By place.
   std::size_t first_unnamed_ = 0;
-  char separator_ = ',';
-  std::array<bool, 256> ends_cell_{};  ///< By letter.
-  std::size_t offset_ = 0;
-  std::size_t row_offset_ = 0;
-  std::size_t next_line_ = 1;
-  std::size_t row_line_ = 0;
-  bool open_quote_ = false;
-  bool quotes_line_end_ = false;
-  std::vector<std::string_view> cells_;
-  std::deque<std::string> unescaped_;  ///< Backs the cells that held doubled quotes.
   DecimalReader numbers_;
   std::optional<SplitNumbers> splits_;  ///< Where commas part the cells.
 };
-
-/// `text` as one cell, which CsvReader reads back unchanged.
-std::string csv_cell(std::string_view text);
 
 }  // namespace tieline::grid

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <cstring>
 
 #include "grid/text.hpp"
 
@@ -37,10 +38,15 @@ std::optional<std::int64_t> whole_number_with_decimals(std::string text) {
 }  // namespace
 
 std::optional<std::int64_t> parse_whole_number(std::string_view cell) {
+  const auto is_numeral = [](char letter) {
+    return absl::ascii_isdigit(letter) || std::strchr("+-.,eE", letter) != nullptr;
+  };
   std::int64_t value = 0;
   const auto [end, error] = std::from_chars(cell.data(), cell.data() + cell.size(), value);
-  return error == std::errc() && end == cell.data() + cell.size() ? value
-                                                                  : whole_number_with_decimals(std::string(cell));
+  if (error == std::errc() && end == cell.data() + cell.size()) {
+    return value;
+  }
+  return std::ranges::all_of(cell, is_numeral) ? whole_number_with_decimals(std::string(cell)) : std::nullopt;
 }
 
 std::optional<double> DecimalReader::read(std::string_view cell, std::string_view remark, std::size_t line) {

@@ -10,13 +10,16 @@
 #include <type_traits>
 
 #include "grid/fields.hpp"
+#include "grid/named_encoding.hpp"
 #include "grid/packed_numbers.hpp"
+#include "grid/schema.hpp"
 #include "proto/grid.pb.h"
 
 namespace tieline::grid {
 namespace {
 
-constexpr std::uint32_t model_format = 1;
+constexpr std::uint32_t unnamed_format = 1;
+constexpr std::uint32_t named_format = 2;
 
 using Numbers = google::protobuf::RepeatedField<double>;
 
@@ -155,12 +158,7 @@ void require_buses(const Grid& grid, const std::vector<Row>& rows, BusIndex Row:
   }
 }
 
-}  // namespace
-
-std::string encode(const Model& model) {
-  center::GridModel message;
-  message.set_format(model_format);
-  message.set_base_mva(model.grid.base_mva);
+void encode_case(const Model& model, center::GridModel& message) {
   encode_table(model.grid.buses, *message.mutable_buses());
   encode_table(model.grid.generators, *message.mutable_generators());
   encode_table(model.grid.branches, *message.mutable_branches());
@@ -171,27 +169,18 @@ std::string encode(const Model& model) {
   encode_further(model.grid.dc_terminals, dc_controls, *message.mutable_dc_controls());
   encode_further(model.grid.branches, shunts, *message.mutable_branch_shunts());
   encode_further(model.grid.ties, shunts, *message.mutable_tie_shunts());
-  for (const Outage& outage : model.outages) {
-    auto& entry = *message.add_outages();
-    entry.set_id(outage.id);
-    entry.mutable_branches()->Assign(outage.branches.begin(), outage.branches.end());
-    entry.mutable_ties()->Assign(outage.ties.begin(), outage.ties.end());
-    entry.mutable_generators()->Assign(outage.generators.begin(), outage.generators.end());
-    entry.mutable_dc_lines()->Assign(outage.dc_lines.begin(), outage.dc_lines.end());
+  for (std::int32_t bus = 0; model.grid.names && bus < std::ssize(model.grid.buses); ++bus) {
+    message.add_bus_names(std::string(name_at(model.grid, Table::bus, bus)));
   }
-  return message.SerializeAsString();
 }
 
-Model decode_model(std::string_view bytes) {
-  const auto message = parse<center::GridModel>(bytes, "model", model_format);
-  require(message.base_mva() > 0, "model");
-  Model model{.grid = {.base_mva = message.base_mva(),
-                       .buses = decode_table<Bus>(message.buses()),
-                       .generators = decode_table<Generator>(message.generators()),
-                       .branches = decode_table<Branch>(message.branches()),
-                       .ties = decode_table<HalfTie>(message.ties()),
-                       .dc_terminals = decode_table<DcTerminal>(message.dc_terminals())}};
-  Grid& grid = model.grid;
+Grid decode_case(const center::GridModel& message) {
+  Grid grid{.base_mva = message.base_mva(),
+            .buses = decode_table<Bus>(message.buses()),
+            .generators = decode_table<Generator>(message.generators()),
+            .branches = decode_table<Branch>(message.branches()),
+            .ties = decode_table<HalfTie>(message.ties()),
+            .dc_terminals = decode_table<DcTerminal>(message.dc_terminals())};
   decode_further(message.reference_ranks(), reference_rank, grid.buses);
   decode_further(message.own_halves(), own_half, grid.ties);
   decode_further(message.dc_controls(), dc_controls, grid.dc_terminals);
@@ -202,10 +191,55 @@ Model decode_model(std::string_view bytes) {
   require_buses(grid, grid.branches, &Branch::to);
   require_buses(grid, grid.ties, &HalfTie::bus);
   require_buses(grid, grid.dc_terminals, &DcTerminal::bus);
+  if (!message.bus_names().empty()) {
+    grid.names = bus_names(std::vector(message.bus_names().begin(), message.bus_names().end()));
+  }
+  return grid;
+}
+
+TableRow decode_row(const center::GridModel::Row& row, const Grid& grid) {
+  const auto table = std::ranges::find(schema(), row.table(), &TableSchema::name);
+  require(grid.equipment && table != schema().end() && std::cmp_less(row.position(), table->size(grid)) &&
+              row.position() >= 0,
+          "model");
+  return {table->table, row.position()};
+}
+
+}  // namespace
+
+std::string encode(const Model& model) {
+  center::GridModel message;
+  message.set_format(model.grid.names ? named_format : unnamed_format);
+  message.set_base_mva(model.grid.base_mva);
+  model.grid.equipment ? encode_tables(model.grid, message) : encode_case(model, message);
+  for (const Outage& outage : model.outages) {
+    auto& entry = *message.add_outages();
+    entry.set_id(outage.id);
+    entry.mutable_branches()->Assign(outage.branches.begin(), outage.branches.end());
+    entry.mutable_ties()->Assign(outage.ties.begin(), outage.ties.end());
+    entry.mutable_generators()->Assign(outage.generators.begin(), outage.generators.end());
+    entry.mutable_dc_lines()->Assign(outage.dc_lines.begin(), outage.dc_lines.end());
+    for (const auto& [table, position] : outage.further) {
+      center::GridModel::Row& row = *entry.add_further();
+      row.set_table(std::string(schema_of(table).name));
+      row.set_position(position);
+    }
+  }
+  return message.SerializeAsString();
+}
+
+Model decode_model(std::string_view bytes) {
+  const auto message = parse<center::GridModel>(bytes, "model", named_format);
+  require(message.base_mva() > 0, "model");
+  Model model{.grid = message.tables().empty() ? decode_case(message) : decode_tables(message)};
+  const Grid& grid = model.grid;
   for (const auto& entry : message.outages()) {
     model.outages.push_back(
         {entry.id(), decode_positions(entry.branches(), grid.branches), decode_positions(entry.ties(), grid.ties),
          decode_positions(entry.generators(), grid.generators), decode_positions(entry.dc_lines(), grid.dc_terminals)});
+    for (const center::GridModel::Row& row : entry.further()) {
+      model.outages.back().further.push_back(decode_row(row, grid));
+    }
   }
   return model;
 }

@@ -21,10 +21,12 @@ struct FieldInfo {
 };
 
 /// By Table.
-inline constexpr std::array<std::string_view, 4> table_names = {"bus", "gen", "branch", "dcline"};
+inline constexpr std::array<std::string_view, table_count> table_names = {
+    "bus",  "gen",   "branch",     "dcline", "tie",   "substation", "voltage_level", "transformer", "switch",
+    "load", "shunt", "shunt_step", "curve",  "limit", "tap",        "tap_step",      "scheme",      "action"};
 
 /// By Field.
-inline constexpr std::array<FieldInfo, 22> field_infos = {{
+inline constexpr std::array<FieldInfo, 35> field_infos = {{
     {Table::bus, "pd", Range::finite},
     {Table::bus, "qd", Range::finite},
     {Table::bus, "gs", Range::finite},
@@ -47,6 +49,19 @@ inline constexpr std::array<FieldInfo, 22> field_infos = {{
     {Table::dcline, "pf", Range::finite},
     {Table::dcline, "vf", Range::setpoint_or_none},
     {Table::dcline, "vt", Range::setpoint_or_none},
+    {Table::gen, "regulates", Range::status},
+    {Table::switchgear, "status", Range::status},
+    {Table::load, "p", Range::finite},
+    {Table::load, "q", Range::finite},
+    {Table::load, "status", Range::status},
+    {Table::shunt, "status", Range::status},
+    {Table::shunt, "position", Range::whole},
+    {Table::shunt, "g", Range::finite},
+    {Table::shunt, "b", Range::finite},
+    {Table::tap, "position", Range::whole},
+    {Table::limit, "value", Range::rating},
+    {Table::tie, "p", Range::finite},
+    {Table::tie, "q", Range::finite},
 }};
 
 constexpr const FieldInfo& info(Field field) {
@@ -57,21 +72,33 @@ constexpr std::string_view name(Table table) {
   return table_names[raw(table)];
 }
 
-/// As a CSV file spells it.
+/// One of a snapshot's, as a CSV file spells it.
 constexpr std::optional<Table> table_named(std::string_view cell) {
-  for (std::size_t table = 0; table < table_names.size(); ++table) {
-    if (is_word(cell, table_names[table])) {
-      return static_cast<Table>(table);
+  for (const Table table : {Table::bus, Table::gen, Table::branch, Table::dcline, Table::switchgear, Table::load,
+                            Table::shunt, Table::tap, Table::limit, Table::tie}) {
+    if (is_word(cell, name(table))) {
+      return table;
     }
   }
-  return is_word(cell, "generator") ? std::optional(Table::gen) : std::nullopt;
+  return is_word(cell, "generator") ? Table::gen : is_word(cell, "boundary") ? std::optional(Table::tie) : std::nullopt;
 }
 
-/// The to end of a tie has no tap or shift of its own.
-inline bool belongs_to_peer(const Grid& grid, Field field, std::int32_t index) {
-  return (field == Field::branch_tap || field == Field::branch_shift) && index >= grid.branches.size() &&
-         !grid.ties[index - grid.branches.size()].from_end;
+constexpr std::optional<Field> field_named(Table table, std::string_view cell) {
+  for (std::size_t field = 0; field < field_infos.size(); ++field) {
+    if (field_infos[field].table == table && is_word(cell, field_infos[field].name)) {
+      return static_cast<Field>(field);
+    }
+  }
+  return std::nullopt;
 }
+
+/// Only a named model has these.
+constexpr bool is_of_equipment(Field field) {
+  return field > Field::dcline_vt;
+}
+
+/// The to end of a tie has no tap or shift of its own, unless it ends at a named boundary.
+bool belongs_to_peer(const Grid& grid, Field field, std::int32_t index);
 
 /// Whether the grid has the end of the DC line that the field is about, and says which end it is.
 bool has_dc_end(const Grid& grid, Field field, std::int32_t index);

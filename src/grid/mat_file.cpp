@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/locale/encoding_utf.hpp>
 #include <csignal>
 #include <cstdint>
 #include <fstream>
@@ -117,6 +118,9 @@ class MatReader {
     for (const auto& [name, variable] : members(structure.beside)) {
       if (!wanted(name) || variable->class_type == MAT_C_CELL) {
         structure.passed_over[name] = content_of(*variable);
+        if (name == "bus_name" && structure.passed_over[name] == Content::text) {
+          structure.bus_names = texts_in(*variable);
+        }
       } else {
         structure.fields[name] = matrix_of(*variable, name);
       }
@@ -219,6 +223,21 @@ class MatReader {
       return cell == nullptr || cell->class_type == MAT_C_CHAR || (!is_uncounted(*cell) && cell_count(*cell) == 0);
     };
     return cells.empty() ? Content::nothing : std::ranges::all_of(cells, is_text) ? Content::text : Content::other;
+  }
+
+  /// `list` is a cell array of texts and empty cells.
+  [[nodiscard]] std::vector<std::string> texts_in(const matvar_t& list) const {
+    std::vector<std::string> texts;
+    for (const matvar_t* text : std::span(static_cast<matvar_t* const*>(list.data), cell_count(list))) {
+      const std::size_t bytes = text == nullptr || text->data == nullptr ? 0 : text->nbytes;
+      const std::size_t width = bytes == 0 ? 0 : Mat_SizeOf(text->data_type);
+      const auto as = [&]<typename Letter>(Letter /*type*/) {
+        const auto* const first = static_cast<const Letter*>(text->data);
+        return boost::locale::conv::utf_to_utf<char>(first, first + bytes / sizeof(Letter));
+      };
+      texts.push_back(width == 1 ? as(char{}) : width == 2 ? as(char16_t{}) : width == 4 ? as(char32_t{}) : "");
+    }
+    return texts;
   }
 
   [[nodiscard]] Matrix matrix_of(const matvar_t& variable, std::string_view name) const {

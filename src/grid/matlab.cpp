@@ -188,6 +188,22 @@ Content content_of(std::string_view value) {
   return content;
 }
 
+/// Of a cell array. A quote is doubled inside a text.
+std::vector<std::string> texts_in(std::string_view value) {
+  std::vector<std::string> texts;
+  for (std::size_t open = value.find_first_of("'\""), close = 0; open != none;
+       open = value.find_first_of("'\"", close + 1)) {
+    if (!texts.empty() && open == close + 1 && value[open] == value[close]) {
+      texts.back() += value[open];
+    } else {
+      texts.emplace_back();
+    }
+    close = std::min(value.find(value[open], open + 1), value.size());
+    texts.back() += value.substr(open + 1, close - open - 1);
+  }
+  return texts;
+}
+
 /// Follows the assignments to one variable, which is the function's result.
 class ScriptReader {
  public:
@@ -324,6 +340,10 @@ class ScriptReader {
         (!wanted_(field) || (field == target && value.starts_with('{') && !structure_.fields.contains(field)))) {
       Content& content = structure_.passed_over[std::string(field)];
       content = std::max(content, content_of(value));
+      if (field == "bus_name") {
+        const bool is_whole_list = field == target && content_of(value) == Content::text;
+        structure_.bus_names = is_whole_list ? texts_in(value) : std::vector<std::string>();
+      }
     } else if (field != target || field.empty()) {
       refuse_code(statement);
     } else {

@@ -28,6 +28,7 @@ struct Structure {
   std::map<std::string, Matrix, std::less<>> fields;
   std::map<std::string, Content, std::less<>> passed_over;  ///< The other fields.
   std::set<std::string, std::less<>> beside;                ///< The names of tables that are variables of their own.
+  std::vector<std::string> bus_names;
   bool closed = false;  ///< The file shows where it ends, so nothing was cut from it.
 };
 

@@ -18,14 +18,14 @@ struct CaseFile {
   std::vector<std::string> remarks;  ///< On fields that were passed over, or taken in another form.
 };
 
-/// Reads a MATPOWER version 2 case, or a center's model, which is one with its half ties in a table of their own.
+/// Reads a named model or a MATPOWER version 2 case. A center's has its half ties in a table of their own.
 /// `physics` says which limits are in use. Throws InputError, naming `file_name`, the line and the cause.
 CaseFile read_case_text(std::string_view text, std::string_view file_name, Physics physics);
 /// The same, and it also takes a MAT file. It forks to do so, and replicas never call it.
 CaseFile read_case(const std::filesystem::path& file, Physics physics);
 Grid read_matpower(std::string_view text, std::string_view file_name, Physics physics = {});
 
-/// `read_matpower` gives back exactly `grid`.
+/// `read_matpower` gives back exactly `grid`, if it was read from a MATPOWER case. It must have no equipment.
 std::string write_matpower(const Grid& grid, std::string_view comment);
 
 }  // namespace tieline::grid

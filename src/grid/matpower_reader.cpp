@@ -1,8 +1,10 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
+#include <boost/locale/encoding_utf.hpp>
 #include <cmath>
 #include <limits>
 #include <set>
@@ -10,16 +12,19 @@
 #include "base/check.hpp"
 #include "base/files.hpp"
 #include "grid/case_fields.hpp"
-#include "grid/dc_lines.hpp"
+#include "grid/csv_rows.hpp"
+#include "grid/fields.hpp"
 #include "grid/foreign_formats.hpp"
 #include "grid/mat_file.hpp"
 #include "grid/matlab.hpp"
 #include "grid/matpower.hpp"
+#include "grid/named_text.hpp"
+#include "grid/names.hpp"
 #include "grid/numbering.hpp"
 #include "grid/range.hpp"
 #include "grid/review.hpp"
 #include "grid/text.hpp"
-#include "grid/unit_limits.hpp"
+#include "grid/validation.hpp"
 
 namespace tieline::grid {
 namespace {
@@ -115,15 +120,9 @@ Bus read_bus(Row row) {
           .zone = row.integer("ZONE", 0),
           .vmax_pu = row.number_or(0, "VMAX", Range::upper_limit),
           .vmin_pu = row.number_or(0, "VMIN", Range::lower_limit)};
-  if (bus.vmin_pu > bus.vmax_pu && bus.vmax_pu != 0 && bus.type != BusType::isolated) {
-    row.fail("VMIN is above VMAX");
-  }
   // Exports give dead buses 0 pu, from which no iteration can start.
   bus.vm_pu = bus.vm_pu == 0 ? 1 : bus.vm_pu;
-  // As the reference, a huge angle would round away the differences that are added to it.
-  if (constexpr double largest_deg = 1e6; std::abs(bus.va_deg) > largest_deg) {
-    bus.va_deg = std::remainder(bus.va_deg, 360);
-  }
+  bus.va_deg = usable_angle_deg(bus.va_deg);
   return bus;
 }
 
@@ -173,9 +172,6 @@ HalfTie read_tie(Row row, Numbering& buses) {
   }
   if (tie.own_half && !tie.circuit.has_only_charging()) {
     row.fail("BR_G, BR_G_ASYM and BR_B_ASYM are those of a whole tie, and must be 0 with OWN_HALF");
-  }
-  if (!tie.from_end && (tie.circuit.tap != 1 || tie.circuit.shift_deg != 0)) {
-    row.fail("TAP and SHIFT belong to the center at the tie's from end, and must be 0 here");
   }
   return tie;
 }
@@ -236,10 +232,11 @@ class CaseReader {
 
   CaseFile read(Physics physics) {
     CaseFile file{.grid = read_grid(), .closed = structure_.closed};
-    if (const auto found = find_contradiction(file.grid, physics)) {
-      check(found->table == Table::gen, "a DC terminal is judged with its row");
-      rows("gen")[found->position].fail(found->cause);
+    if (const std::optional<Flaw> flaw = find_flaw(file.grid, physics)) {
+      row_of(flaw->row).fail(flaw->cause);
     }
+    std::ranges::sort(file.grid.ties, {}, &HalfTie::id);
+    read_bus_names(file);
     for (const auto& [field, matrix] : fields_) {
       refuse_unless_read(field, matrix);
       file.tables.insert(field);
@@ -247,13 +244,42 @@ class CaseReader {
     judge_passed_over(file);
     judge_tables_beside(file);
     add_remark(file.remarks, "Buses whose loads depend on the voltage in pandapower, and are taken as constant power",
-               voltage_dependent_loads(file.grid));
+               voltage_dependent_loads(file.grid), file.grid);
     add_remark(file.remarks, "Reference buses whose angle is not kept, since their island has an earlier one",
-               further_references(file.grid));
+               further_references(file.grid), file.grid);
     return file;
   }
 
  private:
+  [[nodiscard]] Row row_of(TableRow row) const {
+    if (row.table != Table::dcline) {
+      return rows(name(row.table))[row.position];
+    }
+    const std::vector<Row> lines = rows("dcline");
+    return row.position < 2 * lines.size() ? lines[row.position / 2]
+                                           : rows("dc_terminal")[row.position - 2 * lines.size()];
+  }
+
+  /// MATPOWER's power flow reads no name, so none is a reason to refuse a case.
+  void read_bus_names(CaseFile& file) const {
+    std::vector<std::string> names = structure_.bus_names;
+    if (names.size() != file.grid.buses.size()) {
+      if (const auto found = structure_.passed_over.find("bus_name");
+          found != structure_.passed_over.end() && found->second != Content::nothing) {
+        file.remarks.emplace_back("bus_name is passed over, since it is not a list of one text for each bus");
+      }
+      return;
+    }
+    for (std::string& name : names) {
+      std::erase_if(name, [](unsigned char letter) { return letter < ' ' || letter == 0x7f; });
+      // The conversion drops whatever is not UTF-8. A client has put U+FFFD in its place, and must get the same model.
+      absl::StrReplaceAll({{"\xEF\xBF\xBD", ""}}, &name);
+      using boost::locale::conv::utf_to_utf;
+      name = trimmed(utf_to_utf<char>(std::string(trimmed(utf_to_utf<char>(name)).substr(0, longest_name))));
+    }
+    file.grid.names = bus_names(names);
+  }
+
   /// A cell array may hold names, but no table that has an effect.
   void judge_passed_over(CaseFile& file) const {
     std::vector<std::string_view> unknown;
@@ -332,8 +358,8 @@ class CaseReader {
       grid.buses.push_back(read_bus(row));
     }
     Numbering buses(grid, Table::bus);
-    if (const auto twin = buses.repeated()) {
-      rows("bus")[*twin].fail(fmt::format("an earlier bus has the number {} too", grid.buses[*twin].number));
+    if (const std::optional<Flaw> flaw = find_flaw(grid, {})) {  // Or other rows would seem to name no bus.
+      row_of(flaw->row).fail(flaw->cause);
     }
     for (const Row& row : rows("gen")) {
       grid.generators.push_back(read_generator(row, buses));
@@ -344,11 +370,15 @@ class CaseReader {
     }
     renumber(grid.branches, "branch_id");
     read_branch_shunts(grid);
-    read_ties(grid, buses);
+    for (const Row& row : rows("tie")) {
+      grid.ties.push_back(read_tie(row, buses));
+    }
     for (const Row& row : rows("dcline")) {
       std::ranges::copy(read_dc_line(row, buses), std::back_inserter(grid.dc_terminals));
     }
-    read_dc_terminals(grid, buses);
+    for (const Row& row : rows("dc_terminal")) {
+      grid.dc_terminals.push_back(read_dc_terminal(row, buses));
+    }
     for (Row row : rows("reference_rank")) {
       Bus& bus = grid.buses[row.bus("BUS", buses)];
       bus.reference_rank = row.integer("RANK", 0);
@@ -410,33 +440,6 @@ class CaseReader {
     }
   }
 
-  void read_dc_terminals(Grid& grid, Numbering& buses) const {
-    const std::vector<Row> listed = rows("dc_terminal");
-    for (const Row& row : listed) {
-      grid.dc_terminals.push_back(read_dc_terminal(row, buses));
-    }
-    const std::size_t first = grid.dc_terminals.size() - listed.size();
-    for (std::size_t index = 0; index < listed.size(); ++index) {
-      if (const auto problem = dc_line_problem(grid, static_cast<std::int32_t>(first + index))) {
-        listed[index].fail(*problem);
-      }
-    }
-  }
-
-  void read_ties(Grid& grid, Numbering& buses) const {
-    std::set<TieId> taken;
-    for (const Row& row : rows("tie")) {
-      if (const TieId id = grid.ties.emplace_back(read_tie(row, buses)).id; !taken.insert(id).second) {
-        row.fail(fmt::format("an earlier tie has the TIE_ID {} too", raw(id)));
-      }
-    }
-    if (const auto twin = Numbering(grid, Table::branch).repeated()) {
-      rows("tie")[*twin - grid.branches.size()].fail(
-          fmt::format("BRANCH_ID {} names another branch or tie already", number_at(grid, Table::branch, *twin)));
-    }
-    std::ranges::sort(grid.ties, {}, &HalfTie::id);
-  }
-
   std::string_view file_name_;
   const Structure& structure_;
   const std::map<std::string, Matrix, std::less<>>& fields_;
@@ -461,6 +464,9 @@ void refuse_lone_heading(std::string_view text, std::string_view file_name, cons
 }  // namespace
 
 CaseFile read_case_text(std::string_view text, std::string_view file_name, Physics physics) {
+  if (is_named_text(text)) {
+    return {.grid = read_named_text(text, file_name, physics), .closed = true};
+  }
   try {
     const Structure structure = read_structure(text, file_name, is_wanted);
     CaseFile file = CaseReader(structure, file_name).read(physics);

@@ -1,19 +1,28 @@
+#include <absl/strings/str_replace.h>
 #include <fmt/compile.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 
 #include "grid/case_fields.hpp"
 #include "grid/dc_lines.hpp"
 #include "grid/matpower.hpp"
+#include "grid/names.hpp"
 
 namespace tieline::grid {
 namespace {
 
 class CaseWriter {
  public:
-  explicit CaseWriter(const Grid& grid) : grid_(grid) {}
+  explicit CaseWriter(const Grid& grid) : grid_(grid) {
+    for (const Generator& unit : grid.generators) {
+      if (unit.regulates && unit.in_service) {
+        setpoints_pu_.try_emplace(unit.bus, unit.vg_pu);
+      }
+    }
+  }
 
   std::string write(std::string_view comment) {
     fmt::format_to(out(), "function mpc = tieline_case\n");
@@ -53,6 +62,7 @@ class CaseWriter {
         table(field, "One admittance for each branch", values);
       }
     }
+    bus_names();
     numbers("gen_id", grid_.generators);
     numbers("branch_id", grid_.branches);
     table("bus", "BUS_I BUS_TYPE PD QD GS BS BUS_AREA VM VA BASE_KV ZONE VMAX VMIN", grid_.buses);
@@ -78,7 +88,13 @@ class CaseWriter {
           bus.base_kv, bus.zone, bus.vmax_pu, bus.vmin_pu);
   }
 
-  void row(const Generator& unit) {
+  void row(Generator unit) {
+    // MATPOWER lets every unit of a PV bus regulate, and its programs differ on which one gives the setpoint.
+    if (!unit.regulates && grid_.buses[unit.bus].type != BusType::pq) {
+      const auto setpoint = setpoints_pu_.find(unit.bus);
+      unit.vg_pu = setpoint != setpoints_pu_.end() ? setpoint->second : grid_.buses[unit.bus].vm_pu;
+      unit.qmin_mvar = unit.qmax_mvar = unit.qg_mvar;
+    }
     cells(number(unit.bus), unit.pg_mw, unit.qg_mvar, unit.qmax_mvar, unit.qmin_mvar, unit.vg_pu, grid_.base_mva,
           unit.in_service, unit.pmax_mw, unit.pmin_mw);
     cells(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);  // Version 2 has these columns, and MATPOWER's savecase needs them.
@@ -125,6 +141,18 @@ class CaseWriter {
     text_.append(std::string_view("];\n"));
   }
 
+  void bus_names() {
+    if (!grid_.names) {
+      return;
+    }
+    fmt::format_to(out(), "\nmpc.bus_name = {{\n");
+    for (BusIndex bus = 0; bus < std::ssize(grid_.buses); ++bus) {
+      fmt::format_to(out(), "\t'{}';\n",
+                     absl::StrReplaceAll(std::string(name_at(grid_, Table::bus, bus)), {{"'", "''"}}));
+    }
+    fmt::format_to(out(), "}};\n");
+  }
+
   template <typename Element>
   void numbers(std::string_view name, const std::vector<Element>& elements) {
     const auto written = elements | std::views::transform(&Element::element);
@@ -137,6 +165,7 @@ class CaseWriter {
   bool has_own_halves_ = std::ranges::any_of(grid_.ties, &HalfTie::own_half);
   bool has_tie_shunts_ = !std::ranges::all_of(grid_.ties, &Circuit::has_only_charging, &HalfTie::circuit);
   bool has_dc_controls_ = has_dc_controls(grid_);
+  std::map<BusIndex, double> setpoints_pu_;
   fmt::memory_buffer text_;
 };
 

@@ -5,6 +5,8 @@
 #include <array>
 #include <complex>
 #include <cstdint>
+#include <limits>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -14,6 +16,30 @@ namespace tieline::grid {
 
 /// A position in a `buses` vector. Users see `Bus::number` instead.
 using BusIndex = std::int32_t;
+
+/// The tables of a model. Positions in `branch` run over a grid's branches followed by its ties, and a DC line's is
+/// that of its first terminal. A MATPOWER case has no table after `tie`.
+enum class Table : std::uint8_t {
+  bus,
+  gen,
+  branch,
+  dcline,
+  tie,
+  substation,
+  voltage_level,
+  transformer,
+  switchgear,
+  load,
+  shunt,
+  shunt_step,
+  curve,
+  limit,
+  tap,
+  tap_step,
+  scheme,
+  action,
+};
+inline constexpr std::size_t table_count = raw(Table::action) + 1;
 
 enum class BusType { pq = 1, pv = 2, reference = 3, isolated = 4 };
 
@@ -33,6 +59,8 @@ struct Bus {
   double vmin_pu = 0.9;
   /// Of several reference buses in one island, the lowest rank gives the angle. Centers cannot compare their rows.
   std::int32_t reference_rank = 0;
+  bool hidden = false;           ///< No equipment, such as a transformer's star point. Its going dark is no islanding.
+  double impedance_load_mw = 0;  ///< Not stored. The part of `gs_mw` that the topology step has made of loads.
 
   bool operator==(const Bus&) const = default;
 };
@@ -49,6 +77,7 @@ struct Generator {
   bool in_service = true;
   double pmax_mw = 0;
   double pmin_mw = 0;
+  bool regulates = true;  ///< If not, it keeps `qg_mvar` on any type of bus.
 
   bool operator==(const Generator&) const = default;
 };
@@ -74,6 +103,7 @@ struct Circuit {
   double g_pu = 0;       ///< Iron losses, which the ends share as they do the charging.
   double g_asym_pu = 0;  ///< What the to end has more, also counted double.
   double b_asym_pu = 0;
+  bool is_switch = false;  ///< Not stored. The topology step has kept a switch as this branch.
 
   [[nodiscard]] std::complex<double> shunt_pu(bool at_from_end) const {
     return {(g_pu + (at_from_end ? 0 : g_asym_pu)) / 2, (b_pu + (at_from_end ? 0 : b_asym_pu)) / 2};
@@ -137,6 +167,21 @@ struct DcTerminal {
   bool operator==(const DcTerminal&) const = default;
 };
 
+enum class FlowUnit : std::uint8_t { mva, ampere, mw };
+
+/// The flow at one end of a branch may stay at `value` or below for `duration_s`.
+struct FlowLimit {
+  std::int32_t element = 0;
+  std::int32_t branch = 0;  ///< A position in Table::branch.
+  bool at_to_end = false;   ///< A half tie is judged at its bus alone, which counts as its from end.
+  FlowUnit unit = FlowUnit::mva;
+  double value = 0;  ///< 0 or infinite for none.
+  double duration_s = std::numeric_limits<double>::infinity();
+};
+
+struct Equipment;
+struct Names;
+
 /// A whole study case, which has no `ties`, or one center's part of it.
 struct Grid {
   double base_mva = 100;
@@ -145,7 +190,18 @@ struct Grid {
   std::vector<Branch> branches;
   std::vector<HalfTie> ties;  ///< In order of `id`.
   std::vector<DcTerminal> dc_terminals;
-  double working_base_mva = 100;  ///< Not stored. The solver sets it to the base that it works on.
+  double working_base_mva = 100;       ///< Not stored. The solver sets it to the base that it works on.
+  std::vector<FlowLimit> limits;       ///< They hold beside the circuits' ratings.
+  std::shared_ptr<const Names> names;  ///< Null if nothing has a name.
+  /// Only in a named model, whose `buses` are nodes. The solver is given what grid/topology.hpp makes of it.
+  std::shared_ptr<const Equipment> equipment;
+};
+
+struct TableRow {
+  Table table = Table::bus;
+  std::int32_t position = 0;
+
+  bool operator==(const TableRow&) const = default;
 };
 
 /// Elements that are lost together, as positions in a Grid's vectors.
@@ -155,6 +211,7 @@ struct Outage {
   std::vector<std::int32_t> ties;
   std::vector<std::int32_t> generators;
   std::vector<std::int32_t> dc_lines;  ///< Each by its first terminal.
+  std::vector<TableRow> further;       ///< In a named model: busbars, switches, loads, shunts and schemes.
 };
 
 /// What a center registers as one model version.

@@ -3,9 +3,14 @@
 #include <algorithm>
 #include <string>
 
+#include "grid/schema.hpp"
+
 namespace tieline::grid {
 
 std::int32_t table_size(const Grid& grid, Table table) {
+  if (table > Table::dcline) {
+    return grid.equipment ? static_cast<std::int32_t>(schema_of(table).size(grid)) : 0;
+  }
   if (table == Table::dcline) {
     return static_cast<std::int32_t>(grid.dc_terminals.size());
   }
@@ -16,6 +21,9 @@ std::int32_t table_size(const Grid& grid, Table table) {
 }
 
 std::int64_t number_at(const Grid& grid, Table table, std::int32_t position) {
+  if (table > Table::dcline) {
+    return static_cast<std::int64_t>(schema_of(table).columns.front().get(grid, position));
+  }
   if (table == Table::dcline) {
     return grid.dc_terminals[position].element;
   }

@@ -10,10 +10,6 @@
 
 namespace tieline::grid {
 
-/// The tables that files refer to. Positions in `branch` run over a grid's branches followed by its ties.
-/// A DC line's is that of its first terminal.
-enum class Table { bus, gen, branch, dcline };
-
 std::int32_t table_size(const Grid& grid, Table table);
 /// The number by which files and results name a position.
 std::int64_t number_at(const Grid& grid, Table table, std::int32_t position);

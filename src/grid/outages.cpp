@@ -3,25 +3,49 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <boost/locale/encoding_utf.hpp>
+#include <array>
 #include <iterator>
 #include <map>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "grid/change_table.hpp"
 #include "grid/csv.hpp"
+#include "grid/equipment.hpp"
 #include "grid/fields.hpp"
+#include "grid/names.hpp"
 #include "grid/numbering.hpp"
 #include "grid/text.hpp"
+#include "grid/topology.hpp"
+#include "grid/unit_limits.hpp"
+#include "grid/validation.hpp"
 
 namespace tieline::grid {
 namespace {
 
 enum Column : std::size_t { id_column, kind_column, element_column };
 
-constexpr std::string_view branch_kind = "branch";
-constexpr std::string_view generator_kind = "generator";
-constexpr std::string_view dc_line_kind = "dcline";
+struct Kind {
+  std::string_view word;
+  Table table;
+  bool is_solved = true;
+};
+
+/// The first three are those of a MATPOWER case.
+constexpr auto kinds = std::to_array<Kind>({{"branch", Table::branch},
+                                            {"generator", Table::gen},
+                                            {"dcline", Table::dcline},
+                                            {"transformer", Table::transformer},
+                                            {"switch", Table::switchgear},
+                                            {"busbar", Table::bus},
+                                            {"load", Table::load, false},
+                                            {"shunt", Table::shunt, false},
+                                            {"scheme", Table::scheme, false}});
+
+const Kind& kind_of(Table table) {
+  return *std::ranges::find(kinds, table, &Kind::table);
+}
+
 constexpr std::size_t longest_id = 200;
 constexpr std::size_t most_elements = 1000;
 
@@ -30,9 +54,7 @@ std::string read_id(const CsvReader& csv) {
   if (id.empty() || id.size() > longest_id) {
     csv.fail(fmt::format("an outage needs an id of 1 to {} bytes", longest_id));
   }
-  const bool has_control = std::ranges::any_of(id, [](unsigned char letter) { return letter < ' ' || letter == 0x7f; });
-  // The conversion drops whatever is not UTF-8.
-  if (has_control || boost::locale::conv::utf_to_utf<char>(id) != id) {
+  if (!is_one_line(id)) {
     csv.fail(fmt::format("the id {} is not one line of UTF-8 text; save the file as UTF-8", excerpt(id)));
   }
   return id;
@@ -43,67 +65,107 @@ std::string_view number_in(std::string_view id) {
   return id.substr(id.find_last_not_of("0123456789") + 1);
 }
 
-void add_once(std::vector<std::int32_t>& positions, std::int32_t position) {
-  if (std::ranges::find(positions, position) == positions.end()) {
-    positions.push_back(position);
+template <typename Item>
+void add_once(std::vector<Item>& items, Item item) {
+  if (std::ranges::find(items, item) == items.end()) {
+    items.push_back(item);
   }
 }
 
 /// Gathers the rows of a list, in either format.
 class ListBuilder {
  public:
-  ListBuilder(const Grid& grid, std::string_view file_name)
-      : grid_(grid),
-        file_name_(file_name),
-        generators_(grid, Table::gen),
-        branches_(grid, Table::branch),
-        dc_lines_(grid, Table::dcline) {}
+  ListBuilder(const Grid& grid, std::string_view file_name) : grid_(grid), file_name_(file_name), finder_(grid) {
+    if (grid.equipment) {
+      for (std::int32_t position = 0; position < table_size(grid, Table::branch); ++position) {
+        const auto tie = position - std::ssize(grid.branches);
+        const std::int32_t transformer =
+            tie < 0 ? grid.equipment->branches[position].transformer : grid.equipment->ties[tie].transformer;
+        if (transformer != no_row) {
+          windings_[transformer].push_back(position);
+        }
+      }
+    }
+  }
 
-  void add(std::size_t line, std::string id, const ListedElement& element) {
+  void add(std::size_t line, std::string id, const Kind& kind, std::string_view element) {
     const auto [entry, is_new] = by_id_.try_emplace(std::move(id), outages_.size());
     Outage& outage = is_new ? outages_.emplace_back(Outage{.id = entry->first}) : outages_[entry->second];
-    const bool is_branch = element.kind == branch_kind;
-    const bool is_dc_line = element.kind == dc_line_kind;
-    const auto position = (is_branch ? branches_ : is_dc_line ? dc_lines_ : generators_).find(element.number);
-    if (!position) {
-      reject(file_name_, line, fmt::format("the model has no {} {}", element.kind, element.number));
+    const TableRow row = find(line, kind, element);
+    if (!kind.is_solved) {
+      reject(file_name_, line,
+             fmt::format("Tieline does not solve the outage of {}; name the switch that opens, if it has one",
+                         designation(grid_, row.table, row.position)));
     }
-    const auto branch_count = static_cast<std::int32_t>(grid_.branches.size());
-    if (is_branch && *position >= branch_count) {
-      add_once(outage.ties, *position - branch_count);
+    if (row.table == Table::transformer) {
+      for (const std::int32_t winding : windings_[row.position]) {
+        add(outage, {Table::branch, winding});
+      }
     } else {
-      add_once(is_branch ? outage.branches : is_dc_line ? outage.dc_lines : outage.generators, *position);
+      add(outage, row);
     }
-    if (outage.branches.size() + outage.ties.size() + outage.generators.size() + outage.dc_lines.size() >
-        most_elements) {
+    const std::size_t count = outage.branches.size() + outage.ties.size() + outage.generators.size() +
+                              outage.dc_lines.size() + outage.further.size();
+    if (count > most_elements) {
       reject(file_name_, line, fmt::format("the outage '{}' has more than {} elements", outage.id, most_elements));
     }
   }
 
-  std::vector<Outage> take() { return std::move(outages_); }
+  std::vector<Outage> take() {
+    // A switch that stays a branch may now stand between a unit and the bus that it regulates.
+    if (std::ranges::any_of(outages_, [](const Outage& outage) { return !outage.further.empty(); })) {
+      const Grid stated = with_readings(with_retained_switches(grid_, outages_), {});
+      if (const std::optional<Flaw> flaw = find_flaw_in_state(stated, physics_without_limits)) {
+        reject(file_name_, 0, "with the switches that these outages open, " + describe(*flaw, grid_));
+      }
+    }
+    return std::move(outages_);
+  }
 
  private:
+  TableRow find(std::size_t line, const Kind& kind, std::string_view element) {
+    TableRow row{kind.table};
+    std::optional<std::int32_t> position = finder_.find(row.table, element);
+    if (!position && row.table == Table::branch && !parse_whole_number(element)) {
+      row.table = Table::transformer;
+      position = finder_.find(row.table, element);
+    }
+    if (!position || (row.table == Table::transformer && !windings_.contains(*position))) {
+      reject(file_name_, line, finder_.why_not(kind.table, element, kind.word));
+    }
+    return {row.table, *position};
+  }
+
+  void add(Outage& outage, TableRow row) const {
+    const auto branch_count = static_cast<std::int32_t>(grid_.branches.size());
+    if (row.table == Table::branch && row.position >= branch_count) {
+      add_once(outage.ties, row.position - branch_count);
+    } else if (row.table == Table::branch) {
+      add_once(outage.branches, row.position);
+    } else if (row.table == Table::gen || row.table == Table::dcline) {
+      add_once(row.table == Table::gen ? outage.generators : outage.dc_lines, row.position);
+    } else {
+      add_once(outage.further, row);
+    }
+  }
+
   const Grid& grid_;
   std::string_view file_name_;
-  Numbering generators_;
-  Numbering branches_;
-  Numbering dc_lines_;
+  RowFinder finder_;
+  std::map<std::int32_t, std::vector<std::int32_t>> windings_;  ///< By transformer.
   std::vector<Outage> outages_;
   std::unordered_map<std::string, std::size_t> by_id_;
 };
 
-std::string_view read_kind(const CsvReader& csv) {
-  const std::string_view kind = csv.text(kind_column);
-  if (is_word(kind, branch_kind)) {
-    return branch_kind;
+const Kind& read_kind(const CsvReader& csv, const Grid& grid) {
+  const std::string_view cell = is_word(csv.text(kind_column), "gen") ? "generator" : csv.text(kind_column);
+  const std::span known = std::span(kinds).first(grid.equipment ? kinds.size() : 3);
+  const auto kind = std::ranges::find_if(known, [&](const Kind& each) { return is_word(cell, each.word); });
+  if (kind == known.end()) {
+    csv.fail(fmt::format("kind is {}; it must be branch, generator{} or dcline", excerpt(cell),
+                         grid.equipment ? ", transformer, switch, busbar" : ""));
   }
-  if (is_word(kind, dc_line_kind)) {
-    return dc_line_kind;
-  }
-  if (!is_word(kind, generator_kind) && !is_word(kind, "gen")) {
-    csv.fail(fmt::format("kind is {}; it must be branch, generator or dcline", excerpt(kind)));
-  }
-  return generator_kind;
+  return *kind;
 }
 
 /// A file that stops after the letters "end" may have been cut inside an id.
@@ -161,15 +223,21 @@ OutageList read_csv_list(std::string_view text, std::string_view file_name, cons
       continue;
     }
     std::string id = ids.read();
-    const ListedElement element{read_kind(csv), csv.integer(element_column)};
-    builder.add(csv.line(), std::move(id), element);
+    const Kind& kind = read_kind(csv, grid);
+    const std::string_view element = csv.text(element_column);
+    builder.add(csv.line(), std::move(id), kind, element);
     list.last_line = csv.line();
     if (csv.ends_file(id_column)) {
       list.rival_ending = ids.rival();
     } else if (csv.ends_file(element_column)) {
-      list.unended = element;
-      const auto longer = longer_number(grid, table_named(element.kind).value(), element.number);
-      list.rival_ending = longer && !ids.confirms_element() ? fmt::format("{} {}", element.kind, *longer) : "";
+      if (const std::optional<std::int64_t> number = parse_whole_number(element)) {
+        list.unended = {kind.word, *number};
+        const auto longer = longer_number(grid, kind.table, *number);
+        list.rival_ending = longer && !ids.confirms_element() ? fmt::format("{} {}", kind.word, *longer) : "";
+      }
+      if (const auto longer = longer_name(grid, kind.table, element); longer && csv.text(id_column) != element) {
+        list.rival_ending = fmt::format("{} {}", kind.word, excerpt(*longer));
+      }
     }
   }
   list.outages = builder.take();
@@ -185,10 +253,13 @@ std::vector<ListedElement> elements_of(const Outage& outage, const Grid& grid) {
       elements.push_back({kind, table[position].element});
     }
   };
-  add(branch_kind, outage.branches, grid.branches);
-  add(branch_kind, outage.ties, grid.ties);
-  add(generator_kind, outage.generators, grid.generators);
-  add(dc_line_kind, outage.dc_lines, grid.dc_terminals);
+  add(kind_of(Table::branch).word, outage.branches, grid.branches);
+  add(kind_of(Table::branch).word, outage.ties, grid.ties);
+  add(kind_of(Table::gen).word, outage.generators, grid.generators);
+  add(kind_of(Table::dcline).word, outage.dc_lines, grid.dc_terminals);
+  for (const auto& [table, position] : outage.further) {
+    elements.push_back({kind_of(table).word, number_at(grid, table, position)});
+  }
   return elements;
 }
 
@@ -198,7 +269,7 @@ OutageList read_outage_list(std::string_view text, std::string_view file_name, c
   }
   ListBuilder builder(grid, file_name);
   for (const ChangeRow& row : read_change_table(text, file_name)) {
-    builder.add(row.line, row.label, {row.is_branch ? branch_kind : generator_kind, row.element});
+    builder.add(row.line, row.label, kind_of(row.is_branch ? Table::branch : Table::gen), std::to_string(row.element));
   }
   return {.outages = builder.take(), .closed = true};
 }
@@ -240,22 +311,44 @@ std::string write_outages(std::span<const Outage> outages, const Grid& grid) {
 std::vector<Outage> all_single_outages(const Grid& grid) {
   std::vector<Outage> outages;
   outages.reserve(grid.branches.size() + grid.ties.size() + grid.generators.size());
-  for (std::int32_t i = 0; i < grid.branches.size(); ++i) {
-    outages.push_back({.id = fmt::format("branch-{}", grid.branches[i].element), .branches = {i}});
+  std::unordered_set<std::string> taken;
+  // Names are unique only within their table.
+  const auto add = [&](Table table, std::int32_t position) -> Outage& {
+    std::string id(name_at(grid, table, position));
+    const std::string_view kind = kind_of(table).word;
+    const auto is_numbered = [&](const Kind& other) { return id.starts_with(fmt::format("{}-", other.word)); };
+    if (id.empty() || std::ranges::any_of(kinds, is_numbered) || !taken.insert(id).second) {
+      id = fmt::format("{}-{}", kind, number_at(grid, table, position));
+    }
+    return outages.emplace_back(std::move(id));
+  };
+  std::map<std::int32_t, std::size_t> of_transformer;
+  const auto add_branch = [&](std::int32_t position, std::int32_t transformer) -> Outage& {
+    if (transformer == no_row) {
+      return add(Table::branch, position);
+    }
+    const auto [entry, is_new] = of_transformer.try_emplace(transformer, outages.size());
+    return is_new ? add(Table::transformer, transformer) : outages[entry->second];
+  };
+  const auto branch_count = static_cast<std::int32_t>(grid.branches.size());
+  for (std::int32_t i = 0; i < branch_count; ++i) {
+    add_branch(i, grid.equipment ? grid.equipment->branches[i].transformer : no_row).branches.push_back(i);
   }
   for (std::int32_t i = 0; i < grid.ties.size(); ++i) {
-    if (grid.ties[i].from_end) {
-      outages.push_back({.id = fmt::format("branch-{}", grid.ties[i].element), .ties = {i}});
+    // A transformer is listed by the center that has its star point.
+    const std::int32_t transformer = grid.equipment ? grid.equipment->ties[i].transformer : no_row;
+    if (transformer == no_row ? grid.ties[i].from_end : grid.buses[grid.ties[i].bus].hidden) {
+      add_branch(branch_count + i, transformer).ties.push_back(i);
     }
   }
   for (std::int32_t i = 0; i < grid.generators.size(); ++i) {
-    outages.push_back({.id = fmt::format("generator-{}", grid.generators[i].element), .generators = {i}});
+    add(Table::gen, i).generators = {i};
   }
   Numbering dc_lines(grid, Table::dcline);
   for (const DcTerminal& terminal : grid.dc_terminals) {
     if (terminal.end == DcEnd::from) {
-      outages.push_back(
-          {.id = fmt::format("dcline-{}", terminal.element), .dc_lines = {dc_lines.find(terminal.element).value()}});
+      const std::int32_t first = dc_lines.find(terminal.element).value();
+      add(Table::dcline, first).dc_lines = {first};
     }
   }
   return outages;

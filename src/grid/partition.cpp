@@ -10,7 +10,9 @@
 #include <stdexcept>
 
 #include "base/check.hpp"
+#include "grid/equipment.hpp"
 #include "grid/split.hpp"
+#include "grid/topology.hpp"
 
 namespace tieline::grid {
 namespace {
@@ -205,9 +207,95 @@ void fill_empty_parts(const Groups& groups, int areas, std::vector<idx_t>& parts
   }
 }
 
+/// One node of each element, such that a center which has them all holds the outage.
+std::vector<BusIndex> anchors_of(const Outage& outage, const Grid& whole) {
+  std::vector<BusIndex> nodes;
+  for (const auto& [table, position] : outage.further) {
+    nodes.push_back(table == Table::bus ? position : whole.equipment->switches[position].from);
+  }
+  for (const std::int32_t branch : outage.branches) {
+    nodes.push_back(whole.branches[branch].from);
+  }
+  for (const std::int32_t unit : outage.generators) {
+    nodes.push_back(whole.generators[unit].bus);
+  }
+  for (const std::int32_t line : outage.dc_lines) {
+    nodes.push_back(whole.dc_terminals[line].bus);
+  }
+  return nodes;
+}
+
+/// The nodes that no border may part: those of one substation, of a switch or of a transformer with a table of taps or
+/// three windings, and a device with what it watches.
+Topology inseparable_nodes(const Grid& whole, std::span<const Outage> outages) {
+  const Equipment& equipment = *whole.equipment;
+  std::vector<NodePair> links;
+  const auto join = [&](BusIndex bus, BusIndex other) {
+    if (bus != no_row && other != no_row) {
+      links.emplace_back(bus, other);
+    }
+  };
+  std::map<std::pair<Table, std::int32_t>, BusIndex> first_nodes;
+  const auto join_group = [&](Table table, std::int32_t group, BusIndex bus) {
+    if (group != no_row) {
+      join(bus, first_nodes.try_emplace({table, group}, bus).first->second);
+    }
+  };
+  for (BusIndex node = 0; node < std::ssize(whole.buses); ++node) {
+    if (const std::int32_t level = equipment.nodes[node].voltage_level; level != no_row) {
+      const std::int32_t substation = equipment.voltage_levels[level].substation;
+      substation != no_row ? join_group(Table::substation, substation, node)
+                           : join_group(Table::voltage_level, level, node);
+    }
+  }
+  for (const Switch& each : equipment.switches) {
+    join(each.from, each.to);
+  }
+  for (std::size_t branch = 0; branch < whole.branches.size(); ++branch) {
+    join_group(Table::transformer, equipment.branches[branch].transformer, whole.branches[branch].from);
+    join_group(Table::transformer, equipment.branches[branch].transformer, whole.branches[branch].to);
+  }
+  for (std::size_t unit = 0; unit < whole.generators.size(); ++unit) {
+    join(whole.generators[unit].bus, equipment.units[unit].regulated_bus);
+  }
+  for (const Shunt& shunt : equipment.shunts) {
+    join(shunt.bus, shunt.regulated_bus);
+  }
+  for (const TapChanger& changer : equipment.taps) {
+    join(whole.branches[changer.branch].from, whole.branches[changer.branch].to);
+    join(whole.branches[changer.branch].from, changer.regulated_bus);
+  }
+  for (const Outage& outage : outages) {
+    const std::vector<BusIndex> nodes = anchors_of(outage, whole);
+    for (const BusIndex node : nodes) {
+      join(node, nodes.front());
+    }
+  }
+  return topology_of(whole, links);
+}
+
+void partition_nodes(Grid& whole, int areas, std::span<const Outage> outages) {
+  const Topology groups = inseparable_nodes(whole, outages);
+  if (areas > std::ssize(groups.node_of)) {
+    throw InputError(
+        fmt::format("cannot make {} areas: substations, regulators and outages tie the nodes into {} groups", areas,
+                    groups.node_of.size()));
+  }
+  Grid coarse = bus_branch_grid(whole, groups);
+  std::erase_if(coarse.branches, [](const Branch& branch) { return branch.from == branch.to; });
+  partition(coarse, areas);
+  for (std::size_t node = 0; node < whole.buses.size(); ++node) {
+    whole.buses[node].area = coarse.buses[groups.bus_of[node]].area;
+  }
+}
+
 }  // namespace
 
-void partition(Grid& whole, int areas) {
+void partition(Grid& whole, int areas, std::span<const Outage> outages) {
+  if (whole.equipment && whole.ties.empty()) {
+    partition_nodes(whole, areas, outages);
+    return;
+  }
   if (areas < 1 || areas > whole.buses.size()) {
     throw InputError(fmt::format("cannot make {} areas of {} buses", areas, whole.buses.size()));
   }

@@ -7,7 +7,20 @@
 namespace tieline::grid {
 
 /// The values that a quantity may take, in a model and in a snapshot alike.
-enum class Range { finite, not_negative, setpoint, setpoint_or_none, tap, rating, upper_limit, lower_limit, status };
+enum class Range {
+  finite,
+  not_negative,
+  setpoint,
+  setpoint_or_none,
+  tap,
+  ratio,
+  rating,
+  duration,
+  whole,
+  upper_limit,
+  lower_limit,
+  status
+};
 
 /// What `value` should have been, in words, unless it is in range. The wide bounds on setpoints and taps catch kV,
 /// percent and tap positions given in place of per unit.
@@ -24,6 +37,12 @@ inline std::optional<std::string_view> expected_instead(double value, Range rang
       return unless(value == 0 || (value >= 0.5 && value <= 2), "a voltage between 0.5 and 2 pu, or 0 for none");
     case Range::tap:
       return unless(value == 0 || (value >= 0.1 && value <= 10), "a ratio between 0.1 and 10, or 0 for none");
+    case Range::ratio:
+      return unless(value >= 0.1 && value <= 10, "a ratio between 0.1 and 10");
+    case Range::duration:
+      return unless(value >= 0, "seconds, or Inf for ever");
+    case Range::whole:
+      return unless(value == std::floor(value) && std::abs(value) < 1e9, "a whole number");
     case Range::rating:
       return unless(value >= 0, "positive, or 0 for no limit");
     case Range::upper_limit:
@@ -34,6 +53,12 @@ inline std::optional<std::string_view> expected_instead(double value, Range rang
       break;
   }
   return unless(value == 0 || value == 1, "0 or 1");
+}
+
+/// As the reference, a huge angle would round away the differences that are added to it.
+inline double usable_angle_deg(double written_deg) {
+  constexpr double largest_deg = 1e6;
+  return std::abs(written_deg) > largest_deg ? std::remainder(written_deg, 360) : written_deg;
 }
 
 /// MATPOWER writes 0 for a branch that is no transformer.

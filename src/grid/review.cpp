@@ -8,6 +8,8 @@
 #include <span>
 
 #include "grid/islands.hpp"
+#include "grid/names.hpp"
+#include "grid/snapshot.hpp"
 
 namespace tieline::grid {
 namespace {
@@ -27,7 +29,7 @@ Numbers dark_buses(const Grid& grid) {
   }
   Numbers dark;
   for (BusIndex bus = 0; bus < islands.size(); ++bus) {
-    if (is_there(bus) && !live[islands[bus]]) {
+    if (is_there(bus) && !grid.buses[bus].hidden && !live[islands[bus]]) {
       dark.push_back(grid.buses[bus].number);
     }
   }
@@ -39,7 +41,7 @@ Numbers overruled_setpoints(const Grid& grid) {
   Numbers overruled;
   for (const Generator& unit : grid.generators) {
     const BusType type = grid.buses[unit.bus].type;
-    if (unit.in_service && (type == BusType::pv || type == BusType::reference) &&
+    if (unit.in_service && unit.regulates && (type == BusType::pv || type == BusType::reference) &&
         setpoints_pu.try_emplace(unit.bus, unit.vg_pu).first->second != unit.vg_pu && unit.vg_pu != 0) {
       overruled.push_back(unit.element);
     }
@@ -70,8 +72,12 @@ Numbers elements_where(const std::vector<Element>& elements, const auto& conditi
 
 }  // namespace
 
-void add_remark(std::vector<std::string>& remarks, std::string_view what, const Numbers& numbers) {
-  const auto first = std::span(numbers).first(std::min<std::size_t>(numbers.size(), 5));
+void add_remark(std::vector<std::string>& remarks, std::string_view what, const Numbers& numbers, const Grid& model,
+                Table table) {
+  std::vector<std::string> first;
+  for (const std::int64_t number : std::span(numbers).first(std::min<std::size_t>(numbers.size(), 5))) {
+    first.push_back(number_and_name(model, table, number));
+  }
   const std::size_t others = numbers.size() - first.size();
   if (!numbers.empty()) {
     remarks.push_back(
@@ -97,21 +103,32 @@ Numbers further_references(const Grid& grid) {
   return further;
 }
 
-std::vector<std::string> review(const Grid& grid) {
+std::vector<std::string> review(const Grid& model) {
+  const Grid grid = model.equipment ? with_snapshot(model, {}) : model;
   std::vector<std::string> remarks;
-  const auto remark = [&](std::string_view what, const Numbers& numbers) { add_remark(remarks, what, numbers); };
-  const auto unrated = [](const auto& branch) {
-    const Ratings& ratings = branch.circuit.ratings;
-    return branch.circuit.in_service && ratings.a_mva == 0 && ratings.b_mva == 0 && ratings.c_mva == 0;
+  const auto remark = [&](Table table, std::string_view what, const Numbers& numbers) {
+    add_remark(remarks, what, numbers, model, table);
   };
-  remark("Buses that are cut off, and will be de-energised", dark_buses(grid));
-  remark("Generators whose VG gives way to an earlier unit on their bus", overruled_setpoints(grid));
-  remark("Generators whose PG is outside PMIN and PMAX", elements_where(grid.generators, [](const Generator& unit) {
+  std::set<std::int64_t> limited;
+  for (const FlowLimit& limit : grid.limits) {
+    if (limit.value > 0) {
+      limited.insert(number_at(grid, Table::branch, limit.branch));
+    }
+  }
+  const auto unrated = [&](const auto& branch) {
+    return branch.circuit.in_service && branch.circuit.ratings == Ratings() && !limited.contains(branch.element);
+  };
+  remark(Table::bus, "Buses that are cut off, and will be de-energised", dark_buses(grid));
+  remark(Table::gen, "Generators whose VG gives way to an earlier unit on their bus", overruled_setpoints(grid));
+  remark(Table::gen, "Generators whose PG is outside PMIN and PMAX",
+         elements_where(grid.generators, [](const Generator& unit) {
            return unit.in_service && (unit.pg_mw < unit.pmin_mw || unit.pg_mw > unit.pmax_mw);
          }));
-  remark("Branches with no rating, whose overloads cannot be found", elements_where(grid.branches, unrated));
-  remark("Ties with no rating here", elements_where(grid.ties, unrated));
-  remark("DC terminals without FROM_END, which no other center checks, and which run on if an end elsewhere is dark",
+  remark(Table::branch, "Branches with no rating, whose overloads cannot be found",
+         elements_where(grid.branches, unrated));
+  remark(Table::branch, "Ties with no rating here", elements_where(grid.ties, unrated));
+  remark(Table::dcline,
+         "DC terminals without FROM_END, which no other center checks, and which run on if an end elsewhere is dark",
          fixed_dc_terminals(grid));
   return remarks;
 }

@@ -1,6 +1,8 @@
 #include "grid/revision.hpp"
 
 #include <algorithm>
+#include <array>
+#include <boost/container_hash/hash.hpp>
 #include <functional>
 #include <map>
 #include <numeric>
@@ -9,6 +11,7 @@
 
 #include "grid/case_fields.hpp"
 #include "grid/numbering.hpp"
+#include "grid/schema.hpp"
 
 namespace tieline::grid {
 namespace {
@@ -63,10 +66,17 @@ Elements all_elements(const Grid& grid) {
     std::iota(all.begin(), all.end(), 0);
     return all;
   };
+  std::vector<TableRow> further;
+  for (const Table table : {Table::bus, Table::switchgear}) {
+    for (std::int32_t position = 0; grid.equipment && position < table_size(grid, table); ++position) {
+      further.push_back({table, position});
+    }
+  }
   return element_set({.branches = positions(grid.branches),
                       .ties = positions(grid.ties),
                       .generators = positions(grid.generators),
-                      .dc_lines = positions(grid.dc_terminals)},
+                      .dc_lines = positions(grid.dc_terminals),
+                      .further = further},
                      grid);
 }
 
@@ -75,24 +85,81 @@ bool is_renumbered(const std::vector<Row>& rows) {
   return !rows.empty() && rows.back().element != std::ssize(rows);
 }
 
+/// For a table of named models. A row is known by its name, or else its number, or else all its values.
+TableRevision compare_named(std::string_view title, const TableSchema& table, const Grid& earlier, const Grid& later) {
+  struct Print {
+    std::size_t identity = 0;
+    std::size_t content = 0;
+  };
+  const auto identity_of = [](const Grid& grid, Table of, std::int32_t row) {
+    const std::string_view name = name_at(grid, of, row);
+    return name.empty() ? static_cast<std::size_t>(number_at(grid, of, row)) : std::hash<std::string_view>()(name);
+  };
+  const auto prints_of = [&](const Grid& grid) {
+    std::vector<Print> prints(grid.equipment ? table.size(grid) : 0);
+    for (std::int32_t row = 0; row < std::ssize(prints); ++row) {
+      std::size_t& content = prints[row].content;
+      boost::hash_combine(content, grid.base_mva);
+      for (const Column& column : std::span(table.columns).subspan(table.has_numbers() ? 1 : 0)) {
+        if (column.kind == Column::Kind::text) {
+          boost::hash_combine(content, std::hash<std::string_view>()(column.get_text(grid, row)));
+        } else if (const double value = column.get(grid, row); column.kind != Column::Kind::reference || value < 0) {
+          boost::hash_combine(content, value);
+        } else {
+          boost::hash_combine(content, identity_of(grid, column.target, static_cast<std::int32_t>(value)));
+        }
+      }
+      prints[row].identity = table.has_numbers() ? identity_of(grid, table.table, row) : content;
+    }
+    return prints;
+  };
+  return compare_rows(title, prints_of(earlier), prints_of(later), &Print::identity,
+                      [](const Print& a, const Print& b) { return a.content == b.content; });
+}
+
+std::vector<TableRevision> compare_named(const Grid& earlier, const Grid& later) {
+  constexpr auto titles = std::to_array<std::pair<Table, std::string_view>>({{Table::bus, "buses"},
+                                                                             {Table::gen, "generators"},
+                                                                             {Table::branch, "branches"},
+                                                                             {Table::tie, "ties"},
+                                                                             {Table::dcline, "dc_terminals"},
+                                                                             {Table::switchgear, "switches"},
+                                                                             {Table::load, "loads"},
+                                                                             {Table::shunt, "shunts"},
+                                                                             {Table::tap, "taps"},
+                                                                             {Table::limit, "limits"}});
+  std::vector<TableRevision> tables;
+  tables.reserve(titles.size());
+  for (const auto& [table, title] : titles) {
+    tables.push_back(compare_named(title, schema_of(table), earlier, later));
+  }
+  return tables;
+}
+
 }  // namespace
 
 std::vector<TableRevision> compare(const Model& earlier, const Model& later) {
+  const auto same_outage = [&](const Outage& old_outage, const Outage& outage) {
+    return element_set(old_outage, earlier.grid) == element_set(outage, later.grid);
+  };
+  const TableRevision outages = compare_rows("outages", earlier.outages, later.outages, &Outage::id, same_outage);
+  if (later.grid.equipment) {
+    std::vector<TableRevision> tables = compare_named(earlier.grid, later.grid);
+    tables.push_back(outages);
+    return tables;
+  }
   const Grid before = on_buses_of(earlier.grid, later.grid);
   const Grid& after = later.grid;
   // Impedances are per unit, so another base changes every one.
   const auto same_circuit = [&](const auto& old_row, const auto& row) {
     return before.base_mva == after.base_mva && old_row == row;
   };
-  const auto same_outage = [&](const Outage& old_outage, const Outage& outage) {
-    return element_set(old_outage, before) == element_set(outage, after);
-  };
   return {compare_rows("buses", before.buses, after.buses, &Bus::number),
           compare_rows("generators", before.generators, after.generators, &Generator::element),
           compare_rows("branches", before.branches, after.branches, &Branch::element, same_circuit),
           compare_rows("ties", before.ties, after.ties, &HalfTie::id, same_circuit),
           compare_rows("dc_terminals", before.dc_terminals, after.dc_terminals, &DcTerminal::element),
-          compare_rows("outages", earlier.outages, later.outages, &Outage::id, same_outage)};
+          outages};
 }
 
 bool is_beginning_of(const OutageList& list, const Grid& grid, const Model& earlier) {

@@ -98,6 +98,14 @@ Grid part_of(const Grid& grid, const Selection& selection) {
   renumber(part.branches, &Branch::to);
   renumber(part.ties, &HalfTie::bus);
   renumber(part.dc_terminals, &DcTerminal::bus);
+  const auto branch_count = static_cast<std::int32_t>(grid.branches.size());
+  for (const FlowLimit& limit : grid.limits) {
+    const bool is_tie = limit.branch >= branch_count;
+    if (const auto place = is_tie ? place_in(selection.ties, limit.branch - branch_count)
+                                  : place_in(selection.branches, limit.branch)) {
+      part.limits.emplace_back(limit).branch = *place + (is_tie ? static_cast<std::int32_t>(part.branches.size()) : 0);
+    }
+  }
   return part;
 }
 

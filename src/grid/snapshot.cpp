@@ -3,7 +3,6 @@
 #include <fmt/compile.h>
 #include <fmt/format.h>
 
-#include <array>
 #include <cmath>
 #include <iterator>
 #include <optional>
@@ -11,8 +10,9 @@
 #include "base/check.hpp"
 #include "grid/csv.hpp"
 #include "grid/fields.hpp"
+#include "grid/names.hpp"
 #include "grid/text.hpp"
-#include "grid/unit_limits.hpp"
+#include "grid/validation.hpp"
 
 namespace tieline::grid {
 namespace {
@@ -39,8 +39,8 @@ class SnapshotReader {
                                    file_name_, missing));
     }
     Snapshot snapshot = readings_.snapshot();
-    if (const auto found = find_contradiction(with_snapshot(grid_, snapshot), physics)) {
-      throw InputError(fmt::format("{}: with this snapshot, {}", file_name_, describe(*found, grid_)));
+    if (const std::optional<Flaw> flaw = find_flaw_in_state(with_readings(grid_, snapshot), physics)) {
+      throw InputError(fmt::format("{}: with this snapshot, {}", file_name_, describe(*flaw, grid_)));
     }
     if (!unended_.empty()) {
       csv_.fail(
@@ -78,59 +78,61 @@ class SnapshotReader {
   void read_row() {
     const Field field = read_field(read_table());
     const auto& [table, field_name, range] = info(field);
-    const std::int64_t element = csv_.integer(element_column);
-    auto& numbering = numberings_[raw(table)];
-    const auto index = (numbering ? *numbering : numbering.emplace(grid_, table)).find(element);
+    const auto index = finder_.find(table, csv_.text(element_column));
     if (!index) {
-      csv_.fail(fmt::format("the model has no {} {}", name(table), element));
+      csv_.fail(finder_.why_not(table, csv_.text(element_column), name(table)));
     }
+    const auto element = [&] { return designation(grid_, info(field).table, *index); };
     const double written = csv_.number(value_column);
-    note_cut_number(field, element, written);
+    note_cut_cell(field, written);
     if (const auto expected = expected_instead(written, range)) {
-      csv_.fail(fmt::format("{} of {} {} is {}; it must be {}", field_name, name(table), element, written, *expected));
+      csv_.fail(fmt::format("{} of {} is {}; it must be {}", field_name, element(), written, *expected));
     }
     const double value = field == Field::branch_tap ? tap_ratio(written) : written;
     if (belongs_to_peer(grid_, field, *index) && value != (field == Field::branch_tap ? 1 : 0)) {
-      csv_.fail(fmt::format("branch {} is a tie whose {} is set by the center at its from end", element, field_name));
+      csv_.fail(fmt::format("{} is a tie whose {} is set by the center at its from end", element(), field_name));
     }
     if (table == Table::dcline && !has_dc_end(grid_, field, *index)) {
-      csv_.fail(fmt::format("{} of dcline {} is for an end that the model lacks, or does not mark with FROM_END",
-                            field_name, element));
+      csv_.fail(fmt::format("{} of {} is for an end that the model lacks, or does not mark with FROM_END", field_name,
+                            element()));
     }
     if (const double kept = readings_.add({field, *index, value}); kept != value) {
-      csv_.fail(fmt::format("{} of {} {} is {} here, but {} in an earlier row", field_name, name(table), element, value,
-                            kept));
+      csv_.fail(fmt::format("{} of {} is {} here, but {} in an earlier row", field_name, element(), value, kept));
     }
   }
 
-  /// A study's snapshot needs no end marker, so only a line end shows that its last number is whole.
-  void note_cut_number(Field field, std::int64_t element, double value) {
-    if (csv_.ends_file(value_column) && info(field).name != "status" && std::isfinite(value)) {
+  /// A study's snapshot needs no end marker, so only a line end shows that its last cell is whole.
+  void note_cut_cell(Field field, double value) {
+    if (csv_.ends_file(value_column) && info(field).range != Range::status && std::isfinite(value)) {
       unended_ = csv_.text(value_column);
-    } else if (csv_.ends_file(element_column) && longer_number(grid_, info(field).table, element)) {
-      unended_ = csv_.text(element_column);
+    } else if (csv_.ends_file(element_column)) {
+      const std::string_view cell = csv_.text(element_column);
+      const auto number = parse_whole_number(cell);
+      if ((number && longer_number(grid_, info(field).table, *number)) || longer_name(grid_, info(field).table, cell)) {
+        unended_ = cell;
+      }
     }
   }
 
   [[nodiscard]] Table read_table() const {
     const std::optional<Table> table = table_named(csv_.text(table_column));
-    if (!table) {
-      csv_.fail(fmt::format("table is {}; it must be bus, gen, branch or dcline", excerpt(csv_.text(table_column))));
+    if (!table || (*table > Table::dcline && !grid_.equipment)) {
+      csv_.fail(fmt::format("table is {}; it must be bus, gen, branch{} or dcline", excerpt(csv_.text(table_column)),
+                            grid_.equipment ? ", switch, load, shunt, tap, limit, tie" : ""));
     }
     return *table;
   }
 
   [[nodiscard]] Field read_field(Table table) const {
+    const auto exists = [&](Field field) { return grid_.equipment || !is_of_equipment(field); };
     const std::string_view cell = csv_.text(field_column);
-    for (std::size_t field = 0; field < field_infos.size(); ++field) {
-      if (field_infos[field].table == table && is_word(cell, field_infos[field].name)) {
-        return static_cast<Field>(field);
-      }
+    if (const std::optional<Field> field = field_named(table, cell); field && exists(*field)) {
+      return *field;
     }
     std::vector<std::string_view> known;
-    for (const FieldInfo& field : field_infos) {
-      if (field.table == table) {
-        known.push_back(field.name);
+    for (std::size_t field = 0; field < field_infos.size(); ++field) {
+      if (field_infos[field].table == table && exists(static_cast<Field>(field))) {
+        known.push_back(field_infos[field].name);
       }
     }
     csv_.fail(fmt::format("field is {}; a {} has {}", excerpt(cell), name(table), fmt::join(known, ", ")));
@@ -143,8 +145,7 @@ class SnapshotReader {
     std::vector<std::string> named;
     for (std::size_t i = 0; i < std::min(missing.size(), most_named); ++i) {
       const FieldInfo& field = info(missing[i].field);
-      named.push_back(
-          fmt::format("{} of {} {}", field.name, name(field.table), number_at(grid_, field.table, missing[i].index)));
+      named.push_back(fmt::format("{} of {}", field.name, designation(grid_, field.table, missing[i].index)));
     }
     const std::size_t others = missing.size() - named.size();
     return fmt::format("{}{}", fmt::join(named, ", "), others == 0 ? "" : fmt::format(" and {} more", others));
@@ -156,7 +157,7 @@ class SnapshotReader {
   Coverage coverage_;
   Readings readings_;
   std::string_view unended_;  ///< The last cell, if a cut could have shortened it.
-  std::array<std::optional<Numbering>, table_names.size()> numberings_;  ///< Each is built when a row needs it.
+  RowFinder finder_{grid_};
 };
 
 }  // namespace

@@ -10,6 +10,7 @@
 
 namespace tieline::grid {
 
+/// Stored snapshots hold these numbers.
 enum class Field : std::uint8_t {
   bus_pd,
   bus_qd,
@@ -33,11 +34,24 @@ enum class Field : std::uint8_t {
   dcline_pf,
   dcline_vf,
   dcline_vt,
+  gen_regulates,
+  switch_status,
+  load_p,
+  load_q,
+  load_status,
+  shunt_status,
+  shunt_position,
+  shunt_g,
+  shunt_b,
+  tap_position,
+  limit_value,
+  tie_p,
+  tie_q,
 };
 
 struct Reading {
   Field field{};
-  /// A position in the grid's buses, generators or DC terminals, or in its branches followed by its ties.
+  /// A position in the field's table.
   std::int32_t index = 0;
   double value = 0;
 };
@@ -58,6 +72,9 @@ Snapshot read_snapshot(std::string_view text, std::string_view file_name, const 
                        Physics physics = {});
 std::string write_snapshot(const Snapshot& snapshot, const Grid& grid, Coverage coverage);
 
+/// `grid` with the snapshot's values in place of its own.
+Grid with_readings(Grid grid, const Snapshot& snapshot);
+/// The same, and a named model then goes through the topology step.
 Grid with_snapshot(Grid grid, const Snapshot& snapshot);
 
 }  // namespace tieline::grid

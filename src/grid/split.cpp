@@ -7,7 +7,10 @@
 
 #include "base/check.hpp"
 #include "grid/dc_lines.hpp"
+#include "grid/equipment.hpp"
 #include "grid/fields.hpp"
+#include "grid/names.hpp"
+#include "grid/split_named.hpp"
 
 namespace tieline::grid {
 namespace {
@@ -48,16 +51,22 @@ void add_ties(const Grid& whole, const Branch& branch, std::span<const BusIndex>
 std::map<CenterId, Model> split_grid(const Grid& whole) {
   std::map<CenterId, Model> models;
   std::vector<BusIndex> local;
-  std::int32_t references = 0;
+  std::multimap<std::int32_t, BusIndex> references;
   for (const Bus& bus : whole.buses) {
     if (bus.area < 1) {
-      throw InputError(fmt::format("bus {} has BUS_AREA {}; number the areas from 1, or choose them with --areas",
-                                   bus.number, bus.area));
+      throw InputError(fmt::format("{} has BUS_AREA {}; number the areas from 1, or choose them with --areas",
+                                   designation(whole, Table::bus, static_cast<BusIndex>(local.size())), bus.area));
     }
     Grid& part = models[static_cast<CenterId>(bus.area)].grid;
     part.base_mva = whole.base_mva;
     local.push_back(static_cast<BusIndex>(part.buses.size()));
-    part.buses.emplace_back(bus).reference_rank = bus.type == BusType::reference ? references++ : 0;
+    part.buses.emplace_back(bus).reference_rank = 0;
+    if (bus.type == BusType::reference) {
+      references.emplace(whole.equipment ? bus.reference_rank : 0, static_cast<BusIndex>(local.size() - 1));
+    }
+  }
+  for (std::int32_t rank = 0; const auto& [stated_rank, bus] : references) {
+    models[owner(whole, bus)].grid.buses[local[bus]].reference_rank = rank++;
   }
   for (const Generator& unit : whole.generators) {
     models[owner(whole, unit.bus)].grid.generators.emplace_back(unit).bus = local[unit.bus];
@@ -79,6 +88,13 @@ std::map<CenterId, Model> split_grid(const Grid& whole) {
       add_ties(whole, branch, local, models);
     }
   }
+  for (auto& [center, model] : models) {
+    if (whole.equipment) {
+      add_equipment(whole, model.grid);
+    } else {
+      model.grid.names = names_of_buses(model.grid, whole);
+    }
+  }
   return models;
 }
 
@@ -93,6 +109,10 @@ CenterId outage_owner(const Grid& whole, const Outage& outage) {
   }
   for (const std::int32_t line : outage.dc_lines) {
     holders.push_back(dc_owners(whole, line));
+  }
+  for (const auto& [table, position] : outage.further) {
+    const CenterId center = owner(whole, table == Table::bus ? position : whole.equipment->switches[position].from);
+    holders.push_back({center, center});
   }
   check(!holders.empty(), "an outage has an element");
   // Two centers can hold it all only if every element is a tie between them, and then the from end comes first.
@@ -110,7 +130,7 @@ std::int32_t position_of(const std::vector<Row>& rows, std::int32_t element) {
   return static_cast<std::int32_t>(std::ranges::lower_bound(rows, element, {}, &Row::element) - rows.begin());
 }
 
-Outage localise(const Grid& whole, const Outage& outage, const Grid& part) {
+Outage localise(const Grid& whole, const Outage& outage, const Grid& part, RowFinder& finder) {
   Outage local{.id = outage.id};
   for (const std::int32_t position : outage.branches) {
     const Branch& branch = whole.branches[position];
@@ -124,7 +144,10 @@ Outage localise(const Grid& whole, const Outage& outage, const Grid& part) {
     local.generators.push_back(position_of(part.generators, whole.generators[position].element));
   }
   for (const std::int32_t position : outage.dc_lines) {
-    local.dc_lines.push_back(Numbering(part, Table::dcline).find(whole.dc_terminals[position].element).value());
+    local.dc_lines.push_back(finder.by_number(Table::dcline, whole.dc_terminals[position].element).value());
+  }
+  for (const auto& [table, position] : outage.further) {
+    local.further.push_back({table, finder.by_number(table, number_at(whole, table, position)).value()});
   }
   return local;
 }
@@ -136,9 +159,11 @@ std::map<CenterId, Model> split(const Grid& whole, std::span<const Outage> outag
     throw InputError("the case has a table mpc.tie, so it is one center's model and not a whole study");
   }
   std::map<CenterId, Model> models = split_grid(whole);
+  std::map<CenterId, RowFinder> finders;
   for (const Outage& outage : outages) {
-    Model& model = models.at(outage_owner(whole, outage));
-    model.outages.push_back(localise(whole, outage, model.grid));
+    const CenterId center = outage_owner(whole, outage);
+    Model& model = models.at(center);
+    model.outages.push_back(localise(whole, outage, model.grid, finders.try_emplace(center, model.grid).first->second));
   }
   return models;
 }
@@ -159,12 +184,11 @@ std::vector<CenterId> precedence_of(const Grid& whole) {
 }
 
 Snapshot split_snapshot(const Grid& whole, const Snapshot& snapshot, const Grid& part) {
-  std::array numberings = {Numbering(part, Table::bus), Numbering(part, Table::gen), Numbering(part, Table::branch),
-                           Numbering(part, Table::dcline)};
+  RowFinder finder(part);
   Readings readings(part);
   for (const auto& [field, index, value] : snapshot.readings) {
     const Table table = info(field).table;
-    const auto local = numberings[raw(table)].find(number_at(whole, table, index));
+    const auto local = finder.by_number(table, number_at(whole, table, index));
     if (local && !belongs_to_peer(part, field, *local) && (table != Table::dcline || has_dc_end(part, field, *local))) {
       readings.add({field, *local, value});
     }

@@ -9,7 +9,8 @@
 namespace tieline::grid {
 
 /// Sets every bus's `area` to one of 1 to `areas`, in connected parts of like size, avoiding awkward ties.
-void partition(Grid& whole, int areas);
+/// No border parts a named model's substation, a device from what it watches, or the elements of one of its `outages`.
+void partition(Grid& whole, int areas, std::span<const Outage> outages = {});
 
 /// Cuts every tie at its midpoint and gives each outage to its owner. Area N becomes center N, and a tie's ID is its
 /// branch row. Reference buses are ranked by their rows. Throws InputError for an outage that no one center holds.

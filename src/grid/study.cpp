@@ -1,15 +1,19 @@
 #include "grid/study.hpp"
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include <charconv>
 #include <set>
 
 #include "base/check.hpp"
+#include "base/digest.hpp"
 #include "base/files.hpp"
 #include "grid/matpower.hpp"
+#include "grid/named_text.hpp"
 #include "grid/outages.hpp"
 #include "grid/text.hpp"
+#include "grid/topology.hpp"
 
 namespace tieline::grid {
 
@@ -34,6 +38,29 @@ std::optional<fs::path> entry_named(const fs::path& folder, std::string_view nam
   return found;
 }
 
+constexpr std::string_view view_mark = "% Digest of the lines above: ";
+
+std::string view_ending(std::string text) {
+  std::erase(text, '\r');
+  return fmt::format("{}{}", view_mark, Digest::of(text).hex().substr(0, 16));
+}
+
+/// STEM.csv, if the folder has it.
+std::optional<fs::path> named_model_in(const fs::path& folder, const std::string& stem) {
+  const std::optional<fs::path> named = fs::is_directory(folder) ? entry_named(folder, stem + ".csv") : std::nullopt;
+  const fs::path matpower = folder / (stem + ".m");
+  if (!named || !is_named_text(read_file(*named))) {
+    return std::nullopt;
+  }
+  // A change to a view would be lost without a word.
+  if (fs::exists(matpower) && !is_untouched_view(read_file(matpower))) {
+    throw InputError(
+        fmt::format("{} is not as `tieline convert` wrote it, and the model is {}; remove the one that is not meant",
+                    matpower.string(), named->string()));
+  }
+  return named;
+}
+
 std::optional<SnapshotId> snapshot_named(std::string_view name) {
   std::int64_t number = 0;
   const auto [end, error] = std::from_chars(name.data(), name.data() + name.size(), number);
@@ -47,7 +74,28 @@ Grid read_case_file(const fs::path& file, Physics physics) {
   return read_case(file, physics).grid;
 }
 
+std::string write_view(const Grid& model) {
+  const std::string text =
+      write_matpower(matpower_view(model),
+                     "A view of a named model in its own state, for other programs. It has no switches, names of\n"
+                     "branches and units, controls, or limits other than RATE_A to RATE_C.");
+  return text + view_ending(text) + "\n";
+}
+
+bool is_untouched_view(const std::string& text) {
+  const std::size_t end = text.rfind(view_mark);
+  return end != std::string::npos &&
+         absl::StripTrailingAsciiWhitespace(text.substr(end)) == view_ending(text.substr(0, end));
+}
+
+fs::path model_file(const fs::path& center) {
+  return named_model_in(center, "model").value_or(center / "model.m");
+}
+
 fs::path case_file(const fs::path& folder) {
+  if (const std::optional<fs::path> named = named_model_in(folder, "case")) {
+    return *named;
+  }
   if (fs::exists(folder / "case.m") || !fs::is_directory(folder)) {
     return folder / "case.m";
   }

@@ -1,6 +1,7 @@
 #pragma once
 
-// A study folder: case.m or case.mat, an optional contingencies.csv, and snapshots/N.csv. Failures throw InputError.
+// A study folder: case.csv, case.m or case.mat, an optional contingencies.csv, and snapshots/N.csv.
+// Failures throw InputError.
 
 #include <filesystem>
 #include <map>
@@ -15,7 +16,14 @@ namespace tieline::grid {
 
 Grid read_case_file(const std::filesystem::path& file, Physics physics = {});
 
-/// A study's case.m or case.mat, or else a case in another format, so that reading it names the format.
+/// A MATPOWER case that may stand beside the named model, for programs that read no other.
+std::string write_view(const Grid& model);
+bool is_untouched_view(const std::string& text);
+
+/// A center's model.csv, or else its model.m.
+std::filesystem::path model_file(const std::filesystem::path& center);
+
+/// A study's case.csv, case.m or case.mat, or else a case in another format, so that reading it names the format.
 std::filesystem::path case_file(const std::filesystem::path& folder);
 
 /// A folder's contingencies.csv, in any letter case. Another extension is refused, unless that file is beside it.

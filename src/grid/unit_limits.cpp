@@ -1,12 +1,9 @@
 #include "grid/unit_limits.hpp"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <map>
 #include <vector>
 
-#include "grid/fields.hpp"
 #include "grid/range.hpp"
 
 namespace tieline::grid {
@@ -24,7 +21,7 @@ std::optional<Contradiction> find_contradiction(const Grid& grid, Physics physic
     if (shares_slack && unit.pmin_mw > unit.pmax_mw) {
       return Contradiction{Table::gen, index, "PMIN is above PMAX, and the unit shares the slack"};
     }
-    if (type == BusType::pq) {
+    if (type == BusType::pq || !unit.regulates) {
       continue;
     }
     if (physics.q_limits && unit.qmin_mvar > unit.qmax_mvar) {
@@ -45,18 +42,13 @@ std::optional<Contradiction> find_contradiction(const Grid& grid, Physics physic
   return std::nullopt;
 }
 
-std::string describe(const Contradiction& contradiction, const Grid& grid) {
-  const auto& [table, position, cause] = contradiction;
-  return fmt::format("{} {}'s {}", name(table), number_at(grid, table, position), cause);
-}
-
 void inherit_setpoints(std::span<Generator> units) {
   if (std::ranges::none_of(units, [](const Generator& unit) { return unit.in_service && unit.vg_pu == 0; })) {
     return;
   }
   std::map<BusIndex, double> setpoints_pu;
   for (Generator& unit : units) {
-    if (unit.in_service) {
+    if (unit.in_service && unit.regulates) {
       const double first_pu = setpoints_pu.try_emplace(unit.bus, unit.vg_pu).first->second;
       unit.vg_pu = unit.vg_pu == 0 ? first_pu : unit.vg_pu;
     }

@@ -4,7 +4,6 @@
 
 #include <optional>
 #include <span>
-#include <string>
 #include <string_view>
 
 #include "base/federation.hpp"
@@ -23,8 +22,6 @@ struct Contradiction {
 
 /// The first value that is in use and makes no sense.
 std::optional<Contradiction> find_contradiction(const Grid& grid, Physics physics);
-/// Such as "gen 3's QMIN is above QMAX".
-std::string describe(const Contradiction& contradiction, const Grid& grid);
 
 /// A running unit with VG 0 takes the setpoint of its bus, and so keeps that if the first unit there is lost.
 void inherit_setpoints(std::span<Generator> units);

@@ -130,6 +130,30 @@ void compare_former(const Membership& present, const Membership& next, Changes& 
   }
 }
 
+std::string boundaries_text(const Membership& membership) {
+  std::string text;
+  for (const Boundary& each : membership.boundaries) {
+    text += fmt::format("\n[[boundaries]]\nname = {}\ntie = {}\nfrom = {}\nto = {}\nbase_kv = {}\n",
+                        in_quotes(each.name), raw(each.tie), in_quotes(membership.name_of(each.from)),
+                        in_quotes(membership.name_of(each.to)), each.base_kv);
+  }
+  return text;
+}
+
+void compare_boundaries(const Membership& present, const Membership& next, Changes& changes) {
+  for (const Boundary& each : present.boundaries) {
+    if (std::ranges::count(next.boundaries, each.name, &Boundary::name) == 0) {
+      changes.push_back(fmt::format("the boundary {} is no longer a tie", in_quotes(each.name)));
+    }
+  }
+  for (const Boundary& each : next.boundaries) {
+    if (std::ranges::count(present.boundaries, each) == 0) {
+      changes.push_back(fmt::format("the boundary {} becomes tie {} from {} to {}, at {} kV", in_quotes(each.name),
+                                    raw(each.tie), next.name_of(each.from), next.name_of(each.to), each.base_kv));
+    }
+  }
+}
+
 }  // namespace
 
 std::string charter_text(const FederationConfig& federation) {
@@ -148,7 +172,7 @@ std::string charter_text(const FederationConfig& federation) {
   for (const Center& center : membership.former) {
     text += fmt::format("\n[[former]]\nid = {}\nname = {}\n", raw(center.id), in_quotes(center.name));
   }
-  return text;
+  return text + boundaries_text(membership);
 }
 
 std::vector<std::string> terms_of(const FederationConfig& federation) {
@@ -162,6 +186,9 @@ std::vector<std::string> terms_of(const FederationConfig& federation) {
                               membership.replicas().size(), Digest::of(members).hex()));
   if (!federation.settings.precedence.empty()) {
     terms.back() += fmt::format(", precedence {:.16}", Digest::of(precedence_line(federation)).hex());
+  }
+  if (!membership.boundaries.empty()) {
+    terms.back() += fmt::format(", boundaries {:.16}", Digest::of(boundaries_text(membership)).hex());
   }
   return terms;
 }
@@ -182,6 +209,7 @@ Motion move_to(const FederationConfig& present, const FederationConfig& next) {
   if (present.settings.precedence != next.settings.precedence) {
     motion.changes.push_back(fmt::format("{} becomes {}", precedence_line(present), precedence_line(next)));
   }
+  compare_boundaries(before, after, motion.changes);
   if (motion.changes.empty()) {
     throw InputError("no member, address or setting changes; ties and models need no amendment");
   }

@@ -58,6 +58,31 @@ Center read_center(const TomlTable& table) {
   return center;
 }
 
+std::vector<Boundary> read_boundaries(const TomlTable& table, const Membership& membership) {
+  std::vector<Boundary> boundaries;
+  std::set<TieId> ties;
+  for (const TomlTable& entry : table.has("boundaries") ? table.tables("boundaries") : std::vector<TomlTable>()) {
+    entry.allow_only({"name", "tie", "from", "to", "base_kv"});
+    const auto member = [&](std::string_view key) {
+      const auto center = std::ranges::find(membership.centers, entry.text(key), &Center::name);
+      if (center == membership.centers.end()) {
+        entry.refuse(key, "is no member");
+      }
+      return center->id;
+    };
+    const Boundary boundary{entry.text("name"), static_cast<TieId>(entry.integer("tie", 1, INT32_MAX)), member("from"),
+                            member("to"), entry.number("base_kv", 0.001, 10'000)};
+    if (!boundaries.empty() && boundary.name <= boundaries.back().name) {
+      entry.refuse("name", "must follow the one before it in byte order");
+    }
+    if (!ties.insert(boundary.tie).second || boundary.from == boundary.to) {
+      entry.refuse("tie", "must have a number of its own, and two owners");
+    }
+    boundaries.push_back(boundary);
+  }
+  return boundaries;
+}
+
 /// What the centers read so far have taken for themselves.
 class Claims {
  public:
@@ -173,7 +198,7 @@ FederationConfig read_federation(const fs::path& file) {
 
 FederationConfig parse_federation(std::string_view text, const fs::path& name) {
   const TomlTable table = versioned(TomlTable::parse(text, name));
-  table.allow_only({"format", "revision", "settings", "centers", "former"});
+  table.allow_only({"format", "revision", "settings", "centers", "former", "boundaries"});
   FederationConfig federation{.settings = read_settings(table.table("settings"))};
   Membership& membership = federation.membership;
   membership.revision = table.has("revision") ? table.integer("revision", 0, INT32_MAX) : 0;
@@ -192,6 +217,7 @@ FederationConfig parse_federation(std::string_view text, const fs::path& name) {
   std::ranges::sort(membership.centers, {}, &Center::id);
   std::ranges::sort(membership.former, {}, &Center::id);
   federation.settings.precedence = read_precedence(table.table("settings"), membership);
+  membership.boundaries = read_boundaries(table, membership);
   return federation;
 }
 

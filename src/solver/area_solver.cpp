@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "solver/islands/open_area.hpp"
+#include "solver/switched_solver.hpp"
 
 namespace tieline::solver {
 
@@ -23,8 +24,18 @@ ModelSolver::ModelSolver(CenterId center, grid::Model model, std::vector<OutageK
   }
 }
 
+ModelSolver::ModelSolver(const ModelSolver& like, grid::Grid grid)
+    : center_(like.center_),
+      model_{std::move(grid), like.model_.outages},
+      keys_(like.keys_),
+      physics_(like.physics_),
+      layout_(std::make_shared<const Layout>(model_.grid)),
+      schedule_(schedule_lanes(model_.grid, *layout_)),
+      batches_(like.batches_),
+      outage_memory_(model_.outages.size()) {}
+
 std::shared_ptr<const AreaCase> ModelSolver::open(const grid::Snapshot& snapshot) const {
-  return open_area(shared_from_this(), snapshot);
+  return open_area(shared_from_this(), grid::with_snapshot(model_.grid, snapshot));
 }
 
 std::shared_ptr<const Seed> ModelSolver::seed() const {
@@ -53,6 +64,9 @@ std::shared_ptr<const ModelSolver> ModelSolver::solver_of(const grid::Selection&
 
 std::shared_ptr<const AreaSolver> AreaSolver::create(CenterId center, grid::Model model, std::vector<OutageKey> keys,
                                                      Physics physics) {
+  if (model.grid.equipment) {
+    return std::make_shared<const SwitchedSolver>(center, std::move(model), std::move(keys), physics);
+  }
   return std::make_shared<const ModelSolver>(center, std::move(model), std::move(keys), physics);
 }
 

@@ -14,12 +14,14 @@
 
 namespace tieline::solver {
 
-/// What `AreaSolver::create` makes.
+/// The solver of a model of buses and branches.
 class ModelSolver final : public AreaSolver, public std::enable_shared_from_this<ModelSolver> {
  public:
   using PartSolvers = std::map<grid::Selection::Positions, std::shared_ptr<const ModelSolver>>;  ///< By their buses.
 
   ModelSolver(CenterId center, grid::Model model, std::vector<OutageKey> keys, Physics physics);
+  /// With the outages and batches of `like`, on another way of joining the same nodes.
+  ModelSolver(const ModelSolver& like, grid::Grid grid);
 
   [[nodiscard]] CenterId center() const override { return center_; }
   [[nodiscard]] Physics physics() const override { return physics_; }

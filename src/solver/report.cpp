@@ -4,6 +4,7 @@
 
 #include "base/malformed.hpp"
 #include "solver/islands/island_report.hpp"
+#include "solver/switched_solver.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -18,11 +19,10 @@ peer::BaseResult base_result_of(const center::AreaResults& results) {
 class Baseline {
  public:
   Baseline(const AreaSolver& solver, const grid::Snapshot& snapshot, const center::AreaResults& results)
-      : Baseline(solver, snapshot, results, base_result_of(results)) {}
+      : Baseline(at_snapshot(solver, snapshot), results, base_result_of(results)) {}
 
-  Baseline(const AreaSolver& solver, const grid::Snapshot& snapshot, const center::AreaResults& results,
-           peer::BaseResult base)
-      : division_(dynamic_cast<const ModelSolver&>(solver).shared_from_this(), snapshot, base.base_decades()),
+  Baseline(AreaAtSnapshot area, const center::AreaResults& results, peer::BaseResult base)
+      : division_(std::move(area.solver), std::move(area.grid), base.base_decades()),
         negative_load_generates_(results.negative_load_generates()) {
     Division::Islands found = division_.islands_in(base, results.islands());
     if (results.has_base()) {

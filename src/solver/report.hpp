@@ -30,17 +30,26 @@ struct GeneratorReport {
   bool unsolved = false;
 };
 
+/// Against the limit that a line is nearest to, or furthest past.
+struct Loading {
+  double limit = 0;  ///< 0 for none.
+  grid::FlowUnit unit{};
+  double share = 0;
+};
+
 struct BranchReport {
   std::int32_t element = 0;
   std::complex<double> from_mva;
   std::complex<double> to_mva;
   bool unsolved = false;
+  Loading loading;
 };
 
 struct TieReport {
   TieId id{};
   std::complex<double> power_mva;  ///< Into the tie at this center's end.
   bool unsolved = false;
+  Loading loading;
 };
 
 struct DcTerminalReport {
@@ -51,14 +60,24 @@ struct DcTerminalReport {
   bool unsolved = false;
 };
 
+/// Of a violation of one of the model's limits at an end.
+struct PassedLimit {
+  std::int32_t element = 0;
+  bool at_to_end = false;
+  grid::FlowUnit unit{};
+  double duration_s = 0;
+  double allowed_s = 0;  ///< How long the flow may last, by any limit of that end and unit.
+};
+
 struct ViolationReport {
   std::optional<OutageKey> outage;  ///< Absent for the base case.
   center::ViolationKind kind{};
   std::int64_t element = 0;  ///< A branch's or tie's row, or a bus's number.
-  double value = 0;          ///< MVA or pu, as are the next two.
+  double value = 0;          ///< MVA, pu or the unit of `passed`, as are the next two.
   double base_value = 0;
   double limit = 0;
   bool standing = false;  ///< The base case is past this limit too, and the outage makes it little worse, if at all.
+  std::optional<PassedLimit> passed;
 };
 
 struct LossReport {

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "solver/area/disjoint_sets.hpp"
+#include "solver/switched_solver.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -31,7 +32,7 @@ void take_state(grid::Grid& area, const AreaReport& report) {
     unit.in_service = unit.in_service && lit(unit.bus);
     unit.pg_mw = report.generators[index].power_mva.real();
     unit.qg_mvar = report.generators[index].power_mva.imag();
-    if (unit.in_service && std::abs(report.buses[unit.bus].vm_pu - unit.vg_pu) < at_set_point_pu) {
+    if (unit.in_service && unit.regulates && std::abs(report.buses[unit.bus].vm_pu - unit.vg_pu) < at_set_point_pu) {
       holding[unit.bus] = true;
     }
   }
@@ -127,16 +128,16 @@ void choose_references(grid::Grid& area) {
 
 grid::Grid solved_case(const AreaSolver& solver, const grid::Snapshot& snapshot, const AreaReport& report,
                        std::optional<OutageKey> outage) {
-  grid::Grid area = grid::with_snapshot(solver.model().grid, snapshot);
+  auto [prepared, area] = at_snapshot(solver, snapshot);
   const auto& keys = solver.keys();
   if (const auto own = std::ranges::find(keys, outage); own != keys.end()) {
-    apply_outage(area, solver.model().outages[own - keys.begin()]);
+    apply_outage(area, prepared->model().outages[own - keys.begin()]);
   }
   take_state(area, report);
   move_branch_shunts_to_buses(area);
   add_injections(area, report);
   choose_references(area);
-  return area;
+  return std::move(area);
 }
 
 }  // namespace tieline::solver

@@ -93,6 +93,10 @@ def test_an_exported_case_needs_no_reader_of_iron_losses(program, tmp_path):
             assert np.abs(solve(read_case(tmp_path / "area.m")) - voltages).max() < 1e-4
 
 
+def value_of(column, cell):
+    return None if cell == "" else cell if column == "unit" else float(cell)
+
+
 def test_tables_hold_the_solution_and_no_formula(program, federation, assessment, tmp_path):
     program.succeed("export", federation.folder, "--center", "area-1", 1, "--csv", tmp_path)
 
@@ -101,7 +105,9 @@ def test_tables_hold_the_solution_and_no_formula(program, federation, assessment
             return list(csv.DictReader(file, **dialect))
 
     for name in ("buses", "generators", "branches", "ties"):
-        assert [{key: float(cell) for key, cell in row.items()} for row in rows(name)] == assessment.areas[0][name]
+        assert [{key: value_of(key, cell) for key, cell in row.items()} for row in rows(name)] == assessment.areas[0][
+            name
+        ]
     assert len(rows("violations")) == len(assessment.areas[0]["violations"])
     assert {"'=1+1", "'@SUM(A1)", "'-2", "x;'=1", "'12e3"} <= {row["name"] for row in rows("losses")}
     lines = (tmp_path / "losses.csv").read_text("utf-8-sig").splitlines()

@@ -114,6 +114,26 @@ TEST(Traffic, IsTheSameWhateverTheBusNumbersAndRows) {
   }
 }
 
+TEST(Traffic, HoldsNoNameAndIsTheSameWhateverTheNames) {
+  MarkedStudy study(buses);
+  MarkedStudy renamed(buses, 1);
+  study.add_names();
+  renamed.add_names();
+  TappedRun first(study, 1);
+  TappedRun second(renamed, 1);
+  for (TappedRun* run : {&first, &second}) {
+    run->publish();
+    run->split_and_lose_reference();
+    run->refuse();
+    EXPECT_THAT(run->audit().findings(), IsEmpty());
+    EXPECT_TRUE(run->audit().seen().contains("OutageResult.overloaded_ties"));
+  }
+  ASSERT_EQ(first.traffic().size(), second.traffic().size());
+  for (std::size_t index = 0; index < first.traffic().size(); ++index) {
+    ASSERT_EQ(without_digests(first.traffic()[index]), without_digests(second.traffic()[index]));
+  }
+}
+
 TEST(Traffic, DoesNotGrowWithATenfoldInterior) {
   const MarkedStudy small(buses);
   const MarkedStudy large(10 * buses);

@@ -39,3 +39,6 @@ export function age(seconds) {
   }
   return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
+
+/** Equipment's number, with its label or else its identifier, if it has one. */
+export const withName = (number, row) => [number, row.label ?? row.name ?? []].flat().join(" ");

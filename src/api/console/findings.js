@@ -4,7 +4,7 @@ import { byId, count, fixed, html, redraw } from "./dom.js";
 import { openOutage } from "./outage.js";
 import { Table } from "./table.js";
 import { percent, verdict, weakBuses } from "./verdicts.js";
-import { elementName, violationColumns, worstOfEachOutage } from "./violations.js";
+import { elementName, placeOf, violationColumns, worstOfEachOutage } from "./violations.js";
 
 let reading = null;
 let names = new Map();
@@ -13,7 +13,7 @@ const label = (row) =>
   row.contingency === null ? "base case" : (names.get(row.contingency) ?? `${row.center} ${row.contingency}`);
 const isOwn = (row) => names.has(row.contingency);
 const searchText = (row) => `${label(row)} ${row.contingency ?? ""} ${row.center ?? ""}`;
-const identity = (found) => `${found.contingency} ${found.kind} ${found.element}`;
+const identity = (found) => `${found.contingency} ${found.kind} ${found.element} ${found.end} ${found.unit}`;
 
 function outageCell(row, text = label(row)) {
   if (row.contingency === null) {
@@ -27,7 +27,7 @@ const outageColumn = { title: "Outage", value: label, cell: outageCell };
 const tables = {
   violations: new Table(byId("violations"), {
     title: "Violations here", columns: [...violationColumns, outageColumn], sortBy: 0, pageSize: 14,
-    text: (found) => `${elementName(found)} ${found.kind} ${searchText(found)}`,
+    text: (found) => `${elementName(found)} ${found.name ?? ""} ${placeOf(found)} ${found.kind} ${searchText(found)}`,
     views: {
       All: (rows) => rows,
       Now: (rows) => rows.filter((found) => found.contingency === null),

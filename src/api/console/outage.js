@@ -1,6 +1,6 @@
 // The dialog for one outage: this center before and after it.
 
-import { byId, count, fixed, signed } from "./dom.js";
+import { byId, count, fixed, signed, withName } from "./dom.js";
 import { get } from "./replica.js";
 import { Table } from "./table.js";
 import { meaning, percent } from "./verdicts.js";
@@ -19,7 +19,7 @@ const perUnit = (title, value) => ({ title, number: true, value, cell: (weak) =>
 const gaveWay = new Table(sections.gaveWay, {
   title: "Buses here that gave way, the fastest first",
   columns: [
-    { title: "Bus", value: (weak) => weak.rank, cell: (weak) => `${weak.bus}` },
+    { title: "Bus", value: (weak) => weak.rank, cell: (weak) => withName(weak.bus, weak) },
     perUnit("Base case", (weak) => weak.base_vm_pu),
     perUnit("Last state that held", (weak) => weak.vm_pu),
   ],
@@ -28,7 +28,7 @@ const gaveWay = new Table(sections.gaveWay, {
 const ties = new Table(sections.ties, {
   title: "This center's ties, by change in export",
   columns: [
-    { title: "Tie", value: (tie) => `${tie.id}` },
+    { title: "Tie", value: (tie) => withName(tie.id, tie) },
     { title: "To", value: (tie) => tie.peer },
     megawatts("Before MW", (tie) => tie.before.p_mw),
     megawatts("After MW", (tie) => tie.p_mw),

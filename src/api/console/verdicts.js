@@ -1,6 +1,6 @@
 // What was shown about an outage without a solution, in words.
 
-import { fixed, words } from "./dom.js";
+import { fixed, words, withName } from "./dom.js";
 
 export const percent = (share) => `${fixed(100 * share, 0)}%`;
 
@@ -19,6 +19,6 @@ export function meaning({ reason, margin, unstudied }) {
 }
 
 export function weakBuses({ gave_way }, most = 3) {
-  const named = gave_way.slice(0, most).map((weak) => weak.bus).join(", ");
+  const named = gave_way.slice(0, most).map((weak) => withName(weak.bus, weak)).join(", ");
   return gave_way.length > most ? `${named}, …` : named || "–";
 }

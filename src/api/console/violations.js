@@ -1,11 +1,26 @@
 // How violations are ranked and shown.
 
-import { fixed, html, signed } from "./dom.js";
+import { fixed, html, signed, withName } from "./dom.js";
 
 const isFlow = (found) => found.kind === "flow";
-const amount = (found, value) => (isFlow(found) ? `${fixed(value, 1)} MVA` : `${fixed(value, 4)} pu`);
+const amount = (found, value) => (isFlow(found) ? `${fixed(value, 1)} ${found.unit}` : `${fixed(value, 4)} pu`);
 
-export const elementName = (found) => `${isFlow(found) ? "branch" : "bus"} ${found.element}`;
+export const elementName = (found) => `${isFlow(found) ? "branch" : "bus"} ${withName(found.element, found)}`;
+
+/** Where it is: a branch's ends, or a bus's substation. */
+export function placeOf(found) {
+  const end = (bus, name) => (bus === null ? "the border" : (name ?? bus));
+  return isFlow(found) ? `${end(found.from_bus, found.from_name)} to ${end(found.to_bus, found.to_name)}`
+    : (found.substation ?? found.voltage_level ?? "");
+}
+
+function limitText(found) {
+  if (found.end === undefined) {
+    return amount(found, found.limit);
+  }
+  const name = found.limit_label ?? found.limit_name ?? `limit ${found.limit_element}`;
+  return `${amount(found, found.limit)} (${name}, ${found.end} end; ${fixed(found.allowed_s, 0)} s allowed)`;
+}
 
 /** How far past its limit, in the steps by which a violation counts as worse: 2% of a rating, or 0.005 pu. */
 function severity(found) {
@@ -44,5 +59,6 @@ export const violationColumns = [
     cell: (found) => amount(found, found.base_value) },
   { title: "After", number: true, value: (found) => found.value,
     cell: (found) => (found.contingency ? amount(found, found.value) : "–") },
-  { title: "Limit", number: true, value: (found) => found.limit, cell: (found) => amount(found, found.limit) },
+  { title: "Limit", number: true, value: (found) => found.limit, cell: limitText },
+  { title: "Where", value: placeOf },
 ];

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "grid/unit_limits.hpp"
+#include "grid/validation.hpp"
 
 namespace tieline::node {
 namespace {
@@ -21,7 +21,7 @@ std::optional<Refusal> objection_to(Physics physics, const solver::AreaSolver* n
     return Refusal{Obstacle::unavailable, "no replica in reach has this center's newest model"};
   }
   const grid::Grid& grid = newest->model().grid;
-  if (const auto found = grid::find_contradiction(grid, physics)) {
+  if (const auto found = grid::find_flaw_in_state(grid::with_readings(grid, {}), physics)) {
     return Refusal{Obstacle::conflict,
                    fmt::format("this center's newest model cannot meet the amendment's settings: {}. "
                                "Register a corrected model first",

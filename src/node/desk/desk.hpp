@@ -97,6 +97,7 @@ struct Diagnosis {
   std::vector<DcLine> dc_lines;             ///< Likewise.
   std::optional<double> lead_s;             ///< How much later than the others it measured.
   bool unreadable = false;
+  std::shared_ptr<const grid::Grid> model;  ///< For the names of those.
 };
 
 struct SnapshotState {

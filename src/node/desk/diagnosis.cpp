@@ -89,7 +89,9 @@ void Diagnoses::load(const peer::SealedArea& area, const Answered<Input>& done) 
         center::Submission stored;
         require(stored.ParseFromString(*content), "a stored submission can be read");
         const grid::Grid& grid = solver->model().grid;
-        return Input{{solver, &grid},
+        const SharedGrid registered(solver, &grid);
+        return Input{registered,
+                     grid.equipment ? std::make_shared<const grid::Grid>(with_snapshot(grid, {})) : registered,
                      std::make_shared<const grid::Grid>(with_snapshot(grid, grid::decode_snapshot(stored.readings())))};
       };
       compute_answer(context_.runtime, Urgency::read, std::move(decode), done);
@@ -99,14 +101,16 @@ void Diagnoses::load(const peer::SealedArea& area, const Answered<Input>& done) 
 
 void Diagnoses::examine(const peer::Incomplete& refusal, const Input& input, const Answered<Shared>& done) {
   if (refusal.reason() == peer::REASON_TIE_DISAGREEMENT) {
-    done(std::make_shared<const Diagnosis>(of_ties(refusal, *input.grid)));
+    Diagnosis diagnosis = of_ties(refusal, *input.grid);
+    diagnosis.model = input.registered;
+    done(std::make_shared<const Diagnosis>(std::move(diagnosis)));
     return;
   }
   const auto compare = [this, input, done](SharedGrid usual, std::optional<SnapshotId> snapshot) {
     auto work = [input, usual = std::move(usual), snapshot] {
       const auto find = snapshot ? grid::largest_departures : grid::first_suspects;
       return std::make_shared<const Diagnosis>(
-          Diagnosis{.departures = find(*input.grid, *usual), .compared_with = snapshot});
+          Diagnosis{.departures = find(*input.grid, *usual), .compared_with = snapshot, .model = input.registered});
     };
     compute_answer(context_.runtime, Urgency::read, std::move(work), done);
   };

@@ -24,7 +24,8 @@ class Diagnoses {
 
   /// A submission with the model that it names.
   struct Input {
-    SharedGrid model;
+    SharedGrid registered;
+    SharedGrid model;  ///< As buses and branches, like the next.
     SharedGrid grid;
   };
 

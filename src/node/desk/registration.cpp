@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "grid/boundaries.hpp"
 #include "grid/matpower.hpp"
 #include "grid/outages.hpp"
 #include "grid/revision.hpp"
@@ -18,6 +19,16 @@ constexpr std::uint64_t most_rank_lead_us = 60'000'000;
 /// Far beyond any clock, and far below where a JSON number stops being exact.
 constexpr std::uint64_t highest_rank = std::uint64_t{1} << 52;
 
+/// Releases up to 0.6 passed over a MATPOWER case's bus_name. Nothing if that makes no difference.
+std::optional<grid::Model> as_releases_read_it(const grid::Model& model) {
+  if (!model.grid.names || model.grid.equipment) {
+    return std::nullopt;
+  }
+  grid::Model unnamed = model;
+  unnamed.grid.names = nullptr;
+  return unnamed;
+}
+
 class Registering : public std::enable_shared_from_this<Registering> {
  public:
   Registering(const Desk::Context& context, ModelFiles files, Answered<Registration> done)
@@ -25,7 +36,9 @@ class Registering : public std::enable_shared_from_this<Registering> {
 
   void start() {
     auto read = [self = shared_from_this(), center = context_.self.center, key = context_.center_key,
-                 physics = context_.physics] { return self->read_files(center, key, physics); };
+                 physics = context_.physics, boundaries = context_.membership.boundaries] {
+      return self->read_files(center, key, physics, boundaries);
+    };
     compute_answer(context_.runtime, Urgency::read, std::move(read),
                    then<Blob>(done_, [self = shared_from_this()](Blob blob) {
                      self->blob_ = std::move(blob);
@@ -39,8 +52,9 @@ class Registering : public std::enable_shared_from_this<Registering> {
     std::shared_ptr<const solver::AreaSolver> solver;
   };
 
-  Blob read_files(CenterId center, std::string_view center_key, Physics physics) {
+  Blob read_files(CenterId center, std::string_view center_key, Physics physics, std::span<const Boundary> boundaries) {
     case_ = grid::read_case_text(files_.case_text, files_.case_name, physics);
+    case_.grid = grid::with_boundaries(std::move(case_.grid), center, boundaries);
     for (const grid::HalfTie& tie : case_.grid.ties) {
       if (tie.peer == center) {
         throw InputError(fmt::format("{}: tie {} leads to this center itself, so this is a neighbour's model",
@@ -50,6 +64,9 @@ class Registering : public std::enable_shared_from_this<Registering> {
     list_ = files_.outages_text ? grid::read_outage_list(*files_.outages_text, files_.outages_name, case_.grid)
                                 : grid::OutageList{.outages = grid::all_single_outages(case_.grid), .closed = true};
     model_ = {case_.grid, list_.outages};
+    if (const std::optional<grid::Model> unnamed = as_releases_read_it(model_)) {
+      unnamed_blob_ = round::model_blob(center_key, *unnamed);
+    }
     return round::model_blob(center_key, model_);
   }
 
@@ -59,8 +76,16 @@ class Registering : public std::enable_shared_from_this<Registering> {
       done_(no_majority());
       return;
     }
-    files_.rank ? place_at(*files_.rank, *ranked) : offer(*ranked);
     const std::vector<Digest> models = ranked->digests();
+    // The same files keep their version, which clients may have been set up to name.
+    if (unnamed_blob_ && std::ranges::count(models, unnamed_blob_->digest) > 0 &&
+        std::ranges::count(models, blob_.digest) == 0) {
+      blob_ = *unnamed_blob_;
+      case_.remarks.emplace_back(
+          "the center has this model without bus_name and keeps it so; names are shown once anything else in it "
+          "changes");
+    }
+    files_.rank ? place_at(*files_.rank, *ranked) : offer(*ranked);
     is_new_ = std::ranges::count(models, blob_.digest) == 0;
     if (!models.empty()) {
       to_load_.push_back(ranked->newest().back());
@@ -198,6 +223,7 @@ class Registering : public std::enable_shared_from_this<Registering> {
   grid::Model model_;
   Blob blob_;
   store::Placing placing_;
+  std::optional<Blob> unnamed_blob_;
   bool is_new_ = true;
   bool is_newest_ = true;
   std::vector<Digest> to_load_;
@@ -253,8 +279,14 @@ void raise_ranks(const Desk::Context& context, std::map<std::string, std::uint64
   read_ranks(context, then<store::RankedModels>(std::move(done), std::move(raise)));
 }
 
-std::string version_of(std::string_view center_key, const grid::Model& model) {
-  return round::model_version(round::model_blob(center_key, model).digest);
+std::string version_of(std::string_view center_key, const grid::Model& model, std::span<const std::string> registered) {
+  const auto version = [&](const grid::Model& each) {
+    return round::model_version(round::model_blob(center_key, each).digest);
+  };
+  std::string own = version(model);
+  const auto unnamed = std::ranges::count(registered, own) == 0 ? as_releases_read_it(model) : std::nullopt;
+  const auto earlier = unnamed ? std::ranges::find(registered, version(*unnamed)) : registered.end();
+  return earlier != registered.end() ? *earlier : own;
 }
 
 }  // namespace tieline::node

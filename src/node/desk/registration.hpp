@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include "node/desk/desk.hpp"
 
 namespace tieline::node {
@@ -13,6 +14,7 @@ void raise_ranks(const Desk::Context& context, std::map<std::string, std::uint64
                  Answered<store::RankedModels> done);
 
 /// What a registration of `model` would answer.
-std::string version_of(std::string_view center_key, const grid::Model& model);
+std::string version_of(std::string_view center_key, const grid::Model& model,
+                       std::span<const std::string> registered = {});
 
 }  // namespace tieline::node

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "grid/matpower.hpp"
+#include "grid/names.hpp"
 #include "solver/solved_case.hpp"
 
 namespace tieline::node {
@@ -10,13 +11,15 @@ namespace tieline::node {
 std::string standalone_case(const AreaRead& area, std::optional<solver::OutageKey> outage, std::string title) {
   const grid::Grid& model = area.solver->model().grid;
   std::size_t row = model.generators.size();
-  for (const grid::HalfTie& tie : model.ties) {
+  for (const solver::TieReport& tie : area.report->ties) {
     title += fmt::format("\nRow {} of mpc.gen is the power from tie {}.", ++row, raw(tie.id));
   }
   for (const grid::DcTerminal& terminal : model.dc_terminals) {
     title += fmt::format("\nRow {} of mpc.gen is the power from DC line {}.", ++row, terminal.element);
   }
-  return grid::write_matpower(solver::solved_case(*area.solver, *area.readings, *area.report, outage), title);
+  grid::Grid solved = solver::solved_case(*area.solver, *area.readings, *area.report, outage);
+  solved.names = grid::names_of_buses(solved, model);
+  return grid::write_matpower(solved, title);
 }
 
 }  // namespace tieline::node

@@ -6,6 +6,7 @@
 
 #include "solver/algebra/bordered_lu.hpp"
 #include "solver/algebra/boundary_system.hpp"
+#include "solver/area/end_limits.hpp"
 #include "solver/area/kink.hpp"
 #include "solver/area/network.hpp"
 #include "solver/solver.hpp"
@@ -17,6 +18,7 @@ struct Thresholds {
   std::vector<double> flow_pu;  ///< By line; infinite when unrated. A half tie is judged at its bus.
   std::vector<double> vm_low;   ///< By bus.
   std::vector<double> vm_high;
+  std::vector<EndLimit> ends;  ///< In order of gauge.
 };
 
 /// One area at the base solution. It never changes: outages are overlays on it.

@@ -57,7 +57,7 @@ Unit unit_of(const grid::Generator& generator, grid::BusType type, double base_m
   Unit unit{.bus = generator.bus,
             .element = generator.element,
             .running = generator.in_service,
-            .may_regulate = type == grid::BusType::pv || type == grid::BusType::reference,
+            .may_regulate = generator.regulates && (type == grid::BusType::pv || type == grid::BusType::reference),
             .scheduled = Complex(generator.pg_mw, generator.qg_mvar) / base_mva,
             .set_point = generator.vg_pu,
             .p_max = generator.pmax_mw / base_mva};
@@ -102,9 +102,8 @@ void add_dc_terminals(const grid::Grid& grid, Physics physics, Network& network)
 Line half_of(const grid::HalfTie& tie, const Network& network, const grid::Circuit& circuit) {
   const Node x_node = network.node_count();
   const Complex series = series_admittance(circuit, network);
-  const Complex shunt = circuit.shunt_pu(tie.from_end);
-  return tie.own_half ? line_of(tie.bus, x_node, circuit, series, shunt, shunt)
-                      : line_of(tie.bus, x_node, circuit, 2.0 * series, shunt, 0);
+  return tie.own_half ? line_of(tie.bus, x_node, circuit, series, circuit.shunt_pu(true), circuit.shunt_pu(false))
+                      : line_of(tie.bus, x_node, circuit, 2.0 * series, circuit.shunt_pu(tie.from_end), 0);
 }
 
 void add_unit(Plant& plant, const Unit& unit) {
@@ -160,7 +159,7 @@ std::uint32_t base_decades_for(const grid::Grid& grid) {
   add_charging(grid.ties);
   double generation_mva = 0;
   for (const grid::Generator& unit : grid.generators) {
-    const double fixed_mvar = grid.buses[unit.bus].type == grid::BusType::pq ? unit.qg_mvar : 0;
+    const double fixed_mvar = !unit.regulates || grid.buses[unit.bus].type == grid::BusType::pq ? unit.qg_mvar : 0;
     generation_mva += unit.in_service ? std::abs(unit.pg_mw) + std::abs(fixed_mvar) : 0;
   }
   for (const grid::DcTerminal& terminal : grid.dc_terminals) {
@@ -196,9 +195,10 @@ Network build_network(const grid::Grid& grid, Physics physics) {
   network.buses.reserve(grid.buses.size());
   for (const grid::Bus& bus : grid.buses) {
     network.buses.push_back({.load = Complex(bus.pd_mw, bus.qd_mvar) * per_unit,
-                             .load_mw = bus.pd_mw,
+                             .load_mw = bus.pd_mw + bus.impedance_load_mw,
                              .shunt = Complex(bus.gs_mw, bus.bs_mvar) * per_unit,
                              .is_reference = bus.type == grid::BusType::reference,
+                             .hidden = bus.hidden,
                              .reference_rank = bus.reference_rank});
     network.energised.push_back(bus.type == grid::BusType::isolated ? 0 : 1);
   }

@@ -92,6 +92,7 @@ struct Bus {
   double load_mw = 0;  ///< What is lost if the bus goes dark.
   Complex shunt;
   bool is_reference = false;  ///< By its type.
+  bool hidden = false;
   std::int32_t reference_rank = 0;
   Plant plant;
 };

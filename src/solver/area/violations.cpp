@@ -1,5 +1,6 @@
 #include "solver/area/violations.hpp"
 
+#include <algorithm>
 #include <cmath>
 #include <limits>
 
@@ -14,8 +15,8 @@ constexpr double worse_flow_share = 0.02;
 constexpr double worse_voltage_pu = 0.005;
 
 Thresholds plain_thresholds(const grid::Grid& grid, const Network& network, std::span<const FlowLimits> limits,
-                            double FlowLimits::* which) {
-  Thresholds thresholds;
+                            double FlowLimits::* which, double lasting_s) {
+  Thresholds thresholds{.ends = end_limits(grid, network, lasting_s)};
   for (const FlowLimits& each : limits) {
     thresholds.flow_pu.push_back(each.*which > 0 ? each.*which / network.base_mva
                                                  : std::numeric_limits<double>::infinity());
@@ -63,11 +64,11 @@ double judged_flow_pu(const Network& network, int line, std::span<const Complex>
 }
 
 Thresholds base_thresholds(const grid::Grid& grid, const Network& network, std::span<const FlowLimits> limits) {
-  return plain_thresholds(grid, network, limits, &FlowLimits::base_mva);
+  return plain_thresholds(grid, network, limits, &FlowLimits::base_mva, for_ever_s);
 }
 
 Thresholds emergency_thresholds(const grid::Grid& grid, const Network& network, std::span<const FlowLimits> limits) {
-  return plain_thresholds(grid, network, limits, &FlowLimits::outage_mva);
+  return plain_thresholds(grid, network, limits, &FlowLimits::outage_mva, relief_time_s);
 }
 
 Thresholds outage_thresholds(const grid::Grid& grid, std::span<const FlowLimits> limits, const Network& network,
@@ -77,6 +78,11 @@ Thresholds outage_thresholds(const grid::Grid& grid, std::span<const FlowLimits>
     double& threshold = thresholds.flow_pu[line];
     if (const double flow = judged_flow_pu(network, line, voltages); flow > threshold) {
       threshold = flow + worse_flow_share * threshold;
+    }
+  }
+  for (EndLimit& limit : thresholds.ends) {
+    if (const double flow = limit.gauge.value_pu(network, voltages); flow > limit.threshold_pu) {
+      limit.threshold_pu = flow + worse_flow_share * limit.threshold_pu;
     }
   }
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
@@ -96,6 +102,11 @@ center::OutageFindings find_violations(const Network& network, const State& stat
   for (int line = 0; line < std::ssize(network.lines); ++line) {
     if (const double flow = judged_flow_pu(network, line, voltages); flow > thresholds.flow_pu[line]) {
       add_violation(findings, center::VIOLATION_KIND_FLOW, line, flow);
+    }
+  }
+  for (const auto& [gauge, position, threshold_pu] : thresholds.ends) {
+    if (const double flow = gauge.value_pu(network, voltages); flow > threshold_pu) {
+      add_violation(findings, center::VIOLATION_KIND_FLOW, gauge.index(static_cast<int>(network.lines.size())), flow);
     }
   }
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
@@ -135,10 +146,14 @@ Stake stake_at(const Network& network, std::span<const Node> buses, bool negativ
   return stake;
 }
 
+std::size_t count_shown(const Network& network, std::span<const Node> buses) {
+  return std::ranges::count_if(buses, [&](Node bus) { return !network.buses[bus].hidden; });
+}
+
 void set_dark_buses(center::OutageFindings& findings, const Network& network, std::span<const Node> dark) {
-  if (!dark.empty()) {
+  if (const std::size_t shown = count_shown(network, dark); shown > 0) {
     const Stake lost = stake_at(network, dark);
-    findings.set_dark_buses(dark.size());
+    findings.set_dark_buses(shown);
     findings.set_lost_load_mw(lost.load_mw);
     findings.set_lost_generation_mw(lost.generation_mw);
   }
@@ -147,10 +162,16 @@ void set_dark_buses(center::OutageFindings& findings, const Network& network, st
 std::vector<TieId> overloaded_ties(const center::OutageFindings& findings, const grid::Grid& grid) {
   std::vector<TieId> ties;
   for (const center::Violation& violation : findings.violations()) {
-    if (violation.kind() == center::VIOLATION_KIND_FLOW && violation.index() >= grid.branches.size()) {
-      ties.push_back(grid.ties[violation.index() - grid.branches.size()].id);
+    if (violation.kind() != center::VIOLATION_KIND_FLOW) {
+      continue;
+    }
+    const std::size_t line = violation.index() % (grid.branches.size() + grid.ties.size());
+    // Which of a tie's limits are passed, and how many, is this center's own business.
+    if (line >= grid.branches.size() && std::ranges::count(ties, grid.ties[line - grid.branches.size()].id) == 0) {
+      ties.push_back(grid.ties[line - grid.branches.size()].id);
     }
   }
+  std::ranges::sort(ties);
   return ties;
 }
 

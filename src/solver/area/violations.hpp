@@ -50,6 +50,9 @@ struct Stake {
 };
 Stake stake_at(const Network& network, std::span<const Node> buses, bool negative_load_generates = true);
 
+/// Those that are not hidden.
+std::size_t count_shown(const Network& network, std::span<const Node> buses);
+
 /// `network` is the one before the outage.
 void set_dark_buses(center::OutageFindings& findings, const Network& network, std::span<const Node> dark);
 

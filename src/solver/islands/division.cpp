@@ -32,10 +32,6 @@ peer::BaseResult alone(const peer::BaseResult& base, const center::IslandState& 
 
 }  // namespace
 
-Division::Division(const std::shared_ptr<const ModelSolver>& solver, const grid::Snapshot& snapshot,
-                   std::uint32_t base_decades)
-    : Division(solver, grid::with_snapshot(solver->model().grid, snapshot), base_decades) {}
-
 Division::Division(std::shared_ptr<const ModelSolver> solver, grid::Grid at_snapshot, std::uint32_t base_decades) {
   const Physics physics = solver->physics();
   const auto grid = std::make_shared<grid::Grid>(std::move(at_snapshot));

@@ -49,8 +49,6 @@ class Division {
     std::vector<int> of_bus;  ///< A position in `all`, or -1 for a bus that is dark.
   };
 
-  Division(const std::shared_ptr<const ModelSolver>& solver, const grid::Snapshot& snapshot,
-           std::uint32_t base_decades);
   /// `at_snapshot` is the solver's model at a snapshot.
   Division(std::shared_ptr<const ModelSolver> solver, grid::Grid at_snapshot, std::uint32_t base_decades);
   Division(const Division&) = delete;

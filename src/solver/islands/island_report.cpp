@@ -4,6 +4,8 @@
 #include <numbers>
 #include <set>
 
+#include "base/malformed.hpp"
+#include "grid/numbering.hpp"
 #include "solver/area/rebuild.hpp"
 #include "solver/area/saved_state.hpp"
 #include "solver/area/unit_outputs.hpp"
@@ -24,7 +26,10 @@ IslandReport::IslandReport(AreaIsland island)
     : island_(std::move(island)),
       grid_(*island_.model.grid),
       network_(*island_.model.network),
-      limits_(line_limits(grid_, island_.result)) {
+      limits_(line_limits(grid_, island_.result)),
+      in_base_case_(base_thresholds(grid_, network_, limits_)),
+      after_outage_(emergency_thresholds(grid_, network_, limits_)),
+      endurance_(grid_) {
   confine(network_, island_.saved->scope(), grid_, island_.model.solver->physics());
   state_ = load_base(*island_.saved, network_);
   voltages_ = phasors(state_);
@@ -33,7 +38,12 @@ IslandReport::IslandReport(AreaIsland island)
 std::uint32_t IslandReport::unrated_branches() const {
   std::uint32_t count = 0;
   for (std::size_t line = 0; line < limits_.size(); ++line) {
-    count += network_.lines[line].live && limits_[line].outage_mva == 0 ? 1 : 0;
+    const bool is_rated =
+        limits_[line].outage_mva != 0 || !limits_on(after_outage_.ends, static_cast<int>(line)).empty();
+    count += network_.lines[line].live && !is_rated &&
+                     (line >= grid_.branches.size() || !grid_.branches[line].circuit.is_switch)
+                 ? 1
+                 : 0;
   }
   return count;
 }
@@ -45,9 +55,8 @@ std::shared_ptr<const Settled> IslandReport::settle() const {
 }
 
 void IslandReport::add_base(AreaReport& report) const {
-  describe(network_, state_, island_.result.rotation_rad(), report);
-  const center::OutageFindings found =
-      find_violations(network_, state_, voltages_, base_thresholds(grid_, network_, limits_));
+  describe(network_, state_, island_.result.rotation_rad(), in_base_case_, report);
+  const center::OutageFindings found = find_violations(network_, state_, voltages_, in_base_case_);
   for (const center::Violation& violation : found.violations()) {
     add_violation(violation, std::nullopt, report);
   }
@@ -56,7 +65,7 @@ void IslandReport::add_base(AreaReport& report) const {
 void IslandReport::add_outage(const peer::OutageResult& outage, const Settled* area, const center::OutageState* state,
                               const center::OutageFindings& findings, AreaReport& report) const {
   if (state == nullptr) {
-    describe(network_, state_, island_.result.rotation_rad(), report);
+    describe(network_, state_, island_.result.rotation_rad(), after_outage_, report);
     add_standing(findings, network_, state_, report);
     return;
   }
@@ -69,8 +78,8 @@ void IslandReport::add_outage(const peer::OutageResult& outage, const Settled* a
   }
   // An area that is the whole island has no X-node to keep it in the gauge that it was solved in.
   describe(network, interior.state(),
-           interior.problem().anchor ? rotation_to_reference(network, interior.state(), grid_) : rotation_rad, report,
-           stand_ins);
+           interior.problem().anchor ? rotation_to_reference(network, interior.state(), grid_) : rotation_rad,
+           after_outage_, report, stand_ins);
   add_violations(findings, report);
   add_losses(findings, report);
   add_standing(findings, network, interior.state(), report);
@@ -104,8 +113,8 @@ void IslandReport::add_weak_buses(const center::OutageFindings& findings, AreaRe
   }
 }
 
-void IslandReport::describe(const Network& network, const State& state, double rotation_rad, AreaReport& report,
-                            std::span<const Complex> stand_ins) const {
+void IslandReport::describe(const Network& network, const State& state, double rotation_rad, const Thresholds& limits,
+                            AreaReport& report, std::span<const Complex> stand_ins) const {
   const IslandModel& model = island_.model;
   const std::vector<Complex> voltages = phasors(state);
   for (Node bus = 0; bus < network.bus_count(); ++bus) {
@@ -137,16 +146,34 @@ void IslandReport::describe(const Network& network, const State& state, double r
       BranchReport& row = report.branches[model.in_area(&Selection::branches, line)];
       row.from_mva = from * network.base_mva;
       row.to_mva = to * network.base_mva;
+      row.loading = loading_of(network, line, voltages, limits);
     } else {
-      report.ties[model.in_area(&Selection::ties, line - network.branch_count)].power_mva = from * network.base_mva;
+      TieReport& row = report.ties[model.in_area(&Selection::ties, line - network.branch_count)];
+      row.power_mva = from * network.base_mva;
+      row.loading = loading_of(network, line, voltages, limits);
     }
   }
+}
+
+Loading IslandReport::loading_of(const Network& network, int line, std::span<const Complex> voltages,
+                                 const Thresholds& limits) const {
+  Loading worst;
+  if (const double rating_mva = &limits == &in_base_case_ ? limits_[line].base_mva : limits_[line].outage_mva;
+      rating_mva > 0) {
+    worst = {rating_mva, grid::FlowUnit::mva, judged_flow_pu(network, line, voltages) / limits.flow_pu[line]};
+  }
+  for (const auto& [gauge, position, threshold_pu] : limits_on(limits.ends, line)) {
+    if (const double share = gauge.value_pu(network, voltages) / threshold_pu; share >= worst.share) {
+      worst = {grid_.limits[position].value, gauge.unit, share};
+    }
+  }
+  return worst;
 }
 
 /// What is past an emergency limit both before and after the outage, and is not among the outage's own violations.
 void IslandReport::add_standing(const center::OutageFindings& own, const Network& network_after,
                                 const State& state_after, AreaReport& report) const {
-  const Thresholds thresholds = emergency_thresholds(grid_, network_, limits_);
+  const Thresholds& thresholds = after_outage_;
   const auto identity = [](const center::Violation& found) { return std::pair(found.kind(), found.index()); };
   std::set<std::pair<center::ViolationKind, std::uint32_t>> candidates;
   const center::OutageFindings before = find_violations(network_, state_, voltages_, thresholds);
@@ -167,11 +194,21 @@ ViolationReport& IslandReport::add_violation(const center::Violation& violation,
   const int index = static_cast<int>(violation.index());
   ViolationReport& row = report.violations.emplace_back(outage, violation.kind());
   if (violation.kind() == center::VIOLATION_KIND_FLOW) {
-    row.element = index < network_.branch_count ? grid_.branches[index].element
-                                                : grid_.ties[index - network_.branch_count].element;
-    row.value = violation.value_pu() * network_.base_mva;
-    row.base_value = judged_flow_pu(network_, index, voltages_) * network_.base_mva;
-    row.limit = outage ? limits_[index].outage_mva : limits_[index].base_mva;
+    const std::optional<Gauge> gauge = Gauge::at(index, static_cast<int>(network_.lines.size()));
+    const int line = gauge ? gauge->line : index;
+    row.element = grid::number_at(grid_, grid::Table::branch, line);
+    const double scale = gauge ? gauge->scale(grid_, network_) : network_.base_mva;
+    row.value = violation.value_pu() * scale;
+    row.base_value = (gauge ? gauge->value_pu(network_, voltages_) : judged_flow_pu(network_, line, voltages_)) * scale;
+    row.limit = outage ? limits_[line].outage_mva : limits_[line].base_mva;
+    if (gauge) {
+      const EndLimit* const judged = limit_of((outage ? after_outage_ : in_base_case_).ends, *gauge);
+      require(judged != nullptr, "a stored violation is of one of the model's limits");
+      const grid::FlowLimit& limit = grid_.limits[judged->position];
+      row.limit = limit.value;
+      row.passed = {limit.element, limit.at_to_end, limit.unit, limit.duration_s,
+                    endurance_.allowed_s(*gauge, row.value)};
+    }
   } else {
     const grid::Bus& bus = grid_.buses[index];
     row.element = bus.number;

@@ -30,8 +30,10 @@ class IslandReport {
   void add_weak_buses(const center::OutageFindings& findings, AreaReport& report) const;
 
  private:
-  void describe(const Network& network, const State& state, double rotation_rad, AreaReport& report,
-                std::span<const Complex> stand_ins = {}) const;
+  void describe(const Network& network, const State& state, double rotation_rad, const Thresholds& limits,
+                AreaReport& report, std::span<const Complex> stand_ins = {}) const;
+  [[nodiscard]] Loading loading_of(const Network& network, int line, std::span<const Complex> voltages,
+                                   const Thresholds& limits) const;
   void add_standing(const center::OutageFindings& own, const Network& network_after, const State& state_after,
                     AreaReport& report) const;
   ViolationReport& add_violation(const center::Violation& violation, std::optional<OutageKey> outage,
@@ -43,6 +45,9 @@ class IslandReport {
   State state_;
   std::vector<FlowLimits> limits_;
   std::vector<Complex> voltages_;
+  Thresholds in_base_case_;
+  Thresholds after_outage_;
+  Endurance endurance_;
 };
 
 void add_losses(const center::OutageFindings& findings, AreaReport& report);

@@ -35,8 +35,8 @@ State share_of(const State& whole, const IslandModel& model) {
 
 class OpenArea final : public AreaCase {
  public:
-  OpenArea(const std::shared_ptr<const ModelSolver>& solver, const grid::Snapshot& snapshot)
-      : division_(std::make_shared<const Division>(solver, snapshot, 0)),
+  OpenArea(const std::shared_ptr<const ModelSolver>& solver, grid::Grid at_snapshot)
+      : division_(std::make_shared<const Division>(solver, std::move(at_snapshot), 0)),
         whole_(division_->whole()),
         stored_(stored_state(*whole_.grid, *whole_.network)),
         outline_(division_->pieces().outline(*whole_.grid, true)) {
@@ -233,9 +233,8 @@ class OpenArea final : public AreaCase {
 
 }  // namespace
 
-std::shared_ptr<const AreaCase> open_area(const std::shared_ptr<const ModelSolver>& solver,
-                                          const grid::Snapshot& snapshot) {
-  return std::make_shared<const OpenArea>(solver, snapshot);
+std::shared_ptr<const AreaCase> open_area(const std::shared_ptr<const ModelSolver>& solver, grid::Grid at_snapshot) {
+  return std::make_shared<const OpenArea>(solver, std::move(at_snapshot));
 }
 
 }  // namespace tieline::solver

@@ -27,9 +27,9 @@ bool same_circuit(const peer::Half& a, const peer::Half& b) {
 peer::Scope::OpenEnd open_end(const peer::Half& open) {
   const grid::Circuit shunts{
       .b_pu = open.b_pu(), .g_pu = open.g_pu(), .g_asym_pu = open.g_asym_pu(), .b_asym_pu = open.b_asym_pu()};
-  const Complex charging = shunts.shunt_pu(open.from_end());
+  const Complex charging = shunts.shunt_pu(open.own_half() || open.from_end());
   const Complex impedance = Complex(open.r_pu(), open.x_pu()) / (open.own_half() ? 1.0 : 2.0);
-  const Complex admittance = charging / (1.0 + impedance * charging) + (open.own_half() ? charging : 0.0);
+  const Complex admittance = charging / (1.0 + impedance * charging) + (open.own_half() ? shunts.shunt_pu(false) : 0.0);
   peer::Scope::OpenEnd end;
   end.set_tie(open.id());
   end.set_g_pu(admittance.real());

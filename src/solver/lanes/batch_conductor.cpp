@@ -5,6 +5,7 @@
 #include <limits>
 #include <utility>
 
+#include "solver/area/violations.hpp"
 #include "solver/lanes/exchange.hpp"
 #include "solver/lanes/group.hpp"
 #include "solver/lanes/questions.hpp"
@@ -152,7 +153,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     }
     OutageMemory::Solve last = owner_->memory.last_solve(outage);
     const std::pair effort(last.iterations, size_of(found.change));
-    const bool is_islanding = found.darkens_others || !found.change.dark.empty();
+    const bool is_islanding = found.darkens_others || count_shown(area_.base->network, found.change.dark) > 0;
     const bool recalled = std::ranges::any_of(corrections, [](double correction) { return correction != 0; });
     auto attempt = std::make_unique<Attempt>(
         outage, LaneCase(area_, *model_, area_.base->solver->keys()[outage], std::move(found.change), dead_ties),

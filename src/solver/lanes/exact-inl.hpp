@@ -131,10 +131,22 @@ class ExactPowers {
   HWY_INLINE void check_flows(const Tables::LoadedLine& line) {
     const Phasor from = seated(line.from_seat);
     const Phasor to = seated(line.to_seat);
-    const Real at_from = (from * Phasor::all(line.y_ff)).plus_product(to, Phasor::all(line.y_ft)).norm() * from.norm();
-    const Real at_to = (from * Phasor::all(line.y_tf)).plus_product(to, Phasor::all(line.y_tt)).norm() * to.norm();
-    if (const Real flow = at_from.max(at_to); flow.passes(Real::all(line.threshold_squared))) [[unlikely]] {
-      list(found_, lanes_of(flow), 0, line.threshold_squared, center::VIOLATION_KIND_FLOW, line.line);
+    const Phasor into_from = (from * Phasor::all(line.y_ff)).plus_product(to, Phasor::all(line.y_ft));
+    const Phasor into_to = (from * Phasor::all(line.y_tf)).plus_product(to, Phasor::all(line.y_tt));
+    check_flow((into_from.norm() * from.norm()).max(into_to.norm() * to.norm()), line.threshold_squared, line.line);
+    for (const auto& [gauge, position, threshold_pu] : line.end_limits) {
+      const Phasor& voltage = gauge.at_to_end ? to : from;
+      const Phasor& current = gauge.at_to_end ? into_to : into_from;
+      const Real square = gauge.unit == grid::FlowUnit::ampere ? current.norm()
+                          : gauge.unit == grid::FlowUnit::mva  ? current.norm() * voltage.norm()
+                                                               : current.dot(voltage) * current.dot(voltage);
+      check_flow(square, threshold_pu * threshold_pu, gauge.index(static_cast<int>(tables_.base.network.lines.size())));
+    }
+  }
+
+  HWY_INLINE void check_flow(const Real& square, double threshold_squared, int index) {
+    if (square.passes(Real::all(threshold_squared))) [[unlikely]] {
+      list(found_, lanes_of(square), 0, threshold_squared, center::VIOLATION_KIND_FLOW, index);
     }
   }
 

@@ -79,12 +79,13 @@ void LaneCase::return_to_base() {
 void LaneCase::note(const LaneArea& area, const Excess& excess) {
   const BaseSolution& base = *area.base;
   const bool is_flow = excess.kind == center::VIOLATION_KIND_FLOW;
-  const Node bus = is_flow ? base.network.lines[excess.index].from : area.tables.solves.node_at[excess.index];
+  const int line = is_flow ? excess.index % static_cast<int>(base.network.lines.size()) : 0;
+  const Node bus = is_flow ? base.network.lines[line].from : area.tables.solves.node_at[excess.index];
   const double value = std::sqrt(excess.squared);
   if (!is_flow && value > lanes::wildest_dark_vm_pu) {
     residual_pu.reset();
   }
-  if (is_dark(area.position_of(bus)) || (is_flow && std::ranges::count(cut_lines, excess.index) > 0)) {
+  if (is_dark(area.position_of(bus)) || (is_flow && std::ranges::count(cut_lines, line) > 0)) {
     return;
   }
   const double ratio = value / base.state.vm[bus];

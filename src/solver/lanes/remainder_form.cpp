@@ -120,17 +120,26 @@ class Builder {
     spreads_[line.to] += mutual * mutual / weight;
 
     // An end's flow is exp(2a) (its base flow + b (exp(d) - 1)). The first factor gets at most half of the margin.
-    const double threshold = base_.thresholds.flow_pu[index];
-    if (std::isinf(threshold)) {
-      return;
+    double across = std::numeric_limits<double>::infinity();
+    const auto keep_below = [&](double threshold, double flow, Node end, Node other_end) {
+      const double rise = std::min(bound::most_rise, (1 - flow / threshold) / 4);
+      for (const Node each : {end, other_end}) {
+        rises_[each].highest = std::min(rises_[each].highest, rise);
+      }
+      across = std::min(across, (threshold * (1 - 2 * rise) - flow) / (bound::higher_orders * mutual));
+    };
+    if (const double threshold = base_.thresholds.flow_pu[index]; !std::isinf(threshold)) {
+      const bool is_half_tie = line.to >= tables_.bus_count;
+      keep_below(threshold, std::max(size_of(at_from), is_half_tie ? 0 : size_of(at_to)), line.from,
+                 is_half_tie ? line.from : line.to);
     }
-    const bool is_half_tie = line.to >= tables_.bus_count;
-    const double flow = std::max(size_of(at_from), is_half_tie ? 0 : size_of(at_to));
-    const double rise = std::min(bound::most_rise, (1 - flow / threshold) / 4);
-    for (const Node end : {line.from, is_half_tie ? line.from : line.to}) {
-      rises_[end].highest = std::min(rises_[end].highest, rise);
+    // The same holds for its real part, and for its current times the base voltage, which has exp(a) for exp(2a).
+    for (const auto& [gauge, position, threshold] : limits_on(base_.thresholds.ends, index)) {
+      const Node end = gauge.node(base_.network);
+      const Complex power = gauge.at_to_end ? at_to : at_from;
+      keep_below(gauge.unit == grid::FlowUnit::ampere ? threshold * base_.state.vm[end] : threshold,
+                 gauge.unit == grid::FlowUnit::mw ? std::abs(power.real()) : size_of(power), end, end);
     }
-    const double across = (threshold * (1 - 2 * rise) - flow) / (bound::higher_orders * mutual);
     if (across * std::sqrt(weight) < 1) {
       using Terms = std::array<Tables::Sensitivity, 2>;
       const Bounds part{-across / std::numbers::sqrt2, across / std::numbers::sqrt2};

@@ -233,7 +233,8 @@ Tables::LoadedLine Tables::loaded_line(int index) const {
           line.y_ft,
           judged * line.y_tf,
           judged * line.y_tt,
-          squared(base.thresholds.flow_pu[index])};
+          squared(base.thresholds.flow_pu[index]),
+          limits_on(base.thresholds.ends, index)};
 }
 
 void Tables::add_thresholds() {
@@ -242,12 +243,18 @@ void Tables::add_thresholds() {
   calm.reserve(base.network.lines.size());
   for (int index = 0; index < std::ssize(base.network.lines); ++index) {
     const Line& line = base.network.lines[index];
-    if (!line.live || std::isinf(base.thresholds.flow_pu[index])) {
+    // `most_across` bounds the current by this over the highest voltage, and so the active power too.
+    double threshold_pu = base.thresholds.flow_pu[index];
+    for (const EndLimit& limit : limits_on(base.thresholds.ends, index)) {
+      const double vm = lanes::highest_swell * base.state.vm[limit.gauge.node(base.network)];
+      threshold_pu = std::min(threshold_pu, limit.threshold_pu * (limit.gauge.unit == grid::FlowUnit::ampere ? vm : 1));
+    }
+    if (!line.live || std::isinf(threshold_pu)) {
       continue;
     }
     const int stage = evaluation.places[index].stage;
     const double ratio = std::sqrt(std::sqrt(std::norm(line.y_ff) / std::norm(line.y_tt)));
-    const double most_squared = squared(most_across(line, ratio, base.thresholds.flow_pu[index], base.state));
+    const double most_squared = squared(most_across(line, ratio, threshold_pu, base.state));
     const Complex across = voltages[solves.position_of[line.to]] - ratio * voltages[solves.position_of[line.from]];
     constexpr double calm_share = 0.9;
     if (std::norm(across) < calm_share * most_squared) {

@@ -62,6 +62,7 @@ struct Tables {
     int line = 0;
     Complex y_ff, y_ft, y_tf, y_tt;
     double threshold_squared = 0;
+    std::span<const EndLimit> end_limits;
   };
 
   struct Share {

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "grid/schema.hpp"
 #include "grid/split.hpp"
 #include "solver/area/disjoint_sets.hpp"
 
@@ -132,6 +133,42 @@ void MarkedStudy::add_dc_lines() {
   }
   study_.outages.push_back({.id = fmt::format("{}-dc-unit", marked_name), .generators = {unit.element - 1}});
   split();
+}
+
+void MarkedStudy::add_names() {
+  for (auto& [center, model] : models_) {
+    grid::Draft draft;
+    grid::Grid& grid = draft.grid = model.grid;
+    grid.names = draft.names;
+    grid.equipment = draft.equipment;
+    grid::Equipment& equipment = *draft.equipment;
+    for (grid::Generator& unit : grid.generators) {
+      unit.regulates = grid.buses[unit.bus].type != grid::BusType::pq;
+    }
+    for (std::int32_t tie = 0; tie < std::ssize(grid.ties); ++tie) {
+      const std::int32_t number = marks_.plant_integer(first_row_ + 1 + tie);
+      const auto bay = static_cast<grid::BusIndex>(grid.buses.size());
+      const grid::Bus bus = grid.buses[grid.ties[tie].bus];
+      grid.buses.push_back({.number = number, .area = bus.area, .base_kv = bus.base_kv});
+      equipment.switches.push_back({number, std::exchange(grid.ties[tie].bus, bay), bay});
+      marks_.plant_value(equipment.loads.emplace_back(number, bay, 3).p_mw);
+      marks_.plant_value(equipment.shunts.emplace_back(number, bay, 0, 2).b_mvar);
+      const auto branch = static_cast<std::int32_t>(grid.branches.size()) + tie;
+      marks_.plant_value(grid.limits.emplace_back(number, branch, false, grid::FlowUnit::ampere, 40).value);
+    }
+    equipment.substations = {{1}};
+    equipment.voltage_levels = {{1, 0}};
+    model.outages.front() = {.id = model.outages.front().id, .further = {{grid::Table::switchgear, 0}}};
+    for (const grid::TableSchema& table : grid::schema()) {
+      table.resize(draft, table.size(grid));
+      for (std::size_t row = 0; table.has_numbers() && row < table.size(grid); ++row) {
+        const std::string name = fmt::format("{} {} {}", marked_name, table.name, first_row_ + row);
+        draft.names->identifiers[raw(table.table)].set(row, name);
+        draft.names->labels[raw(table.table)].set(row, name);
+      }
+    }
+    model.grid = grid;
+  }
 }
 
 grid::Snapshot MarkedStudy::readings(CenterId center, int number) const {

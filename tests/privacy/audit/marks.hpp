@@ -53,6 +53,8 @@ class MarkedStudy {
   /// From a new island of the last center, with no tie: one line to that center and one to the first, and their
   /// outages.
   void add_dc_lines();
+  /// Makes named models of the centers', with switches, loads, shunts and limits, and a marked name on everything.
+  void add_names();
 
  private:
   [[nodiscard]] bool is_interior(const grid::Branch& branch) const;

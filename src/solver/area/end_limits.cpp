@@ -1,0 +1,85 @@
+#include "solver/area/end_limits.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+#include "base/malformed.hpp"
+#include "solver/area/equations.hpp"
+
+namespace tieline::solver {
+namespace {
+
+Gauge gauge_of(const grid::FlowLimit& limit) {
+  return {limit.branch, limit.at_to_end, limit.unit};
+}
+
+bool is_set(const grid::FlowLimit& limit) {
+  return limit.value > 0 && std::isfinite(limit.value);
+}
+
+}  // namespace
+
+std::optional<Gauge> Gauge::at(int index, int line_count) {
+  if (index < line_count) {
+    return std::nullopt;
+  }
+  require(line_count > 0 && index / line_count <= 2 * (raw(grid::FlowUnit::mw) + 1), "a violation is of a line");
+  const int code = index / line_count - 1;
+  return Gauge{index % line_count, code % 2 == 1, static_cast<grid::FlowUnit>(code / 2)};
+}
+
+double Gauge::value_pu(const Network& network, std::span<const Complex> voltages) const {
+  const auto [from, to] = line_flows(network.lines[line], voltages);
+  const Complex power = at_to_end ? to : from;
+  if (unit == grid::FlowUnit::mw) {
+    return std::abs(power.real());
+  }
+  const double square = std::norm(power);
+  return std::sqrt(unit == grid::FlowUnit::ampere && square > 0 ? square / std::norm(voltages[node(network)]) : square);
+}
+
+double Gauge::scale(const grid::Grid& grid, const Network& network) const {
+  return unit == grid::FlowUnit::ampere
+             ? 1000 * network.base_mva / (std::numbers::sqrt3 * grid.buses[node(network)].base_kv)
+             : network.base_mva;
+}
+
+std::vector<EndLimit> end_limits(const grid::Grid& grid, const Network& network, double lasting_s) {
+  std::vector<EndLimit> limits;
+  for (int position = 0; position < std::ssize(grid.limits); ++position) {
+    if (const grid::FlowLimit& limit = grid.limits[position]; is_set(limit) && limit.duration_s >= lasting_s) {
+      limits.push_back({gauge_of(limit), position, limit.value / gauge_of(limit).scale(grid, network)});
+    }
+  }
+  std::ranges::sort(limits, {}, [&](const EndLimit& limit) {
+    return std::tuple(limit.gauge, -limit.threshold_pu, -grid.limits[limit.position].duration_s, limit.position);
+  });
+  const auto lower = std::ranges::unique(limits, {}, &EndLimit::gauge);
+  limits.erase(lower.begin(), lower.end());
+  return limits;
+}
+
+std::span<const EndLimit> limits_on(std::span<const EndLimit> limits, int line) {
+  return std::ranges::equal_range(limits, line, {}, [](const EndLimit& limit) { return limit.gauge.line; });
+}
+
+const EndLimit* limit_of(std::span<const EndLimit> limits, const Gauge& gauge) {
+  const auto found = std::ranges::lower_bound(limits, gauge, {}, &EndLimit::gauge);
+  return found != limits.end() && found->gauge == gauge ? &*found : nullptr;
+}
+
+Endurance::Endurance(const grid::Grid& grid) {
+  std::ranges::copy_if(grid.limits, std::back_inserter(limits_), is_set);
+  std::ranges::sort(limits_, {}, gauge_of);
+}
+
+double Endurance::allowed_s(const Gauge& gauge, double value) const {
+  double longest_s = 0;
+  for (const grid::FlowLimit& limit : std::ranges::equal_range(limits_, gauge, {}, gauge_of)) {
+    longest_s = value <= limit.value ? std::max(longest_s, limit.duration_s) : longest_s;
+  }
+  return longest_s;
+}
+
+}  // namespace tieline::solver

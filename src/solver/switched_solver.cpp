@@ -1,0 +1,66 @@
+#include "solver/switched_solver.hpp"
+
+#include <algorithm>
+
+#include "solver/islands/open_area.hpp"
+
+namespace tieline::solver {
+namespace {
+
+/// The present one, and a few that reads of earlier solutions need.
+constexpr std::size_t topologies_kept = 3;
+
+grid::Grid own_values_on(const grid::Topology& topology, const grid::Grid& model) {
+  return grid::bus_branch_grid(grid::with_readings(model, {}), topology);
+}
+
+}  // namespace
+
+SwitchedSolver::SwitchedSolver(CenterId center, grid::Model model, std::vector<OutageKey> keys, Physics physics)
+    : model_(std::move(model)) {
+  model_.grid = grid::with_retained_switches(std::move(model_.grid), model_.outages);
+  own_.topology = grid::topology_of(model_.grid);
+  own_.solver = std::make_shared<const ModelSolver>(
+      center, grid::Model{own_values_on(own_.topology, model_.grid), grid::bus_branch_outages(model_)}, std::move(keys),
+      physics);
+}
+
+std::shared_ptr<const AreaCase> SwitchedSolver::open(const grid::Snapshot& snapshot) const {
+  AreaAtSnapshot area = at(snapshot);
+  return open_area(area.solver, std::move(area.grid));
+}
+
+AreaAtSnapshot SwitchedSolver::at(const grid::Snapshot& snapshot) const {
+  const grid::Grid stated = grid::with_readings(model_.grid, snapshot);
+  const grid::Topology topology = grid::topology_of(stated);
+  return {solver_for(topology), grid::bus_branch_grid(stated, topology)};
+}
+
+std::shared_ptr<const ModelSolver> SwitchedSolver::solver_for(const grid::Topology& topology) const {
+  if (topology == own_.topology) {
+    return own_.solver;
+  }
+  {
+    const std::scoped_lock lock(mutex_);
+    if (const auto known = std::ranges::find(recent_, topology, &Prepared::topology); known != recent_.end()) {
+      recent_.splice(recent_.begin(), recent_, known);
+      return known->solver;
+    }
+  }
+  // Unlocked, so that a read of an old topology holds up no live snapshot.
+  auto solver = std::make_shared<const ModelSolver>(*own_.solver, own_values_on(topology, model_.grid));
+  const std::scoped_lock lock(mutex_);
+  recent_.push_front({topology, solver});
+  recent_.resize(std::min(recent_.size(), topologies_kept));
+  return solver;
+}
+
+AreaAtSnapshot at_snapshot(const AreaSolver& solver, const grid::Snapshot& snapshot) {
+  if (const auto* switched = dynamic_cast<const SwitchedSolver*>(&solver)) {
+    return switched->at(snapshot);
+  }
+  return {dynamic_cast<const ModelSolver&>(solver).shared_from_this(),
+          grid::with_snapshot(solver.model().grid, snapshot)};
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "grid/topology.hpp"
+#include "solver/area_solver.hpp"
+
+namespace tieline::solver {
+
+struct AreaAtSnapshot {
+  std::shared_ptr<const ModelSolver> solver;
+  grid::Grid grid;
+};
+
+/// What `AreaSolver::create` makes of a named model. Each way of joining its nodes has a ModelSolver, which depends on
+/// the model and that topology alone.
+class SwitchedSolver final : public AreaSolver {
+ public:
+  SwitchedSolver(CenterId center, grid::Model model, std::vector<OutageKey> keys, Physics physics);
+
+  [[nodiscard]] CenterId center() const override { return own_.solver->center(); }
+  [[nodiscard]] Physics physics() const override { return own_.solver->physics(); }
+  [[nodiscard]] const grid::Model& model() const override { return model_; }
+  [[nodiscard]] std::span<const OutageKey> keys() const override { return own_.solver->keys(); }
+  [[nodiscard]] std::size_t batch_count() const override { return own_.solver->batch_count(); }
+  [[nodiscard]] std::shared_ptr<const AreaCase> open(const grid::Snapshot& snapshot) const override;
+
+  [[nodiscard]] AreaAtSnapshot at(const grid::Snapshot& snapshot) const;
+
+ private:
+  struct Prepared {
+    grid::Topology topology;
+    std::shared_ptr<const ModelSolver> solver;
+  };
+
+  [[nodiscard]] std::shared_ptr<const ModelSolver> solver_for(const grid::Topology& topology) const;
+
+  grid::Model model_;
+  Prepared own_;  ///< With the switches as the model has them. Its batches serve every topology.
+  mutable std::mutex mutex_;
+  mutable std::list<Prepared> recent_;  ///< Most recently used first.
+};
+
+/// For a solver from `AreaSolver::create`.
+AreaAtSnapshot at_snapshot(const AreaSolver& solver, const grid::Snapshot& snapshot);
+
+}  // namespace tieline::solver

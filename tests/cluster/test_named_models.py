@@ -1,0 +1,198 @@
+"""Named models, from their files to every answer."""
+
+import csv
+import json
+import shutil
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from control_room import ControlRoom, free_addresses
+from jsonschema import Draft202012Validator
+from steps import publish
+from test_openapi import closed
+from tiny import Bus, Line, Network
+
+import tieline
+from harness.case import REFERENCE, read_case
+from harness.checker import Assessment
+from harness.federation import Federation, now, split
+from harness.replica import at_once
+
+TWO_STATIONS = (Path(__file__).parents[1] / "grid/two-stations.csv").read_text()
+HEADER = "table,element,field,value\n"
+OUTAGES = "id,kind,element\nSouth,branch,South line\nT3,transformer,T3\nCoupler,switch,Coupler\nB,busbar,Vale B\n"
+
+
+def by_name(rows):
+    return {row["name"]: row for row in rows}
+
+
+@pytest.fixture(scope="module")
+def stations(program, tmp_path_factory):
+    study = tmp_path_factory.mktemp("study")
+    (study / "snapshots").mkdir()
+    # Both busbars of Vale are then too high.
+    model = TWO_STATIONS.replace("South line,400", "T3 low,400").replace("0.9,1.05", "0.9,0.96")
+    (study / "case.csv").write_text(model.replace("2,,1,,0.9,1.1", "2,,1,,0.9,0.96"))
+    (study / "contingencies.csv").write_text(OUTAGES)
+    (study / "snapshots/1.csv").write_text(HEADER)
+    (study / "snapshots/2.csv").write_text(HEADER + "switch,Coupler,status,0\nlimit,North PATL,value,900\n")
+    with split(program, study, study / "federation", "--replicas", 1).running() as federation:
+        yield federation, publish(federation, 1), publish(federation, 2, number=2)
+
+
+def test_results_name_nodes_and_a_split_busbar_needs_no_new_model(stations):
+    _, joined, parted = stations
+    assert [area["model_version"] for area in joined.solution["areas"]] == [
+        area["model_version"] for area in parted.solution["areas"]
+    ]
+    before, after = by_name(joined.areas[1]["buses"]), by_name(parted.areas[1]["buses"])
+    assert list(before) == ["Vale A", "Vale B", "Vale 110", "Vale 20"]
+    assert before["Vale A"]["substation"] == "Vale"
+    assert before["Vale A"]["va_deg"] == pytest.approx(before["Vale B"]["va_deg"], abs=1e-3)
+    assert abs(after["Vale A"]["va_deg"] - after["Vale B"]["va_deg"]) > 0.1
+    for name, opened in by_name(joined.areas_after("Coupler")[1]["buses"]).items():
+        assert opened["vm_pu"] == pytest.approx(after[name]["vm_pu"], abs=1e-4)
+    for assessment, names in (joined, ["Vale A"]), (parted, ["Vale A", "Vale B"]):
+        assert [row["name"] for row in assessment.violations(None)[1] if row["kind"] == "voltage"] == names
+
+
+def test_a_star_point_is_no_island_and_a_busbar_takes_its_load(stations):
+    _, joined, _ = stations
+    assert not joined.outages["T3"]["islanding"]
+    [loss] = joined.areas[1]["losses"]
+    assert (loss["contingency"], loss["lost_load_mw"], loss["dark_buses"]) == (joined.outages["B"]["key"], 50, 1)
+
+
+def test_a_violation_names_its_branch_and_limit_and_a_snapshot_may_move_that(stations):
+    _, joined, parted = stations
+    [standing], [after] = joined.violations(None)[0], joined.violations("South")[0]
+    assert (standing["limit_name"], standing["limit"], standing["allowed_s"]) == ("North PATL", 250, 1200)
+    assert (after["name"], after["from_name"], after["to_bus"], after["end"]) == ("North line", "Hill A", None, "from")
+    assert (after["limit_name"], after["limit"], after["unit"], after["allowed_s"]) == ("North 20 min", 300, "A", 60)
+    hill = joined.areas_after("South")[0]
+    tie, kv = by_name(hill["ties"])["North line"], 400 * by_name(hill["buses"])["Hill A"]["vm_pu"]
+    assert after["value"] == pytest.approx(1000 * abs(complex(tie["p_mw"], tie["q_mvar"])) / (3**0.5 * kv), rel=1e-4)
+    assert tie["loading_percent"] == pytest.approx(after["value"] / 3, rel=1e-4)
+    assert joined.outages["South"]["overloaded_ties"] == [tie["id"]]
+    assert parted.violations(None)[0] == parted.violations("South")[0] == []
+
+
+def test_every_reader_shows_the_names(program, stations, tmp_path):
+    federation, joined, _ = stations
+    hill, replica = federation.folder / "centers/area-1", federation.replicas[0]
+    shown = program.succeed("show", hill, 1, "--area")
+    assert "branch 1 North line" in shown and "North 20 min at the from end: 60 s allowed" in shown
+    assert "Unit 1" in shown and "Vale" not in shown
+    program.succeed("export", hill, 1, "--csv", tmp_path)
+    with (tmp_path / "violations.csv").open(encoding="utf-8-sig") as table:
+        assert ("South", "North line") in {(row["name"], row["element_name"]) for row in csv.DictReader(table)}
+    program.succeed("export", federation.folder / "centers/area-2", 1, "--matpower", tmp_path / "area.m")
+    assert "'Vale 110'" in (tmp_path / "area.m").read_text()
+    program.succeed("check", tmp_path / "area.m")
+    assert "Unit 1" in set(tieline.Client([replica.url], replica.token).area(1).generators["name"])
+    components = closed(replica.call("GET", "/v1/openapi.json", headers={}).json())["components"]
+    for area in joined.areas:
+        Draft202012Validator({"$ref": "#/components/schemas/Area", "components": components}).validate(area)
+
+
+def test_the_stored_solution_meets_the_equations(program, stations):
+    for replica in stations[0].replicas:
+        assert "solved outages meet them" in program.succeed("verify", "--config", replica.command[-1], 2)
+
+
+def test_a_view_for_matpower_may_stand_beside_the_model_until_it_is_changed(program, tmp_path):
+    (tmp_path / "case.csv").write_text(TWO_STATIONS)
+    program.succeed("convert", tmp_path / "case.csv", tmp_path / "case.m")
+    assert list(read_case(tmp_path / "case.m").bus["pd"]) == [0, 250, 0, 45, 0]
+    assert "case.csv: 5 buses" in program.succeed("check", tmp_path)
+    (tmp_path / "case.m").write_text((tmp_path / "case.m").read_text().replace("250", "260"))
+    assert "remove the one that is not meant" in program.run("check", tmp_path).stderr
+    assert "not replaced" in program.run("convert", tmp_path / "case.csv", tmp_path / "case.m").stderr
+
+
+def owners_model(kv, reference, load_mw, ties):
+    """Each tie is a name and the MW drawn there. A half has 4 + j40 ohms, and 20 + j300 microsiemens at the bus."""
+    ohms = kv**2 / 100
+    half = f"{4 / ohms},{40 / ohms},{40e-6 * ohms},{-40e-6 * ohms},{600e-6 * ohms},{-600e-6 * ohms}"
+    return (
+        f"tieline model,1\nbase_mva,100\n[bus]\nname,base_kv,reference\nOwn {kv},{kv},{reference:d}\n"
+        f"[gen]\nbus,pg_mw,pmax_mw,vg_pu,regulates\n1,{200 * reference},900,{404 / kv},{reference:d}\n"
+        f"[load]\nbus,p_mw,q_mvar\n1,{load_mw},30\n"
+        "[tie]\nname,bus,base_kv,boundary,p_mw,r_pu,x_pu,g_pu,g_asym_pu,b_pu,b_asym_pu\n"
+        + "".join(f"To {name},1,{kv},{name},{mw},{half}\n" for name, mw in ties)
+        + "[end]\n"
+    )
+
+
+def far_voltage_kv(circuits, load_mva):
+    """In ohms and kV, with no per unit."""
+    voltage = 404 + 0j
+    for _ in range(200):
+        current = (load_mva / voltage).conjugate() + circuits * (20e-6 + 300e-6j) * voltage
+        voltage = 404 - (8 + 80j) / circuits * current
+    return abs(voltage)
+
+
+def test_owners_who_differ_on_the_nominal_voltage_meet_at_named_boundaries(program, tmp_path):
+    models = {
+        1: owners_model(400, True, 10, [("XA", 999), ("XB", 999), ("Abroad", 25)]),
+        2: owners_model(380, False, 150, [("XB", -999), ("XA", -999)]),
+    }
+    addresses = free_addresses()
+    rooms = [ControlRoom(program, tmp_path / f"room-{number}", number, addresses) for number in models]
+    for room in rooms:
+        (tmp_path / "own.csv").write_text(models[room.number])
+        identity = "--name", room.name, "--id", room.number
+        program.succeed("init", room.folder, *identity, "--model", tmp_path / "own.csv", "--replica", next(addresses))
+        assert "Own" not in room.card.read_text() and "To X" not in room.card.read_text()
+    said = program.succeed("federate", *(room.card for room in rooms), "--out", rooms[0].charter)
+    assert "agree on 2 ties" in said and "No other card has the boundary Abroad of area-1" in said
+    shutil.copy(rooms[0].charter, rooms[1].charter)
+    both = Federation(program, tmp_path)
+    with ExitStack() as cleanup:
+        for room in rooms:
+            cleanup.callback(room.down)
+        at_once(rooms, ControlRoom.start)
+        both.replicas = [replica for room in rooms for replica in room.replicas]
+        versions = [replica.get("/v1/status")["model_versions"] for replica in both.replicas]
+        files = {name: f"{HEADER}end,,,\n".encode() for name in both.centers}
+        files["area-1"] = f"{HEADER}boundary,To Abroad,p,40\nend,,,\n".encode()
+        for replica in both.replicas:
+            replica.submit(1, now(), files[replica.center], "&partial=true")
+        assert [replica.outcome(1)["state"] for replica in both.replicas] == ["published"] * 2
+        published = Assessment(both.replicas, 1)
+        assert 380 * published.areas[1]["buses"][0]["vm_pu"] == pytest.approx(far_voltage_kv(2, 150 + 30j), abs=0.04)
+        after = published.areas_after("To XA")[1]["buses"][0]["vm_pu"]
+        assert 380 * after == pytest.approx(far_voltage_kv(1, 150 + 30j), abs=0.04)
+        [abroad] = published.areas[0]["branches"]
+        assert (abroad["boundary"], abroad["to_bus"]) == ("Abroad", None)
+        assert abroad["p_to_mw"] == pytest.approx(-40, abs=0.01)
+        assert {tie["boundary"]: tie["id"] for tie in published.areas[0]["ties"]} == {
+            tie["boundary"]: tie["id"] for tie in published.areas[1]["ties"]
+        }
+        at_once(rooms, ControlRoom.start)
+        assert [replica.get("/v1/status")["model_versions"] for replica in both.replicas] == versions
+
+
+def test_a_model_that_was_stored_without_its_bus_names_keeps_its_version(program, start):
+    federation = start(Network([Bus(1, REFERENCE), Bus(1, pd=10)], lines=[Line()]), "--replicas", 1)
+    center, [replica] = federation.folder / "centers/area-1", federation.replicas
+    [version] = replica.get("/v1/status")["model_versions"]
+    model = center / "model.m"
+    model.write_text(model.read_text() + "mpc.bus_name = {'Plant'; 'Town'};\n")
+
+    def register():
+        files = "--model", model, "--contingencies", center / "contingencies.csv"
+        return json.loads(program.succeed("submit", center, *files, "--json"))["model_version"]
+
+    federation.up()
+    assert register() == version and replica.get("/v1/status")["model_versions"] == [version]
+    model.write_text(model.read_text().replace("baseMVA = 100", "baseMVA = 101"))
+    changed = register()
+    replica.submit(1, now(), f"{HEADER}bus,Town,pd,20\nend,,,\n".encode(), f"&partial=true&model_version={changed}")
+    assert replica.outcome(1)["state"] == "published"
+    area = replica.get("/v1/solutions/1/area")
+    assert [bus["name"] for bus in area["buses"]] == ["Plant", "Town"]
+    assert (area["branches"][0]["to_name"], area["branches"][0]["p_to_mw"]) == ("Town", pytest.approx(-20, abs=0.01))

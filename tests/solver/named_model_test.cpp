@@ -1,0 +1,199 @@
+// Switches and limits at the ends of lines, from a named model to the reported violations.
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <numbers>
+#include <random>
+
+#include "grid/schema.hpp"
+#include "solver_support/federation.hpp"
+#include "synth/synth.hpp"
+
+namespace tieline::solver::testing {
+namespace {
+
+using grid::FlowUnit;
+
+synth::Study study_of(int seed) {
+  return synth::make_study(
+      {.areas = 4, .buses = 800, .ties = 16, .contingencies = 150, .seed = static_cast<std::uint64_t>(seed)});
+}
+
+grid::Draft named(const grid::Grid& plain) {
+  grid::Draft draft;
+  draft.grid = plain;
+  draft.grid.names = draft.names;
+  draft.grid.equipment = draft.equipment;
+  for (const grid::TableSchema& table : grid::schema()) {
+    table.resize(draft, table.size(draft.grid));
+  }
+  for (grid::Generator& unit : draft.grid.generators) {
+    unit.regulates = plain.buses[unit.bus].type != grid::BusType::pq;
+  }
+  return draft;
+}
+
+/// Gives the from end of each branch a bay, with a switch to its bus.
+void add_bays(grid::Draft& draft) {
+  grid::Grid& grid = draft.grid;
+  std::vector<grid::Switch>& switches = draft.equipment->switches;
+  for (grid::Branch& branch : grid.branches) {
+    const grid::Bus bus = grid.buses[branch.from];
+    const auto bay = static_cast<grid::BusIndex>(grid.buses.size());
+    grid.buses.push_back(
+        {.number = 1'000'000 + bay, .area = bus.area, .base_kv = bus.base_kv, .vmax_pu = 0, .vmin_pu = 0});
+    switches.push_back({static_cast<std::int32_t>(switches.size() + 1), std::exchange(branch.from, bay), bay});
+  }
+  draft.equipment->nodes.resize(grid.buses.size());
+}
+
+void expect_same_voltages(const AreaReport& expected, const AreaReport& found, double tolerance_pu) {
+  std::map<std::int64_t, BusReport> by_number;
+  for (const BusReport& bus : found.buses) {
+    by_number[bus.bus] = bus;
+  }
+  for (const BusReport& bus : expected.buses) {
+    ASSERT_EQ(by_number.at(bus.bus).energised, bus.energised) << bus.bus;
+    ASSERT_NEAR(by_number.at(bus.bus).vm_pu, bus.vm_pu, tolerance_pu) << bus.bus;
+  }
+}
+
+TEST(Switches, ASnapshotsTopologyGivesWhatAModelOfThoseBusesGives) {
+  synth::Study study = study_of(1);
+  grid::Draft draft = named(study.grid);
+  add_bays(draft);
+  // In the model itself every third switch is open, and the snapshot closes them.
+  grid::Snapshot closing;
+  for (std::int32_t index = 0; index < std::ssize(draft.equipment->switches); index += 3) {
+    draft.equipment->switches[index].closed = false;
+    closing.readings.push_back({grid::Field::switch_status, index, 1});
+  }
+  const auto plain = Federation(study.grid, study.outages).solve();
+  const auto switched = Federation(draft.grid, study.outages, {.replicas = 2}).solve(closing);
+  expect_same_voltages(plain->report(), switched->report(), 1e-6);
+  EXPECT_EQ(plain->report().violations.size(), switched->report().violations.size());
+  for (std::size_t index = 0; index < study.outages.size(); index += 10) {
+    const std::string& id = study.outages[index].id;
+    ASSERT_EQ(plain->outage(id).no_solution(), switched->outage(id).no_solution());
+    if (plain->outage(id).no_solution() == peer::REASON_NONE) {
+      expect_same_voltages(plain->report(id), switched->report(id), 1e-4);
+    }
+  }
+}
+
+TEST(Switches, AnOutageThatOpensOneGivesWhatASnapshotThatOpensItGives) {
+  const synth::Study study = study_of(2);
+  grid::Draft draft = named(study.grid);
+  add_bays(draft);
+  std::vector<grid::Outage> outages;
+  for (const int branch : std::span(study.spare_branches).first(6)) {
+    outages.push_back({.id = std::to_string(branch), .further = {{grid::Table::switchgear, branch}}});
+  }
+  const auto run = Federation(draft.grid, outages, {.physics = {.q_limits = false}}).solve();
+  const Federation without_outages(draft.grid, {}, {.physics = {.q_limits = false}});
+  for (const grid::Outage& outage : outages) {
+    const grid::Snapshot opening{{{grid::Field::switch_status, outage.further[0].position, 0}}};
+    expect_same_voltages(without_outages.solve(opening)->report(), run->report(outage.id), 1e-4);
+  }
+}
+
+/// By the branch's number, whether it is the to end, and the unit.
+using Gauge = std::tuple<std::int64_t, bool, FlowUnit>;
+
+/// From the reported voltages and the circuits alone. A center calls its own end of a tie the from end.
+std::map<Gauge, double> measure(const grid::Grid& grid, const AreaReport& report, const grid::Outage& outage = {}) {
+  std::map<std::int64_t, std::complex<double>> voltages;
+  for (const BusReport& bus : report.buses) {
+    voltages[bus.bus] = std::polar(bus.vm_pu, bus.va_deg * std::numbers::pi / 180);
+  }
+  std::map<Gauge, double> values;
+  for (const auto& [element, from, to, circuit] : grid.branches) {
+    const auto near =
+        voltages.at(grid.buses[from].number) / std::polar(circuit.tap, circuit.shift_deg * std::numbers::pi / 180);
+    const auto far = voltages.at(grid.buses[to].number);
+    const bool is_live =
+        circuit.in_service && std::ranges::count(outage.branches, element - 1) == 0 && std::abs(near * far) > 0;
+    const auto series = (near - far) / std::complex(circuit.r_pu, circuit.x_pu);
+    for (const bool at_to : {false, true}) {
+      const auto voltage = at_to ? far : near;
+      const auto mva =
+          grid.base_mva * voltage * std::conj((at_to ? -series : series) + circuit.shunt_pu(!at_to) * voltage);
+      const grid::Bus& bus = grid.buses[at_to ? to : from];
+      const double kv = std::abs(voltages.at(bus.number)) * bus.base_kv;
+      values[{element, at_to, FlowUnit::mva}] = is_live ? std::abs(mva) : 0;
+      values[{element, at_to, FlowUnit::mw}] = is_live ? std::abs(mva.real()) : 0;
+      values[{element, at_to, FlowUnit::ampere}] = is_live ? 1000 * std::abs(mva) / (std::numbers::sqrt3 * kv) : 0;
+    }
+  }
+  return values;
+}
+
+class EndLimits : public ::testing::TestWithParam<std::tuple<int, bool>> {};
+
+// Each line has one limit, just above its flow, so that distant areas must prove or evaluate each of them.
+TEST_P(EndLimits, AreListedExactlyWhereTheStateAfterAnOutagePassesThem) {
+  const auto [seed, lanes] = GetParam();
+  synth::Study study = study_of(seed);
+  const std::map<Gauge, double> before = measure(study.grid, Federation(study.grid, {}).solve()->report());
+  grid::Draft draft = named(study.grid);
+  std::mt19937 random(seed);
+  std::map<Gauge, double> thresholds;
+  for (grid::Branch& branch : draft.grid.branches) {
+    branch.circuit.ratings = {};
+    const bool is_tie = study.grid.buses[branch.from].area != study.grid.buses[branch.to].area;
+    const bool at_to_end = !is_tie && random() % 2 == 0;
+    const auto unit = static_cast<FlowUnit>(random() % 3);
+    const Gauge gauge{branch.element, at_to_end, unit};
+    if (before.at({branch.element, at_to_end, FlowUnit::mw}) < 20 || random() % 8 != 0) {
+      continue;
+    }
+    const double flow = before.at(gauge);
+    const double limit = flow * (random() % 10 == 0 ? 0.9 : 1.003 + 0.001 * static_cast<double>(random() % 60));
+    thresholds[gauge] = flow > limit ? flow + 0.02 * limit : limit;
+    for (const auto& [share, duration_s] : {std::pair(0.8, HUGE_VAL), {1, 600}, {1.2, 599}}) {
+      std::vector<grid::FlowLimit>& limits = draft.grid.limits;
+      limits.push_back({static_cast<std::int32_t>(limits.size() + 1), branch.element - 1, at_to_end, unit,
+                        share * limit, duration_s});
+    }
+  }
+  const auto run = Federation(draft.grid, study.outages, {.lanes = lanes}).solve();
+  std::map<std::optional<OutageKey>, std::map<Gauge, ViolationReport>> listed;
+  for (const ViolationReport& found : run->report().violations) {
+    if (found.kind == center::VIOLATION_KIND_FLOW) {
+      const PassedLimit passed = found.passed.value();
+      listed[found.outage][{found.element, passed.at_to_end, passed.unit}] = found;
+      EXPECT_EQ(passed.duration_s, found.outage ? 600 : HUGE_VAL);
+      const double lasting = found.outage ? found.limit : found.limit / 0.8;
+      EXPECT_EQ(passed.allowed_s, found.value <= lasting ? 600 : found.value <= 1.2 * lasting ? 599 : 0);
+    }
+  }
+  EXPECT_EQ(listed[std::nullopt].size(), thresholds.size());
+  std::array<int, 3> by_unit{};
+  for (const grid::Outage& outage : study.outages) {
+    if (run->outage(outage.id).no_solution() != peer::REASON_NONE) {
+      continue;
+    }
+    const std::map<Gauge, double> after = measure(study.grid, run->report(outage.id), outage);
+    const std::map<Gauge, ViolationReport>& found = listed[run->key(outage.id)];
+    for (const auto& [gauge, threshold] : thresholds) {
+      // Ties close to 0.01 MW, which is this share of the least flow that has a limit.
+      const double doubt = 5e-4 * threshold;
+      if (found.contains(gauge)) {
+        ASSERT_NEAR(found.at(gauge).value, after.at(gauge), 2 * doubt) << outage.id;
+        ASSERT_GT(after.at(gauge), threshold - doubt) << outage.id;
+        ++by_unit[raw(std::get<FlowUnit>(gauge))];
+      } else {
+        ASSERT_LT(after.at(gauge), threshold + doubt) << outage.id << " misses branch " << std::get<0>(gauge);
+      }
+    }
+  }
+  EXPECT_THAT(by_unit, ::testing::Each(::testing::Gt(10)));
+}
+
+INSTANTIATE_TEST_SUITE_P(, EndLimits,
+                         ::testing::Values(std::tuple(1, true), std::tuple(2, true), std::tuple(3, true),
+                                           std::tuple(1, false)));
+
+}  // namespace
+}  // namespace tieline::solver::testing
