@@ -192,6 +192,11 @@ std::string render_ranks(const store::RankedModels& models) {
         json.field(round::model_version(model.digest), model.placing.rank);
       }
     });
+    json.key("offered_at").object([&] {
+      for (const store::RankedModel& model : models.all) {
+        json.field(round::model_version(model.digest), model.placing.offered_at);
+      }
+    });
   });
   return json.take();
 }

@@ -84,14 +84,17 @@ Files files_in(const fs::path& center) {
 struct Note {
   std::string files;  ///< Their digest.
   std::string version;
-  std::uint64_t rank = 0;      ///< Of the model that was the newest.
-  std::uint64_t own_rank = 0;  ///< Of `version`. 1 may stand for none.
-  Ranks ranks;                 ///< The highest that each version was ever seen to have.
+  std::uint64_t rank = 0;        ///< Of the model that was the newest.
+  std::uint64_t own_rank = 0;    ///< Of `version`. 1 may stand for none.
+  std::uint64_t offered_at = 0;  ///< Of the last registration without a rank.
+  Ranks ranks;                   ///< The highest that each version was ever seen to have.
 
   static Note read(const fs::path& center) {
     Note note;
     std::istringstream text(read_file_if_there(center / note_file));
-    text >> note.files >> note.version >> note.rank >> note.own_rank;
+    std::string first_line;
+    std::getline(text, first_line);
+    std::istringstream(first_line) >> note.files >> note.version >> note.rank >> note.own_rank >> note.offered_at;
     std::string model;
     for (std::uint64_t rank = 0; text >> model >> rank;) {
       note.add(model, rank);
@@ -102,7 +105,7 @@ struct Note {
     return note;
   }
   void write(const fs::path& center) const {
-    std::string text = fmt::format("{} {} {} {}\n", files, version, rank, own_rank);
+    std::string text = fmt::format("{} {} {} {} {}\n", files, version, rank, own_rank, offered_at);
     for (const auto& [model, its_rank] : ranks) {
       text += fmt::format("{} {}\n", model, its_rank);
     }
@@ -129,15 +132,20 @@ std::vector<std::string> registered_versions(Contact& contact, const std::functi
   return expect(contact.insist(get, keep_trying)).at("model_versions");
 }
 
-Ranks ranks_by_version(Contact& contact, const std::function<bool()>& keep_trying) {
-  const std::optional<Json> answer = read_ranks(contact, keep_trying);
-  return answer ? answer->at("ranks") : Json::object();
+struct Order {
+  Ranks ranks;
+  Ranks offers;
+};
+
+Order read_order(Contact& contact, const std::function<bool()>& keep_trying) {
+  const Json answer = read_ranks(contact, keep_trying).value_or(Json::object());
+  return {answer.value("ranks", Ranks()), answer.value("offered_at", Ranks())};
 }
 
 /// Ranks only rise, so the notes of any number of machines may be sent in any order. Gives whether one rose.
 bool restore_ranks(Contact& contact, const Note& note, const std::function<bool()>& keep_trying) {
   Ranks lost;
-  for (const auto& [version, rank] : ranks_by_version(contact, keep_trying)) {
+  for (const auto& [version, rank] : read_order(contact, keep_trying).ranks) {
     if (const auto noted = note.ranks.find(version); noted != note.ranks.end() && noted->second > rank) {
       lost.insert(*noted);
     }
@@ -190,7 +198,8 @@ Loaded load_folder_model(Contact& contact, const fs::path& center, std::string_v
     fmt::print("{} has its models in the order again that they had before a restore.\n", name);
   }
   std::vector<std::string> versions = registered_versions(contact, keep_trying);
-  Ranks ranks = ranks_by_version(contact, keep_trying);
+  Order order = read_order(contact, keep_trying);
+  Ranks& ranks = order.ranks;
   const bool has_ranks = !ranks.empty();  // An earlier release's replicas give none.
   const auto is_registered = [&](const std::string& version) { return std::ranges::count(versions, version) > 0; };
   const auto keep_newest_in_place_of = [&](const std::optional<std::string>& own) {
@@ -212,6 +221,10 @@ Loaded load_folder_model(Contact& contact, const fs::path& center, std::string_v
   const bool is_passed_over =
       !versions.empty() && !is_known &&
       (was_lost ? ranks[versions.back()] >= last.own_rank : last.files.empty() && !files.are_newer_than(listed.file));
+  const auto was_registered_since = [&](const std::string& model) {
+    const bool was_only_offered = ranks[model] == 0 && order.offers[model] > 0;
+    return order.offers[model] > last.offered_at || (ranks[model] >= last.rank && !was_only_offered);
+  };
   std::string version;
   if (is_unchanged) {
     version = last.version;
@@ -223,7 +236,7 @@ Loaded load_folder_model(Contact& contact, const fs::path& center, std::string_v
     // Those replicas cannot put an earlier model back in force, so the change is left for a later call to find.
     fmt::print("{} keeps its model {} until an `up` after its replicas have been upgraded.\n", name, versions.back());
     return {last.version};
-  } else if (is_known && (*own == last.version || ranks[*own] >= last.rank)) {
+  } else if (is_known && (*own == last.version || was_registered_since(*own))) {
     // These files bring nothing that the center has not had in force, or passed over, since the last call.
     version = *own;
     keep_newest_in_place_of(own);
@@ -231,14 +244,17 @@ Loaded load_folder_model(Contact& contact, const fs::path& center, std::string_v
     version = register_files(contact, files, keep_trying, was_lost ? std::optional(last.own_rank) : std::nullopt);
     print_change(name, files, version, versions);
     versions.push_back(version);
-    ranks = ranks_by_version(contact, keep_trying);
+    order = read_order(contact, keep_trying);
   }
   // Files that were passed over go below the model that stands in for them.
   const bool stands_in = ranks[version] > 0 && !last.is_source_of(version, ranks[version]) &&
                          files.version(center_key, versions) != version;
   const std::uint64_t own_rank = std::max<std::uint64_t>(ranks[version] - (stands_in ? 1 : 0), 1);
   const std::uint64_t newest = ranks[versions.back()];
-  Note now{digest, version, std::max(newest, before.rank), own_rank, before.ranks};
+  Note now{digest, version, std::max(newest, before.rank), own_rank, before.offered_at, before.ranks};
+  for (const auto& [model, offered_at] : order.offers) {
+    now.offered_at = std::max(now.offered_at, offered_at);
+  }
   for (const auto& [model, rank] : ranks) {
     if (rank > 0) {
       now.add(model, rank);

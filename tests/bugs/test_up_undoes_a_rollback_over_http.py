@@ -2,6 +2,7 @@
 
 import shutil
 
+from deployment import Deployment
 from open_bugs import promised
 from tiny import Line, Network
 
@@ -43,3 +44,29 @@ def test_files_that_are_put_back_are_loaded_though_a_program_has_repeated_the_ne
                 newest.append(client.status()["model_versions"][-1])
         assert newest[0] != newest[1]
         assert newest == newest[:2] * 2
+
+
+def test_files_that_came_without_a_rank_are_loaded_only_if_they_were_put_there_since(program, tmp_path):
+    study = Network(lines=[Line()] * 2, outages=["branch-1"]).write(tmp_path / "study")
+    with Deployment(program, study, tmp_path, "--replicas", 1).running() as federation:
+        replica, first = federation.replicas[0], federation.model_versions["area-1"]
+        model, outages, other = replica.folder / "model.m", replica.folder / "contingencies.csv", tmp_path / "other.csv"
+        first_list = outages.read_text()
+
+        def newest_after_up():
+            program.succeed("up", federation.folder)
+            return replica.get("/v1/status")["newest_models"]
+
+        assert newest_after_up() == [first]
+        outages.write_text("id,kind,element\nsecond,branch,1\n")
+        second = replica.load_model(replica.model())
+        assert newest_after_up() == [first, second]
+        outages.write_text(first_list)
+        assert newest_after_up() == [first]
+
+        outages.write_text("id,kind,element\nflawed,branch,1\n")
+        replica.load_model(replica.model())
+        other.write_text("id,kind,element\ncorrected,branch,1\n")
+        with tieline.Client(replica.url, replica.token) as admin:
+            corrected = admin.register_model(model, other)
+        assert newest_after_up() == [corrected]
