@@ -1,6 +1,7 @@
 # Each target first installs what it needs from scripts/packages.txt.
 #
 #   make build     the program, at build/bin/tieline
+#   make importer  what `tieline import` needs, in build/lib
 #   make demo      14 centers on this machine; pass options with DEMO='...'
 #   make test      every test
 #   make planted-bugs  shows, in a scratch copy, that the checks catch bugs; name some with BUGS='...'
@@ -8,8 +9,8 @@
 #   make lint      formatting, static analysis and types; `make format` mends the formatting
 #   make fuzz      a short seeded run of each parser; search longer with FUZZ='-max_total_time=600'
 #   make install   the program, its service unit and docs, under PREFIX (/usr/local); DESTDIR works too
-#   make deb       a Debian package in dist/
-#   make package   a bundle in dist/ that runs on a bare Debian 12
+#   make deb       Debian packages of the program and the importer, in dist/
+#   make package   a bundle in dist/ that runs on a bare Debian 12, and the importer to unpack over it
 
 JOBS ?= $(shell scripts/job-count)
 CMAKE_FLAGS ?=
@@ -21,18 +22,29 @@ PREFIX ?= /usr/local
 # Debian's interpreter, which sees Debian's numpy, scipy and pytest.
 PYTHON := /usr/bin/python3
 CPP_FILES = $(shell find $(wildcard src tests bench experiments fuzz) -name '*.cpp' -o -name '*.hpp')
+IMPORTER := build/lib/tieline/importer
 comma := ,
 SANITIZED = build-$(subst $(comma),-,$(SANITIZERS))
 
 configure = cmake -S . -B build -G Ninja --log-level=WARNING -DBUILD_TESTING=$(1) $(CMAKE_FLAGS)
 
-.PHONY: build demo test planted-bugs sanitize fuzz lint format install deb package clean everything
+.PHONY: build importer demo test planted-bugs sanitize fuzz lint format install deb package clean everything
 .NOTPARALLEL:
 
 build:
 	@scripts/install-packages build
 	@test -f build/build.ninja || $(call configure,OFF)
 	cmake --build build --parallel $(JOBS) --target tieline
+
+importer: $(IMPORTER)/python
+
+# The importer's own code is linked, so that an edit needs no new installation.
+$(IMPORTER)/python: python/importer-requirements.txt packaging/importer-python
+	@scripts/install-packages importer
+	rm -rf $(@D)
+	$(PYTHON) -m pip install --quiet --no-deps --only-binary :all: --target $(@D) --requirement $<
+	ln -sr python/tieline $(@D)/tieline
+	install packaging/importer-python $@
 
 demo: build
 	build/bin/tieline demo $(DEMO)
@@ -42,7 +54,7 @@ everything:
 	@$(call configure,ON)
 	cmake --build build --parallel $(JOBS)
 
-test: everything build/bin/promtool build/matpower
+test: everything importer build/bin/promtool build/matpower
 	ctest --test-dir build --parallel $(JOBS) --output-on-failure --no-tests=error --progress
 	$(PYTHON) -m pytest --numprocesses=auto --dist=loadgroup --max-worker-restart=0 --durations=20
 
@@ -93,14 +105,17 @@ format: .venv/installed
 
 install: build
 	cmake --install build --strip --prefix $(PREFIX)
+	test ! -d $(IMPORTER) || { mkdir -p $(DESTDIR)$(PREFIX)/lib/tieline && cp -rL $(IMPORTER) $(DESTDIR)$(PREFIX)/lib/tieline; }
 
-deb: build
+deb: build importer
 	@scripts/install-packages package
 	cpack --config build/CPackConfig.cmake -B dist
+	scripts/package-importer deb build dist
 
-package: build
+package: build importer
 	@scripts/install-packages package
 	scripts/package build/bin/tieline dist
+	scripts/package-importer bundle build dist
 
 clean:
 	rm -rf build build-* dist .venv

@@ -22,6 +22,7 @@ struct Exit {
 
 void add_demo(CLI::App& app);
 void add_synth(CLI::App& app);
+void add_import(CLI::App& app);
 void add_split(CLI::App& app);
 void add_check(CLI::App& app);
 void add_convert(CLI::App& app);

@@ -16,6 +16,7 @@ namespace {
 void add_commands(CLI::App& app) {
   // Making a study.
   add_synth(app);
+  add_import(app);
 
   // Preparing centers.
   add_split(app);

@@ -476,7 +476,8 @@ CaseFile read_case_text(std::string_view text, std::string_view file_name, Physi
     // A case that was converted names its first format in its comments.
     if (text.find(".baseMVA") == std::string_view::npos) {
       refuse_foreign_format(text, file_name,
-                            "convert it to a MATPOWER case, .m or (for Tieline's commands) .mat from version 5 on");
+                            "try 'tieline import', or convert it to a MATPOWER case, .m or (for Tieline's commands) "
+                            ".mat from version 5 on");
     }
     throw;
   }

@@ -1,0 +1,1 @@
+"""The importer: its agreement with PowSyBl, and its speed. See docs/importing.md."""

@@ -1,0 +1,212 @@
+"""CGMES: a network that stays loaded, and takes each later steady state as an update."""
+
+from __future__ import annotations
+
+import io
+import re
+from dataclasses import dataclass, field, replace
+from datetime import UTC, datetime
+from xml.parsers import expat
+
+import pypowsybl
+
+from tieline.importer.archives import zipped
+from tieline.importer.powsybl.conversion import Loaded, export_details
+from tieline.importer.refusal import BadInput, listed, refuse
+
+KINDS = {
+    "boundary": rb"Boundary",
+    "SSH": rb"SteadyStateHypothesis",
+    "SV": rb"StateVariables",
+    "TP": rb"Topology",
+    "EQ": rb"Equipment(?:Core|Operation)|CoreEquipment|/Operation",
+}
+"""By what a file's profiles contain. Diagrams, geography and dynamics have no bearing on the flows."""
+HEAD_BYTES = 1 << 16
+CONNECTED = re.compile(
+    rb'<cim:Terminal rdf:about="([^"]+)">\s*<cim:ACDCTerminal.connected>true</cim:ACDCTerminal.connected>'
+    rb"\s*</cim:Terminal>"
+)
+
+
+@dataclass(frozen=True)
+class Profile:
+    name: str
+    content: bytes
+    kind: str
+    head: bytes
+
+    @property
+    def body(self) -> bytes:
+        return self.content[len(self.head) :]
+
+    @property
+    def id(self) -> bytes:
+        return b"".join(re.findall(rb"FullModel\s[^>]*about=[\"']([^\"']+)", self.head))
+
+    @property
+    def needs(self) -> set[bytes]:
+        return set(re.findall(rb"Model\.DependentOn\s[^>]*resource=[\"']([^\"']+)", self.head))
+
+    @property
+    def time(self) -> datetime | None:
+        for text in re.findall(rb"Model\.scenarioTime>\s*([^<\s]+)", self.head):
+            time = datetime.fromisoformat(text.decode())
+            return time if time.tzinfo else time.replace(tzinfo=UTC)
+        return None
+
+
+def profiles_of(members: dict[str, bytes]) -> list[Profile]:
+    profiles = []
+    for name, content in members.items():
+        if head := re.match(rb".*?</\w+:FullModel>", content[:HEAD_BYTES], re.S):
+            stated = b" ".join(re.findall(rb"Model\.profile>([^<]+)", head[0]))
+            kinds = [kind for kind, pattern in KINDS.items() if re.search(pattern, stated)]
+            profiles += [Profile(name, content, kind, head[0]) for kind in kinds[:1]]
+        elif name.lower().endswith(".xml"):
+            raise BadInput(f"{name} has no CGMES header, or is cut off")
+    return profiles
+
+
+def _of(profiles: list[Profile], *kinds: str) -> list[Profile]:
+    return [profile for profile in profiles if profile.kind in kinds]
+
+
+def _zipped(profiles: list[Profile]) -> io.BytesIO:
+    return zipped({f"{index}_{each.kind}.xml": each.content for index, each in enumerate(profiles)})
+
+
+def _require_whole(profiles: list[Profile]) -> None:
+    for profile in profiles:
+        if not re.search(rb"</\w+:RDF>\s*(<!--.*-->\s*)?$", profile.content[-HEAD_BYTES:], re.S):
+            raise BadInput(f"{profile.name} is cut off")
+
+
+def _name_the_malformed(profiles: list[Profile]) -> None:
+    """PowSyBl's message names neither the file nor the line."""
+    for profile in profiles:
+        try:
+            expat.ParserCreate().Parse(profile.content, True)
+        except expat.ExpatError as error:
+            raise BadInput(f"{profile.name}: {error}") from error
+
+
+def _injections(profiles: list[Profile]) -> set[bytes]:
+    classes = (
+        rb"EnergyConsumer|ConformLoad|NonConformLoad|StationSupply|A?[sS]ynchronousMachine|ExternalNetworkInjection"
+    )
+    pattern = rb"<cim:(?:" + classes + rb")\s+rdf:(?:ID|about)=[\"'](?:#|urn:uuid:)?_?([^\"']+)"
+    return {found for profile in profiles for found in re.findall(pattern, profile.content)}
+
+
+def _ids(found: set[bytes]) -> list[str]:
+    return sorted(map(bytes.decode, found))
+
+
+def _connected(state: list[Profile]) -> set[bytes]:
+    return {terminal for each in _of(state, "SSH") for terminal in CONNECTED.findall(each.content)}
+
+
+def _has_mismatches(state: list[Profile]) -> bool:
+    """Of the state variables only an estimator's mismatches bear on the flows. They are loads that come and go."""
+    return any(b":SvInjection" in each.content for each in _of(state, "SV"))
+
+
+class _Live:
+    """The network in PowSyBl's memory."""
+
+    def __init__(self, profiles: list[Profile]) -> None:
+        network = pypowsybl.network.load_from_binary_buffer(_zipped(profiles))
+        self.loaded = Loaded(network, export_details(network))
+        self.takes_updates = not _has_mismatches(profiles)
+        self.has_only_nodes = bool(
+            (network.get_voltage_levels(attributes=["topology_kind"]).topology_kind == "NODE_BREAKER").all()
+        )
+        self._connected, self._switches = _connected(profiles), self._count_switches()
+
+    def update(self, hypotheses: list[Profile]) -> None:
+        """Half of an SSH says that terminals are still connected, and PowSyBl is spared reading that."""
+
+        def if_news(terminal: re.Match[bytes]) -> bytes:
+            return b"" if terminal[1] in self._connected else terminal[0]
+
+        self.takes_updates = False  # One that fails may have been applied in part.
+        thinned = [replace(each, content=CONNECTED.sub(if_news, each.content)) for each in hypotheses]
+        self.loaded.network.update_from_binary_buffer(_zipped(thinned))
+        if (switches := self._count_switches()) != self._switches:  # It adds one for each newly open terminal.
+            self.loaded.details = export_details(self.loaded.network)
+        self._connected, self._switches, self.takes_updates = _connected(hypotheses), switches, True
+
+    def _count_switches(self) -> int:
+        return len(self.loaded.network.get_switches(attributes=[]))
+
+
+@dataclass(frozen=True)
+class Cgmes:
+    """What the exports so far have established."""
+
+    kept: list[Profile] = field(default_factory=list)
+    """The boundary set, the equipment and the topology."""
+    injections: set[bytes] = field(default_factory=set)
+    """The equipment's loads and units."""
+    stated: set[bytes] = field(default_factory=set)
+    """Those of the last SSH."""
+    is_linked: bool = False
+    """That SSH names the equipment that it depends on."""
+    live: _Live | None = None
+
+    def after(self, profiles: list[Profile]) -> Cgmes:
+        _require_whole(profiles)
+        hypotheses, lasting = _of(profiles, "SSH"), self._completed(profiles)
+        if not hypotheses:
+            raise BadInput("it has no steady state hypothesis (SSH)")
+        if not _of(lasting, "EQ"):
+            raise BadInput("it has no equipment (EQ)")
+        injections = _injections(_of(profiles, "EQ")) if _of(profiles, "EQ") else self.injections
+        is_linked = any(ssh.needs & {eq.id for eq in _of(lasting, "EQ")} for ssh in hypotheses)
+        stated = _injections(hypotheses)
+        if not _of(profiles, "EQ"):
+            if self.is_linked and not is_linked and any(ssh.needs for ssh in hypotheses):
+                raise BadInput("its SSH depends on other equipment than is loaded; export the EQ with it")
+            unknown = stated - injections - self.stated
+            refuse("loads and units that the loaded EQ lacks; export the EQ with it", _ids(unknown))
+        if injections and not injections & stated:
+            raise BadInput("its SSH has none of the loads and units of the EQ")
+        refuse("loads and units that the SSH no longer states", _ids((injections & self.stated) - stated))
+        try:
+            live = self._brought_to(lasting, _of(profiles, "SSH", "SV"))
+        except pypowsybl.PyPowsyblError as error:
+            _name_the_malformed(profiles)
+            lack = "" if _of(lasting, "boundary") else "; it has no boundary set, which may be the cause"
+            raise BadInput(f"PowSyBl cannot read it: {error}{lack}") from error
+        return Cgmes(lasting, injections, stated, is_linked, live)
+
+    def remarks(self) -> list[str]:
+        return listed("loads and units that the SSH does not state, taken as idle", _ids(self.injections - self.stated))
+
+    def _completed(self, profiles: list[Profile]) -> list[Profile]:
+        """An earlier topology does not outlast the equipment that it was made for."""
+        kept = self.kept if not _of(profiles, "EQ") or self._same(profiles, "EQ") else _of(self.kept, "boundary")
+        return [each for kind in ("boundary", "EQ", "TP") for each in _of(profiles, kind) or _of(kept, kind)]
+
+    def _same(self, profiles: list[Profile], kind: str) -> bool:
+        new, old = _of(profiles, kind), _of(self.kept, kind)
+        return new == old or sorted(each.body for each in new) == sorted(each.body for each in old)
+
+    def _brought_to(self, lasting: list[Profile], state: list[Profile]) -> _Live:
+        """Where every level has nodes, the topology follows from the switches."""
+        if (
+            self.live
+            and self.live.takes_updates
+            and not _has_mismatches(state)
+            and self._same(lasting, "EQ")
+            and self._same(lasting, "boundary")
+            and (self.live.has_only_nodes or self._same(lasting, "TP"))
+        ):
+            self.live.update(_of(state, "SSH"))
+            return self.live
+        return _Live(lasting + state)
+
+
+def time_of(profiles: list[Profile]) -> datetime | None:
+    return _of(profiles, "SSH")[0].time

@@ -1,0 +1,283 @@
+"""A pandapower network. pandapower itself gives the branches' parameters; an element's name is its table and index."""
+
+from __future__ import annotations
+
+import copy
+from typing import Any
+
+import numpy as np
+import pandapower
+import pandas as pd
+from pandapower.converter.pypower import to_ppc
+from pandapower.pypower import idx_brch
+
+from tieline.importer.controls import Converted
+from tieline.importer.injections import UNSTATED_PMAX_MW, add_loads, add_units, choose_reference
+from tieline.importer.model import BASE_MVA, NONE, Model
+from tieline.importer.refusal import BadInput, listed, refuse
+
+NOT_MODELLED = "motor asymmetric_load asymmetric_sgen svc tcsc ssc vsc vsc_stacked vsc_bipolar bus_dc"
+BRANCH_ENDS = {
+    "line": ("l", "from_bus", "to_bus"),
+    "trafo": ("t", "hv_bus", "lv_bus"),
+    "impedance": ("", "from_bus", "to_bus"),
+}
+"""The kind of switch that may stand at an end, and the ends."""
+
+
+def convert(text: str) -> Converted:
+    try:
+        net = pandapower.from_json_string(text, convert=True)
+    except (UserWarning, ValueError, KeyError, AttributeError, ImportError) as error:
+        raise BadInput(f"pandapower cannot read it: {error}") from error
+    return _Conversion(net).run()
+
+
+def _names(kind: str, table: pd.DataFrame) -> Any:
+    return np.array([f"{kind} {index}" for index in table.index], dtype=object)
+
+
+def _labels(table: pd.DataFrame) -> Any:
+    return np.array(["" if pd.isna(name) else str(name) for name in table.name], dtype=object)
+
+
+def _column(table: pd.DataFrame, name: str, default: Any) -> Any:
+    values = table[name].to_numpy(float, na_value=np.nan) if name in table else np.full(len(table), np.nan)
+    return np.where(np.isnan(values), default, values)
+
+
+class _Conversion:
+    def __init__(self, net: Any) -> None:
+        self._net, self._model = net, Model()
+
+    def run(self) -> Converted:
+        net, model = self._net, self._model
+        for kind in NOT_MODELLED.split():
+            if kind in net and len(net[kind]):
+                refuse("equipment that Tieline does not model", _names(kind, net[kind][net[kind].in_service]))
+        model.remarks += listed("controllers, left out", _names("controller", net.controller))
+        self._add_buses()
+        self._add_loads_and_shunts()
+        self._add_units()
+        self._add_dc_lines()
+        self._add_branches()
+        model.detailed = np.zeros(model.count("bus"), bool)
+        slack = [*net.ext_grid.bus[net.ext_grid.in_service], *net.gen.bus[net.gen.slack & net.gen.in_service]]
+        choose_reference(model, self._rows(slack))
+        return Converted(model, self._solve)
+
+    def _solve(self) -> Any:
+        try:
+            pandapower.runpp(self._net, numba=False, enforce_q_lims=True)
+        except pandapower.LoadflowNotConverged as error:
+            raise BadInput(
+                "pandapower finds no solution, so there is no state at which to hold the controls"
+            ) from error
+        solved = self._net.res_bus.vm_pu.reindex(self._net.bus.index).to_numpy()
+        return np.pad(solved, (0, self._model.count("bus") - len(solved)))
+
+    def _rows(self, buses: Any) -> Any:
+        rows = self._net.bus.index.get_indexer(buses)
+        refuse("buses that are used and not listed", np.asarray(buses)[rows == NONE])
+        return rows
+
+    def _place(self, kind: str) -> tuple[Any, Any, Any]:
+        table = self._net[kind]
+        return _names(kind, table), _labels(table), self._rows(table.bus)
+
+    def _add_buses(self) -> None:
+        buses, stored = self._net.bus, self._net.res_bus.reindex(self._net.bus.index)
+        self._model.add(
+            "bus",
+            name=_names("bus", buses),
+            label=_labels(buses),
+            base_kv=buses.vn_kv.astype(float),
+            area=pd.factorize(buses.zone.astype(str), sort=True)[0] + 1 if buses.zone.notna().all() else 1,
+            vmin_pu=_column(buses, "min_vm_pu", 0),
+            vmax_pu=_column(buses, "max_vm_pu", 0),
+            vm_pu=_column(stored, "vm_pu", 1),
+            va_deg=_column(stored, "va_degree", 0),
+            status=buses.in_service.astype(bool),
+            hidden=False,
+        )
+        couplers = self._net.switch[self._net.switch.et == "b"]
+        refuse("switches with an impedance", _names("switch", couplers[_column(couplers, "z_ohm", 0) > 0]))
+        self._add_switches(couplers, self._rows(couplers.element))
+
+    def _add_switches(self, switches: pd.DataFrame, far_buses: Any, near_buses: Any = None) -> None:
+        self._model.add(
+            "switch",
+            name=_names("switch", switches),
+            label=_labels(switches),
+            from_bus=self._rows(switches.bus) if near_buses is None else near_buses,
+            to_bus=far_buses,
+            status=switches.closed.astype(bool),
+            kind=np.where(switches.type == "CB", "breaker", "disconnector"),
+        )
+
+    def _add_beside(self, buses: Any, names: Any, hidden: bool) -> Any:
+        rows = self._model["bus"].iloc[buses].assign(name=names, label="", vmin_pu=0.0, vmax_pu=0.0, hidden=hidden)
+        return self._model.add("bus", **rows)
+
+    def _add_loads_and_shunts(self) -> None:
+        net, model = self._net, self._model
+        load = net.load
+        shares = {
+            f"{power}_{part}": _column(load, f"const_{letter}_{power}_percent", 0) / 100
+            for power in "pq"
+            for part, letter in (("current", "i"), ("impedance", "z"))
+        }
+        add_loads(
+            model, *self._place("load"), load.p_mw * load.scaling, load.q_mvar * load.scaling, load.in_service, **shares
+        )
+        shunt = net.shunt
+        refuse("shunts with a table of steps", _names("shunt", shunt[_column(shunt, "step_dependency_table", 0) > 0]))
+        bus_kv = net.bus.vn_kv[shunt.bus].to_numpy()
+        steps = shunt.step * (bus_kv / _column(shunt, "vn_kv", bus_kv)) ** 2
+        self._add_shunts("shunt", shunt.p_mw * steps, shunt.q_mvar * steps)
+        for kind in ("ward", "xward"):
+            ward = net[kind]
+            add_loads(model, *self._place(kind), ward.ps_mw, ward.qs_mvar, ward.in_service)
+            self._add_shunts(kind, ward.pz_mw, ward.qz_mvar)
+
+    def _add_shunts(self, kind: str, p_mw: Any, q_mvar: Any) -> None:
+        names, labels, bus = self._place(kind)
+        status = self._net[kind].in_service
+        self._model.add("shunt", name=names, label=labels, bus=bus, g_mw=p_mw, b_mvar=0.0 - q_mvar, status=status)
+
+    def _add_units(self) -> None:
+        net, model = self._net, self._model
+        for kind, sign in (("sgen", 1), ("storage", -1)):
+            table = net[kind]
+            scale = sign * table.scaling
+            add_units(model, *self._place(kind), table.in_service, table.p_mw * scale, qg_mvar=table.q_mvar * scale)
+        curved = net.gen[_column(net.gen, "reactive_capability_curve", 0) > 0]
+        refuse("units with a capability curve", _names("gen", curved))
+        self._add_regulating("gen", net.gen.p_mw * net.gen.scaling, 0)
+        # An external grid has no schedule. Without a result it starts with its share of the imbalance.
+        loads, units = model["load"], model["gen"]
+        lack = loads.p_mw[loads.status].sum() - units.pg_mw[units.status].sum()
+        solved = _column(
+            net.res_ext_grid.reindex(net.ext_grid.index), "p_mw", lack / max(net.ext_grid.in_service.sum(), 1)
+        )
+        self._add_regulating("ext_grid", solved, -UNSTATED_PMAX_MW)
+        if net.ext_grid.in_service.sum() > 1:
+            what = "external grids that hold no angle but that of their island's first, and keep their stored power"
+            model.remarks += listed(what, _names("ext_grid", net.ext_grid))
+
+    def _add_regulating(self, kind: str, pg_mw: Any, least_mw: float) -> None:
+        table = self._net[kind]
+        add_units(
+            self._model,
+            *self._place(kind),
+            table.in_service,
+            pg_mw,
+            pmin_mw=_column(table, "min_p_mw", least_mw),
+            pmax_mw=_column(table, "max_p_mw", UNSTATED_PMAX_MW),
+            qmin_mvar=_column(table, "min_q_mvar", -np.inf),
+            qmax_mvar=_column(table, "max_q_mvar", np.inf),
+            vg_pu=table.vm_pu,
+            regulates=True,
+        )
+
+    def _add_dc_lines(self) -> None:
+        lines = self._net.dcline
+
+        def pairs(one: Any, other: Any) -> Any:
+            return np.column_stack([one, other]).ravel()
+
+        refuse("DC lines with a negative flow; exchange their ends", _names("dcline", lines[lines.p_mw < 0]))
+        lost = lines.loss_percent / 100
+        self._model.add(
+            "dc_terminal",
+            name=_names("dcline", lines).repeat(2),
+            label=_labels(lines).repeat(2),
+            bus=self._rows(pairs(lines.from_bus, lines.to_bus)),
+            from_end=np.tile([True, False], len(lines)),
+            p_mw=pairs(0.0 - lines.p_mw, lines.p_mw * (1 - lost) - lines.loss_mw),
+            status=lines.in_service.repeat(2),
+            vm_pu=pairs(lines.vm_from_pu, lines.vm_to_pu),
+            qmin_mvar=pairs(*(_column(lines, f"min_q_{end}_mvar", -np.inf) for end in ("from", "to"))),
+            qmax_mvar=pairs(*(_column(lines, f"max_q_{end}_mvar", np.inf) for end in ("from", "to"))),
+            loss0_mw=lines.loss_mw.repeat(2),
+            loss1=lost.repeat(2),
+        )
+
+    def _parameters(self) -> dict[str, pd.DataFrame]:
+        """By table, in per unit. With all in service and no switch, pandapower gives a row for each element."""
+        net = copy.deepcopy(self._net)
+        net.sn_mva, net.switch = BASE_MVA, net.switch[:0]
+        for kind in ("gen", "ext_grid", "dcline"):
+            net[kind] = net[kind][:0]
+        for kind in ("bus", "trafo3w", "xward", *BRANCH_ENDS):
+            net[kind]["in_service"] = True
+        pandapower.create_ext_grid(net, net.bus.index[0])
+        case = to_ppc(net, init="flat", check_connectivity=False, mode="pf")
+        columns = {"r_pu": idx_brch.BR_R, "x_pu": idx_brch.BR_X, "b_pu": idx_brch.BR_B, "tap": idx_brch.TAP}
+        table = pd.DataFrame(
+            {name: case["branch"][:, at].real for name, at in (columns | {"shift_deg": idx_brch.SHIFT}).items()}
+        )
+        for part in ("g", "g_asym", "b_asym", "r_asym", "x_asym"):
+            table[f"{part}_pu"] = case.get(f"branch_{part}", 0.0)
+        places = dict.fromkeys(("trafo3w", "xward", *BRANCH_ENDS), (0, 0)) | net._pd2ppc_lookups["branch"]
+        return {kind: table[start:end] for kind, (start, end) in places.items()}
+
+    def _behind_switches(self, kind: str, switch_kind: str, end: str) -> Any:
+        """The bus at that end of each element, which is a node of its own behind each switch there."""
+        table, switches = self._net[kind], self._net.switch[self._net.switch.et == switch_kind]
+        buses = self._rows(table[end])
+        switches = switches[switches.bus.to_numpy() == table[end].reindex(switches.element).to_numpy()]
+        for _, layer in switches.groupby(switches.groupby("element").cumcount()):
+            elements = table.index.get_indexer(layer.element)
+            nodes = self._add_beside(buses[elements], _names("behind switch", layer), hidden=False)
+            self._add_switches(layer, nodes, buses[elements])
+            buses[elements] = nodes
+        return buses
+
+    def _add(self, kind: str, parameters: pd.DataFrame, ends: list[Any], suffix: str = "", whole: Any = NONE) -> Any:
+        table, names = self._net[kind], _names(kind, self._net[kind]) + suffix
+        unequal = (parameters.r_asym_pu != 0) | (parameters.x_asym_pu != 0)
+        refuse("impedances that differ by direction", names[unequal])
+        return self._model.add(
+            "branch",
+            name=names,
+            label=_labels(table),
+            from_bus=ends[0],
+            to_bus=ends[1],
+            status=table.in_service,
+            transformer=whole,
+            **parameters.drop(columns=["r_asym_pu", "x_asym_pu"]),
+        )
+
+    def _add_limits(self, kind: str, branches: Any, end: str, kiloamperes: Any) -> None:
+        value = 10 * np.asarray(kiloamperes, float) * _column(self._net[kind], "max_loading_percent", 100)
+        rated = np.isfinite(value) & (value > 0)
+        self._model.add("limit", branch=branches[rated], end=end, unit="A", value=value[rated], duration_s=np.inf)
+
+    def _add_branches(self) -> None:
+        net, parameters = self._net, self._parameters()
+        rows = {
+            kind: self._add(kind, parameters[kind], [self._behind_switches(kind, switch, end) for end in ends])
+            for kind, (switch, *ends) in BRANCH_ENDS.items()
+        }
+        for end, side in (("from", "hv"), ("to", "lv")):
+            self._add_limits("line", rows["line"], end, net.line.max_i_ka * net.line.df * net.line.parallel)
+            mva = net.trafo.sn_mva * net.trafo.df * net.trafo.parallel
+            self._add_limits("trafo", rows["trafo"], end, mva / net.trafo[f"vn_{side}_kv"] / np.sqrt(3))
+
+        triples, names = net.trafo3w, _names("trafo3w", net.trafo3w)
+        whole = self._model.add("transformer", name=names, label=_labels(triples))
+        star = self._add_beside(self._rows(triples.hv_bus), names + " star", hidden=True)
+        for index, side in enumerate(("hv", "mv", "lv")):
+            ends = [self._behind_switches("trafo3w", "t3", f"{side}_bus"), star]
+            own = parameters["trafo3w"][index * len(triples) : (index + 1) * len(triples)]
+            windings = self._add("trafo3w", own, ends if side == "hv" else ends[::-1], f" {side}", whole)
+            rated = triples[f"sn_{side}_mva"] / triples[f"vn_{side}_kv"] / np.sqrt(3)
+            self._add_limits("trafo3w", windings, "from" if side == "hv" else "to", rated)
+
+        names, labels, near = self._place("xward")
+        source = self._add_beside(near, names + " source", hidden=True)
+        self._add("xward", parameters["xward"], [near, source])
+        add_units(
+            self._model, names + " source", labels, source, net.xward.in_service, regulates=True, vg_pu=net.xward.vm_pu
+        )

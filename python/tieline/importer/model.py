@@ -1,0 +1,120 @@
+"""A network as the tables of Tieline's named model, and their text."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, field
+from datetime import datetime
+from typing import Any
+
+import numpy as np
+import pandas as pd
+
+BASE_MVA = 100.0
+NONE = -1
+"""A reference to no row."""
+
+REFERENCES = {
+    "substation": "substation",
+    "voltage_level": "voltage_level",
+    "bus": "bus",
+    "from_bus": "bus",
+    "to_bus": "bus",
+    "regulated_bus": "bus",
+    "shunt": "shunt",
+    "gen": "gen",
+    "branch": "branch",
+    "transformer": "transformer",
+}
+"""By column, the table that it refers to."""
+LOOSE = ("regulated_bus", "transformer")
+"""References that a row can do without."""
+
+LABEL_LENGTH = 50  # In letters of up to four bytes.
+
+
+@dataclass
+class Model:
+    """Columns are as in the text, with these differences: a reference is a row's position, no table has `number`, a
+    tie is a branch that has a `boundary` and no `to_bus`, and a DC line's terminals are two rows in succession."""
+
+    tables: dict[str, pd.DataFrame] = field(default_factory=dict)
+    remarks: list[str] = field(default_factory=list)
+    """What the file has and the model lacks."""
+    time: datetime | None = None
+    """When the state was measured, if the format says."""
+    detailed: Any = None
+    """By bus, whether the breakers around it are among the switches."""
+
+    def __getitem__(self, table: str) -> pd.DataFrame:
+        return self.tables[table]
+
+    def count(self, table: str) -> int:
+        return len(self.tables.get(table, ()))
+
+    def add(self, table: str, **columns: Any) -> Any:
+        """Appends rows and gives their positions. Each call for a table names the same columns, or all but floats."""
+        plain = {key: value.to_numpy() if hasattr(value, "to_numpy") else value for key, value in columns.items()}
+        rows, start = pd.DataFrame(plain), self.count(table)
+        if start == 0:
+            self.tables[table] = rows
+        elif len(rows):
+            self.tables[table] = pd.concat([self[table], rows], ignore_index=True)
+        return np.arange(start, start + len(rows))
+
+    def references(self, table: str) -> dict[str, str]:
+        """A branch's `tap` is its ratio."""
+        known = REFERENCES | ({"tap": "tap"} if table == "tap_step" else {})
+        return {column: known[column] for column in self[table] if column in known}
+
+    def keep(self, table: str, kept: Any) -> None:
+        """Drops the other rows, and all that belongs to them."""
+        kept = np.asarray(kept, dtype=bool)
+        self.tables[table] = self[table][kept].reset_index(drop=True)
+        moved = np.append(np.where(kept, np.cumsum(kept) - 1, NONE), NONE)
+        for other in self.tables:
+            orphans = np.zeros(self.count(other), bool)
+            for column, target in self.references(other).items():
+                if target == table:
+                    before = self[other][column].to_numpy(int)
+                    self[other][column] = moved[before]
+                    orphans |= (before != NONE) & (moved[before] == NONE) & (column not in LOOSE)
+            if orphans.any():
+                self.keep(other, ~orphans)
+
+    def numbers(self, table: str) -> Any:
+        """A name that is a whole number is its row's number too, so that a reference has one meaning."""
+        if table == "dc_terminal":
+            return np.repeat(_numbers(self[table].name[::2].tolist()), 2)
+        return _numbers(self[table].name.tolist()) if "name" in self[table] else np.arange(1, self.count(table) + 1)
+
+    def text(self) -> str:
+        numbers = {table: self.numbers(table) for table in self.tables}
+        written = {}
+        for table, rows in self.tables.items():
+            columns = {name: rows[name].astype(int) for name in rows.select_dtypes(bool)}
+            for name, target in self.references(table).items():
+                known = np.append(numbers.get(target, []), 0).astype(int)
+                columns[name] = pd.arrays.IntegerArray(known[rows[name].to_numpy(int)], (rows[name] == NONE).to_numpy())
+            if "label" in rows:
+                columns["label"] = [" ".join(label.split())[:LABEL_LENGTH] for label in rows.label]
+            written[table] = rows.assign(**columns)
+            if "name" in rows:
+                written[table] = written[table].assign(number=numbers[table]).sort_values("number", kind="stable")
+        written["branch"], written["tie"] = _part_ties(written["branch"])
+        tables = "".join(f"[{table}]\n{rows.to_csv(index=False)}" for table, rows in written.items() if len(rows))
+        return f"tieline model,1\nbase_mva,{BASE_MVA:g}\n{tables}[end]\n"
+
+
+def _numbers(names: list[str]) -> Any:
+    own = np.array([int(name) if name.isdecimal() and len(name) < 10 else 0 for name in names], dtype=int)
+    others = own == 0
+    own[others] = own.max(initial=0) + 1 + np.arange(others.sum())
+    return own
+
+
+def _part_ties(branches: pd.DataFrame) -> tuple[pd.DataFrame, pd.DataFrame]:
+    if "boundary" not in branches:
+        return branches, branches[:0]
+    is_tie = branches.boundary.notna()
+    inner = branches[~is_tie].drop(columns=["boundary", "base_kv", "p_mw", "q_mvar"])
+    return inner, branches[is_tie].drop(columns=["to_bus", "transformer"]).rename(columns={"from_bus": "bus"})

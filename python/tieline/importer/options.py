@@ -1,0 +1,16 @@
+"""What the user says about the files."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Options:
+    own: bool = False
+    """The file is one center's own, so that its boundary points become ties."""
+    area: int | None = None
+    """The center is only this area of the file."""
+    hold_controls: bool = False
+    outage_rating: int = 1
+    """Which of a RAW file's ratings holds after an outage."""

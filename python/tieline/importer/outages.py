@@ -1,0 +1,77 @@
+"""The outage list of a file that comes without one: each branch and unit, alone and as protection clears it."""
+
+from __future__ import annotations
+
+import numpy as np
+import pandas as pd
+
+from tieline.importer.graph import components, joined_by
+from tieline.importer.model import NONE, Model
+
+TRACED = " to breakers"
+KINDS = {"branch": "branch", "gen": "generator", "dc_terminal": "dcline", "switch": "switch", "bus": "busbar"}
+
+
+def rows_of(model: Model, table: str, ids: object) -> pd.DataFrame:
+    return pd.DataFrame({"id": ids, "kind": KINDS[table], "element": model.numbers(table)})
+
+
+def list_text(rows: pd.DataFrame) -> str:
+    return f"{rows[['id', 'kind', 'element']].to_csv(index=False)}end,,\n"
+
+
+def single_outages(model: Model) -> dict[str, pd.DataFrame]:
+    """By table, a row for each element. A three-winding transformer's branches share its name."""
+    branches = model["branch"]
+    whole = np.append(model["transformer"].name.to_numpy(), "")[branches.transformer]
+    ids = {"branch": np.where(branches.transformer == NONE, branches.name, whole), "gen": model["gen"].name}
+    if model.count("dc_terminal"):
+        ids["dc_terminal"] = model["dc_terminal"].name
+    return {table: rows_of(model, table, names) for table, names in ids.items()}
+
+
+def default_list(model: Model) -> str:
+    parts = [rows for rows in (*single_outages(model).values(), traced_outages(model)) if len(rows)]
+    return list_text(pd.concat(parts, ignore_index=True).drop_duplicates())
+
+
+def _terminals(model: Model, singles: dict[str, pd.DataFrame]) -> pd.DataFrame:
+    """Every terminal at a node. Those of loads, shunts and busbars have no outage's row."""
+    parts = [singles["branch"].assign(bus=model["branch"][end]) for end in ("from_bus", "to_bus")]
+    parts += [rows.assign(bus=model[table].bus) for table, rows in singles.items() if table != "branch"]
+    passive = np.concatenate([model["load"].bus, model["shunt"].bus, np.flatnonzero(model["bus"].busbar)])
+    parts.append(pd.DataFrame({"id": "", "kind": "", "element": 0, "bus": passive.astype(int)}))
+    terminals = pd.concat([part for part in parts if len(part)], ignore_index=True)
+    at_node = model.detailed & ~model["bus"].hidden.to_numpy()
+    return terminals[(terminals.bus != NONE) & at_node[terminals.bus]]
+
+
+def traced_outages(model: Model) -> pd.DataFrame:
+    """A fault spreads through closed disconnectors, and through branches, until it meets breakers.
+
+    A bay is what it reaches within one voltage level, and a zone all that it reaches. A zone is listed if clearing it
+    takes more than one element, or opens several breakers of a bay, as in a ring. Breakers count whatever their
+    state, so that the list does not change when one is operated.
+    """
+    if not model.detailed.any():
+        return pd.DataFrame()
+    switches, terminals = model["switch"], _terminals(model, single_outages(model))
+    is_breaker = switches.kind == "breaker"
+    bay = joined_by(model, switches.status & ~is_breaker)
+    terminals = terminals.assign(bay=bay[terminals.bus])
+    faulted = terminals[terminals.kind.isin(["branch", "generator"])]
+    zone = components(bay.max() + 1, faulted.bay, faulted.groupby(["kind", "id"]).bay.transform("first"))
+
+    breakers = rows_of(model, "switch", "")[is_breaker]
+    one, other = bay[switches.from_bus[is_breaker]], bay[switches.to_bus[is_breaker]]
+    bounds = zone[one] != zone[other]
+    breakers = pd.concat([breakers.assign(bay=one)[bounds], breakers.assign(bay=other)[bounds]])
+    is_shared = (np.bincount(terminals.bay, minlength=len(zone)) > 1) | (
+        np.bincount(breakers.bay, minlength=len(zone)) > 1
+    )
+
+    names = faulted.id.groupby(zone[faulted.bay]).first() + TRACED
+    names = names[names.index.isin(zone[is_shared])]
+    rows = pd.concat([terminals[terminals.kind != ""], breakers[is_shared[breakers.bay]]], ignore_index=True)
+    rows["id"] = names.reindex(zone[rows.bay]).to_numpy()
+    return rows.dropna(subset="id").sort_values("id", kind="stable")[["id", "kind", "element"]]

@@ -1,0 +1,110 @@
+"""One area of a file that covers more, as RAW files do. Each branch that leaves it is cut at its midpoint.
+
+Neighbours that number the buses alike give such a branch the same name, which so becomes the boundary point's.
+"""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+
+from tieline.importer.injections import add_units, choose_reference
+from tieline.importer.model import BASE_MVA, NONE, Model
+from tieline.importer.refusal import BadInput, listed, refuse
+
+
+def keep_area(model: Model, area: int) -> None:
+    inside = (model["bus"].area == area).to_numpy()
+    if not inside.any():
+        raise BadInput(f"it has no area {area}, only {', '.join(map(str, np.unique(model['bus'].area)))}")
+    switches = model["switch"]
+    refuse("switches between areas", switches.name[inside[switches.from_bus] != inside[switches.to_bus]])
+    _cut_dc_lines(model, inside)
+    _cut_branches(model, inside)
+    for table in ("shunt", "tap"):
+        if model.count(table) and "regulated_bus" in (rows := model[table]):
+            abroad = (rows.regulated_bus != NONE) & ~inside[rows.regulated_bus]
+            at_home = inside[rows.bus if table == "shunt" else model["branch"].from_bus[rows.branch]]
+            model.remarks += listed("controls that watch another area, left out", rows.name[abroad & at_home])
+            rows["regulates"] &= ~abroad
+    model["gen"].loc[~inside[model["gen"].regulated_bus], "regulated_bus"] = NONE
+    model.keep("bus", inside)
+    for table, owner in (("transformer", "branch"), ("voltage_level", "bus"), ("substation", "voltage_level")):
+        if model.count(table):
+            model.keep(table, np.isin(np.arange(model.count(table)), model[owner][table]))
+    model.detailed = model.detailed[inside]
+    if not model["bus"].reference.any():
+        choose_reference(model, [])
+
+
+def _cut_dc_lines(model: Model, inside: Any) -> None:
+    if not model.count("dc_terminal"):
+        return
+    terminals = model["dc_terminal"]
+    here = inside[terminals.bus]
+    alone = here & ~here.reshape(-1, 2)[:, ::-1].ravel()
+    ends = terminals[alone]
+    reactive = ends.reindex(columns=["q_mvar"], fill_value=0.0).q_mvar
+    add_units(
+        model,
+        *(ends.name, ends.label, ends.bus, ends.status, ends.p_mw),
+        qg_mvar=reactive,
+        qmin_mvar=ends.qmin_mvar,
+        qmax_mvar=ends.qmax_mvar,
+        regulates=ends.vm_pu > 0,
+        vg_pu=ends.vm_pu.where(ends.vm_pu > 0, 1.0),
+    )
+    model.keep("dc_terminal", ~alone)
+    model.remarks += listed("DC lines to other areas, taken as units at this end", ends.name)
+
+
+def _midpoint_flow(model: Model) -> Any:
+    """From the from end's half into the other, at the file's voltages. It stands in for an absent neighbour."""
+    buses, branches = model["bus"], model["branch"]
+    voltage = (buses.vm_pu * np.exp(1j * np.radians(buses.va_deg))).to_numpy()
+    ratio = (branches.tap * np.exp(1j * np.radians(branches.shift_deg))).to_numpy()
+    if model.count("tap"):
+        taps, steps = model["tap"], model["tap_step"]
+        now = steps[steps.position == taps.position.to_numpy()[steps.tap]]
+        np.multiply.at(ratio, taps.branch.to_numpy()[now.tap], now.ratio * np.exp(1j * np.radians(now.shift_deg)))
+    near = voltage[branches.from_bus] / ratio
+    far, impedance = voltage[branches.to_bus], (branches.r_pu + 1j * branches.x_pu).to_numpy()
+    current = np.divide(
+        near - far, impedance, out=np.zeros_like(near), where=branches.status.to_numpy() & (impedance != 0)
+    )
+    return BASE_MVA * (near + far) / 2 * np.conj(current)
+
+
+def _cut_branches(model: Model, inside: Any) -> None:
+    """The from end's half has the transformer. Each half has its own end's shunt and limits."""
+    branches = model["branch"]
+    has_from, has_to = inside[branches.from_bus], inside[branches.to_bus] & (branches.to_bus != NONE)
+    leaves, arrives = (has_from & ~has_to & (branches.to_bus != NONE)).to_numpy(), (has_to & ~has_from).to_numpy()
+    cut = leaves | arrives
+    flow = _midpoint_flow(model)
+    flow = np.where(arrives, -flow, flow)
+    if model.count("tap"):
+        taps, steps = model["tap"], model["tap_step"]
+        varies = (steps[["r_factor", "x_factor"]] - 1).abs().max(axis=1) > 1e-9
+        refuse(
+            "ties whose impedance follows their taps", taps.name[cut[taps.branch] & taps.index.isin(steps.tap[varies])]
+        )
+        taps["regulates"] &= ~(cut[taps.branch] & (taps.end == "to"))
+        model.keep("tap", ~arrives[taps.branch])
+    if model.count("limit"):
+        limits = model["limit"]
+        is_abroad = np.where(limits.end == "from", arrives[limits.branch], leaves[limits.branch])
+        limits.loc[cut[limits.branch], "end"] = "from"
+        model.keep("limit", ~is_abroad)
+
+    branches.loc[cut, "boundary"] = branches.name[cut]
+    branches.loc[cut, "base_kv"] = model["bus"].base_kv.to_numpy()[branches.to_bus[cut]]
+    branches.loc[cut, "p_mw"], branches.loc[cut, "q_mvar"] = flow.real[cut], flow.imag[cut]
+    branches.loc[cut, ["r_pu", "x_pu"]] /= 2
+    for part in "gb":
+        branches.loc[arrives, f"{part}_pu"] += branches[f"{part}_asym_pu"]
+        branches.loc[cut, f"{part}_asym_pu"] = 0.0 - branches[f"{part}_pu"]
+    branches.loc[arrives, ["tap", "shift_deg"]] = 1.0, 0.0
+    branches.loc[arrives, "from_bus"] = branches.to_bus
+    branches.loc[cut, "to_bus"] = NONE

@@ -1,0 +1,1 @@
+"""A network that PowSyBl has loaded, from any format, becomes a model."""

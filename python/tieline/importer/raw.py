@@ -1,0 +1,226 @@
+"""PSS/E RAW. PowSyBl reads revisions 32, 33 and 35; this module brings a file into the form that it reads rightly.
+
+Revision 34 is rewritten by PowerIO. Revision 36 loses what it has more than 35.
+"""
+
+from __future__ import annotations
+
+import io
+import re
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+import numpy as np
+import powerio
+
+from tieline.importer.refusal import BadInput, listed, refuse
+
+SECTIONS = {
+    "system": 34,
+    "bus": 32,
+    "load": 32,
+    "fixed shunt": 32,
+    "voltage droop control": 36,
+    "generator": 32,
+    "switching device rating": 36,
+    "branch": 32,
+    "switching device": 34,
+    "transformer": 32,
+    "area": 32,
+    "two-terminal DC": 32,
+    "VSC DC": 32,
+    "impedance correction": 32,
+    "multi-terminal DC": 32,
+    "multi-section line": 32,
+    "zone": 32,
+    "transfer": 32,
+    "owner": 32,
+    "FACTS": 32,
+    "switched shunt": 32,
+    "GNE": 32,
+    "induction machine": 33,
+    "load type": 36,
+    "interface": 36,
+    "interface element": 36,
+}
+"""In their order, each with the revision that brought it. Substations follow."""
+
+TERMINATOR = re.compile(r"^[ \t]*0[ \t,]*(?:/.*)?$", re.M)
+FIELD = re.compile(r"""\s*('[^']*'|"[^"]*"|[^\s,/]+|(?=,))\s*,?|(/.*)""")
+Record = list[str]
+
+
+def _fields(line: str) -> Record:
+    return [value for value, comment in FIELD.findall(line) if not comment]
+
+
+def number_in(record: Record, index: int, default: float = 0) -> float:
+    try:
+        return float(record[index]) if index < len(record) and record[index] else default
+    except ValueError:
+        raise BadInput(f"{record[index]} is no number, in the record {', '.join(record)}") from None
+
+
+def title_of(record: Record, count: int) -> str:
+    return "-".join(value.strip("'\" ") for value in record[:count])
+
+
+@dataclass
+class Raw:
+    heading: Record
+    revision: int
+    sections: dict[str, list[str]]
+    substations: list[list[str]]
+    remarks: list[str]
+
+    @classmethod
+    def of(cls, text: str) -> Raw:
+        """Checked, and in a revision that PowSyBl reads."""
+        raw = cls._split(text)
+        raw._refuse_what_is_not_modelled()
+        if raw.revision == 34:
+            raw = cls._through_powerio(text)
+        if raw.revision == 36:
+            raw._reduce_to_35()
+        raw._restate_loads()
+        raw._restate_switching_devices()
+        raw._correct_impedances()
+        return raw
+
+    @classmethod
+    def _split(cls, text: str) -> Raw:
+        first, _, _, rest = [*re.sub(r"^@!.*\n", "", text, flags=re.M).split("\n", 3), "", "", ""][:4]
+        heading = _fields(first)
+        revision = int(number_in(heading, 2, 33))
+        if not 32 <= revision <= 36:
+            raise BadInput(f"it is of RAW revision {revision}; save it as one of 32 to 36")
+        if number_in(heading, 0) != 0:
+            raise BadInput("it only changes another case (IC is 1); save the whole case")
+        data, *closed = re.split(r"^[ \t]*[Qq][ \t]*(?:/.*)?$", rest, maxsplit=1, flags=re.M)
+        parts = [[line for line in part.split("\n") if line.strip()] for part in TERMINATOR.split(data)]
+        if revision >= 34 and parts[0] and parts[0][0].lstrip()[0].isdigit():
+            parts.insert(0, [])
+        names = [name for name, since in SECTIONS.items() if since <= revision]
+        if not closed and (revision >= 34 or parts[-1] or len(parts) <= names.index("switched shunt") + 1):
+            raise BadInput("it is cut off: it lacks the last line, Q")
+        sections: dict[str, list[str]] = {name: [] for name in SECTIONS}
+        sections |= dict(zip(names, parts, strict=False)) | {"system": []}
+        return cls(heading, revision, sections, parts[len(names) : -1], [])
+
+    @classmethod
+    def _through_powerio(cls, text: str) -> Raw:
+        written = powerio.emit(powerio.parse(io.StringIO(text), format="psse"), "psse35")
+        raw = cls._split(written.text or "")
+        raw.remarks += [finding.message for finding in written.diagnostics]
+        return raw
+
+    def records(self, section: str) -> list[Record]:
+        return [_fields(line) for line in self.sections[section]]
+
+    def transformers(self) -> Iterator[tuple[int, list[Record]]]:
+        """Each one's first line, and its records: buses, impedances, and one for each winding."""
+        records, start = self.records("transformer"), 0
+        while start < len(records):
+            count = 5 if number_in(records[start], 2) else 4
+            yield start, records[start : start + count]
+            start += count
+
+    def _edit(self, section: str, change: Callable[[Record], Record]) -> None:
+        self.sections[section] = [",".join(change(record)) for record in self.records(section)]
+
+    def _refuse_what_is_not_modelled(self) -> None:
+        machines = [title_of(record, 2) for record in self.records("induction machine") if number_in(record, 2, 1)]
+        series = [each for each in self.records("FACTS") if number_in(each, 2) and number_in(each, 3, 1)]
+        refuse("induction machines, which Tieline does not model", machines)
+        refuse("FACTS devices in series, which Tieline does not model", (title_of(each, 1) for each in series))
+        for section in ("multi-terminal DC", "GNE", "voltage droop control"):
+            names = [title_of(record, 1) for record in self.records(section) if record[0][0] in "'\""]
+            refuse(f"{section} data, which Tieline does not model", names)
+        for section in ("multi-section line", "interface"):
+            count = 3 if section == "multi-section line" else 1
+            self.remarks += listed(f"{section}s, left out", (title_of(each, count) for each in self.records(section)))
+
+    def _reduce_to_35(self) -> None:
+        def has_bypass(branch: Record) -> bool:  # Which stands after STAT, before MET, LEN and the owners' pairs.
+            return len(branch) % 2 == 1
+
+        bypassed = [each for each in self.records("branch") if has_bypass(each) and number_in(each, 24)]
+        refuse("bypassed branches, which Tieline does not model", (title_of(each, 3) for each in bypassed))
+        self._edit("load", lambda load: load[:18])
+        self._edit("fixed shunt", lambda shunt: shunt[:5])
+        self._edit("generator", lambda unit: unit[:30])
+        self._edit("branch", lambda branch: branch[:24] + branch[24 + has_bypass(branch) :])
+        self._edit("switching device", lambda device: [*device[:4], *["0"] * 12, *device[5:]])
+        self._edit("switched shunt", lambda shunt: shunt[:12] + shunt[13:])
+        for switches in self.substations[1::3]:
+            switches[:] = [",".join([*_fields(line)[:8], "0", "0", "0"]) for line in switches]
+        self.revision = 35
+
+    def _restate_loads(self) -> None:
+        """PowSyBl adds YQ to the load, though a positive one is capacitive, and passes over a load's generation."""
+
+        def restate(load: Record) -> Record:
+            if number_in(load, 10):
+                load[10] = repr(-number_in(load, 10))
+            if self.revision >= 34 and number_in(load, 16):
+                load[5], load[6] = (repr(number_in(load, at) - number_in(load, at + 9)) for at in (5, 6))
+                load[14:17] = "000"
+            return load
+
+        self._edit("load", restate)
+
+    def _restate_switching_devices(self) -> None:
+        """As the branches that they are in the power flow."""
+        for device in self.records("switching device"):
+            ratings, status = (device[4:16] + ["0"] * 12)[:12], str(int(number_in(device, 16, 1) != 0))
+            self.sections["branch"].append(
+                ",".join([*device[:3], "0", device[3], "0", "' '", *ratings, *"0000", status])
+            )
+        self.sections["switching device"] = []
+
+    def _correction_tables(self) -> dict[int, tuple[list[float], list[complex]]]:
+        width, tables, rest = 3 if self.revision >= 34 else 2, {}, []
+        for record in self.records("impedance correction"):
+            rest += [number_in(record, index) for index in range(len(record))]
+            points = np.reshape(rest[1 : 1 + (len(rest) - 1) // width * width], (-1, width))
+            if width == 2 or not points[-1].any():  # From revision 34 a table goes on until a point of zeros.
+                points = points[points[:, 1:].any(axis=1)]
+                tables[int(rest[0])] = points[:, 0].tolist(), (points[:, 1:] @ [1, 1j][: width - 1]).tolist()
+                rest = []
+        return tables
+
+    def _correct_impedances(self) -> None:
+        """PowSyBl passes over the tables. The factor at the present ratio or angle goes into the impedance."""
+        if not self.sections["impedance correction"]:
+            return
+        tables = self._correction_tables()
+        code_at, table_at = (15, 23) if self.revision >= 34 else (6, 13)
+        corrected, beyond = [], []
+        for start, (first, impedance, *windings) in self.transformers():
+            if any(number_in(winding, table_at) for winding in windings):
+                table = tables.get(int(number_in(windings[0], table_at)))
+                by_angle = abs(number_in(windings[0], code_at)) in (3, 5)
+                if (
+                    len(windings) == 3
+                    or not table
+                    or number_in(first, 5, 1) == 3
+                    or (number_in(first, 4, 1) == 2 and not by_angle)
+                ):
+                    beyond.append(title_of(first, 4))
+                else:
+                    factor = np.interp(number_in(windings[0], 2) if by_angle else number_in(windings[0], 0, 1), *table)
+                    value = complex(number_in(impedance, 0), number_in(impedance, 1)) * complex(factor)
+                    self.sections["transformer"][start + 1] = ",".join(
+                        [repr(value.real), repr(value.imag), *impedance[2:]]
+                    )
+                    corrected.append(title_of(first, 4))
+        refuse("impedance corrections of three windings, with CW 2 or CZ 3, or without a table", beyond)
+        self.remarks += listed("transformers whose impedance correction is that of the present position", corrected)
+        self.sections["impedance correction"] = []
+
+    def text(self) -> str:
+        parts = [self.sections[name] for name, since in SECTIONS.items() if since <= self.revision] + self.substations
+        if "," not in "".join(self.sections["branch"][:1] + self.sections["bus"][:1]):
+            parts = [[",".join(_fields(line)) for line in part] for part in parts]
+        heading = f"0,{number_in(self.heading, 1, 100)},{self.revision},0,0,{number_in(self.heading, 5, 60)}"
+        return "\n".join([heading, "", "", *(line for part in parts for line in [*part, "0"]), "Q", ""])

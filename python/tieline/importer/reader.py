@@ -1,0 +1,131 @@
+"""Tells a file's format from its content, and has it read."""
+
+from __future__ import annotations
+
+import io
+import re
+from pathlib import Path
+
+import powerio
+import pypowsybl
+
+from tieline.importer.archives import members_of, zipped
+from tieline.importer.cgmes import Cgmes, profiles_of, time_of
+from tieline.importer.controls import Converted, settle_controls
+from tieline.importer.model import Model
+from tieline.importer.options import Options
+from tieline.importer.own_area import keep_area
+from tieline.importer.powsybl.conversion import Loaded, convert, export_details
+from tieline.importer.powsybl.details import Details
+from tieline.importer.raw import Raw
+from tieline.importer.raw_extras import add_outage_ratings, complete_buses
+from tieline.importer.refusal import BadInput
+
+FORMATS = "PSS/E RAW, CGMES, UCTE-DEF, IIDM or pandapower's JSON"
+
+
+def is_cgmes(members: dict[str, bytes]) -> bool:
+    return any(re.search(rb"<\w+:RDF\b", content[:4096]) for content in members.values())
+
+
+def _load(name: str, content: bytes) -> pypowsybl.network.Network:
+    return pypowsybl.network.load_from_binary_buffer(zipped({name: content}))
+
+
+def _text(content: bytes) -> str:
+    """Only labels can have other letters than ASCII's."""
+    return io.TextIOWrapper(io.BytesIO(content), "utf-8-sig", "replace").read()
+
+
+class Reader:
+    """Reads one center's files in succession. A later CGMES export may lack what an earlier one had.
+
+    What a shallow copy reads does not count as read by the original.
+    """
+
+    def __init__(self, options: Options) -> None:
+        self._options = options
+        self._cgmes = Cgmes()
+        self._ucte_records: list[str] = []
+        self.raw_text: str | None = None
+        """Of the last file, if that was RAW."""
+
+    def read(self, path: Path) -> Model:
+        try:
+            source = self._read(members_of(path))
+            if source.model.count("bus") == 0:
+                raise BadInput("it has no bus")
+            settle_controls(source, self._options)
+            if self._options.area is not None:
+                keep_area(source.model, self._options.area)
+            return source.model
+        except (BadInput, pypowsybl.PyPowsyblError, powerio.PowerIOError, ValueError) as error:
+            raise BadInput(f"{path}: {error}") from error
+        except OSError as error:
+            raise BadInput(f"{path}: {error.strerror or error}") from error
+
+    def _read(self, members: dict[str, bytes]) -> Converted:
+        self.raw_text = None
+        if is_cgmes(members):
+            self._cgmes = self._cgmes.after(profiles := profiles_of(members))
+            assert self._cgmes.live
+            source = convert(self._cgmes.live.loaded, self._options.own)
+            source.model.time = time_of(profiles)
+            source.model.remarks += self._cgmes.remarks()
+            return source
+        if len(members) != 1:
+            raise BadInput(f"it holds {len(members)} files, and they are not CGMES")
+        [(name, content)] = members.items()
+        start, suffix = _text(content[:4096]).lstrip(), Path(name).suffix.lower()
+        if "powsybl.org/schema/iidm" in start or "itesla_project.eu/schema/iidm" in start:
+            return self._read_iidm("case.xiidm", content)
+        if suffix in (".jiidm", ".biidm"):
+            return self._read_iidm(f"case{suffix}", content)
+        if "pandapowerNet" in start:
+            from tieline.importer import from_pandapower  # It takes a second to import.
+
+            return from_pandapower.convert(_text(content))
+        if start.startswith("##C"):
+            return self._read_ucte(content)
+        if start.startswith("{") and '"caseid"' in start:
+            return self._read_raw(powerio.emit(powerio.parse(content, format="psse-rawx"), "psse35").text or "")
+        if re.match(r"(@!.*\n\s*)*[01]\s*[,\s]\s*[\d.,]", start):
+            return self._read_raw(_text(content))
+        raise BadInput(f"it is not {FORMATS}" if content else "it is empty")
+
+    def _read_iidm(self, name: str, content: bytes) -> Converted:
+        network = _load(name, content)
+        details = Details.of(content) if name.endswith(".xiidm") else export_details(network)
+        source = convert(Loaded(network, details), self._options.own)
+        source.model.time = network.case_date
+        return source
+
+    def _read_raw(self, text: str) -> Converted:
+        raw = Raw.of(text)
+        self.raw_text = raw.text()
+        network = _load("case.raw", self.raw_text.encode())
+        has_shares = any(float(value or 0) for load in raw.records("load") for value in load[7:11])
+        details = export_details(network) if has_shares or raw.substations else Details()
+        source = convert(Loaded(network, details), self._options.own)
+        source.model.remarks += raw.remarks
+        complete_buses(raw, source.model)
+        add_outage_ratings(raw, source.model, self._options.outage_rating)
+        return source
+
+    def _read_ucte(self, content: bytes) -> Converted:
+        """The format has no last line, so only the file before shows a clean cut."""
+        lines = content.removeprefix(b"\xef\xbb\xbf").decode("latin-1").splitlines()
+        if not content.endswith(b"\n") and not lines[-1].startswith("##"):
+            raise BadInput("its last record has no line end, so it may be cut off")
+        block, records = "", []
+        for line in filter(str.strip, lines):
+            block = line.split()[0] if line.startswith("##") else block
+            if block != "##C":
+                records.append(block if line.startswith("##") else line[: 8 if block.startswith("##Z") else 19])
+        if "##L" not in records and "##T" not in records:
+            raise BadInput("it is cut off: it has neither lines nor transformers")
+        if len(records) < len(self._ucte_records) and records == self._ucte_records[: len(records)]:
+            raise BadInput("it is only the beginning of the file before, so it may be cut off")
+        network = _load("case.uct", "\n".join([*lines, ""]).encode("latin-1"))
+        self._ucte_records = records
+        return convert(Loaded(network, Details()), self._options.own)

@@ -1,0 +1,174 @@
+"""Centers that are founded each on its own file, and fed by running importers."""
+
+import re
+import shutil
+from contextlib import ExitStack, contextmanager
+
+import pytest
+import raw_case
+from importing import Watcher, assert_flows, flows_in, write_networks
+
+from harness.federation import Federation
+from harness.replica import at_once
+
+
+@pytest.fixture(scope="module")
+def networks(program, tmp_path_factory):
+    return write_networks(program, tmp_path_factory.mktemp("networks"))
+
+
+class OwnCenter(Federation):
+    def up(self):
+        super().up("--only", self.folder.parent.name)
+
+
+@contextmanager
+def founded(program, folder, files, *shared_options, by_area=False):
+    """By name, each center's replica and importer. Only cards and the charter pass between their folders."""
+    options = {name: [*shared_options, *(["--area", str(index)] * by_area)] for index, name in enumerate(files, 1)}
+    for index, (name, file) in enumerate(files.items(), 1):
+        own = folder / name
+        program.succeed("import", file, own / "model", "--own", *options[name])
+        program.succeed(
+            *("init", own / "FED", "--name", name, "--id", index, "--replica", f"127.0.0.1:{21000 + 2 * index}"),
+            *("--model", own / "model/model.csv", "--contingencies", own / "model/contingencies.csv"),
+        )
+        shutil.copy(own / f"FED/centers/{name}/card.toml", folder / f"{name}.toml")
+    program.succeed("federate", *(folder / f"{name}.toml" for name in files), "--out", folder / "federation.toml")
+    with ExitStack() as stack:
+        centers = {}
+        federations = [OwnCenter(program, folder / name / "FED") for name in files]
+        for federation in federations:
+            shutil.copy(folder / "federation.toml", federation.folder)
+        for name, federation in zip(files, up_together(stack, federations), strict=True):
+            watcher = Watcher(
+                program, files[name], federation.folder / "centers" / name, folder / name / "exports", *options[name]
+            )
+            centers[name] = federation.replicas[0], stack.enter_context(watcher)
+        for _, watcher in centers.values():
+            watcher.wait_for("Watching")
+        yield centers
+
+
+def up_together(stack, federations):
+    """Each `up` waits for the other centers."""
+    return at_once(federations, lambda federation: stack.enter_context(federation.running()))
+
+
+def submitted(line):
+    """The snapshot and the model's version."""
+    found = re.search(r"submitted snapshot (\d+) on model (\S+)", line)
+    assert found, line
+    return int(found[1]), found[2]
+
+
+def own_flows(centers, snapshot):
+    results = []
+    for replica, _ in centers.values():
+        assert (outcome := replica.outcome(snapshot))["state"] == "published", outcome
+        results.append(replica.get(f"/v1/solutions/{snapshot}/area"))
+    return flows_in(results) | {tie["name"]: [tie["p_mw"], tie["q_mvar"]] for area in results for tie in area["ties"]}
+
+
+def test_microgrid_runs_on_two_operators_own_files(program, networks, tmp_path):
+    """Cycle 2 moves phase shifters, cycle 3 splits a busbar in the Netherlands, and cycle 4 has a new Belgian line."""
+    files = {name: networks / f"{name}1.xiidm" for name in ("be", "nl")}
+    versions = {name: [] for name in files}
+    with founded(program, tmp_path, files, "--hold-controls") as centers:
+        for cycle in (1, 2, 3, 4):
+            snapshots = set()
+            for name, (_, watcher) in centers.items():
+                snapshot, version = submitted(
+                    watcher.take(f"cycle-{cycle}.xiidm", (networks / f"{name}{cycle}.xiidm").read_bytes())
+                )
+                snapshots.add(snapshot)
+                versions[name].append(version)
+            [snapshot] = snapshots
+            assert_flows(own_flows(centers, snapshot), networks / f"cycle{cycle}.flows")
+        assert len(centers["be"][0].get("/v1/solutions/latest")["solution"]["ties"]) == 5
+    assert len(set(versions["nl"])) == 1
+    assert len(set(versions["be"][:3])) == 1 and versions["be"][3] != versions["be"][0]
+    assert any(
+        "registered model" in line and "branch" in line.partition("changes in")[2] for line in centers["be"][1].said
+    )
+    for name, secret in (("be", b"NL-Load_3"), ("nl", b"BE-Load_1")):
+        seen = [*(tmp_path / name).rglob("*"), *tmp_path.glob("*.toml")]
+        assert [file for file in seen if file.is_file() and secret in file.read_bytes()] == []
+
+
+def test_steady_states_update_the_loaded_network_and_bad_ones_change_nothing(program, networks, tmp_path):
+    first, second = ((networks / f"feed{cycle}.xml").read_bytes() for cycle in (1, 2))
+    whole = (networks / "feed0.zip").read_bytes()
+    bad = {
+        "cut.xml": (second[: len(second) // 2], "cut off"),
+        "cut.zip": (whole[: len(whole) // 2], "cut off"),
+        "empty.xml": (b"", "empty"),
+        "notes.txt": (b"Call me", "is not PSS/E RAW"),
+        "damaged.xml": (second.replace(b"</cim:EnergyConsumer.q>", b""), "line"),
+        "no-load.xml": (re.sub(rb"<cim:EnergyConsumer .*</cim:EnergyConsumer>", b"", second, flags=re.S), "LOAD"),
+        "new-load.xml": (second.replace(b'"#_LOAD"', b'"#_OTHER"'), "OTHER"),
+        "cut.xiidm": ((networks / "bays.xiidm").read_bytes()[:-40], ""),
+        "cut.json": ((networks / "multivoltage.json").read_bytes()[:-40], "pandapower cannot read it"),
+        "cut.raw": (raw_case.raw(35).encode()[:900], "cut off"),
+        "3.zip": ((networks / "cgmes3.zip").read_bytes(), "lacks 4 of the model's 4 branches"),
+        "timeless.raw": (raw_case.raw(35).encode(), "name it by its snapshot"),
+    }
+    with founded(program, tmp_path, {"solo": networks / "feed0.zip"}, "--hold-controls") as centers:
+        [(replica, watcher)] = centers.values()
+        _, version = submitted(watcher.take("1.xml", first))
+        assert_flows(own_flows(centers, 1), networks / "feed1.flows")
+        for name, (content, cause) in bad.items():
+            said = watcher.take(name, content)
+            assert "refused" in said and name in said and cause in said
+        # A writer that stalls halfway, and then goes on.
+        with (watcher.exports / "2.xml").open("wb", buffering=0) as export:
+            export.write(second[:1000])
+            assert "2.xml" in watcher.wait_for("refused")
+            export.write(second[1000:])
+        assert submitted(watcher.wait_for("submitted")) == (2, version)
+        assert_flows(own_flows(centers, 2), networks / "feed2.flows")
+        assert replica.get("/v1/solutions/latest")["solution"]["snapshot"] == 2
+
+
+def test_each_center_takes_its_own_area_from_a_raw_file(program, tmp_path):
+    """With bus 3 in the west, the tie is the transformer."""
+    (file := tmp_path / "case.raw").write_text(raw_case.raw(35).replace("230,1,2,", "230,1,1,"))
+    expected = raw_case.flows(program, tmp_path / "whole")
+    with founded(program, tmp_path, {"west": file, "east": file}, by_area=True) as centers:
+        for _, watcher in centers.values():
+            submitted(watcher.take("1.raw", file.read_bytes()))
+        flows = own_flows(dict(reversed(centers.items())), 1)
+        assert [bus["name"] for bus in centers["east"][0].get("/v1/solutions/1/area")["buses"]] == ["B4"]
+    assert flows == expected
+
+
+def ucte(own, load_mw, made_mw):
+    """Two nodes, a transformer, and a line to the X-node."""
+    high, low = f"{own[0] * 6}11", f"{own[0] * 6}21"
+    limits = "".join(f"{value:8.1f}" for value in (0, -900, 900, -900))
+    return f"""##C 2007.05.01
+##N
+##Z{own}
+{high}              0 2 400.00     0.0     0.0 {-made_mw:7.1f}     0.0{limits}
+{low}              0 0        {load_mw:7.1f}    10.0     0.0     0.0
+##ZXX
+XBORDE11              1 0            0.0     0.0     0.0     0.0
+##L
+{high} XBORDE11 1 0 0.0000 5.0000 0.000000   1000
+##T
+{high} {low} 1 0 380.0 220.0 500.0 0.0000 10.000 0.000000 0.0000   2000
+"""
+
+
+def test_ucte_files_meet_at_their_x_node(program, tmp_path):
+    files = {"be": tmp_path / "be.uct", "fr": tmp_path / "fr.uct"}
+    files["be"].write_text(ucte("BE", 100, 100))
+    files["fr"].write_text(ucte("FR", 100, 100))
+    with founded(program, tmp_path, files) as centers:
+        be, fr = centers["be"][1], centers["fr"][1]
+        assert "cut off" in be.take("7.uct", ucte("BE", 100, 160).partition("##T")[0].encode())
+        submitted(be.take("7.uct", ucte("BE", 100, 160).encode()))
+        submitted(fr.take("7.uct", ucte("FR", 160, 100).encode()))
+        flows = own_flows(centers, 7)
+    assert flows["BBBBBB11 XBORDE11 1"][0] == pytest.approx(60, abs=0.01)
+    assert flows["FFFFFF11 XBORDE11 1"][0] == pytest.approx(-60, abs=0.01)

@@ -1,0 +1,172 @@
+"""A whole network's file becomes a study, whose cluster finds the flows that the file's own tool finds."""
+
+import csv
+import gzip
+import io
+import shutil
+import zipfile
+
+import pytest
+import raw_case
+from importing import areas, assert_flows, flows_in, published, write_networks
+
+from harness.federation import Program
+
+
+@pytest.fixture(scope="module")
+def networks(program, tmp_path_factory):
+    return write_networks(program, tmp_path_factory.mktemp("networks"))
+
+
+def outages(study):
+    """By id, the kinds and elements."""
+    found = {}
+    for name, kind, element in list(csv.reader((study / "contingencies.csv").read_text().splitlines()))[1:-1]:
+        found.setdefault(name, []).append((kind, int(element)))
+    return found
+
+
+def refusal(program, network, folder, *options):
+    result = program.run("import", network, folder / "study", *options)
+    assert result.returncode == 2, result.stderr
+    assert [entry.name for entry in folder.iterdir() if entry.is_dir()] == []
+    return result.stderr
+
+
+@pytest.mark.parametrize(
+    ("name", "options"),
+    [
+        ("open-ends.xiidm", []),
+        ("ieee118.raw", []),
+        ("cgmes2.zip", []),
+        ("multivoltage.json", []),
+        ("cgmes3.zip", ["--hold-controls"]),
+        ("nodes.xiidm", ["--hold-controls"]),
+        ("belgium.xiidm", ["--hold-controls"]),
+        ("merged.xiidm", ["--hold-controls"]),
+    ],
+)
+def test_the_flows_are_those_of_the_files_own_tool(program, networks, tmp_path, name, options):
+    program.succeed("import", networks / name, tmp_path / "study", *options)
+    slack = ["--slack", "reference"] if name.endswith(".json") else []
+    with published(program, tmp_path / "study", *slack) as federation:
+        assert_flows(flows_in(areas(federation)), networks / f"{name}.flows")
+
+
+@pytest.fixture(scope="module")
+def raw_flows(program, tmp_path_factory):
+    return raw_case.flows(program, tmp_path_factory.mktemp("matpower") / "study")
+
+
+@pytest.mark.parametrize("revision", [32, 33, 34, 35, 36])
+def test_each_revision_of_raw_means_what_psse_means(program, raw_flows, tmp_path, revision):
+    (tmp_path / "case.raw").write_text(raw_case.raw(revision), "utf-8-sig", newline="")
+    program.succeed("import", tmp_path / "case.raw", tmp_path / "study")
+    assert sorted(outages(tmp_path / "study")) == ["B1-G1", *raw_case.NAMES]
+    with published(program, tmp_path / "study") as federation:
+        west, east = areas(federation)
+    assert flows_in([west, east]) == raw_flows
+    low = [each["name"] for each in east["violations"] if each["contingency"] is None]
+    assert low == (["B4"] if revision > 32 else [])
+
+
+@pytest.mark.parametrize(("options", "mva"), [([], 50), (["--outage-rating", 2], 60)])
+def test_a_later_rating_may_hold_after_an_outage(program, tmp_path, options, mva):
+    (tmp_path / "case.raw").write_text(raw_case.raw(33))
+    said = program.succeed("import", tmp_path / "case.raw", tmp_path / "study", *options)
+    assert ("L-1-2-1, L-1-3-B" in said) == (not options)
+    with published(program, tmp_path / "study") as federation:
+        west, _ = areas(federation)
+    limits = [each["limit"] for each in west["violations"] if each["name"] == "L-1-2-1" and each["contingency"]]
+    assert limits and limits == pytest.approx([1000 * mva / 230 / 3**0.5] * len(limits))
+
+
+CON = """/ Towers
+CONTINGENCY 'Both, at once'
+ OPEN BRANCH FROM BUS 2 TO BUS 1 CKT 1
+ disconnect line from bus 1 to bus 3 circuit B
+END
+CONTINGENCY UNIT
+ REMOVE MACHINE 1 FROM BUS 1
+END
+CONTINGENCY T
+ TRIP BRANCH FROM BUS 4 TO BUS 3
+END
+END
+"""
+
+
+def test_a_con_file_becomes_the_list(program, tmp_path):
+    (tmp_path / "case.raw").write_text(raw_case.raw(33))
+    (tmp_path / "list.con").write_text(CON)
+    program.succeed("import", tmp_path / "case.raw", tmp_path / "study", "--outages", tmp_path / "list.con")
+    both = [("branch", 1), ("branch", 2)]
+    assert outages(tmp_path / "study") == {"Both, at once": both, "UNIT": [("generator", 1)], "T": [("branch", 4)]}
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        (CON.removesuffix("END\n"), "cut off"),
+        (CON.replace("circuit B", "circuit C"), "Both, at once (L-1-3-C)"),
+        (CON.replace("REMOVE MACHINE 1 FROM BUS 1", "SET BUS 4 LOAD TO 10 MW"), "UNIT (change load)"),
+    ],
+    ids=["cut", "unknown", "unmodelled"],
+)
+def test_a_con_file_is_taken_whole_or_not_at_all(program, tmp_path, text, cause):
+    (tmp_path / "case.raw").write_text(raw_case.raw(33))
+    (tmp_path / "list.con").write_text(text)
+    said = refusal(program, tmp_path / "case.raw", tmp_path, "--outages", tmp_path / "list.con")
+    assert "list.con" in said and cause in said
+
+
+def test_an_outage_is_also_listed_as_protection_clears_it(program, networks, tmp_path):
+    program.succeed("import", networks / "bays.xiidm", tmp_path / "study")
+    assert sorted(outages(tmp_path / "study")) == ["A", "B", "B to breakers", "Unit"]
+    with published(program, tmp_path / "study") as federation:
+        [area] = areas(federation)
+    names = {each["key"]: each["id"] for each in area["contingencies"]}
+    lost = {names[each["contingency"]]: each["lost_load_mw"] for each in area["losses"]}
+    assert lost["B to breakers"] == pytest.approx(20) and not lost.get("B")
+    # Alone, line A carries 265 A. With the mill gone it carries 160 A.
+    overloads = [(names[each["contingency"]], each["name"], each["limit"]) for each in area["violations"]]
+    assert overloads == [("B", "A", 250)]
+
+
+def test_controls_that_the_solver_lacks_are_refused_or_listed(program, networks, tmp_path):
+    said = refusal(program, networks / "merged.xiidm", tmp_path)
+    assert "BE-G1" in said and "NL-Load_3" in said and "--hold-controls" in said
+    said = program.succeed("import", networks / "merged.xiidm", tmp_path / "study", "--hold-controls")
+    assert "BE-G1" in said and "NL-Load_3" in said
+
+
+def test_equipment_that_tieline_lacks_is_refused_by_name(program, tmp_path):
+    (tmp_path / "case.raw").write_text(raw_case.raw(33, facts="'UPFC 7',2,3,1,10,0,1.0"))
+    assert "UPFC 7" in refusal(program, tmp_path / "case.raw", tmp_path)
+
+
+def test_the_packing_of_cgmes_files_makes_no_difference(program, networks, tmp_path):
+    (tmp_path / "loose").mkdir()
+    with zipfile.ZipFile(networks / "cgmes2.zip") as archive:
+        first, *others = archive.namelist()
+        (tmp_path / "loose/a.xml.gz").write_bytes(gzip.compress(archive.read(first)))
+        for name in others:
+            with zipfile.ZipFile(buffer := io.BytesIO(), "w") as single:
+                single.writestr(name, archive.read(name))
+            (tmp_path / f"loose/{name}.zip").write_bytes(buffer.getvalue())
+    program.succeed("import", networks / "cgmes2.zip", tmp_path / "one")
+    program.succeed("import", tmp_path / "loose", tmp_path / "other")
+    assert (tmp_path / "one/case.csv").read_text() == (tmp_path / "other/case.csv").read_text()
+
+
+def test_a_study_is_never_replaced(program, networks, tmp_path):
+    (tmp_path / "case.m").write_text("mine")
+    result = program.run("import", networks / "cgmes2.zip", tmp_path)
+    assert result.returncode == 2 and "is not replaced" in result.stderr
+    assert [entry.name for entry in tmp_path.iterdir()] == ["case.m"]
+
+
+def test_without_the_importer_the_command_says_how_to_get_it(program, tmp_path):
+    (tmp_path / "bin").mkdir()
+    result = Program(shutil.copy(program.path, tmp_path / "bin")).run("import", "case.raw", tmp_path / "study")
+    assert result.returncode == 1 and "make importer" in result.stderr
