@@ -68,6 +68,7 @@ struct Load {
   double p_impedance = 0;
   double q_current = 0;
   double q_impedance = 0;
+  bool retained = false;  ///< Not stored. An outage takes it, so it gets a switch and a hidden bus of its own.
 };
 
 struct Shunt {
@@ -81,6 +82,7 @@ struct Shunt {
   BusIndex regulated_bus = no_row;
   double low_pu = 0;
   double high_pu = 0;
+  bool retained = false;  ///< As for a load.
 };
 
 struct ShuntStep {

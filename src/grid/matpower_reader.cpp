@@ -475,6 +475,9 @@ CaseFile read_case_text(std::string_view text, std::string_view file_name, Physi
   } catch (const InputError&) {
     // A case that was converted names its first format in its comments.
     if (text.find(".baseMVA") == std::string_view::npos) {
+      if (text.find("[bus]") != std::string_view::npos && text.find('\0') == std::string_view::npos) {
+        reject(file_name, 0, "a named model begins with the row 'tieline model,1', and this file lacks it");
+      }
       refuse_foreign_format(text, file_name,
                             "try 'tieline import', or convert it to a MATPOWER case, .m or (for Tieline's commands) "
                             ".mat from version 5 on");

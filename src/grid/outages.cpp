@@ -38,8 +38,8 @@ constexpr auto kinds = std::to_array<Kind>({{"branch", Table::branch},
                                             {"transformer", Table::transformer},
                                             {"switch", Table::switchgear},
                                             {"busbar", Table::bus},
-                                            {"load", Table::load, false},
-                                            {"shunt", Table::shunt, false},
+                                            {"load", Table::load},
+                                            {"shunt", Table::shunt},
                                             {"scheme", Table::scheme, false}});
 
 const Kind& kind_of(Table table) {
@@ -94,8 +94,7 @@ class ListBuilder {
     const TableRow row = find(line, kind, element);
     if (!kind.is_solved) {
       reject(file_name_, line,
-             fmt::format("Tieline does not solve the outage of {}; name the switch that opens, if it has one",
-                         designation(grid_, row.table, row.position)));
+             fmt::format("Tieline does not fire schemes, such as {}", designation(grid_, row.table, row.position)));
     }
     if (row.table == Table::transformer) {
       for (const std::int32_t winding : windings_[row.position]) {
@@ -163,7 +162,7 @@ const Kind& read_kind(const CsvReader& csv, const Grid& grid) {
   const auto kind = std::ranges::find_if(known, [&](const Kind& each) { return is_word(cell, each.word); });
   if (kind == known.end()) {
     csv.fail(fmt::format("kind is {}; it must be branch, generator{} or dcline", excerpt(cell),
-                         grid.equipment ? ", transformer, switch, busbar" : ""));
+                         grid.equipment ? ", transformer, switch, busbar, load, shunt" : ""));
   }
   return *kind;
 }

@@ -210,9 +210,8 @@ void fill_empty_parts(const Groups& groups, int areas, std::vector<idx_t>& parts
 /// One node of each element, such that a center which has them all holds the outage.
 std::vector<BusIndex> anchors_of(const Outage& outage, const Grid& whole) {
   std::vector<BusIndex> nodes;
-  for (const auto& [table, position] : outage.further) {
-    nodes.push_back(table == Table::bus ? position : whole.equipment->switches[position].from);
-  }
+  std::ranges::transform(outage.further, std::back_inserter(nodes),
+                         [&](TableRow element) { return node_of(whole, element); });
   for (const std::int32_t branch : outage.branches) {
     nodes.push_back(whole.branches[branch].from);
   }

@@ -7,10 +7,10 @@
 
 #include "base/check.hpp"
 #include "grid/dc_lines.hpp"
-#include "grid/equipment.hpp"
 #include "grid/fields.hpp"
 #include "grid/names.hpp"
 #include "grid/split_named.hpp"
+#include "grid/topology.hpp"
 
 namespace tieline::grid {
 namespace {
@@ -110,8 +110,8 @@ CenterId outage_owner(const Grid& whole, const Outage& outage) {
   for (const std::int32_t line : outage.dc_lines) {
     holders.push_back(dc_owners(whole, line));
   }
-  for (const auto& [table, position] : outage.further) {
-    const CenterId center = owner(whole, table == Table::bus ? position : whole.equipment->switches[position].from);
+  for (const TableRow& element : outage.further) {
+    const CenterId center = owner(whole, node_of(whole, element));
     holders.push_back({center, center});
   }
   check(!holders.empty(), "an outage has an element");

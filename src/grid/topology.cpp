@@ -50,7 +50,7 @@ Topology join_nodes(const Grid& grid, const auto& is_closed) {
 
 /// Where the model's ties and switches stand in a bus-branch grid.
 struct Places {
-  explicit Places(const Grid& model) : of_tie(model.ties.size()), of_switch(model.equipment->switches.size(), no_row) {
+  explicit Places(const Grid& model) : of_tie(model.ties.size()) {
     branch_count = static_cast<std::int32_t>(model.branches.size());
     for (std::int32_t tie = 0; tie < std::ssize(model.ties); ++tie) {
       if (model.ties[tie].peer == CenterId{}) {
@@ -59,9 +59,16 @@ struct Places {
         paired.push_back(tie);
       }
     }
-    for (std::size_t position = 0; position < of_switch.size(); ++position) {
-      of_switch[position] = model.equipment->switches[position].retained ? branch_count++ : no_row;
-    }
+    const auto place_switches = [&](Table table, const auto& rows) {
+      for (std::int32_t position = 0; position < std::ssize(rows); ++position) {
+        if (rows[position].retained) {
+          of_switch[{table, position}] = branch_count++;
+        }
+      }
+    };
+    place_switches(Table::switchgear, model.equipment->switches);
+    place_switches(Table::load, model.equipment->loads);
+    place_switches(Table::shunt, model.equipment->shunts);
     std::ranges::sort(paired, {}, [&](std::int32_t tie) { return model.ties[tie].id; });
     for (std::int32_t place = 0; place < std::ssize(paired); ++place) {
       of_tie[paired[place]] = branch_count + place;
@@ -71,7 +78,7 @@ struct Places {
   std::int32_t branch_count = 0;
   std::vector<std::int32_t> paired;  ///< The ties that have a peer, in order of ID.
   std::vector<std::int32_t> of_tie;  ///< Positions in Table::branch, like the next.
-  std::vector<std::int32_t> of_switch;
+  std::map<std::pair<Table, std::int32_t>, std::int32_t> of_switch;
 };
 
 /// Where 0 means none.
@@ -85,11 +92,11 @@ class Merger {
       : stated_(stated), equipment_(*stated.equipment), bus_of_(topology.bus_of), places_(stated) {
     grid_.base_mva = stated.base_mva;
     merge_nodes(topology);
-    add_loads();
-    add_shunts();
     add_branches();
     add_ties();
     add_switches();
+    add_loads();
+    add_shunts();
     apply_taps();
     convert_boundaries();
     add_units();
@@ -117,6 +124,7 @@ class Merger {
     for (std::size_t position = 0; position < stated_.buses.size(); ++position) {
       const Bus& node = stated_.buses[position];
       Bus& bus = grid_.buses[bus_of_[position]];
+      last_bus_number_ = std::max(last_bus_number_, node.number);
       bus.pd_mw += node.pd_mw;
       bus.qd_mvar += node.qd_mvar;
       bus.gs_mw += node.gs_mw;
@@ -133,15 +141,45 @@ class Merger {
     }
     for (Bus& bus : grid_.buses) {
       bus.va_deg = usable_angle_deg(bus.va_deg);
-      bus.hidden = bus.hidden && bus.pd_mw == 0 && bus.qd_mvar == 0;
     }
+  }
+
+  /// One with no load and no limits, which starts at the voltage of `near`. Its number goes on after the model's.
+  BusIndex add_bus(BusIndex near) {
+    const Bus like = grid_.buses[near];
+    grid_.buses.push_back({.number = ++last_bus_number_,
+                           .area = like.area,
+                           .vm_pu = like.vm_pu,
+                           .va_deg = like.va_deg,
+                           .base_kv = like.base_kv,
+                           .vmax_pu = 0,
+                           .vmin_pu = 0});
+    return static_cast<BusIndex>(grid_.buses.size() - 1);
+  }
+
+  void add_switch(BusIndex from, BusIndex to, bool closed) {
+    grid_.branches.push_back(
+        {static_cast<std::int32_t>(++last_branch_number_),
+         from,
+         to,
+         {.x_pu = retained_switch_pu * grid_.base_mva / 100, .in_service = closed, .is_switch = true}});
+  }
+
+  /// Of a load or a shunt.
+  BusIndex bus_for(const auto& device) {
+    if (!device.retained) {
+      return bus_of_[device.bus];
+    }
+    const BusIndex own = add_bus(bus_of_[device.bus]);
+    grid_.buses[own].hidden = true;
+    add_switch(bus_of_[device.bus], own, true);
+    return own;
   }
 
   void add_loads() {
     for (const Load& load : equipment_.loads) {
+      Bus& bus = grid_.buses[bus_for(load)];
       if (load.in_service) {
-        Bus& bus = grid_.buses[bus_of_[load.bus]];
-        bus.hidden = false;  // What is lost with it must be reported.
         bus.pd_mw += load.p_mw * (1 - load.p_impedance);
         bus.qd_mvar += load.q_mvar * (1 - load.q_impedance);
         bus.gs_mw += load.p_mw * load.p_impedance;
@@ -152,18 +190,21 @@ class Merger {
   }
 
   void add_shunts() {
-    const auto add = [&](const Shunt& shunt, const auto& admittance) {
-      if (shunt.in_service) {
-        grid_.buses[bus_of_[shunt.bus]].gs_mw += admittance.g_mw;
-        grid_.buses[bus_of_[shunt.bus]].bs_mvar += admittance.b_mvar;
+    std::vector<BusIndex> buses;
+    buses.reserve(equipment_.shunts.size());
+    const auto add = [&](std::size_t shunt, const auto& admittance) {
+      if (equipment_.shunts[shunt].in_service) {
+        grid_.buses[buses[shunt]].gs_mw += admittance.g_mw;
+        grid_.buses[buses[shunt]].bs_mvar += admittance.b_mvar;
       }
     };
     for (const Shunt& shunt : equipment_.shunts) {
-      add(shunt, shunt);
+      buses.push_back(bus_for(shunt));
+      add(buses.size() - 1, shunt);
     }
     for (const ShuntStep& step : equipment_.shunt_steps) {
       if (step.position == equipment_.shunts[step.shunt].position) {
-        add(equipment_.shunts[step.shunt], step);
+        add(step.shunt, step);
       }
     }
   }
@@ -171,6 +212,7 @@ class Merger {
   void add_branches() {
     grid_.branches.reserve(places_.branch_count);
     for (const Branch& branch : stated_.branches) {
+      last_branch_number_ = std::max<std::int64_t>(last_branch_number_, branch.element);
       grid_.branches.push_back({branch.element, bus_of_[branch.from], bus_of_[branch.to], branch.circuit});
     }
   }
@@ -179,40 +221,23 @@ class Merger {
     for (const std::int32_t tie : places_.paired) {
       grid_.ties.emplace_back(stated_.ties[tie]).bus = bus_of_[stated_.ties[tie].bus];
     }
-    std::int64_t number = 0;
     for (std::size_t position = 0; position < stated_.ties.size(); ++position) {
       const HalfTie& tie = stated_.ties[position];
-      if (tie.peer != CenterId{}) {
-        continue;
+      last_branch_number_ = std::max<std::int64_t>(last_branch_number_, tie.element);
+      if (tie.peer == CenterId{}) {
+        grid_.branches.push_back({tie.element, bus_of_[tie.bus], add_bus(bus_of_[tie.bus]), tie.circuit});
+        Bus& x_node = grid_.buses.back();
+        x_node.pd_mw = equipment_.ties[position].p_mw;
+        x_node.qd_mvar = equipment_.ties[position].q_mvar;
+        x_node.base_kv = tie.base_kv;
       }
-      number = number != 0 ? number : std::ranges::max_element(stated_.buses, {}, &Bus::number)->number;
-      const Bus near = grid_.buses[bus_of_[tie.bus]];
-      grid_.branches.push_back({tie.element, bus_of_[tie.bus], static_cast<BusIndex>(grid_.buses.size()), tie.circuit});
-      grid_.buses.push_back({.number = ++number,
-                             .pd_mw = equipment_.ties[position].p_mw,
-                             .qd_mvar = equipment_.ties[position].q_mvar,
-                             .area = near.area,
-                             .vm_pu = near.vm_pu,
-                             .va_deg = near.va_deg,
-                             .base_kv = tie.base_kv,
-                             .vmax_pu = 0,
-                             .vmin_pu = 0});
     }
   }
 
-  /// Their numbers go on after the model's branches and ties.
   void add_switches() {
-    std::int64_t number = 0;
-    for (std::int32_t branch = 0; branch < table_size(stated_, Table::branch); ++branch) {
-      number = std::max(number, number_at(stated_, Table::branch, branch));
-    }
     for (const Switch& each : equipment_.switches) {
       if (each.retained) {
-        grid_.branches.push_back(
-            {static_cast<std::int32_t>(++number),
-             bus_of_[each.from],
-             bus_of_[each.to],
-             {.x_pu = retained_switch_pu * grid_.base_mva / 100, .in_service = each.closed, .is_switch = true}});
+        add_switch(bus_of_[each.from], bus_of_[each.to], each.closed);
       }
     }
   }
@@ -270,7 +295,6 @@ class Merger {
     for (std::size_t position = 0; position < grid_.generators.size(); ++position) {
       Generator& unit = grid_.generators[position];
       unit.bus = bus_of_[unit.bus];
-      grid_.buses[unit.bus].hidden = grid_.buses[unit.bus].hidden && !unit.in_service;
       if (const BusIndex node = equipment_.units[position].regulated_bus; node != no_row && bus_of_[node] != unit.bus) {
         // A unit whose regulated bus is in another island keeps its QG.
         unit.regulates = unit.regulates && !is_cut_off(unit.bus) && !is_cut_off(bus_of_[node]);
@@ -290,6 +314,8 @@ class Merger {
   const Equipment& equipment_;
   const std::vector<BusIndex>& bus_of_;
   Places places_;
+  std::int64_t last_bus_number_ = 0;
+  std::int64_t last_branch_number_ = 0;
   Grid grid_;
 };
 
@@ -380,8 +406,9 @@ SwitchedBuses::SwitchedBuses(const Model& model, const Snapshot& snapshot, const
   const std::vector<bool> closed = closed_switches(grid_, snapshot);
   for (std::size_t position = 0; position < closed.size(); ++position) {
     if (const Switch& each = grid_.equipment->switches[position]; each.retained && closed[position]) {
-      links_.emplace(topology.bus_of[each.from], Link{topology.bus_of[each.to], places.of_switch[position]});
-      links_.emplace(topology.bus_of[each.to], Link{topology.bus_of[each.from], places.of_switch[position]});
+      const std::int32_t branch = places.of_switch.at({Table::switchgear, static_cast<std::int32_t>(position)});
+      links_.emplace(topology.bus_of[each.from], Link{topology.bus_of[each.to], branch});
+      links_.emplace(topology.bus_of[each.to], Link{topology.bus_of[each.from], branch});
     }
   }
 }
@@ -420,6 +447,10 @@ Grid with_retained_switches(Grid grid, std::span<const Outage> outages) {
     for (const auto& [table, position] : traced(outage, bays).further) {
       if (table == Table::switchgear) {
         equipment->switches[position].retained = true;
+      } else if (table == Table::load) {
+        equipment->loads[position].retained = true;
+      } else if (table == Table::shunt) {
+        equipment->shunts[position].retained = true;
       }
     }
   }
@@ -442,9 +473,10 @@ std::vector<Outage> bus_branch_outages(const Model& model) {
                                   : outage.ties.push_back(place - places.branch_count);
     }
     for (const auto& [table, position] : std::exchange(outage.further, {})) {
-      require(table == Table::bus || table == Table::switchgear, "an outage takes only what the solver can");
-      if (table == Table::switchgear) {
-        outage.branches.push_back(places.of_switch[position]);
+      if (table != Table::bus) {
+        const auto place = places.of_switch.find({table, position});
+        require(place != places.of_switch.end(), "an outage takes only what the solver can");
+        outage.branches.push_back(place->second);
       }
     }
   }
@@ -458,6 +490,14 @@ Grid matpower_view(const Grid& model) {
   Grid view = with_snapshot(model, {});
   view.names = names_of_buses(view, model);
   return view;
+}
+
+BusIndex node_of(const Grid& model, TableRow element) {
+  const auto [table, position] = element;
+  return table == Table::bus     ? position
+         : table == Table::load  ? model.equipment->loads[position].bus
+         : table == Table::shunt ? model.equipment->shunts[position].bus
+                                 : model.equipment->switches[position].from;
 }
 
 BusIndex bus_at_end(const Grid& grid, std::int32_t branch, bool at_to_end) {

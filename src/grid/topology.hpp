@@ -3,7 +3,8 @@
 // The topology step: from a named model at one snapshot to the buses and branches that the solver sees.
 //
 // Generators and DC terminals keep their positions, and so do the branches. After those come the ties that have no
-// peer, each as a branch to a load, and then the switches that outages open. Stored results depend on this order.
+// peer, each as a branch to a load, and then the switches that outages open: the model's, and one for each load and
+// shunt that an outage takes. Stored results depend on this order.
 
 #include <map>
 #include <optional>
@@ -36,7 +37,7 @@ Topology topology_of(const Grid& model, const std::vector<NodePair>& links);
 /// With loads and shunts summed, and tap positions applied. It has no names and no equipment.
 Grid bus_branch_grid(const Grid& stated, const Topology& topology);
 
-/// `grid`, with the switches marked that those outages open.
+/// `grid`, with the switches, loads and shunts marked that those outages take.
 Grid with_retained_switches(Grid grid, std::span<const Outage> outages);
 /// The outages as positions in any of the model's bus-branch grids. Its switches are marked.
 std::vector<Outage> bus_branch_outages(const Model& model);
@@ -64,6 +65,9 @@ class SwitchedBuses {
 
 /// A model in its own state, as MATPOWER can hold it. Each bus has the name of its node.
 Grid matpower_view(const Grid& model);
+
+/// One that an outage's further element is connected to.
+BusIndex node_of(const Grid& model, TableRow element);
 
 /// `branch` is a position in Table::branch. A tie has only its from end.
 BusIndex bus_at_end(const Grid& grid, std::int32_t branch, bool at_to_end);

@@ -22,6 +22,7 @@ from harness.replica import at_once
 TWO_STATIONS = (Path(__file__).parents[1] / "grid/two-stations.csv").read_text()
 HEADER = "table,element,field,value\n"
 OUTAGES = "id,kind,element\nSouth,branch,South line\nT3,transformer,T3\nCoupler,switch,Coupler\nB,busbar,Vale B\n"
+OUTAGES += "Works,load,Works\nWorks,shunt,Bank\n"
 
 
 def by_name(rows):
@@ -38,6 +39,7 @@ def stations(program, tmp_path_factory):
     (study / "contingencies.csv").write_text(OUTAGES)
     (study / "snapshots/1.csv").write_text(HEADER)
     (study / "snapshots/2.csv").write_text(HEADER + "switch,Coupler,status,0\nlimit,North PATL,value,900\n")
+    (study / "snapshots/3.csv").write_text(HEADER + "load,Works,status,0\nshunt,Bank,status,0\n")
     with split(program, study, study / "federation", "--replicas", 1).running() as federation:
         yield federation, publish(federation, 1), publish(federation, 2, number=2)
 
@@ -61,8 +63,18 @@ def test_results_name_nodes_and_a_split_busbar_needs_no_new_model(stations):
 def test_a_star_point_is_no_island_and_a_busbar_takes_its_load(stations):
     _, joined, _ = stations
     assert not joined.outages["T3"]["islanding"]
-    [loss] = joined.areas[1]["losses"]
-    assert (loss["contingency"], loss["lost_load_mw"], loss["dark_buses"]) == (joined.outages["B"]["key"], 50, 1)
+    assert {loss["contingency"]: (loss["lost_load_mw"], loss["dark_buses"]) for loss in joined.areas[1]["losses"]} == {
+        joined.outages["B"]["key"]: (50, 1),
+        joined.outages["Works"]["key"]: (60, 0),
+    }
+
+
+def test_the_outage_of_a_load_and_a_shunt_gives_what_a_snapshot_without_them_gives(stations):
+    federation, joined, _ = stations
+    assert not joined.outages["Works"]["islanding"]
+    expected = [bus["vm_pu"] for bus in publish(federation, 3, number=3).areas[1]["buses"]]
+    assert [bus["vm_pu"] for bus in joined.areas_after("Works")[1]["buses"]] == pytest.approx(expected, abs=1e-4)
+    assert [bus["vm_pu"] for bus in joined.areas[1]["buses"]] != pytest.approx(expected, abs=1e-3)
 
 
 def test_a_violation_names_its_branch_and_limit_and_a_snapshot_may_move_that(stations):

@@ -91,6 +91,7 @@ TEST(NamedModel, AMistakeIsRefusedWithItsLineAndCause) {
     EXPECT_THAT([&] { read(replaced(two_stations(), old_part, new_part)); }, refuses_with(words));
   };
   refuses("model,1", "model,2", "line 1: this version of Tieline reads");
+  refuses("tieline model", "our model", "a named model begins with the row");
   refuses("[curve]", "[curves]", "there is no table 'curves'");
   refuses("[scheme]", "[shunt]", "the table [shunt] began on line");
   refuses("busbar,hidden", "busbar,quality", "line 15: the column 'quality' is unknown");
@@ -116,7 +117,8 @@ TEST(NamedModel, WhatTheSolverLacksIsRefusedByName) {
   EXPECT_THAT(with("q_mvar,p_impedance", "q_mvar,p_current"), refuses_with("load 3 (Works): Tieline does not solve"));
   EXPECT_THAT(with("qg_mvar,pmax_mw,vg_pu", "qg_mvar,pmax_mw,slope_pu"),
               refuses_with("gen 2 (Unit 1): Tieline does not"));
-  EXPECT_THAT([] { outages_of(read(), "a,load,Town\n"); }, refuses_with("not solve the outage of load 1 (Town)"));
+  EXPECT_THAT([] { outages_of(read(), "a,scheme,1\n"); },
+              refuses_with("does not fire schemes, such as scheme 1 (Shed mill)"));
   EXPECT_THAT([] { outages_of(read(), "a,switch,Unit breaker\n"); }, refuses_with("gen 2 (Unit 1): it regulates"));
 
   const Grid idle = read(replaced(two_stations(), "0.7,0,", "1.03,0,Vale A"));

@@ -151,8 +151,11 @@ std::size_t count_shown(const Network& network, std::span<const Node> buses) {
 }
 
 void set_dark_buses(center::OutageFindings& findings, const Network& network, std::span<const Node> dark) {
-  if (const std::size_t shown = count_shown(network, dark); shown > 0) {
-    const Stake lost = stake_at(network, dark);
+  if (dark.empty()) {
+    return;
+  }
+  const Stake lost = stake_at(network, dark);
+  if (const std::size_t shown = count_shown(network, dark); shown > 0 || lost.load_mw != 0 || lost.generation_mw != 0) {
     findings.set_dark_buses(shown);
     findings.set_lost_load_mw(lost.load_mw);
     findings.set_lost_generation_mw(lost.generation_mw);

@@ -93,7 +93,7 @@ void IslandReport::add_violations(const center::OutageFindings& findings, AreaRe
 
 void add_losses(const center::OutageFindings& findings, AreaReport& report) {
   const OutageKey key{findings.key()};
-  if (findings.dark_buses() > 0) {
+  if (findings.dark_buses() > 0 || findings.has_lost_generation_mw()) {
     if (report.losses.empty() || report.losses.back().outage != key) {
       report.losses.push_back({key});
     }
