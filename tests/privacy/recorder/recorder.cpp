@@ -8,8 +8,8 @@
 #include <sstream>
 
 #include "base/check.hpp"
+#include "base/file.hpp"
 #include "node/transport/transport.hpp"
-#include "store/file.hpp"
 
 namespace tieline::node {
 
@@ -23,7 +23,7 @@ std::unique_ptr<Transport> recording_start(const NodeConfig& config, Metrics& me
   const char* path = std::getenv("TIELINE_RECORDING");
   check(path != nullptr, "TIELINE_RECORDING is set");
   // All replicas append to one file, so a request stands before its response.
-  const auto file = std::make_shared<store::File>(path, O_WRONLY | O_CREAT | O_APPEND);
+  const auto file = std::make_shared<File>(path, O_WRONLY | O_CREAT | O_APPEND);
   const CenterId home = config.self.center;
   delivery.from_peer = [file, home, deliver = delivery.from_peer](ReplicaId from, wire::PeerEnvelope envelope) {
     if (from.center != home) {
