@@ -226,6 +226,8 @@ class Tour:
         yield Step("Client.submit, a file", partial(submit, file))
         yield Step("Client.submit, a DataFrame", partial(submit, frame))
         yield Step("GET /v1/models/ranks", lambda _: self.call("GET", "/v1/models/ranks"))
+        ranks = json.dumps({"ranks": {self.version: 1}}).encode()
+        yield Step("POST /v1/models/ranks", lambda _: self.call("POST", "/v1/models/ranks", ranks))
         yield Step("POST /v1/models", post)
         yield Step("submit --model", load)
         yield Step("Client.register_model", lambda _: client.register_model(model, outages()))

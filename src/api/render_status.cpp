@@ -81,6 +81,13 @@ std::vector<std::string> warnings(const node::Overview& overview, const Identity
   if (overview.model_versions && overview.model_versions->empty()) {
     found.emplace_back("this center has no model yet");
   }
+  for (const std::string& version : overview.newest_models) {
+    if (overview.model_versions && std::ranges::count(*overview.model_versions, version) == 0) {
+      found.push_back(fmt::format(
+          "this center has lost model {}, which its latest solution used; register that, or the one to go on with",
+          version));
+    }
+  }
   if (disk) {
     std::ranges::move(disk_warnings(*disk), std::back_inserter(found));
   }

@@ -127,9 +127,19 @@ struct Note {
   bool operator==(const Note&) const = default;
 };
 
-std::vector<std::string> registered_versions(Contact& contact, const std::function<bool()>& keep_trying) {
+Json read_status(Contact& contact, const std::function<bool()>& keep_trying) {
   const auto get = [](Client& client) { return client.get("/v1/status", std::chrono::seconds(5)); };
-  return expect(contact.insist(get, keep_trying)).at("model_versions");
+  return expect(contact.insist(get, keep_trying));
+}
+
+/// One that no note need know of: the center finds it in the ledger.
+std::optional<std::string> lost_model_in(const Json& status) {
+  for (const Json& version : status.value("newest_models", Json::array())) {
+    if (std::ranges::count(status.at("model_versions"), version) == 0) {
+      return "model " + version.get<std::string>();
+    }
+  }
+  return std::nullopt;
 }
 
 struct Order {
@@ -197,7 +207,8 @@ Loaded load_folder_model(Contact& contact, const fs::path& center, std::string_v
   if (restore_ranks(contact, before, keep_trying)) {
     fmt::print("{} has its models in the order again that they had before a restore.\n", name);
   }
-  std::vector<std::string> versions = registered_versions(contact, keep_trying);
+  Json status = read_status(contact, keep_trying);
+  std::vector<std::string> versions = status.at("model_versions");
   Order order = read_order(contact, keep_trying);
   Ranks& ranks = order.ranks;
   const bool has_ranks = !ranks.empty();  // An earlier release's replicas give none.
@@ -245,6 +256,9 @@ Loaded load_folder_model(Contact& contact, const fs::path& center, std::string_v
     print_change(name, files, version, versions);
     versions.push_back(version);
     order = read_order(contact, keep_trying);
+    if (lost_model_in(status)) {
+      status = read_status(contact, keep_trying);
+    }
   }
   // Files that were passed over go below the model that stands in for them.
   const bool stands_in = ranks[version] > 0 && !last.is_source_of(version, ranks[version]) &&
@@ -264,7 +278,8 @@ Loaded load_folder_model(Contact& contact, const fs::path& center, std::string_v
     now.write(center);
   }
   Loaded loaded{version};
-  if (const auto lost = has_ranks ? now.lost_above(newest) : std::nullopt) {
+  const auto noted = has_ranks ? now.lost_above(newest) : std::nullopt;
+  if (const auto lost = noted ? noted : lost_model_in(status)) {
     loaded.loss = fmt::format("{} has lost its newest {}, as after a restore, and would go on with {}", name, *lost,
                               versions.back());
   }
@@ -276,9 +291,8 @@ bool has_load_note(const fs::path& center) {
   return fs::exists(center / note_file, unreadable);
 }
 
-void note_registration(const fs::path& model, const std::optional<fs::path>& outages, const std::string& version,
-                       std::uint64_t rank) try {
-  const fs::path center = fs::absolute(model).parent_path();
+void note_registration(const fs::path& center, const fs::path& model, const std::optional<fs::path>& outages,
+                       const std::string& version, std::uint64_t rank) try {
   Note note = Note::read(center);
   if (note.files.empty()) {
     return;

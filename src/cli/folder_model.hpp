@@ -34,9 +34,10 @@ Loaded load_folder_model(Contact& contact, const std::filesystem::path& center, 
 /// Whether `load_folder_model` can do without a Listing.
 bool has_load_note(const std::filesystem::path& center);
 
-/// If the model lies in a center's folder, `up` there can restore its rank. If these are that folder's files, it need
-/// not register them again.
-void note_registration(const std::filesystem::path& model, const std::optional<std::filesystem::path>& outages,
-                       const std::string& version, std::uint64_t rank);
+/// So that `up` in that center's folder can restore the model's rank, or miss it. If these are that folder's files, it
+/// need not register them again.
+void note_registration(const std::filesystem::path& center, const std::filesystem::path& model,
+                       const std::optional<std::filesystem::path>& outages, const std::string& version,
+                       std::uint64_t rank);
 
 }  // namespace tieline::cli

@@ -91,10 +91,10 @@ struct UnknownNewest : InputError {
 std::optional<std::string> newest_model(Member& member, const std::function<bool()>& keep_trying) {
   const Json newest = expect(get_from(member, "/v1/status", keep_trying)).at("newest_models");
   if (newest.size() > 1) {
-    throw UnknownNewest(
-        fmt::format("{}'s newest model may be any of {}, since a registration had no rank; register the right one with "
-                    "`tieline submit --model`",
-                    member.name, text_of(newest)));
+    throw UnknownNewest(fmt::format(
+        "{}'s newest model may be any of {}, since one came without a rank or was lost; register the right one with "
+        "`tieline submit --model`",
+        member.name, text_of(newest)));
   }
   return newest.empty() ? std::nullopt : std::optional(text_of(newest.front()));
 }

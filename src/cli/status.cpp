@@ -83,7 +83,7 @@ void print_status(const Json& status, const std::string& url, std::size_t rows) 
     fmt::print("Console   {}/\n", url);
     fmt::print("Models    {}\n", text_of(status.at("model_versions")));
     if (const Json newest = status.value("newest_models", Json()); newest.size() > 1) {
-      fmt::print("Newest    one of {}, since a registration had no rank\n", text_of(newest));
+      fmt::print("Newest    one of {}, since one came without a rank or was lost\n", text_of(newest));
     }
     fmt::print("Latest    {}\n", latest.is_null() ? "nothing is published yet" : state_line(latest));
     if (const Json refusal = status.value("refusal", Json()); !refusal.is_null()) {

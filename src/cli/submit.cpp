@@ -29,7 +29,8 @@ void submit_model(const SubmitOptions& options) {
   Contact contact = options.where.contact(node::Role::admin, Whereabouts::Default::only_center);
   const Registration sent = register_model(contact, options.model, options.contingencies, for_seconds(patience_s));
   const Json answer = expect(sent.response);
-  note_registration(options.model, options.contingencies, answer.at("model_version"), sent.rank);
+  const auto center = options.where.center_folder().value_or(std::filesystem::absolute(options.model).parent_path());
+  note_registration(center, options.model, options.contingencies, answer.at("model_version"), sent.rank);
   if (options.json) {
     fmt::print("{}\n", answer.dump());
     return;

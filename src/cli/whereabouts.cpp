@@ -127,13 +127,24 @@ std::vector<Endpoint> Whereabouts::by_federation(node::Role role, Default unname
   return endpoints;
 }
 
+std::optional<fs::path> Whereabouts::center_folder() const {
+  if (is_url()) {
+    return std::nullopt;
+  }
+  if (fs::exists(node::replica_file(where_, 0))) {
+    return where_;
+  }
+  const std::vector<fs::path> held =
+      center_.empty() ? centers_in(where_) : std::vector{node::center_folder(where_, center_)};
+  return held.size() == 1 ? std::optional(held.front()) : std::nullopt;
+}
+
 Contact Whereabouts::contact(node::Role role, Default unnamed) const {
-  const bool is_url = where_.starts_with("http://") || where_.starts_with("https://");
-  const bool is_center = !is_url && fs::exists(node::replica_file(where_, 0));
-  if ((is_url || is_center) && !center_.empty()) {
+  const bool is_center = !is_url() && fs::exists(node::replica_file(where_, 0));
+  if ((is_url() || is_center) && !center_.empty()) {
     throw InputError(fmt::format("--center goes with a federation's folder, and {} is one center already", where_));
   }
-  if (is_url) {
+  if (is_url()) {
     return Contact(by_url());
   }
   if (!token_file_.empty() || !authority_file_.empty()) {

@@ -26,8 +26,11 @@ class Whereabouts {
   void declare(CLI::App& command);
   /// `unnamed` says what to do in a federation's folder without --center. Throws InputError.
   [[nodiscard]] Contact contact(node::Role role, Default unnamed) const;
+  /// That of the one center which `contact` has found for `Default::only_center`. None for URLs.
+  [[nodiscard]] std::optional<std::filesystem::path> center_folder() const;
 
  private:
+  [[nodiscard]] bool is_url() const { return where_.starts_with("http://") || where_.starts_with("https://"); }
   [[nodiscard]] std::vector<Endpoint> by_url() const;
   [[nodiscard]] std::vector<Endpoint> by_federation(node::Role role, Default unnamed) const;
 

@@ -9,6 +9,7 @@ import pytest
 from open_bugs import promised
 from tiny import Line, Network
 
+import tieline
 from harness.federation import split
 from harness.replica import Refused
 
@@ -102,6 +103,33 @@ def test_a_return_is_made_again_and_a_later_model_that_was_lost_too_is_named(pro
         program.succeed(*load, other)
         federation.up()
         assert federation.replicas[0].get("/v1/status")["model_versions"] == [withdrawn, returned, later]
+
+
+@pytest.mark.parametrize("client", ["command", "python"])
+def test_a_lost_model_from_outside_the_folder_is_named(program, tmp_path, client):
+    """The command leaves a note. Of a program's model, the ledger has the solution."""
+    study = Network(lines=[Line()] * 3, outages=["branch-1"]).write(tmp_path / "study")
+    with split(program, study, tmp_path / "federation", "--replicas", 1).running() as federation:
+        center = federation.folder / "centers/area-1"
+        model = shutil.copy(center / "model.m", tmp_path / "model.m")
+        program.succeed("backup", "--config", center / "replica-0.toml", tmp_path / "backup")
+        if client == "command":
+            program.succeed("submit", federation.folder, "--center", "area-1", "--model", model)
+        else:
+            with tieline.Client.from_folder(center, "admin") as admin:
+                admin.register_model(model)
+            program.succeed("replay", federation.folder, "--period", 0)
+        older, lost = federation.replicas[0].get("/v1/status")["model_versions"]
+
+        with pytest.raises(Refused, match=f"area-1 has lost its newest model {lost}"):
+            newest_after_a_restore(federation, tmp_path / "backup", [{}])
+        if client == "python":
+            assert f"has lost model {lost}" in str(federation.replicas[0].get("/v1/status")["warnings"])
+            assert f"may be any of {older}, {lost}" in program.run("replay", federation.folder).stderr
+        program.succeed("submit", center, "--model", model, "--contingencies", center / "contingencies.csv")
+        federation.down()
+        federation.up()
+        assert federation.replicas[0].get("/v1/status")["newest_models"] == [older]
 
 
 def test_a_return_to_a_model_whose_files_are_elsewhere_is_made_again(program, tmp_path):

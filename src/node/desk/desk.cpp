@@ -117,7 +117,8 @@ class ReplicaDesk final : public Desk {
     const auto unsure = [this, hindered](const Refusal& refusal) {
       hindered(without_majority(context_, refusal.message));
     };
-    auto answer = [this, unsure, done = std::move(done)](const std::optional<store::RankedModels>& models) {
+    auto answer = [this, unsure, solved = context_.ledger.latest_published(),
+                   done = std::move(done)](const std::optional<store::RankedModels>& models) {
       if (!models) {
         unsure(out_of_touch());
         return;
@@ -126,6 +127,9 @@ class ReplicaDesk final : public Desk {
       std::ranges::transform(models->digests(), std::back_inserter(overview.model_versions.emplace()),
                              round::model_version);
       std::ranges::transform(models->newest(), std::back_inserter(overview.newest_models), round::model_version);
+      if (const std::optional<Digest> lost = lost_model_in_use(context_.self.center, solved, *models)) {
+        overview.newest_models.push_back(round::model_version(*lost));
+      }
       const auto tell = [this, done](Overview checked) { diagnose_refusal(std::move(checked), done); };
       horizon_.before_showing(overview.latest ? *overview.latest->slot : 0,
                               then<ledger::Slot>(unsure, [=, this](ledger::Slot) {

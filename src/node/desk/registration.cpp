@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "grid/boundaries.hpp"
 #include "grid/matpower.hpp"
@@ -277,6 +278,21 @@ void raise_ranks(const Desk::Context& context, std::map<std::string, std::uint64
     raise_each(context, std::move(raised), done);
   };
   read_ranks(context, then<store::RankedModels>(std::move(done), std::move(raise)));
+}
+
+std::optional<Digest> lost_model_in_use(CenterId center, const std::optional<ledger::Entry>& latest,
+                                        const store::RankedModels& models) {
+  if (!latest) {
+    return std::nullopt;
+  }
+  const auto& areas = latest->record.published().areas();
+  const auto own = std::ranges::find(areas, raw(center), &peer::SealedArea::center);
+  // A rank is a time in microseconds.
+  const auto accounts_for_it = [&](const store::RankedModel& model) {
+    return model.digest.bytes() == own->model() || std::cmp_greater(model.placing.rank, own->measured_at_us());
+  };
+  return own == areas.end() || std::ranges::any_of(models.all, accounts_for_it) ? std::nullopt
+                                                                                : Digest::from_bytes(own->model());
 }
 
 std::string version_of(std::string_view center_key, const grid::Model& model, std::span<const std::string> registered) {

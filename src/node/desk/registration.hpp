@@ -13,6 +13,11 @@ void read_ranks(const Desk::Context& context, Answered<store::RankedModels> done
 void raise_ranks(const Desk::Context& context, std::map<std::string, std::uint64_t> ranks,
                  Answered<store::RankedModels> done);
 
+/// The model of the latest solution, if the center has lost it, as by a restore, and none was registered since that
+/// solution's readings were taken. The ledger outlasts the center's disks. `models` must be read after `latest`.
+std::optional<Digest> lost_model_in_use(CenterId center, const std::optional<ledger::Entry>& latest,
+                                        const store::RankedModels& models);
+
 /// What a registration of `model` would answer.
 std::string version_of(std::string_view center_key, const grid::Model& model,
                        std::span<const std::string> registered = {});
