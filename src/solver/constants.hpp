@@ -197,10 +197,6 @@ namespace tieline::solver::continuation {
 
 /// No step moves a voltage by more. Two roots that are nearer than this are told apart by the determinant's sign.
 inline constexpr double longest_step = 0.1;
-/// A root that was reached by way of a fold is sought again, in steps of this share at most.
-inline constexpr double careful_share = 0.25;
-/// The way to a nose that nothing else has put in doubt is checked at this spacing of the share.
-inline constexpr double waypoint_share = 0.1;
 /// A small network can afford shorter steps.
 inline constexpr double small_networks_step = 0.04;
 /// An angle across a line bends the equations a third as much as a magnitude does.
@@ -229,8 +225,6 @@ inline constexpr double beyond_mismatch_pu = 0.1;
 inline constexpr double approach_share = 0.85;
 /// Past a nose at a limit, a large area's step ends this much of the share behind its start.
 inline constexpr double past_a_corner = 0.02;
-/// Both sides of a nose are checked in one exchange this many times at most. Few noses need a third.
-inline constexpr int most_paired_checks = 3;
 /// A leg of the trace ends after this many steps. Ten is the most seen on real networks.
 inline constexpr int most_steps = 60;
 /// One that takes more than this in a large area is going round a switchback again and again, for seconds.
@@ -238,8 +232,6 @@ inline constexpr int most_steps_of_a_large_area = 24;
 /// Newton's method needs two or three steps to correct a point. More show that the predictor went too far.
 inline constexpr int most_corrections = 8;
 
-/// After this many exchanges with no progress, the fallback runs beside the continuation.
-inline constexpr int stalled_exchanges = 4;
 /// Two check points that are so equally far from the curve are one, and the continuation has gone round in a circle.
 inline constexpr double same_distance_share = 1e-3;
 
@@ -265,8 +257,6 @@ inline constexpr double past_a_bend = 1e-7;
 inline constexpr double last_state_clearance = 0.01;
 /// Just past a nose, a switchback is looked for.
 inline constexpr double switchback_share = 0.002;
-/// A nose with less than this share of the units' PMAX to spare can be passed to a shortfall.
-inline constexpr double longest_slack_switchback = 0.04;
 /// It tries this many sets of limit states at a time, the nearest first.
 inline constexpr int switchback_breadth = 12;
 inline constexpr int switchback_exchanges = 32;
@@ -282,9 +272,6 @@ inline constexpr double longest_switchback = 0.03;
 inline constexpr int switchback_regimes = 12;
 inline constexpr int small_areas_switchback_regimes = 60;
 inline constexpr double flat_tangent = 0.1;
-/// An area with a series capacitor doubts a nose up to this, and follows it through this many limits, one at a time.
-inline constexpr double steepest_switchback_tangent = 1;
-inline constexpr int most_single_limits = 16;
 /// In long steps, a nose with a flatter tangent is probed for a switchback.
 inline constexpr double steep_tangent = 0.25;
 /// A tangent that moves no voltage by this much over the whole outage shows no collapse by itself.
@@ -389,24 +376,24 @@ inline constexpr double shortest_radius = 1e-3;
 /// An island is solved again each time that another, which the outage also reaches, is found to collapse sooner.
 inline constexpr int most_solves_of_an_island = 4;
 
-/// Exchanges in a row in lockstep: for the curves, and with the fallback. The lanes may have used 12 of 200.
-inline constexpr int lockstep_curve_exchanges = 150;
+/// Exchanges in a row, for an outage's curve and its links.
+inline constexpr int curve_exchanges = 300;
+/// For a base case with few ties, and its fallback.
 inline constexpr int lockstep_exchanges = 188;
-/// A network that is not small has more limits on the way, and gets this many more.
-inline constexpr int more_lockstep_exchanges = 150;
 /// Of the fallback, side by side.
 inline constexpr int switching_attempts = 16;
 /// The first from each start are a central solver's: with the equations divided or not, and with the plants in the
 /// start's limit states or all holding their voltages.
 inline constexpr int textbook_attempts = 4;
-/// For an outage's curve in long steps, those of the lanes included.
-inline constexpr int outage_exchanges = 37;
 
 /// What a question costs, within a factor of two or three: for each area that moves, for each of its buses, and for the
 /// boundary system.
 inline constexpr double area_cpu_us = 100;
 inline constexpr double bus_cpu_us = 1;
 inline constexpr double x_node_pair_cpu_us = 0.03;
+/// About what a question and its answer take in lockstep, for each X-node of an area and each pair of them.
+inline constexpr int x_node_bytes = 100;
+inline constexpr int x_node_pair_bytes = 16;
 /// Past this, an outage is undetermined. Its areas work side by side, so that takes under half of a cycle.
 inline constexpr Work outage_work{.cpu_us = 40'000'000, .bytes = 100'000'000};
 /// So are those that would take one replica's hard outages of a snapshot past this,
@@ -443,12 +430,6 @@ inline constexpr int small_area_buses = 100;
 inline constexpr int small_network_ties = 100;
 /// Up to this many buses in each area, it can still afford lockstep at every nose.
 inline constexpr int modest_area_buses = 1500;
-/// A large network can afford it at doubtful noses with up to this many buses in all, and this sum of the squares of
-/// the areas' ties. An exchange is then as dear as a modest network's can be.
-inline constexpr int most_confirming_buses = 8000;
-inline constexpr std::size_t most_confirming_x_node_pairs = 10'000;
-/// Up to this many ties, a large network can afford it for the few outages that nothing else decides.
-inline constexpr int most_lockstep_ties = 600;
 /// An area with up to this many buses makes all its factors anew whenever it needs any.
 inline constexpr int cheaply_factored_buses = 500;
 

@@ -7,7 +7,7 @@ import lzma
 
 import pytest
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from steps import publish
 from strained_cases import check_margin
 from verdicts import NETWORKS, collapses_at, with_idle_buses
@@ -29,6 +29,5 @@ def test_a_margin_is_that_of_the_first_nose(program, tmp_path, idle_buses):
         promised(collapses_at(assessment, "busbar", MARGIN), assessment.outages["busbar"])
 
 
-@open_bug("margin-of-a-large-network-passes-a-turn")
 def test_that_holds_where_the_owner_has_8000_buses_more(program, tmp_path):
     check_margin(program, tmp_path, "case59-corridor", 8000, idle_row=2)

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import pytest
-from open_bugs import open_bug, promised
+from open_bugs import promised
 
 from harness.federation import Program, split
 
@@ -28,7 +28,6 @@ def test_the_start_of_a_hard_base_case_stays_home_in_an_easy_one(fields_seen):
     assert "no_load_angles" not in fields_seen
 
 
-@open_bug("steering-fields-cross-in-every-snapshot")
 def test_an_area_tells_nothing_of_its_size_or_its_capacitors(fields_seen):
     crossed = fields_seen & {"is_small", "is_modest", "has_series_capacitor"}
     promised(not crossed, f"{sorted(crossed)} crossed")

@@ -150,7 +150,7 @@ constexpr int feeder_count = 40;
 /// area 2. Each outage takes one of the two lines, and leaves a feeder that delivers 50 MW at most.
 struct Feeders : SmallGrid {
   explicit Feeders(int enlarged_bus = 2, int added = continuation::modest_area_buses)
-      : SmallGrid(1 + 2 * feeder_count) {
+      : SmallGrid(2 + 2 * feeder_count) {
     double total_mw = 0;
     for (int feeder = 0; feeder < feeder_count; ++feeder) {
       const int substation = 2 + 2 * feeder;
@@ -161,6 +161,11 @@ struct Feeders : SmallGrid {
       line(1, substation, 0.8);
       line(1, substation, 0.8);
       outages.push_back(branch_outage(static_cast<int>(branches.size())));
+    }
+    // So many ties make the areas send updates of their Jacobians.
+    buses.back().area = 2;
+    for (int tie = feeder_count; tie <= continuation::small_network_ties; ++tie) {
+      line(1, 2 + 2 * feeder_count, 10);
     }
     unit(1, total_mw, 2 * total_mw).qmax_mvar = 2 * total_mw;
     enlarge(*this, enlarged_bus, added);
@@ -175,8 +180,9 @@ void expect_same_outages(const Solve& one, const Solve& other, std::span<const g
   }
 }
 
-// The other area's load is small, so its equivalent holds all the way.
-TEST(HardOutages, ThatCollapseWithinALargeOwnerTakeOneExchange) {
+// The other area's load is small, so its equivalent holds all the way. One exchange checks the waypoints, and one their
+// links and the turn.
+TEST(HardOutages, ThatCollapseWithinTheirOwnerTakeTwoExchanges) {
   SmallGrid grid(3);
   grid.set_areas({1, 1, 2});
   grid.unit(1, 610, 2000).qmax_mvar = 2000;
@@ -185,13 +191,16 @@ TEST(HardOutages, ThatCollapseWithinALargeOwnerTakeOneExchange) {
   grid.line(1, 2, 0.1);
   grid.line(1, 2, 0.1);
   grid.line(1, 3, 0.1);
-  enlarge(grid, 0, continuation::most_confirming_buses);
+  enlarge(grid, 0, 2 * continuation::small_area_buses);
+  for (grid::Bus& bus : std::span(grid.buses).subspan(3)) {
+    bus.pd_mw = 0.01;
+  }
   const std::vector outages{branch_outage(2)};
   const auto run = Federation(grid, outages, {.lanes = false}).solve();
   EXPECT_EQ(run->outage("branch-2").no_solution(), peer::REASON_COLLAPSE);
   EXPECT_NEAR(run->outage("branch-2").margin(), 2.0 / 3, continuation::margin_accuracy);
   ASSERT_EQ(run->hard_outages.size(), 1);
-  EXPECT_EQ(run->hard_outages.begin()->second.exchanges, 1);
+  EXPECT_EQ(run->hard_outages.begin()->second.exchanges, 2);
 }
 
 TEST(HardOutages, ShareTheirExchangesInGroupsAndEndAsTheyWouldAlone) {
@@ -250,6 +259,7 @@ void expect_margin(int seed, const std::string& id, int added_buses, double marg
   const auto run = Federation(study.grid, study.outages, study.conditions).solve();
   EXPECT_NEAR(run->outage(id).margin(), margin, continuation::margin_accuracy) << seed;
   EXPECT_LT(run->last_share(id), margin) << seed;
+  EXPECT_THAT(audit(*run, study.grid, study.outages, study.conditions).faults, ::testing::IsEmpty()) << seed;
 }
 
 TEST(HardOutages, OfALargeNetworkAreSolvedThoughAPlantSwitchesBesideAStiffTie) {
@@ -266,9 +276,9 @@ TEST(HardOutages, OfALargeNetworkPassASwitchbackByRelaxation) {
   expect_solved(71'001'270, "generator-113", continuation::modest_area_buses);
 }
 
-TEST(HardOutages, OfALargeNetworkPassASteepSwitchbackLimitByLimit) {
-  expect_margin(84'000'273, "branch-79", continuation::modest_area_buses, 0.779);
-  expect_margin(84'000'273, "busbar-163", continuation::modest_area_buses, 0.729);
+TEST(HardOutages, OfALargeNetworkCollapseAtASteepSwitchbackOnlyIfNoRootLiesBeyond) {
+  expect_margin(84'000'273, "branch-79", continuation::modest_area_buses, 0.713);
+  expect_margin(84'000'273, "busbar-163", continuation::modest_area_buses, 0.600);
   expect_solved(84'000'462, "branch-326", continuation::modest_area_buses);
 }
 
@@ -301,7 +311,7 @@ TEST(HardOutages, AreNoCollapseAtANoseWithAStateJustBeyondIt) {
   expect_solved(84'000'462, "branch-326", 0);
   expect_solved(84'000'830, "generator-124", 0);
   const RandomStudy study = one_outage_of(84'000'273, "busbar-163", 0);
-  EXPECT_NEAR(Federation(study.grid, study.outages, study.conditions).solve()->outage("busbar-163").margin(), 0.729,
+  EXPECT_NEAR(Federation(study.grid, study.outages, study.conditions).solve()->outage("busbar-163").margin(), 0.600,
               0.05);
 }
 
@@ -311,7 +321,7 @@ TEST(HardOutages, OfAModestNetworkCollapseOnlyWhereLockstepDoes) {
     expect_solved(84'000'056, "generator-41", added_buses);
     expect_solved(84'000'248, "busbar-325", added_buses);
     expect_margin(84'000'273, "busbar-156", added_buses, 0.593);
-    expect_margin(84'000'273, "branch-79", added_buses, 0.779);
+    expect_margin(84'000'273, "branch-79", added_buses, 0.713);
   }
 }
 
@@ -481,8 +491,8 @@ TEST(Paths, ALargeAreaKeepsThoseOfDozensOfOutages) {
   EXPECT_FALSE(run->centers().at(center).bases.front()->answer(first, AnswerId{1}).answer.path().lacks_path());
 }
 
-TEST(JacobianUpdates, ComeFromASmallAreaTooIfTheIslandIsLarge) {
-  const Feeders grid(0, continuation::most_confirming_buses);
+TEST(JacobianUpdates, ComeFromASmallAreaTooIfTheIslandHasManyTies) {
+  const Feeders grid(0, many_buses);
   int updates = 0;
   const Tap tap = [&](CenterId, const peer::Question& question, const peer::Answer& answer) {
     EXPECT_FALSE(question.path().outage() != 0 && answer.path().has_jacobian());
@@ -495,7 +505,7 @@ TEST(JacobianUpdates, ComeFromASmallAreaTooIfTheIslandIsLarge) {
 // The load's part of the nose reaches the owner only through the updates.
 TEST(JacobianUpdates, OfLowRankStandInForWholeJacobiansAndLocateTheNose) {
   Feeders grid;
-  enlarge(grid, 0, continuation::most_confirming_buses / 2);
+  enlarge(grid, 0, many_buses / 2);
   int updates = 0;
   int wholes = 0;
   const Tap tap = [&](CenterId, const peer::Question& question, const peer::Answer& answer) {

@@ -11,7 +11,7 @@ namespace {
 TEST(LastState, IsSoughtFromTheStartIfNoStepLeadsBackFromTheNose) {
   constexpr double nose = 0.681;
   grid::Grid grid = grid::read_case_file(TIELINE_SOURCE_DIR "/tests/solver/feeder-near-its-nose.m");
-  enlarge(grid, 0, continuation::most_confirming_buses + 100);
+  enlarge(grid, 0, many_buses + 100);
   const auto run = solve(grid, {unit_outage(3)});
   EXPECT_NEAR(run->outage("unit-3").margin(), nose, continuation::margin_accuracy);
   EXPECT_LT(run->last_share("unit-3"), nose);

@@ -17,7 +17,9 @@ void cut_at_random(grid::Grid& grid, int areas, std::uint64_t seed);
 /// impedance, tight limits, several units on a bus, and elements out of service. Its stored voltages are flat.
 grid::Grid random_grid(int bus_count, std::uint64_t seed);
 
-/// Hangs unloaded buses on one bus, by default until its area counts as large.
+inline constexpr int many_buses = 8000;
+
+/// Hangs unloaded buses on one bus.
 void enlarge(grid::Grid& grid, int bus, int added = continuation::modest_area_buses);
 
 /// The loss of every branch at a bus.

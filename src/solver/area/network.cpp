@@ -263,6 +263,12 @@ bool has_series_capacitor(const Network& network) {
   return std::ranges::any_of(network.lines, [](const Line& line) { return line.live && line.y_tt.imag() > 0; });
 }
 
+int active_buses_of(const Network& network) {
+  return static_cast<int>(std::ranges::count_if(network.buses, [](const Bus& bus) {
+    return bus.load != 0.0 || bus.plant.regulates || bus.plant.scheduled != 0.0;
+  }));
+}
+
 bool is_modest(const Network& network) {
   return network.bus_count() <= continuation::modest_area_buses;
 }

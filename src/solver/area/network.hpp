@@ -146,9 +146,11 @@ struct State {
   double slack = 0;
 };
 
+/// Those with a load or a unit. An idle bus adds next to nothing to the states that an area can be in.
+int active_buses_of(const Network& network);
 /// Too small for its work to matter.
 bool is_small(const Network& network);
-/// It can afford lockstep at every nose.
+/// Many of its hard outages can be under way at once.
 bool is_modest(const Network& network);
 /// Keeping a part of them would save too little.
 bool has_cheap_factors(const Network& network);

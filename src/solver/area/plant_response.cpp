@@ -62,16 +62,50 @@ int column_count(std::span<const int> x_nodes) {
   return 4 * static_cast<int>(x_nodes.size()) + 1;
 }
 
+/// By bus: what the limit rules read.
+struct PlantValues {
+  explicit PlantValues(const Interior& area) : vm(area.regulated_after({}, 0)), reactive(vm.size()) {
+    for (const PackedNetwork::Regulator& regulator : area.packed().regulators) {
+      reactive[regulator.bus] = area.reactive(regulator.bus);
+    }
+  }
+
+  PlantValues(const Interior& area, std::span<const double> boundary_step) {
+    const std::vector<Pair> step = ReducedArea(area, area.state().slack).expand(boundary_step, true);
+    vm = area.regulated_after(step, boundary_step.back());
+    reactive = area.reactive_after(step, boundary_step.back());
+  }
+
+  /// As far as from one to the other.
+  [[nodiscard]] PlantValues moved(const PlantValues& from, const PlantValues& to) const {
+    PlantValues values = *this;
+    for (std::size_t bus = 0; bus < vm.size(); ++bus) {
+      values.vm[bus] += to.vm[bus] - from.vm[bus];
+      values.reactive[bus] += to.reactive[bus] - from.reactive[bus];
+    }
+    return values;
+  }
+
+  std::vector<double> vm;
+  std::vector<double> reactive;
+};
+
 }  // namespace
 
-std::vector<Node> plants_switching(const Interior& from, const Interior& to, std::span<const double> boundary_step) {
+std::vector<Node> plants_switching(const Interior& from, const Interior& to, std::span<const double> step_from,
+                                   std::span<const double> step_to) {
   const std::vector<Mode>& modes = from.state().modes;
-  const std::vector<Pair> step = ReducedArea(from, from.state().slack).expand(boundary_step, true);
-  const double share = boundary_step.back();
+  const std::array ends{PlantValues(from), PlantValues(to)};
+  const std::array predicted{PlantValues(from, step_from), PlantValues(to, step_to)};
   std::vector<Node> plants;
-  for (const Breach& breach :
-       from.breaches(modes, from.regulated_after(step, share), from.reactive_after(step, share))) {
-    plants.push_back(breach.bus);
+  for (const int end : {0, 1}) {
+    const Interior& area = end == 0 ? from : to;
+    // The limit states on the way may be those of neither end, and nearer to the far one's.
+    for (const PlantValues& values : {predicted[end], ends[end].moved(predicted[1 - end], ends[1 - end])}) {
+      for (const Breach& breach : area.breaches(area.state().modes, values.vm, values.reactive)) {
+        plants.push_back(breach.bus);
+      }
+    }
   }
   for (const PackedNetwork::Regulator& regulator : from.packed().regulators) {
     if (modes[regulator.bus] != to.state().modes[regulator.bus]) {

@@ -22,9 +22,11 @@
 
 namespace tieline::solver {
 
-/// In order: those whose limit states differ at `to`, and those that would switch if the boundary took that step from
-/// `from`, whose buses take their Newton step with it. `from` is evaluated and has factors.
-std::vector<Node> plants_switching(const Interior& from, const Interior& to, std::span<const double> boundary_step);
+/// In order: those whose limit states differ between two states, and those that the tangent at either would switch on
+/// the way. Each step is the boundary's toward the other, and the buses take their Newton step with it. Both states are
+/// evaluated and have factors.
+std::vector<Node> plants_switching(const Interior& from, const Interior& to, std::span<const double> step_from,
+                                   std::span<const double> step_to);
 
 /// Of some plants, with the X-nodes held.
 struct HeldResponse {

@@ -166,9 +166,6 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
 void Settled::describe(std::span<const Complex> voltages) {
   const Network& network = base_->network;
   *equivalent_.mutable_outline() = Pieces(network).outline(model_grid(), false);
-  equivalent_.mutable_outline()->set_is_small(is_small(network));
-  equivalent_.mutable_outline()->set_is_modest(is_modest(network));
-  equivalent_.mutable_outline()->set_has_series_capacitor(is_modest(network) && has_series_capacitor(network));
   *equivalent_.mutable_slack_range() = told_slack_range(network);
   for (const int tie : live_ties(network)) {
     const Line& line = network.lines[network.branch_count + tie];

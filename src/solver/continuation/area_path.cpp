@@ -184,9 +184,9 @@ void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
 
 /// Held at its X-nodes, an area can have a fold that the whole network lacks, as behind a series capacitor. So it stops
 /// just past a fold, and the conductor tells by the whole determinant which kind it was.
-void follow_own_curve(Interior& area, const peer::Move& move, Answer& answer) {
+void follow_own_curve(Interior& area, const peer::Move& move, bool is_base_case, Answer& answer) {
   const std::span<const double> boundary = boundary_of(move);
-  const bool closely = move.stops_at_set_points() || move.wants_updates();
+  const bool closely = move.stops_at_set_points() || !is_base_case;
   const auto line = std::make_shared<const GivenBoundary>(area.boundary(), boundary);
   const auto start = std::make_shared<const Linearisation>(Position{area, area.boundary(), 0, line});
   const Leg leg = trace(
@@ -195,7 +195,7 @@ void follow_own_curve(Interior& area, const peer::Move& move, Answer& answer) {
               .refactor_distance = is_small(area.network()) ? 0
                                                             : (closely ? continuation::conductor_refactor_distance
                                                                        : continuation::answerer_refactor_distance),
-              .doubts_noses = move.wants_updates()});
+              .passes_switchbacks = is_base_case});
   if (leg.end == Leg::arrived) {
     area = leg.last->at.area.value();
   } else if (leg.end == Leg::nose) {
@@ -324,8 +324,9 @@ PathPoint PathPoint::after(const peer::Move& move, bool is_base_case) const {
   } else {
     set_slack_range(next.area, move);
     next.area.stop_at_set_points(move.stops_at_set_points());
-    if (!move.wants_updates() || !take_short_move(next.area, move)) {
-      follow_own_curve(next.area, move, next.answer);
+    const bool may_be_short = move.wants_updates() || (!is_base_case && !has_cheap_factors(area.network()));
+    if (!may_be_short || !take_short_move(next.area, move)) {
+      follow_own_curve(next.area, move, is_base_case, next.answer);
     }
     next.area.stop_at_set_points(false);
   }

@@ -24,9 +24,9 @@ float sag_of(const CheckedPoint& root) {
   return sag;
 }
 
-double rank_as_base_case(const Verdict& verdict) {
-  const float sag = sag_of(verdict.point);
-  const double rank = rank_of(verdict);
+double rank_as_base_case(const Candidate& candidate) {
+  const float sag = sag_of(candidate.point);
+  const double rank = rank_of(candidate);
   return sag > 0 ? std::min(rank, 1.0) - sag : rank;
 }
 
@@ -53,7 +53,7 @@ std::vector<CenterId> most_changed(const Parties& parties, const CheckedPoint& s
 
 /// The curve from no load ends before a tenth of the load, and is steep from its start. Limits and series capacitors
 /// also end it where there is a solution, but its first tangent then moves no X-node by over 0.06 pu.
-bool is_overwhelmed(const CheckedPoint& unloaded, const Verdict& end) {
+bool is_overwhelmed(const CheckedPoint& unloaded, const Candidate& end) {
   constexpr double most_share = 0.1;
   constexpr double least_move_pu = 0.15;
   return !end.is_root() && end.reason != peer::REASON_UNDETERMINED && end.margin < most_share &&
@@ -67,7 +67,7 @@ class BaseCase {
 
   /// Earlier snapshots must not choose among the roots, of which several may be sound. So the last solution has a say
   /// only if no start that is always the same leads to one.
-  Task<Verdict> solve() {
+  Task<Candidate> solve() {
     consider(co_await solve_directly(Start::MODEL));
     if (!is_settled() || (has_few_ties() && sag_of(best_.point) > 0)) {
       co_await search_side_by_side();
@@ -104,8 +104,8 @@ class BaseCase {
   [[nodiscard]] bool was_cut_short() const { return was_warm_search_cut_short_ || coordinator_.was_cut_short(); }
 
  private:
-  [[nodiscard]] static bool is_answer(const Verdict& verdict) {
-    return verdict.reason == peer::REASON_NONE && verdict.is_sound();
+  [[nodiscard]] static bool is_answer(const Candidate& candidate) {
+    return candidate.reason == peer::REASON_NONE && candidate.is_sound();
   }
 
   [[nodiscard]] bool must_restart() const { return problem_.parties->slack_ends.must_restart(); }
@@ -219,16 +219,16 @@ class BaseCase {
   }
 
   /// Only a curve vouches for a root at implausible voltages.
-  void consider(Verdict verdict, Standing least = Standing::unregulated) {
-    if (verdict.standing == Standing::lower_branch) {
-      lower_ = verdict.point;
+  void consider(Candidate candidate, Standing least = Standing::unregulated) {
+    if (candidate.standing == Standing::lower_branch) {
+      lower_ = candidate.point;
     }
-    if (verdict.is_root() && verdict.standing < least) {
+    if (candidate.is_root() && candidate.standing < least) {
       return;
     }
-    ran_out_ = ran_out_ || verdict.reason == peer::REASON_SHORTFALL;
-    if (verdict.is_root() && (!best_.is_root() || rank_as_base_case(verdict) > rank_as_base_case(best_))) {
-      best_ = std::move(verdict);
+    ran_out_ = ran_out_ || candidate.reason == peer::REASON_SHORTFALL;
+    if (candidate.is_root() && (!best_.is_root() || rank_as_base_case(candidate) > rank_as_base_case(best_))) {
+      best_ = std::move(candidate);
     }
   }
 
@@ -238,16 +238,16 @@ class BaseCase {
   }
 
   /// A start from which the curve leads far is no guide, unless it `is_trusted`.
-  Task<Verdict> follow_from(CheckedPoint start, bool is_trusted = false) {
+  Task<Candidate> follow_from(CheckedPoint start, bool is_trusted = false) {
     if (!start || (!is_trusted && !(start->length_of(1 - start->at.parameter) < continuation::farthest_start))) {
-      co_return Verdict{};
+      co_return Candidate{};
     }
-    Verdict verdict = co_await follow_curve(coordinator_, std::move(start), base_tolerance);
-    co_return co_await with_standing(coordinator_, std::move(verdict));
+    Candidate candidate = co_await follow_curve(coordinator_, std::move(start), base_tolerance);
+    co_return co_await with_standing(coordinator_, std::move(candidate));
   }
 
   /// Newton's method starts at the end of the curve, unless the island lies in one area, where steps cost no exchange.
-  Task<Verdict> solve_directly(Start::Kind kind) {
+  Task<Candidate> solve_directly(Start::Kind kind) {
     Position position = problem_.start(kind);
     position.parameter = position.boundary.back() = position.area ? 0 : 1;
     const CheckedPoint start = co_await begin(std::move(position));
@@ -266,9 +266,9 @@ class BaseCase {
       co_return true;
     }
     origin_ = start;
-    const Verdict verdict = co_await follow_from(origin_);
-    folded_ = verdict.folded;
-    consider(verdict, Standing::implausible);
+    const Candidate candidate = co_await follow_from(origin_);
+    folded_ = candidate.folded;
+    consider(candidate, Standing::implausible);
     if (!is_done()) {
       consider(co_await relaxed(origin_));
     }
@@ -289,7 +289,7 @@ class BaseCase {
     if (!unloaded) {
       co_return true;
     }
-    const Verdict loaded = co_await follow_curve(coordinator_, unloaded, rough_tolerance);
+    const Candidate loaded = co_await follow_curve(coordinator_, unloaded, rough_tolerance);
     is_overwhelmed_ = is_overwhelmed(unloaded, loaded);
     if (loaded.is_root()) {
       loaded_ = co_await begin(loaded.point->at, true);
@@ -331,9 +331,9 @@ class BaseCase {
     co_return true;
   }
 
-  Task<Verdict> relaxed(CheckedPoint start) {
+  Task<Candidate> relaxed(CheckedPoint start) {
     if (!start) {
-      co_return Verdict{};
+      co_return Candidate{};
     }
     coordinator_.set_budget(coordinator_.exchanges() + relaxation::most_exchanges);
     co_return co_await relax(coordinator_, std::move(start), base_tolerance);
@@ -371,18 +371,18 @@ class BaseCase {
     co_return true;
   }
 
-  [[nodiscard]] Verdict refusal() const {
-    Verdict verdict{ran_out_ ? peer::REASON_SHORTFALL : peer::REASON_DIVERGED};
+  [[nodiscard]] Candidate refusal() const {
+    Candidate candidate{ran_out_ ? peer::REASON_SHORTFALL : peer::REASON_DIVERGED};
     if (origin_) {
-      verdict.suspects = most_changed(*problem_.parties, origin_, ran_out_);
+      candidate.suspects = most_changed(*problem_.parties, origin_, ran_out_);
     }
     if (!ran_out_ && !folded_.empty()) {
       // An area may also fold because its neighbour drags it down, so those whose own data moved come first.
-      std::erase_if(verdict.suspects, [this](CenterId center) { return std::ranges::count(folded_, center) == 0; });
-      verdict.suspects = verdict.suspects.empty() ? folded_ : verdict.suspects;
-      sort_unique(verdict.suspects);
+      std::erase_if(candidate.suspects, [this](CenterId center) { return std::ranges::count(folded_, center) == 0; });
+      candidate.suspects = candidate.suspects.empty() ? folded_ : candidate.suspects;
+      sort_unique(candidate.suspects);
     }
-    return verdict;
+    return candidate;
   }
 
   const IslandProblem& problem_;
@@ -391,10 +391,10 @@ class BaseCase {
   CheckedPoint origin_;  ///< The model's start or, once that has been tried, the last solution's.
   CheckedPoint loaded_;  ///< Where the curve from no load has ended.
   CheckedPoint flat_;    ///< At 1 pu, and the angles of the vector groups.
-  Verdict best_;
-  CheckedPoint lower_;                    ///< The last root on the lower branch.
-  std::unique_ptr<BaseCase> warm_;        ///< The search from the last solution, once it has begun.
-  std::optional<Verdict> relaxed_ahead_;  ///< From flat voltages.
+  Candidate best_;
+  CheckedPoint lower_;                      ///< The last root on the lower branch.
+  std::unique_ptr<BaseCase> warm_;          ///< The search from the last solution, once it has begun.
+  std::optional<Candidate> relaxed_ahead_;  ///< From flat voltages.
   bool has_begun_from_flat_ = false;
   bool was_warm_search_cut_short_ = false;
   bool ran_out_ = false;
@@ -405,29 +405,29 @@ class BaseCase {
 
 }  // namespace
 
-Task<Verdict> solve_base_case(Channel& channel, const IslandProblem& problem) {
+Task<Candidate> solve_base_case(Channel& channel, const IslandProblem& problem) {
   SharedHaste haste = problem.handover.haste;
-  std::optional<Verdict> refusal;  // Of a solve that was hopeless, and then had to begin again.
+  std::optional<Candidate> refusal;  // Of a solve that was hopeless, and then had to begin again.
   for (;;) {
     BaseCase base_case(channel, problem, haste);
     if (refusal) {
       base_case.give_up_hope();
     }
-    const Verdict verdict = co_await base_case.solve();
+    const Candidate candidate = co_await base_case.solve();
     const bool restarts = problem.parties->slack_ends.restart();
     if (base_case.has_met_a_solution()) {
       // Only the whole search may choose among the solutions.
       haste.reset();
       refusal.reset();
       if (!base_case.was_cut_short() && !restarts) {
-        co_return verdict;
+        co_return candidate;
       }
     } else if (base_case.was_cut_short()) {
-      co_return refusal.value_or(verdict);
+      co_return refusal.value_or(candidate);
     } else if (!restarts) {
-      co_return verdict;
+      co_return candidate;
     } else if (base_case.is_hopeless()) {
-      refusal = verdict;
+      refusal = candidate;
     }
   }
 }

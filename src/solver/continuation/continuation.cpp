@@ -23,50 +23,31 @@ std::vector<double> step_between(const Linearisation& from, const Linearisation&
 
 class Continuation {
  public:
-  Continuation(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, double widest_share)
-      : coordinator_(&coordinator),
-        tolerance_(tolerance),
-        widest_share_(widest_share),
-        sign_(start->sign),
-        here_(std::move(start)) {
+  Continuation(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance)
+      : coordinator_(&coordinator), tolerance_(tolerance), sign_(start->sign), here_(std::move(start)) {
     if (here_->at.parameter < 1) {
       held_ = here_;
     }
     note_folds(here_);
   }
 
-  /// Gives nothing at a stall, if it `pauses` there. It can then be run on, with another channel's coordinator.
-  Task<std::optional<Verdict>> run(Coordinator& coordinator, bool pauses) {
-    coordinator_ = &coordinator;
+  Task<Candidate> run() {
     bool may_go_on = here_->distance < continuation::longest_step;
     while (may_go_on && !is_decided() && coordinator_->has_budget()) {
       may_go_on = co_await advance();
-      may_go_on = may_go_on && (widest_share_ == 1 || !has_strayed_);
       const int idle = may_go_on && !is_decided() && held_ ? idle_exchanges() : 0;
       const bool cycles = idle > 0 && is_repeated_;
       may_go_on = cycles ? back_off(here_->at.parameter, true) : may_go_on;
-      if (may_go_on && pauses && (cycles || idle >= continuation::stalled_exchanges)) {
-        co_return std::nullopt;
-      }
     }
-    Verdict verdict;
+    Candidate candidate;
     if (tolerance_.is_met_at(here_)) {
-      verdict = verdict_at_root(here_);
+      candidate = candidate_at_root(here_);
     } else if (has_shown_nose()) {
-      verdict = {held_.any(&Answer::overdrawn) ? peer::REASON_SHORTFALL : peer::REASON_COLLAPSE, held_,
-                 std::clamp(nose().middle(), 0.0, 1.0)};
+      candidate = {held_.any(&Answer::overdrawn) ? peer::REASON_SHORTFALL : peer::REASON_COLLAPSE, held_,
+                   std::clamp(nose().middle(), 0.0, 1.0)};
     }
-    verdict.furthest = held_;
-    verdict.latest = here_;
-    verdict.has_strayed = has_strayed_;
-    verdict.exchanges = coordinator_->exchanges() - first_exchange_;
-    verdict.folded = std::move(folded_);
-    co_return verdict;
-  }
-
-  Task<Verdict> run_to_end(Coordinator& coordinator) {
-    std::optional<Verdict> verdict = co_await run(coordinator, false);
-    co_return std::move(verdict).value();
+    candidate.folded = std::move(folded_);
+    co_return candidate;
   }
 
  private:
@@ -126,7 +107,7 @@ class Continuation {
       return 1;
     }
     const double from = held_->nearest_parameter();
-    const double until = std::min(1.0, from + std::min(longest_share_, widest_share_));
+    const double until = std::min(1.0, from + longest_share_);
     if (!suspected_nose_) {
       return until;
     }
@@ -156,16 +137,7 @@ class Continuation {
   }
 
   [[nodiscard]] Leg trace_from(const CurvePoint& point, int sign, double share) const {
-    return trace(point, {sign, share, radius_, radius_, continuation::conductor_refactor_distance,
-                         coordinator_->parties()->send_updates});
-  }
-
-  /// If a point beyond a nose was `paired` with the newest one, both are corrected where they stand.
-  [[nodiscard]] Leg onward_leg(const CurvePoint& paired) const {
-    const Course course{sign_, 1, radius_, radius_, continuation::conductor_refactor_distance};
-    const Leg leg =
-        paired ? resume(here_.point, paired, course, here_.point != held_.point || !is_exact(held_)) : Leg{};
-    return leg.end == Leg::nose ? leg : trace_from(here_.point, here_->sign, next_share());
+    return trace(point, {sign, share, radius_, radius_, continuation::conductor_refactor_distance, true});
   }
 
   // Limits and headroom in other areas bend the equations where no equivalent shows it, and Newton's method can leap
@@ -185,9 +157,8 @@ class Continuation {
     // The newest equivalents are the best, even from past a nose, if that lies in the conductor's own area.
     Leg leg = retreat_from_ ? trace_from(std::exchange(retreat_from_, nullptr), sign_, next_share()) : Leg{};
     const bool retreats = leg.end == Leg::nose;
-    const CurvePoint paired = std::exchange(paired_, nullptr);
     if (!retreats) {
-      leg = onward_leg(paired);
+      leg = trace_from(here_.point, here_->sign, next_share());
     }
     if (!leg.last || (leg.end == Leg::lost && leg.last == here_.point)) {
       co_return back_off(here_->at.parameter);
@@ -205,46 +176,11 @@ class Continuation {
       leg.last = back.last ? back.last : leg.last;
     }
     const CurvePoint next = bounds_nose ? leg.beyond : leg.last;
-    if (leg.end == Leg::nose && !bounds_nose && !retreats && is_worth_pairing(*next, *leg.beyond)) {
-      co_return co_await check_bracket(next, leg.beyond);
-    }
-    CheckedPoint checked;
-    if (next->at.parameter < 1 && !bounds_nose && (leg.end == Leg::nose || suspected_nose_)) {
-      checked = co_await coordinator_->check_before_nose(next);
-    } else {
-      checked = co_await coordinator_->check(next->at);
-    }
+    const CheckedPoint checked = co_await coordinator_->check(next->at);
     if (retreats && !bounds_nose && checked && checked->sign != sign_) {
       may_retreat_ = false;
     }
     co_return take(checked, next->at.parameter, leg.end == Leg::nose || beyond_ || suspected_nose_);
-  }
-
-  [[nodiscard]] bool is_worth_pairing(const Linearisation& before, const Linearisation& beyond) const {
-    return before.at.area && before.at.parameter < 1 && coordinator_->parties()->send_updates && held_ &&
-           pairs_ < continuation::most_paired_checks && bracket_between(before, beyond).is_conclusive();
-  }
-
-  /// Asks about both sides of a nose in one exchange. The point beyond counts only if it shows the nose at once.
-  Task<bool> check_bracket(CurvePoint before, CurvePoint beyond) {
-    ++pairs_;
-    std::vector<Job<CheckedPoint>> jobs{[&](Coordinator& each) { return each.check_before_nose(before); },
-                                        [&](Coordinator& each) { return each.check(beyond->at); }};
-    const std::vector<CheckedPoint> checked = co_await in_parallel(*coordinator_, std::move(jobs));
-    const bool goes_on = take(checked[0], before->at.parameter, true);
-    const CheckedPoint& past = checked[1];
-    const auto has_folded = [](const auto& area) { return area->answer.has_nose(); };
-    if (!goes_on || here_.point != checked[0].point || !past || past->sign == sign_ ||
-        std::ranges::any_of(past.others(), has_folded)) {
-      co_return goes_on;
-    }
-    paired_ = past.point;
-    if (here_.point == held_.point && is_exact(held_) && past.mismatch_pu() < continuation::held_mismatch_pu) {
-      beyond_ = past.point;
-      beyond_mismatch_pu_ = past.mismatch_pu();
-      has_strayed_ = true;
-    }
-    co_return true;
   }
 
   /// The least part of its last move at which an area met its own nose.
@@ -268,7 +204,6 @@ class Continuation {
       return std::abs(each / checked->distance - 1) < continuation::same_distance_share;
     });
     distances_.push_back(checked->distance);
-    has_strayed_ = has_strayed_ || checked->sign != sign_ || share < 0;
     const std::optional<double> fold = note_folds(checked);
     if (checked->sign != sign_ && held_ && fold) {
       return take_fold(share, *fold);
@@ -404,21 +339,18 @@ class Continuation {
     longest_share_ = gap > 0 ? gap * continuation::approach_share : longest_share_;
     here_ = held_;
     previous_.reset();
-    paired_.reset();
     return radius_ > continuation::shortest_radius;
   }
 
   Coordinator* coordinator_;
   const int first_exchange_ = coordinator_->exchanges();
   Tolerance tolerance_;
-  double widest_share_;
   int sign_;
   CheckedPoint here_;  ///< The newest point that is not past a nose.
   CurvePoint previous_;
   int reversals_ = 0;
   std::vector<double> distances_;  ///< Of the points checked. One that comes again shows a cycle.
   bool is_repeated_ = false;
-  bool has_strayed_ = false;
   struct Progress {
     double reached = 0;
     double distance = std::numeric_limits<double>::infinity();
@@ -433,8 +365,6 @@ class Continuation {
   CurvePoint beyond_;        ///< The newest point that is past a nose.
   CurvePoint beyond_after_;  ///< The state that held when that was checked.
   double beyond_mismatch_pu_ = 0;
-  CurvePoint paired_;  ///< Past a nose, and checked together with `here_`.
-  int pairs_ = 0;
   CurvePoint retreat_from_;
   bool may_retreat_ = true;  ///< Until a retreat ends past the nose, which then is not in the conductor's area alone.
   double folds_before_ = std::numeric_limits<double>::infinity();
@@ -446,35 +376,13 @@ class Continuation {
 
 }  // namespace
 
-void Verdict::set_last_state(CheckedPoint last) {
-  point = std::move(last);
-  if (point) {
-    margin = std::min(margin, std::max(point->at.parameter, 0.0) + continuation::margin_accuracy);
-  } else {
-    reason = peer::REASON_UNDETERMINED;
-  }
-}
-
-bool Verdict::is_concluded() const {
-  return point && std::ranges::all_of(point.others(), [](const auto& area) { return area->answer.has_concluded(); });
-}
-
-Verdict verdict_at_root(CheckedPoint point) {
+Candidate candidate_at_root(CheckedPoint point) {
   return {point.any(&Answer::overdrawn) ? peer::REASON_SHORTFALL : peer::REASON_NONE, std::move(point)};
 }
 
-Task<Verdict> follow_curve(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, Job<Verdict> fallback,
-                           double widest_share) {
-  Continuation continuation(coordinator, std::move(start), tolerance, widest_share);
-  if (std::optional<Verdict> verdict = co_await continuation.run(coordinator, fallback != nullptr)) {
-    co_return std::move(*verdict);
-  }
-  std::vector<Job<Verdict>> jobs{[&](Coordinator& each) { return continuation.run_to_end(each); }, std::move(fallback)};
-  const std::function<bool(const Verdict&)> is_solved = [](const Verdict& each) {
-    return each.reason == peer::REASON_NONE;
-  };
-  std::vector<Verdict> found = co_await in_parallel(coordinator, std::move(jobs), is_solved);
-  co_return std::move(found[!is_solved(found[0]) && is_solved(found[1]) ? 1 : 0]);
+Task<Candidate> follow_curve(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
+  Continuation continuation(coordinator, std::move(start), tolerance);
+  co_return co_await continuation.run();
 }
 
 }  // namespace tieline::solver

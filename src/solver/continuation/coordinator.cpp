@@ -47,6 +47,27 @@ std::shared_ptr<const Path> extended(const Equivalent& area, const Parties::Part
   return std::make_shared<const Path>(Path{area.path, std::move(move)});
 }
 
+/// By its last move alone, if it has more than `most_moves`.
+void name_path(const Equivalent& area, int most_moves, std::optional<int> exponent, peer::PathQuestion& question) {
+  std::vector<const Path*> steps;
+  for (const Path* step = area.path.get(); step != nullptr; step = step->earlier.get()) {
+    steps.push_back(step);
+  }
+  if (std::ssize(steps) > most_moves) {
+    question.set_after(steps[1]->move.id());
+    steps.resize(1);
+  } else {
+    *question.mutable_start() = area.start;
+  }
+  for (const Path* step : std::views::reverse(steps)) {
+    peer::Move& move = *question.add_moves() = step->move;
+    if (exponent) {
+      const auto& before = (step->earlier ? step->earlier->move : peer::Move::default_instance()).boundary();
+      shorten(move, *exponent, {before.data(), before.data() + before.size()});
+    }
+  }
+}
+
 void record(const peer::Answer& given, std::span<const int> x_nodes, Equivalent& area) {
   require(given.has_path(), "an answer is of its question's kind");
   const Answer before = std::exchange(area.answer, given.path());
@@ -100,6 +121,10 @@ double CheckedPoint::mismatch_pu() const {
   return mismatches.empty() ? 0 : std::ranges::max(mismatches);
 }
 
+bool CheckedPoint::is_concluded() const {
+  return point && std::ranges::all_of(others(), [](const auto& area) { return area->answer.has_concluded(); });
+}
+
 bool Tolerance::is_met_at(const CheckedPoint& point, double share) const {
   const std::vector<double>& next = point->corrector.boundary;
   return point->at.parameter == share && point.all(is_solved) && point.mismatch_pu() < mismatch_pu &&
@@ -127,12 +152,11 @@ bool Coordinator::has_budget() const {
 }
 
 bool Coordinator::is_searching() const {
-  return traffic_->questions > continuation::ordinary_questions;
+  return !is_alone_ && std::max(traffic_->questions, exchanges_) > continuation::ordinary_questions;
 }
 
 void Coordinator::spend(Work work) {
   traffic_->work = traffic_->work + work;
-  searched_->bytes += work.bytes;
   if (snapshot_budget_) {
     snapshot_budget_->spend(work, is_searching());
   }
@@ -141,12 +165,16 @@ void Coordinator::spend(Work work) {
 void Coordinator::charge_question(const Position& position, const EquivalentList& asked) {
   int areas = 1;
   int buses = position.area ? position.area->network().bus_count() : 0;
+  searched_->buses += parties_->own_active_buses;
   for (std::size_t party = 0; party < asked.size(); ++party) {
-    areas += asked[party] ? 1 : 0;
-    buses += asked[party] ? parties_->others[party].guessed_buses : 0;
+    if (const auto x_count = std::ssize(parties_->others[party].x_nodes); asked[party]) {
+      ++areas;
+      buses += parties_->own_active_buses;
+      searched_->buses += parties_->own_active_buses;
+      searched_->bytes += x_count * (continuation::x_node_bytes + x_count * continuation::x_node_pair_bytes);
+    }
   }
-  ++traffic_->questions;
-  searched_->buses += buses;
+  traffic_->questions += has_left_curve_ ? 1 : 0;
   spend({.cpu_us = std::llround(areas * continuation::area_cpu_us + buses * continuation::bus_cpu_us +
                                 continuation::x_node_pair_cpu_us * parties_->x_count * parties_->x_count)});
 }
@@ -154,6 +182,13 @@ void Coordinator::charge_question(const Position& position, const EquivalentList
 Coordinator Coordinator::on(Channel& channel) const {
   Coordinator other = *this;
   other.channel_ = &channel;
+  return other;
+}
+
+Coordinator Coordinator::alone(int steps) const {
+  Coordinator other = *this;
+  other.is_alone_ = true;
+  other.set_budget(exchanges_ + steps);
   return other;
 }
 
@@ -266,8 +301,7 @@ Task<CheckedPoint> Coordinator::check_before_nose(const CurvePoint& point) {
   return ask(point->at, {.move = plain_move(), .concludes = true, .nose = point}, {});
 }
 
-Task<CheckedPoint> Coordinator::step_in_lockstep(const CurvePoint& from, double share, peer::NewtonStep step,
-                                                 bool may_jump) {
+Task<CheckedPoint> Coordinator::step_in_lockstep(const CurvePoint& from, double share, peer::NewtonStep step) {
   Position position = from->at;
   for (std::size_t row = 0; row < position.boundary.size(); ++row) {
     position.boundary[row] += step.length() > 0 ? step.length() * from->corrector.boundary[row] : 0;
@@ -287,7 +321,7 @@ Task<CheckedPoint> Coordinator::step_in_lockstep(const CurvePoint& from, double 
   position.parameter = position.boundary.back() = share;
   peer::Move move = plain_move();
   *move.mutable_newton() = std::move(step);
-  return ask_in_lockstep(std::move(position), std::move(move), {}, may_jump);
+  return ask_in_lockstep(std::move(position), std::move(move), {});
 }
 
 Task<CheckedPoint> Coordinator::lift_limits(const CurvePoint& from, std::size_t party, int rank) {
@@ -298,11 +332,10 @@ Task<CheckedPoint> Coordinator::lift_limits(const CurvePoint& from, std::size_t 
 }
 
 Task<CheckedPoint> Coordinator::ask_in_lockstep(Position position, peer::Move move,
-                                                std::optional<std::size_t> only_party, bool may_jump) {
+                                                std::optional<std::size_t> only_party) {
   Answer own;
   if (position.area && only_party.value_or(parties_->others.size()) == parties_->others.size()) {
     solver::step_in_lockstep(*position.area, placed(move, position.boundary, parties_->own_x_nodes), own);
-    own.set_failed(own.failed() || (own.has_jumped() && !may_jump));
   }
   return ask(std::move(position), {.move = std::move(move), .only_switcher = only_party}, std::move(own));
 }
@@ -350,6 +383,27 @@ Task<CheckedPoint> Coordinator::test_branch(CheckedPoint point) {
   co_return co_await ask(point->at, request, {});
 }
 
+Task<std::optional<std::vector<peer::LinkAnswer>>> Coordinator::ask_about_link(
+    CheckedPoint from, CheckedPoint to, std::vector<peer::LinkQuestion> questions) {
+  if (!has_budget()) {
+    co_return std::nullopt;
+  }
+  ++exchanges_;
+  charge_question(to->at, to.others());
+  const Request request{.links = std::move(questions), .linked_from = from.others()};
+  const PerCenter<peer::Answer> answers = co_await exchange(to.others(), request);
+  std::vector<peer::LinkAnswer> links;
+  for (const Parties::Party& party : parties_->others) {
+    const Answer& answer = answers.at(party.center).path();
+    if (answer.failed()) {
+      co_return std::nullopt;
+    }
+    require(answer.link().ends_size() == 2, "an answer about a link has both its ends");
+    links.push_back(answer.link());
+  }
+  co_return links;
+}
+
 Task<CheckedPoint> Coordinator::conclude(const CheckedPoint& point) {
   budget_ = exchanges_ + 1;
   Request request{.concludes = true, .nose = point->at.parameter == 1 ? nullptr : point.point, .is_last = true};
@@ -372,26 +426,14 @@ peer::PathQuestion Coordinator::question_for(std::size_t party, const Equivalent
     describe_nose(*request.nose, parties_->others[party].x_nodes, question);
   }
   question.set_tests_branch(request.tests_branch);
-  std::vector<const Path*> links;
-  for (const Path* link = area.path.get(); link != nullptr; link = link->earlier.get()) {
-    links.push_back(link);
-  }
   const bool repeats = outage_ == OutageKey{} && parties_->x_count <= most_repeated_x_nodes;
-  if (!whole_path && std::ssize(links) > (repeats ? moves_of_a_base_case : 1)) {
-    question.set_after(links[1]->move.id());
-    links.resize(1);
-  } else {
-    *question.mutable_start() = area.start;
-  }
+  const int most_moves = whole_path ? std::numeric_limits<int>::max() : (repeats ? moves_of_a_base_case : 1);
   const std::optional<int> exponent = parties_->others[party].voltage_exponent;
-  for (const Path* link : std::views::reverse(links)) {
-    peer::Move& move = *question.add_moves() = link->move;
-    if (exponent) {
-      const auto& before = (link->earlier ? link->earlier->move : peer::Move::default_instance()).boundary();
-      shorten(move, *exponent, {before.data(), before.data() + before.size()});
-    }
-  }
-  if (exponent) {
+  name_path(area, most_moves, exponent, question);
+  if (!request.links.empty()) {
+    *question.mutable_link() = request.links[party];
+    name_path(*request.linked_from[party], most_moves, exponent, *question.mutable_link()->mutable_from());
+  } else if (exponent) {
     shorten(question);
     question.set_known_flows(digest_of_flows(area.answer));
   }
@@ -429,6 +471,11 @@ Task<PerCenter<peer::Answer>> Coordinator::exchange(const EquivalentList& areas,
 Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer own) {
   if (must_restart_at(position) || !(request.is_last || has_budget()) || own.failed()) {
     co_return failure_among(own, {}).value_or(CheckedPoint{});
+  }
+  if (is_alone_) {
+    ++exchanges_;
+    describe_state(position.area.value(), own);
+    co_return CheckedPoint{std::make_shared<const Linearisation>(std::move(position)), std::move(own)};
   }
   const Equivalents& before = equivalents_at(position);
   EquivalentList areas = before.areas();

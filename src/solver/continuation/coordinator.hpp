@@ -24,6 +24,8 @@ struct CheckedPoint {
   [[nodiscard]] bool any(const std::function<bool(const peer::PathAnswer&)>& holds) const;
   [[nodiscard]] bool all(const std::function<bool(const peer::PathAnswer&)>& holds) const;
   [[nodiscard]] double mismatch_pu() const;
+  /// The other areas have kept their states here.
+  [[nodiscard]] bool is_concluded() const;
 };
 
 /// How near a solution a point must be.
@@ -63,6 +65,9 @@ class Coordinator {
   /// Another of the same island and budget.
   [[nodiscard]] Coordinator on(Channel& channel) const;
 
+  /// One that takes so many steps in lockstep with no exchange, while the other areas stay as their equivalents are.
+  [[nodiscard]] Coordinator alone(int steps) const;
+
   [[nodiscard]] Channel& channel() const { return *channel_; }
   [[nodiscard]] const std::shared_ptr<const Parties>& parties() const { return parties_; }
   [[nodiscard]] int exchanges() const { return exchanges_; }
@@ -97,9 +102,13 @@ class Coordinator {
   /// From now on, the other areas' plants switch by one state in each exchange at most.
   void stop_at_set_points() { stops_at_set_points_ = true; }
 
-  /// From now on, they send whole Jacobians. An update is true only along the last few steps, which is too little to
-  /// locate a limit.
+  /// From now on, they send whole Jacobians. An update is true only along the last few steps, which can be too little
+  /// to locate a limit.
   void ask_for_whole_jacobians() { wants_whole_jacobians_ = true; }
+
+  /// From now on, its questions are about roots off the curve. The first bounds on work and time to be reached end
+  /// those.
+  void leave_curve() { has_left_curve_ = true; }
 
   /// From now on, only `conclude` has the areas conclude. Two jobs must not do that in one exchange, since an answer
   /// names one state.
@@ -112,10 +121,8 @@ class Coordinator {
   Task<CheckedPoint> check(Position position);
   /// The same short of 1, where the areas keep their states as the last that held before a nose, along `tangent`.
   Task<CheckedPoint> check_before_nose(const CurvePoint& point);
-  /// Has every area take its part in one Newton step of the whole island. Unless it `may_jump`, that fails with no
-  /// exchange if the conductor's own area jumps.
-  Task<CheckedPoint> step_in_lockstep(const CurvePoint& from, double share, peer::NewtonStep step,
-                                      bool may_jump = true);
+  /// Has every area take its part in one Newton step of the whole island.
+  Task<CheckedPoint> step_in_lockstep(const CurvePoint& from, double share, peer::NewtonStep step);
   /// Where the plants have just begun to droop, that party's plant of that `rank` loses its limits. Only its area is
   /// asked, and fails if it has fewer.
   Task<CheckedPoint> lift_limits(const CurvePoint& from, std::size_t party, int rank);
@@ -126,6 +133,9 @@ class Coordinator {
   Task<CheckedPoint> predict_limits(const CurvePoint& from, double share, PlantSwitch change = {});
   /// The same point, with the areas' blends in their answers. It may exceed the budget.
   Task<CheckedPoint> test_branch(CheckedPoint point);
+  /// Puts its question to each party, about the way between two points. Gives nothing if the budget is spent.
+  Task<std::optional<std::vector<peer::LinkAnswer>>> ask_about_link(CheckedPoint from, CheckedPoint to,
+                                                                    std::vector<peer::LinkQuestion> questions);
   /// Has the areas conclude at a point where they were not asked to. It may exceed the budget.
   Task<CheckedPoint> conclude(const CheckedPoint& point);
 
@@ -138,20 +148,21 @@ class Coordinator {
     bool relieves = false;
     std::optional<std::size_t> only_switcher;
     bool tests_branch = false;
+    std::vector<peer::LinkQuestion> links;  ///< By party, as is the next.
+    EquivalentList linked_from;
     bool is_last = false;  ///< The budget has kept room for it.
   };
 
   /// Of all coordinators that run beside each other. A question that is repeated for a replica does not count.
   struct Traffic {
     Work work;
-    int questions = 0;  ///< Those to several areas at once count as one.
+    int questions = 0;  ///< Off the curve. Those to several areas at once count as one.
     bool was_cut_short = false;
   };
 
   Task<CheckedPoint> ask(Position position, Request request, peer::PathAnswer own);
   /// The same for a move that the conductor's own area makes as the others do.
-  Task<CheckedPoint> ask_in_lockstep(Position position, peer::Move move, std::optional<std::size_t> only_party,
-                                     bool may_jump = true);
+  Task<CheckedPoint> ask_in_lockstep(Position position, peer::Move move, std::optional<std::size_t> only_party);
   Task<PerCenter<peer::Answer>> exchange(const EquivalentList& areas, const Request& request);
   [[nodiscard]] peer::PathQuestion question_for(std::size_t party, const Equivalent& area, const Request& request,
                                                 bool whole_path) const;
@@ -174,6 +185,8 @@ class Coordinator {
   std::optional<SlackRange> slack_range_;
   bool stops_at_set_points_ = false;
   bool wants_whole_jacobians_ = false;
+  bool is_alone_ = false;
+  bool has_left_curve_ = false;
   bool concludes_on_the_way_ = true;
   int exchanges_ = 0;
   int budget_ = 0;

@@ -229,6 +229,26 @@ void Equivalents::solve_sides(const Position& position, Matrix& sides) const {
   reduction_->expand(sides);
 }
 
+std::vector<double> Equivalents::response(const Position& position, const ReducedArea& own,
+                                          std::span<const std::vector<double>> flows) const {
+  if (!reduction_) {
+    return solve_alone(own, position.boundary.size()).tangent;
+  }
+  Matrix steps(2 * parties_->x_count + 1, 1);
+  for (std::size_t party = 0; party < flows.size(); ++party) {
+    add_column(flows[party], -1, areas_[party]->part->x_nodes, 0, steps);
+  }
+  if (!flows.empty()) {
+    with_updates(reduction_->without_updates(), areas_, steps);
+  }
+  add_column(own.flows(ReducedArea::by_share), -1, own_x_nodes(), 0, steps);
+  closed_with(&own).solve(steps);
+  reduction_->expand(steps);
+  std::vector<double> boundary(steps[0], steps[steps.rows()]);
+  boundary.push_back(1);
+  return boundary;
+}
+
 void Equivalents::relieve(std::span<const double> own_flows) {
   Matrix sums(2 * parties_->x_count, 1);
   add_column(own_flows, 1, parties_->own_x_nodes, 0, sums);

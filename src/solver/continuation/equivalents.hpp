@@ -26,13 +26,14 @@ struct Parties {
     peer::Scope scope;
     std::vector<int> x_nodes;
     std::optional<int> voltage_exponent;  ///< Set if its questions and answers travel rounded.
-    int guessed_buses = 0;
-    std::vector<std::uint32_t> pieces;  ///< In a base case: behind each of its X-nodes.
+    std::vector<std::uint32_t> pieces;    ///< In a base case: behind each of its X-nodes.
   };
 
   std::vector<Party> others;
   std::vector<int> own_x_nodes;
   int x_count = 0;
+  /// Those with a load or a unit. No area tells its size, so work is estimated as if each had as many as the owner.
+  int own_active_buses = 0;
   bool send_updates = false;     ///< A whole Jacobian would have all of a large island reduced again.
   mutable SlackEnds slack_ends;  ///< One thread at a time runs a conductor.
   /// As its own area and the X-nodes show them. The X-nodes alone would not tell the roots of a small feeder apart.
@@ -78,6 +79,10 @@ class Equivalents final : public BoundaryCondition {
   [[nodiscard]] BoundaryPart surroundings() const { return reduction_.value().equivalent(); }
   /// As BoundaryLu::solve, at a position where every area has answered. The island has an X-node.
   void solve_sides(const Position& position, Matrix& sides) const;
+  /// The boundary's step for a unit of the share of `own`, where the parties' balanced flows grow by `flows` with that.
+  /// It has no entries if they do not.
+  [[nodiscard]] std::vector<double> response(const Position& position, const ReducedArea& own,
+                                             std::span<const std::vector<double>> flows) const;
   /// From now on, injections at the X-nodes cancel their present mismatches at a share of 0.
   void relieve(std::span<const double> own_flows);
 

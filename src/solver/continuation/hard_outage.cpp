@@ -1,7 +1,8 @@
-#include "solver/continuation/method.hpp"
-#include "solver/continuation/outage_in_lockstep.hpp"
-#include "solver/continuation/outage_in_long_steps.hpp"
+#include "solver/continuation/hard_outage.hpp"
+
+#include "solver/continuation/outage_curve.hpp"
 #include "solver/continuation/relaxation.hpp"
+#include "solver/continuation/switchback.hpp"
 #include "solver/continuation/switching.hpp"
 #include "solver/continuation/upper_branch.hpp"
 
@@ -10,13 +11,20 @@ namespace {
 
 using Answer = peer::PathAnswer;
 
-/// The curve has led to a root that is not sound, or has ended where no plant holds a voltage or no grid could run.
-bool has_left_upper_branch(const Verdict& verdict) {
-  if (verdict.is_root()) {
-    return !verdict.is_sound();
+/// Limit states to try never run out, so what can be afforded decides. The owner judges that by the ties, which are
+/// public, and by its own area, in which idle buses do not count.
+enum class Effort : std::uint8_t {
+  sparing,
+  thorough,   ///< It goes from limit to limit, and tries other limit states at a turn.
+  exhaustive  ///< It also pivots from drawn limit states.
+};
+
+Effort effort_for(const Parties& parties) {
+  if (parties.x_count > continuation::small_network_ties ||
+      parties.own_active_buses > continuation::modest_area_buses) {
+    return Effort::sparing;
   }
-  const CheckedPoint& last = verdict.point ? verdict.point : verdict.furthest;
-  return !last || !last.any(&Answer::holds_voltage) || last.any(&Answer::implausible);
+  return parties.own_active_buses > continuation::small_area_buses ? Effort::thorough : Effort::exhaustive;
 }
 
 /// Of the X-nodes and the conductor's own buses, the voltage that moves fastest along the curve rises.
@@ -30,141 +38,221 @@ bool is_rising(const Linearisation& point) {
   return highest > -lowest;
 }
 
-/// Then the plants may find a state further down.
-bool runs_upward(const Verdict& verdict) {
-  return verdict.reason == peer::REASON_COLLAPSE && is_rising(*verdict.point.point);
+bool has_usual_voltages(const CheckedPoint& point) {
+  const auto [lowest, highest] = voltage_range_of(point->at);
+  return lowest > continuation::lowest_usual_vm_pu && highest < 1 + continuation::ordinary_deviation_pu &&
+         !point.any(&Answer::implausible);
 }
 
-/// A nose may end a curve that never was the upper branch, as when a remote plant is replaced by its fixed output. A
-/// small network has looked beyond every nose already.
-Task<bool> nose_may_hide_sound_root(Coordinator& coordinator, const IslandProblem& problem, CheckedPoint start) {
-  if (problem.is_small || problem.confirms_every_nose()) {
-    co_return !problem.is_small;
+bool is_solution(const Candidate& root) {
+  return root.is_sound() && root.reason == peer::REASON_NONE;
+}
+
+/// No equation gives the voltage of a few buses with no flow between them, if their plants are at limits. The curve is
+/// vertical, and the determinant's sign is that of its rounding. This gives its end at the setpoints, or else `start`.
+Task<CheckedPoint> leave_vertical_start(Coordinator& coordinator, CheckedPoint start) {
+  if (start->top_speed() * continuation::doubtful_share < 1 || start.any(&Answer::holds_voltage)) {
+    co_return start;
   }
-  co_return !co_await is_upper(coordinator, start);
+  peer::NewtonStep step;
+  step.set_releases(true);
+  const CheckedPoint holding = co_await coordinator.step_in_lockstep(start.point, 0, step);
+  if (!holding) {
+    co_return start;
+  }
+  const Candidate held = co_await solve_briefly(coordinator, holding, 0, outage_tolerance);
+  co_return held.point&& held.point.any(&Answer::holds_voltage) ? held.point : start;
 }
 
-/// It needs only the start, so it can run ahead, beside the curve. No part of it runs twice.
-class SoundRootSearch {
+/// Where limits work against each other, an ordinary root may lie on no curve from the base case.
+class SearchOffCurve {
  public:
-  explicit SoundRootSearch(CheckedPoint start) : start_(std::move(start)) {}
+  SearchOffCurve(const Chain& chain, CurveEnd end, Effort effort, bool starts_upper)
+      : start_(chain.start()),
+        end_(std::move(end)),
+        effort_(effort),
+        starts_upper_(starts_upper),
+        is_short_(chain.passes_headroom()),
+        is_collapse_(!is_short_ && shows_turn(chain.end(), end_)) {}
 
-  /// Lets the plants move toward their setpoints and then, if it is `thorough`, starts as a central solver would.
-  Task<Verdict> run(Coordinator& coordinator, bool thorough) {
-    if (!relaxed_) {
-      coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
-      relaxed_ = co_await relax(coordinator, start_, outage_tolerance);
+  /// Gives the best root.
+  Task<Candidate> run(Coordinator& coordinator) {
+    coordinator.leave_curve();
+    coordinator.conclude_only_on_demand();
+    // A root that the curve leads to past a narrow turn comes before any other.
+    const std::function<bool(const Candidate&)> is_nearest = [this](const Candidate&) { return nearest_.has_value(); };
+    const std::vector<Candidate> found = co_await in_parallel(coordinator, searches(), is_nearest);
+    Candidate best;
+    for (const Candidate& each : found) {
+      best = each.is_sound() && (!best.point || rank(each) > rank(best)) ? each : best;
     }
-    if (relaxed_->is_sound() || !thorough) {
-      co_return *relaxed_;
-    }
-    if (!central_) {
-      coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
-      central_ = co_await solve_as_central_solver(coordinator, start_, outage_tolerance, rank_of);
-    }
-    co_return *central_;
-  }
-
-  /// Tries plants as the one that holds its voltage, if the curve to that `end` may have left none. Long steps check no
-  /// point just where the last plant reaches its limit.
-  Task<Verdict> regain_control(Coordinator& coordinator, Verdict end, bool is_small) {
+    best = nearest_.value_or(best);
     const bool may_lose_control =
-        !is_small && !end.is_root() && rests_on_few_plants(end.furthest ? end.furthest : start_);
-    if (!coordinator.has_lost_voltage_control() && !may_lose_control) {
-      co_return Verdict{};
+        effort_ != Effort::exhaustive && !is_at_root() && rests_on_few_plants(end_.furthest());
+    if (!is_solution(best) && (coordinator.has_lost_voltage_control() || may_lose_control)) {
+      const Candidate regained = co_await regain_voltage_control(coordinator, start_, outage_tolerance);
+      best = regained.is_sound() && (!best.point || is_solution(regained)) ? regained : best;
     }
-    if (!regained_) {
-      regained_ = co_await regain_voltage_control(coordinator, start_, outage_tolerance);
-    }
-    co_return *regained_;
+    // Of a turn and the end of the headroom, the first decides. A narrow turn on the way does not count.
+    co_return is_solution(best) || !end_.has_turn() ? best : narrowly_short_;
   }
 
  private:
-  CheckedPoint start_;
-  std::optional<Verdict> relaxed_;
-  std::optional<Verdict> central_;
-  std::optional<Verdict> regained_;
-};
+  /// A steep turn on the upper branch, or the end of the headroom at usual voltages, hardly ever hides a root unless a
+  /// series capacitor sets plants against each other. Only an exhaustive search allows for one in another area.
+  std::vector<Job<Candidate>> searches() {
+    const bool is_astray = !starts_upper_ || !(is_short_ || is_collapse_) ||
+                           !end_.furthest().any(&Answer::holds_voltage) || end_.last.any(&Answer::implausible);
+    const bool has_capacitor = effort_ == Effort::thorough && has_series_capacitor(start_->at.area.value().network());
+    const bool is_flat = is_collapse_ && end_.last->top_speed() < continuation::steep_tangent;
+    const bool runs_upward = is_collapse_ && is_rising(*end_.last.point);
+    const bool is_in_doubt = is_astray || has_capacitor || is_flat || effort_ == Effort::exhaustive;
+    std::vector<Job<Candidate>> jobs;
+    if (is_in_doubt && !is_at_root()) {
+      jobs.emplace_back([this](Coordinator& each) { return pass_switchbacks(each); });
+    }
+    if (is_at_root() && !starts_upper_) {
+      jobs.emplace_back(
+          [this](Coordinator& each) { return solve_from_above(each, end_.last, start_, outage_tolerance); });
+    }
+    if (effort_ == Effort::exhaustive) {
+      jobs.emplace_back([this](Coordinator& each) { return try_limit_states(each); });
+      if (end_.beyond) {
+        jobs.emplace_back([this](Coordinator& each) { return go_round(each); });
+      }
+    }
+    if (is_astray || runs_upward || (is_in_doubt && !is_at_root())) {
+      const bool goes_on = is_astray || has_capacitor;
+      jobs.emplace_back([this, goes_on](Coordinator& each) { return start_anew(each, goes_on); });
+    }
+    return jobs;
+  }
 
-/// The upper branch comes before the state that is connected to the base case.
-Task<Verdict> on_upper_branch(Coordinator& coordinator, CheckedPoint start, Verdict verdict,
-                              const IslandProblem& problem, SoundRootSearch& search) {
-  verdict = co_await with_standing(coordinator, std::move(verdict));
-  if (verdict.is_sound()) {
-    co_return verdict;
+  [[nodiscard]] bool is_at_root() const { return end_.last->at.parameter == 1 && !end_.has_turn(); }
+
+  [[nodiscard]] double rank(const Candidate& root) const {
+    // Of two roots that are both unusual, the one with the low voltage is the one that has collapsed.
+    const bool has_sunk = voltage_range_of(root.point->at).min < continuation::lowest_usual_vm_pu;
+    const double by_voltages = rank_of(root) - (has_sunk ? continuation::sunk_root_pu : 0);
+    return root.point->sign == start_->sign ? by_voltages : std::min(by_voltages, 1.0) - continuation::twin_roots_pu;
   }
-  Verdict found;
-  const bool is_nose = !verdict.is_root() && verdict.reason != peer::REASON_UNDETERMINED;
-  bool is_thorough = has_left_upper_branch(verdict);
-  if (!is_thorough && is_nose) {
-    is_thorough = co_await nose_may_hide_sound_root(coordinator, problem, start);
+
+  /// No search near that end of the curve is worth its exchanges.
+  [[nodiscard]] static bool has_run_away(const CurveEnd& end) {
+    return !end.has_turn() && end.last.any(&Answer::implausible);
   }
-  if (is_thorough) {
-    if (verdict.standing == Standing::lower_branch) {
-      found = co_await solve_from_above(coordinator, verdict.point, start, outage_tolerance);
+
+  /// From one piece of the curve to the next.
+  Task<Candidate> pass_switchbacks(Coordinator& coordinator) {
+    const int last_exchange = coordinator.exchanges() + continuation::curve_exchanges / 2;
+    CurveEnd end = end_;
+    bool has_shifted = false;
+    for (double share = 0; !outage_tolerance.is_met_at(end.last);) {
+      // The last jump may have led back to where it began.
+      if (share == 1 || has_run_away(end) || coordinator.exchanges() >= last_exchange ||
+          end.furthest()->at.parameter < share - continuation::margin_resolution / 4) {
+        co_return Candidate{};
+      }
+      const CheckedPoint past = co_await pass_in_lockstep(coordinator, end, effort_ != Effort::sparing);
+      if (!past) {
+        co_return Candidate{};
+      }
+      share = past->at.parameter;
+      has_shifted = has_shifted || past.any(&Answer::has_shifted);
+      coordinator.set_budget(last_exchange);
+      if (effort_ == Effort::sparing) {
+        Chain piece(past);
+        end = co_await follow_outage_curve(coordinator, piece, false);
+      } else {
+        const Stretch piece = co_await follow_in_lockstep(coordinator, past, outage_tolerance);
+        end = piece.end;
+      }
     }
-    if (!found.is_sound()) {
-      found = co_await search.run(coordinator, true);
+    const Candidate root = co_await with_standing(coordinator, candidate_at_root(end.last));
+    if (root.is_sound() && !has_shifted) {
+      (is_solution(root) ? nearest_.emplace() : narrowly_short_) = root;
     }
-  } else if (!problem.is_small && runs_upward(verdict)) {
-    found = co_await search.run(coordinator, false);
+    co_return root;
   }
-  if (!found.is_sound()) {
-    found = co_await search.regain_control(coordinator, verdict, problem.is_small);
+
+  /// The curve itself may come forward again, however far it has turned back.
+  Task<Candidate> go_round(Coordinator& coordinator) const {
+    coordinator.set_budget(coordinator.exchanges() + continuation::search_exchanges);
+    const Stretch round = co_await follow_round_turn(coordinator, end_, outage_tolerance, 1, true);
+    if (!round.has_arrived) {
+      co_return Candidate{};
+    }
+    co_return co_await with_standing(coordinator, candidate_at_root(round.end.last));
   }
-  if (found.is_sound() && (found.reason == peer::REASON_NONE || verdict.admits_shortfall())) {
-    co_return found;
+
+  Task<Candidate> try_limit_states(Coordinator& coordinator) const {
+    // Where the voltages are far from usual the losses are high, and another root may well have headroom.
+    const bool is_in_doubt = is_short_ ? !has_usual_voltages(end_.last) : !is_collapse_;
+    Search search{
+        .starts = {start_},
+        .attempts = is_at_root() && !is_in_doubt ? continuation::textbook_attempts : continuation::switching_attempts,
+        .tolerance = outage_tolerance,
+        .rank = [this](const Candidate& each) { return rank(each); },
+        .drawing_exchanges =
+            is_short_ || is_collapse_ ? continuation::brief_drawing_exchanges : continuation::drawing_exchanges,
+        .tries_flat_start = is_in_doubt};
+    coordinator.set_budget(coordinator.exchanges() + (is_in_doubt ? 2 : 1) * continuation::search_exchanges);
+    if (!is_in_doubt) {
+      coordinator.limit_search(continuation::search_extent);
+    }
+    if (!is_at_root() && !has_run_away(end_)) {
+      search.starts.insert(search.starts.begin(), end_.last);
+    }
+    co_return co_await switch_between_solves(coordinator, search);
   }
-  co_return verdict.reason == peer::REASON_NONE&& verdict.standing == Standing::lower_branch ? Verdict{} : verdict;
-}
+
+  /// Lets the plants move toward their setpoints and then, if it `goes_on`, starts as a central solver would.
+  Task<Candidate> start_anew(Coordinator& coordinator, bool goes_on) const {
+    coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
+    const Candidate relaxed = co_await relax(coordinator, start_, outage_tolerance);
+    if (relaxed.is_sound() || !goes_on) {
+      co_return relaxed;
+    }
+    coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
+    co_return co_await solve_as_central_solver(coordinator, start_, outage_tolerance, rank_of);
+  }
+
+  CheckedPoint start_;
+  CurveEnd end_;
+  Effort effort_;
+  bool starts_upper_;
+  bool is_short_;     ///< The chain has passed the end of the headroom.
+  bool is_collapse_;  ///< Unless a root is found.
+  std::optional<Candidate> nearest_;
+  Candidate narrowly_short_;
+};
 
 }  // namespace
 
 Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, OutageKey key) {
   Coordinator coordinator(channel, problem.parties, key, problem.handover.budget);
   coordinator.heed(problem.handover.haste, Haste::ends_hard_outages, Haste::ends_searches);
-  coordinator.set_budget(continuation::outage_exchanges);
-  const CheckedPoint start = co_await coordinator.begin(problem.start(peer::PathStart::LAST_SOLUTION));
+  coordinator.set_budget(continuation::curve_exchanges);
+  CheckedPoint start = co_await coordinator.begin(problem.start(peer::PathStart::LAST_SOLUTION));
   if (!start) {
-    co_return Verdict{};
+    co_return Verdict();
   }
-  SoundRootSearch search(start);
-  const Foresight search_ahead = [&](Coordinator& each, Verdict proposed) -> Task<Verdict> {
-    const bool thorough = co_await nose_may_hide_sound_root(each, problem, start);
-    Verdict found;
-    if (thorough || runs_upward(proposed)) {
-      found = co_await search.run(each, thorough);
-    }
-    if (!found.is_sound()) {
-      co_await search.regain_control(each, proposed, problem.is_small);
-    }
-    co_return Verdict{};
-  };
-  Verdict verdict;
-  if (problem.is_small) {
-    verdict = co_await solve_in_lockstep(coordinator, problem, start);
-  } else {
-    verdict = co_await solve_in_long_steps(coordinator, problem, start, search_ahead);
+  start = co_await leave_vertical_start(coordinator, start);
+  const Effort effort = effort_for(*problem.parties);
+  ClosingCheck check(start);
+  const CurveEnd end = co_await follow_outage_curve(coordinator, check.chain(), effort != Effort::sparing);
+  const Candidate own = co_await check.root_of_chain(coordinator);
+  Candidate other;
+  if (!own.is_root() && outage_tolerance.is_met_at(end.last)) {
+    other = co_await with_standing(coordinator, candidate_at_root(end.last));
   }
-  verdict = co_await on_upper_branch(coordinator, start, std::move(verdict), problem, search);
-  // Even a sound root need not be the one that the whole search would have chosen.
-  if (coordinator.was_cut_short()) {
-    co_return Verdict{};
+  if (!is_solution(own) && !is_solution(other)) {
+    const bool starts_upper = co_await check.starts_on_upper_branch(coordinator);
+    SearchOffCurve search(check.chain(), end, effort, starts_upper);
+    const Candidate found = co_await search.run(coordinator);
+    other = found.point ? found : other;
   }
-  // Where no unit can move either way, the headroom has ended before any nose.
-  const auto is_fixed = [](const peer::PathAnswer& area) {
-    return area.slack_range().least() == area.slack_range().most();
-  };
-  if (verdict.reason == peer::REASON_COLLAPSE && start.all(is_fixed)) {
-    co_return Verdict{peer::REASON_SHORTFALL};
-  }
-  if (verdict.reason != peer::REASON_NONE && verdict.reason != peer::REASON_COLLAPSE) {
-    co_return verdict;
-  }
-  if (!verdict.is_concluded()) {
-    verdict.point = co_await coordinator.conclude(verdict.point);
-  }
-  co_return has_concluded(verdict, outage_tolerance) ? verdict : Verdict{};
+  co_return co_await check.decide(coordinator, end, std::move(other));
 }
 
 }  // namespace tieline::solver

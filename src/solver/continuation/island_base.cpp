@@ -41,14 +41,14 @@ class TiedIsland {
     problem.has_last_solution = midpoint_voltages(Start::LAST_SOLUTION) != midpoint_voltages(Start::MODEL);
     problem.prepare_no_load = [this](Channel& own) { return learn_no_load_angles(own); };
     problem.handover.haste = std::move(haste);
-    const Verdict verdict = co_await solve_base_case(channel, problem);
+    const Candidate candidate = co_await solve_base_case(channel, problem);
     peer::BaseResult result;
-    result.set_refusal(verdict.reason);
-    for (const CenterId center : verdict.suspects) {
+    result.set_refusal(candidate.reason);
+    for (const CenterId center : candidate.suspects) {
       result.add_suspect_centers(raw(center));
     }
-    if (verdict.reason == peer::REASON_NONE) {
-      describe(verdict.point, result);
+    if (candidate.reason == peer::REASON_NONE) {
+      describe(candidate.point, result);
     }
     co_return result;
   }

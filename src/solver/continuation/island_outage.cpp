@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "solver/constants.hpp"
-#include "solver/continuation/method.hpp"
+#include "solver/continuation/hard_outage.hpp"
 #include "solver/continuation/path_code.hpp"
 
 namespace tieline::solver {
@@ -29,15 +29,6 @@ std::shared_ptr<const Equivalent> at_base_solution(const OwnerView& view, const 
   return std::make_shared<const Equivalent>(std::move(area));
 }
 
-bool all_areas_are(const OwnerView& view, bool (peer::Outline::*size)() const) {
-  return std::ssize(view.interconnection->x_nodes) <= continuation::small_network_ties &&
-         std::ranges::all_of(view.equivalents, [&](const auto& each) { return (each.second.outline().*size)(); });
-}
-
-bool is_small(const OwnerView& view) {
-  return all_areas_are(view, &peer::Outline::is_small);
-}
-
 /// The most that a move of one of its X-nodes changes a flow: of the area, or through the tie to a neighbour whose
 /// voltage is rounded otherwise.
 double stiffness_of(const BoundaryPart& part, const Interconnection& whole) {
@@ -50,19 +41,12 @@ double stiffness_of(const BoundaryPart& part, const Interconnection& whole) {
   return stiffness_pu;
 }
 
-/// An area tells only the class of its size. Within that, it is taken to be like the owner's.
-int guessed_buses(const peer::Outline& outline, int own_buses) {
-  if (outline.is_modest()) {
-    return outline.is_small() ? std::min(own_buses, continuation::small_area_buses)
-                              : std::clamp(own_buses, continuation::small_area_buses, continuation::modest_area_buses);
-  }
-  return std::max(own_buses, continuation::modest_area_buses);
-}
-
 std::shared_ptr<const Parties> parties_of(const OwnerView& view, const Island& main) {
   const Interconnection& whole = *view.interconnection;
-  auto parties = std::make_shared<Parties>(
-      Parties{.x_count = static_cast<int>(whole.x_nodes.size()), .send_updates = !is_small(view)});
+  const int x_count = static_cast<int>(whole.x_nodes.size());
+  auto parties = std::make_shared<Parties>(Parties{.x_count = x_count,
+                                                   .own_active_buses = active_buses_of(view.area->base()->network),
+                                                   .send_updates = x_count > continuation::small_network_ties});
   for (const auto& [center, part] : whole.parts) {
     std::vector<int> x_nodes = part.x_nodes;
     std::erase_if(x_nodes, [&](int x_node) { return !main.live_ties.contains(raw(whole.x_nodes[x_node].id)); });
@@ -72,8 +56,7 @@ std::shared_ptr<const Parties> parties_of(const OwnerView& view, const Island& m
     } else {
       parties->others.push_back(
           {center, main.scopes.at(center), std::move(x_nodes),
-           parties->send_updates ? std::optional(voltage_exponent(stiffness_of(part, whole))) : std::nullopt,
-           guessed_buses(view.equivalents.at(center).outline(), view.area->base()->network.bus_count())});
+           parties->send_updates ? std::optional(voltage_exponent(stiffness_of(part, whole))) : std::nullopt});
     }
   }
   return parties;
@@ -83,12 +66,16 @@ std::shared_ptr<const Parties> parties_of(const OwnerView& view, const Island& m
 class Conclusion {
  public:
   /// `margin` and `last_share` are parts of `share`.
-  Conclusion(CenterId owner, OutageKey key, peer::Reason reason, double share, double margin, double last_share)
+  Conclusion(CenterId owner, OutageKey key, peer::Reason reason, bool is_connected, double share, double margin,
+             double last_share)
       : share_(reason == peer::REASON_COLLAPSE ? last_share * share : share) {
     peer::OutageResult& result = *step_.finished.add_outages();
     result.set_key(raw(key));
     result.set_center(raw(owner));
     result.set_no_solution(reason);
+    if (reason == peer::REASON_NONE) {
+      result.set_connected(is_connected);
+    }
     result.set_margin(reason == peer::REASON_COLLAPSE ? static_cast<float>(margin * std::max(share, 0.0)) : 0);
   }
 
@@ -133,7 +120,8 @@ Task<IslandOutcome> leave_to_another(Channel& channel, const Settled& area, Outa
   const PerCenter<peer::Answer> answers = co_await leave_to_one_area(channel, main.scopes, key);
   const auto whole = std::ranges::find_if(main.scopes, [](const auto& each) { return each.second.has_whole_island(); });
   const peer::PathAnswer& verdict = answers.at(whole->first).path();
-  Conclusion conclusion(owner, key, verdict.verdict(), share, verdict.margin(), verdict.last_share());
+  Conclusion conclusion(owner, key, verdict.verdict(), verdict.connected(), share, verdict.margin(),
+                        verdict.last_share());
   if (!conclusion.has_state()) {
     co_return conclusion.finish({}, 0);
   }
@@ -186,36 +174,32 @@ Task<IslandOutcome> solve_island_outage(Channel& channel, const OwnerView& view,
                                    : std::make_shared<const Equivalents>(parties, std::move(others), nullptr);
     return position;
   };
-  const bool has_capacitor = std::ranges::any_of(view.equivalents, [](const auto& each) {
-    return each.second.outline().has_series_capacitor() || !each.second.outline().is_modest();
-  });
-  const IslandProblem problem{parties,       is_small(view),
-                              start,         std::move(handover),
-                              has_capacitor, all_areas_are(view, &peer::Outline::is_modest)};
+  const IslandProblem problem{.parties = parties, .start = start, .handover = std::move(handover)};
   Verdict verdict = co_await solve_outage(channel, problem, key);
   while (parties->slack_ends.restart()) {
     verdict = co_await solve_outage(channel, problem, key);
   }
 
-  Conclusion conclusion(owner, key, verdict.reason, share, verdict.margin,
-                        verdict.point ? verdict.point->at.parameter : 0);
+  const CheckedPoint& state = verdict.state();
+  Conclusion conclusion(owner, key, verdict.reason(), verdict.is_connected(), share, verdict.margin(),
+                        state ? state->at.parameter : 0);
   if (!conclusion.has_state()) {
     co_return conclusion.finish({}, 0);
   }
   for (std::size_t party = 0; party < parties->others.size(); ++party) {
-    const Equivalent& other = *verdict.point.others()[party];
+    const Equivalent& other = *state.others()[party];
     conclusion.add(parties->others[party].center, other.answer_id, other.answer)
         .set_flows(digest_of_state(raw(key), other.boundary, other.answer));
   }
   peer::PathQuestion question;
   question.set_outage(raw(key));
-  if (verdict.reason == peer::REASON_COLLAPSE) {
-    describe_nose(*verdict.point.point, parties->own_x_nodes, question);
+  if (verdict.reason() == peer::REASON_COLLAPSE) {
+    describe_nose(*state.point, parties->own_x_nodes, question);
   }
   peer::PathAnswer own;
-  center::Detail detail = area.conclude(verdict.point->at.area.value(), change, question, own);
+  center::Detail detail = area.conclude(state->at.area.value(), change, question, own);
   conclusion.add(owner, channel.own_id, own);
-  co_return conclusion.finish(std::move(detail), verdict.point.mismatch_pu());
+  co_return conclusion.finish(std::move(detail), state.mismatch_pu());
 }
 
 }  // namespace tieline::solver

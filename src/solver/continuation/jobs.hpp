@@ -35,7 +35,8 @@ Task<std::vector<Value>> in_parallel(Coordinator& coordinator, std::vector<Job<V
   auto results = co_await side_by_side<Value>(coordinator.channel(), std::move(scripts), std::move(is_enough));
   coordinator.catch_up(exchanges);
   std::vector<Value> values(results.size());
-  std::ranges::transform(results, values.begin(), [](auto& result) { return std::move(result).value_or(Value{}); });
+  std::transform(results.begin(), results.end(), values.begin(),
+                 [](auto& result) { return std::move(result).value_or(Value{}); });
   co_return values;
 }
 

@@ -154,6 +154,13 @@ std::vector<Pair> Linearisation::node_step(double parameter_step, double length)
   return step;
 }
 
+std::vector<double> Linearisation::boundary_step(double parameter_step) const {
+  std::vector<double> step(at.boundary.size());
+  std::ranges::transform(corrector.boundary, tangent.boundary, step.begin(),
+                         [=](double a, double b) { return a + parameter_step * b; });
+  return step;
+}
+
 Position Linearisation::after(double parameter_step, double length) const {
   Position next = at;
   next.parameter += length * parameter_step;

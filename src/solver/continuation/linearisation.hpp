@@ -105,6 +105,8 @@ struct Linearisation {
   [[nodiscard]] double length_of(double parameter_step) const;
   /// a + dt b, by node.
   [[nodiscard]] std::vector<Pair> node_step(double parameter_step, double length) const;
+  /// a + dt b, of the boundary.
+  [[nodiscard]] std::vector<double> boundary_step(double parameter_step) const;
   /// Where a part of that step leads. It has not been evaluated.
   [[nodiscard]] Position after(double parameter_step, double length) const;
 };

@@ -5,6 +5,7 @@
 
 #include "solver/constants.hpp"
 #include "solver/continuation/area_path.hpp"
+#include "solver/continuation/chain.hpp"
 #include "solver/continuation/switching.hpp"
 #include "solver/continuation/tracer.hpp"
 
@@ -18,44 +19,33 @@ class Lockstep {
   Lockstep(Coordinator& coordinator, const CheckedPoint& start, Tolerance tolerance, double until)
       : coordinator_(coordinator), tolerance_(tolerance), until_(until), sign_(start->sign), passed_{start} {}
 
-  Task<Verdict> run() {
-    while (!nose_ && can_go_on()) {
+  Task<Stretch> run(double scale) {
+    scale_ = scale;
+    while (!end_.has_turn() && can_go_on()) {
       co_await advance();
     }
-    Verdict verdict;
-    if (nose_) {
-      const auto is_clear = [this](const CheckedPoint& point) {
-        return point->nearest_parameter() <= nose_->nearest_parameter() - continuation::last_state_clearance;
-      };
-      verdict = {nose_.any(&Answer::overdrawn) ? peer::REASON_SHORTFALL : peer::REASON_COLLAPSE,
-                 *std::find_if(passed_.rbegin(), passed_.rend() - 1, is_clear),
-                 std::max(nose_->nearest_parameter(), 0.0)};
-      verdict.is_nose_far = is_nose_far_;
-    } else if (tolerance_.is_met_at(here(), until_)) {
-      verdict = verdict_at_root(here());
-    }
-    verdict.furthest = nose_ ? nose_ : here();
-    verdict.latest = here();
-    co_return verdict;
+    co_return stretch(!end_.has_turn());
   }
 
-  Task<WayRound> run_round(int forward_sign) {
-    const CheckedPoint nose = here();
+  Task<Stretch> run_round(int forward_sign, bool roams) {
+    const double least_share = roams ? -1 : here()->at.parameter - continuation::lockstep_share;
+    const auto has_strayed = [&] { return here().any(roams ? &Answer::implausible : &Answer::has_jumped); };
     sign_ = forward_sign;
     passes_noses_ = true;
-    longest_scale_ = scale_ = 0.5;
-    while (can_go_on() && !here().any(&Answer::has_jumped) &&
-           here()->at.parameter > nose->at.parameter - continuation::lockstep_share) {
+    longest_scale_ = scale_ = roams ? 1 : 0.5;
+    while (can_go_on() && !has_strayed() && here()->at.parameter > least_share) {
       co_await advance();
     }
-    if (!tolerance_.is_met_at(here(), until_) || here().any(&Answer::has_jumped)) {
-      co_return WayRound{};
-    }
-    const auto share_of = [](const CheckedPoint& point) { return point->at.parameter; };
-    co_return WayRound{verdict_at_root(here()), share_of(std::ranges::min(passed_, {}, share_of))};
+    co_return stretch(!has_strayed());
   }
 
  private:
+  Stretch stretch(bool may_have_arrived) {
+    end_.last = here();
+    const bool has_arrived = may_have_arrived && tolerance_.is_met_at(here(), until_);
+    return {std::move(passed_), std::move(end_), has_arrived};
+  }
+
   [[nodiscard]] bool can_go_on() const {
     return !tolerance_.is_met_at(here(), until_) && scale_ > continuation::shortest_lockstep_scale &&
            std::isfinite(here()->distance) && coordinator_.has_budget() &&
@@ -70,11 +60,6 @@ class Lockstep {
   [[nodiscard]] bool is_at_zero_voltage() const {
     return scale_ < continuation::nose_scale && !passes_noses_ && coordinator_.has_budget() &&
            voltage_range_of(here()->at).min < continuation::lowest_plausible_vm_pu;
-  }
-
-  /// At least. Before such a nose, the voltage falls as the square root of the share that is left.
-  [[nodiscard]] double share_to_zero_voltage() const {
-    return voltage_range_of(here()->at).min / (2 * here()->top_speed());
   }
 
   /// Every limit is reached on the linearised curve, so the true one may lie just short of a limit that was taken.
@@ -93,6 +78,7 @@ class Lockstep {
     CurveStep step = step_onward(*here().point, sign_, scale_ * longest_step(), scale_ * continuation::lockstep_share);
     step.until = step.share > 0 ? until_ : -std::numeric_limits<double>::infinity();
     step.marks = !passes_noses_;
+    step.length = std::exchange(must_correct_, false) ? 0 : step.length;
     corrections_ = step.length == 0 ? corrections_ + 1 : 0;
     const double whole = step.length;
     const CheckedPoint next = co_await step_to_first_limit(coordinator_, here().point, step);
@@ -111,8 +97,7 @@ class Lockstep {
     if (is_cut_short && length < -continuation::longest_step_back) {
       retrace();
     } else if (!next && is_at_zero_voltage()) {
-      nose_ = here();
-      is_nose_far_ = share_to_zero_voltage() > continuation::margin_accuracy;
+      end_.has_no_voltage_left = true;
     } else if (!next) {
       shorten(0, 0.5);
     } else if (!(next->distance < allowed_distance) || corrections_ > continuation::most_corrections) {
@@ -123,9 +108,20 @@ class Lockstep {
     } else if (next->at.parameter < until_ && (length != 0 || is_cut_short) &&
                moved < (turns_back(*here().point, *next.point) ? continuation::nose_scale
                                                                : continuation::nose_scale * continuation::nose_scale)) {
-      nose_ = is_cut_short ? next : here();
+      note_turn(next, length, is_cut_short);
     } else {
       shorten(length, is_cut_short ? 1 - continuation::nose_scale / 2 : 0.5);
+    }
+  }
+
+  /// Only a point that lies closely on the curve, and before the turn, shows its near side.
+  void note_turn(const CheckedPoint& beyond, double length, bool is_at_limit) {
+    if (share_moving(here()->distance, here()->top_speed()) < continuation::largest_turn_error) {
+      end_ = {.beyond = beyond, .is_at_limit = is_at_limit};
+    } else if (length > 0) {
+      must_correct_ = true;
+    } else {
+      shorten(0, 0.5);
     }
   }
 
@@ -163,11 +159,15 @@ class Lockstep {
   int corrections_ = 0;               ///< and that only led back to the curve.
   double longest_scale_ = 1;
   bool passes_noses_ = false;
-  CheckedPoint nose_;
-  bool is_nose_far_ = false;
+  bool must_correct_ = false;  ///< A turn lies just ahead, but the last point is too far off the curve to show it.
+  CurveEnd end_;
 };
 
 }  // namespace
+
+double CurveEnd::error() const {
+  return share_moving(std::max(last->distance, beyond->distance), last->top_speed());
+}
 
 double longest_lockstep_step(double highest_vm_pu) {
   return std::max(continuation::lockstep_step,
@@ -190,14 +190,16 @@ Task<CheckedPoint> step_to_first_limit(Coordinator& coordinator, CurvePoint from
   co_return next;
 }
 
-Task<Verdict> follow_in_lockstep(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, double until) {
+Task<Stretch> follow_in_lockstep(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, double until,
+                                 double scale) {
   Lockstep lockstep(coordinator, start, tolerance, until);
-  co_return co_await lockstep.run();
+  co_return co_await lockstep.run(scale);
 }
 
-Task<WayRound> follow_round_nose(Coordinator& coordinator, Verdict nose, Tolerance tolerance, double share) {
-  Lockstep lockstep(coordinator, nose.furthest, tolerance, share);
-  co_return co_await lockstep.run_round(nose.latest->sign);
+Task<Stretch> follow_round_turn(Coordinator& coordinator, CurveEnd turn, Tolerance tolerance, double share,
+                                bool roams) {
+  Lockstep lockstep(coordinator, turn.furthest(), tolerance, share);
+  co_return co_await lockstep.run_round(turn.last->sign, roams);
 }
 
 }  // namespace tieline::solver

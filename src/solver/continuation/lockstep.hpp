@@ -1,12 +1,38 @@
 #pragma once
 
 // Follows the curve of the whole island as a central solver would, from one reactive limit to the next. All areas take
-// each step together, so where the borders run plays no part, and no step passes a limit, so none can leap to another
-// branch. That takes two exchanges for each limit, which only a small network can afford.
+// each step together, so where the borders run plays no part, and no step passes a limit. That takes two exchanges for
+// each limit.
 
-#include "solver/continuation/continuation.hpp"
+#include "solver/continuation/coordinator.hpp"
 
 namespace tieline::solver {
+
+namespace continuation {
+/// The most share for which the distance of a turn's two sides from the curve may stand. Limits that are reached within
+/// so much of each other may be taken in the wrong order.
+inline constexpr double largest_turn_error = 1e-3;
+}  // namespace continuation
+
+/// Where a search has left the curve: at a root, before a turn, or where it has stalled.
+struct CurveEnd {
+  CheckedPoint last;         ///< The last point that leads forward. Like the next, it need only be near the curve.
+  CheckedPoint beyond;       ///< Just past the turn.
+  bool is_at_limit = false;  ///< A plant or a unit reaches a limit just there.
+  bool has_no_voltage_left = false;  ///< The curve ends with no turn, as a bus with no load does at no voltage at all.
+
+  [[nodiscard]] bool has_turn() const { return beyond || has_no_voltage_left; }
+  [[nodiscard]] const CheckedPoint& furthest() const { return is_at_limit ? beyond : last; }
+  /// Of a turn with a point beyond it: the share for which the distance of its two sides from the curve stands.
+  [[nodiscard]] double error() const;
+  [[nodiscard]] double share() const { return std::max(0.0, furthest()->nearest_parameter()); }
+};
+
+struct Stretch {
+  std::vector<CheckedPoint> passed;  ///< In their order along the curve.
+  CurveEnd end;
+  bool has_arrived = false;
+};
 
 /// The most that a step may move a voltage, from a state in which that is the highest.
 double longest_lockstep_step(double highest_vm_pu);
@@ -18,17 +44,13 @@ CurveStep step_onward(const Linearisation& from, int forward_sign, double reach,
 /// Takes the step, or as much of it as all areas allow, and leaves that length in it.
 Task<CheckedPoint> step_to_first_limit(Coordinator& coordinator, CurvePoint from, CurveStep& step);
 
-/// The curve goes forward from `start` to the share `until`. At a nose, the verdict's point is only near the curve, and
-/// lies `last_state_clearance` or more before the margin if any does.
-Task<Verdict> follow_in_lockstep(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, double until = 1);
+/// Forward from `start` to the share `until` or the first turn. Its first steps are that `scale` of the longest.
+Task<Stretch> follow_in_lockstep(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, double until = 1,
+                                 double scale = 1);
 
-struct WayRound {
-  Verdict past;            ///< Has no point if there is no way.
-  double least_share = 0;  ///< On the way.
-};
-
-/// Follows the curve on from a nose that the above has found, backward in the share, until it comes forward to `share`
-/// again. The voltages must stay near, and the share must not fall far.
-Task<WayRound> follow_round_nose(Coordinator& coordinator, Verdict nose, Tolerance tolerance, double share);
+/// On from a turn, backward in the share, until the curve comes forward to `share` again. Unless it may `roam`, the
+/// voltages must stay near, and the share must not fall far.
+Task<Stretch> follow_round_turn(Coordinator& coordinator, CurveEnd turn, Tolerance tolerance, double share,
+                                bool roams = false);
 
 }  // namespace tieline::solver

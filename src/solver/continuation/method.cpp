@@ -5,15 +5,15 @@
 
 namespace tieline::solver {
 
-double rank_of(const Verdict& verdict) {
-  const auto [lowest, highest] = voltage_range_of(verdict.point->at);
+double rank_of(const Candidate& candidate) {
+  const auto [lowest, highest] = voltage_range_of(candidate.point->at);
   return 1 + continuation::ordinary_deviation_pu - std::min(std::max(1 - lowest, highest - 1), 1.0) -
-         (verdict.is_sound() ? 0 : 2) - (verdict.reason == peer::REASON_NONE ? 0 : 4);
+         (candidate.is_sound() ? 0 : 2) - (candidate.reason == peer::REASON_NONE ? 0 : 4);
 }
 
-bool has_concluded(const Verdict& verdict, Tolerance tolerance) {
-  return verdict.is_concluded() &&
-         (verdict.reason == peer::REASON_COLLAPSE || verdict.point.mismatch_pu() < 2 * tolerance.mismatch_pu);
+bool has_concluded(const Candidate& candidate, Tolerance tolerance) {
+  return candidate.is_concluded() &&
+         (candidate.reason == peer::REASON_COLLAPSE || candidate.point.mismatch_pu() < 2 * tolerance.mismatch_pu);
 }
 
 Task<PerCenter<peer::Answer>> leave_to_one_area(Channel& channel, const PerCenter<peer::Scope>& scopes, OutageKey key) {

@@ -10,9 +10,8 @@
 
 namespace tieline::solver {
 
-/// What went before an outage's continuation: in its batch, and in surveys and other islands.
+/// What bounds a solve beyond its own budgets.
 struct Handover {
-  int exchanges = 0;
   std::shared_ptr<SnapshotBudget> budget;  ///< Of the owner. Null where another area solves the outage for it.
   SharedHaste haste;
 };
@@ -20,19 +19,13 @@ struct Handover {
 /// One island's equations, as their conductor sees them.
 struct IslandProblem {
   std::shared_ptr<const Parties> parties;
-  bool is_small = false;  ///< Too small for its work to matter.
   /// At a share of 0. An outage has only the first kind of start.
   std::function<Position(peer::PathStart::Kind)> start;
   Handover handover;
-  bool has_series_capacitor = true;  ///< Or may have.
-  bool is_modest = false;            ///< It can afford lockstep at every nose.
-  bool has_last_solution = false;    ///< Of a base case: that start is not just the model's.
+  bool has_last_solution = false;  ///< Of a base case: that start is not just the model's.
 
   /// Comes before a start from no load, if that needs an exchange.
   std::function<Task<bool>(Channel&)> prepare_no_load;
-
-  /// That takes tens of exchanges and some megabytes. Without a series capacitor a curve hardly ever doubles back.
-  [[nodiscard]] bool confirms_every_nose() const { return is_modest && has_series_capacitor; }
 };
 
 inline constexpr Tolerance outage_tolerance{continuation::outage_tie_tolerance_pu, continuation::last_boundary_step};
@@ -41,16 +34,13 @@ inline constexpr Tolerance rough_tolerance{std::numeric_limits<double>::infinity
 
 /// Limits can allow several roots. One with headroom comes first, then a sound one, then the one whose
 /// voltages are most ordinary. At 1 or more, it leaves nothing to be desired.
-double rank_of(const Verdict& verdict);
+double rank_of(const Candidate& candidate);
 
 /// A replica that has taken over follows the path for itself, and may end elsewhere.
-bool has_concluded(const Verdict& verdict, Tolerance tolerance);
+bool has_concluded(const Candidate& candidate, Tolerance tolerance);
 
 /// A solution is concluded. A refusal names in `suspects` the areas whose data led to it.
-Task<Verdict> solve_base_case(Channel& channel, const IslandProblem& problem);
-
-/// A solution, or the last state that held before a collapse, is concluded.
-Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, OutageKey key);
+Task<Candidate> solve_base_case(Channel& channel, const IslandProblem& problem);
 
 /// For an island that lies within one area, which then conducts itself. The other areas only note that they are dark.
 Task<PerCenter<peer::Answer>> leave_to_one_area(Channel& channel, const PerCenter<peer::Scope>& scopes, OutageKey key);

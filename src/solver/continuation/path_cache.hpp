@@ -39,7 +39,7 @@ class PathCache {
   std::unordered_map<std::uint64_t, PathPoint> points_;
   /// All owners' hard outages are under way at once, and each may go back a few points. A point that is missed costs an
   /// exchange and the whole path again, so a large area keeps as many as a small one.
-  Queue states_{.fewest = 384, .most_bytes = 32 << 20};
+  Queue states_{.fewest = 768, .most_bytes = 32 << 20};
   /// They are most of a point, and making them again costs less than the move that needs them.
   Queue factors_{.fewest = 6, .most_bytes = 24 << 20};
 };

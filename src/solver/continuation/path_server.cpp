@@ -2,7 +2,8 @@
 
 #include "base/malformed.hpp"
 #include "solver/constants.hpp"
-#include "solver/continuation/method.hpp"
+#include "solver/continuation/hard_outage.hpp"
+#include "solver/continuation/link.hpp"
 #include "solver/continuation/path_code.hpp"
 #include "solver/continuation/tracer.hpp"
 #include "solver/continuation/upper_branch.hpp"
@@ -17,6 +18,8 @@ Reply PathServer::answer(const peer::PathQuestion& question, AnswerId id) const 
     *reply.answer.mutable_path()->mutable_slack_range() = told_slack_range(point.area.network(), question.slack_end());
   } else if (question.scope().has_whole_island()) {
     reply = solve_alone(question);
+  } else if (question.has_link()) {
+    *reply.answer.mutable_path() = answer_about_link(question);
   } else if (question.moves().empty()) {
     Interior dark = start_(question.scope(), question.start()).area;
     require(dark.ties().empty(), "a question to an area in the island has a move");
@@ -48,10 +51,30 @@ Reply PathServer::answer(const peer::PathQuestion& question, AnswerId id) const 
   return reply;
 }
 
+peer::PathAnswer PathServer::answer_about_link(const peer::PathQuestion& question) const {
+  const auto end_of = [&](peer::PathQuestion path) -> std::optional<PathPoint> {
+    const auto start = [&] { return start_(question.scope(), path.start()); };
+    path.set_outage(question.outage());
+    return path.moves().empty() ? start() : cache_.reach(path, start);
+  };
+  const std::optional<PathPoint> from = end_of(question.link().from());
+  const std::optional<PathPoint> to = end_of(question);
+  peer::PathAnswer answer;
+  if (!from || !to) {
+    answer.set_lacks_path(true);
+  } else if (from->answer.failed() || to->answer.failed()) {
+    answer.set_failed(true);
+  } else {
+    require(from->area.tangent().factors && to->area.tangent().factors, "an area has answered at both ends of a link");
+    *answer.mutable_link() = answer_link(from->area, to->area, question.link());
+  }
+  return answer;
+}
+
 /// An area that is the whole island conducts itself, and so needs no exchange.
 Reply PathServer::solve_alone(const peer::PathQuestion& question) const {
-  const auto parties = std::make_shared<const Parties>();
-  IslandProblem problem{parties, true, [&](peer::PathStart::Kind kind) {
+  const auto parties = std::make_shared<Parties>();
+  IslandProblem problem{parties, [&](peer::PathStart::Kind kind) {
                           peer::PathStart start;
                           start.set_kind(kind);
                           Position position{start_(question.scope(), start).area};
@@ -60,30 +83,32 @@ Reply PathServer::solve_alone(const peer::PathQuestion& question) const {
                           return position;
                         }};
   const Position start = problem.start(peer::PathStart::LAST_SOLUTION);
-  problem.is_small = is_small(start.area->network());
-  problem.is_modest = is_modest(start.area->network());
-  problem.has_last_solution =
-      question.outage() == 0 && distance_between(start, problem.start(peer::PathStart::MODEL)) > 0;
-  Script<Verdict> script;
-  const Verdict verdict = script
-                              .advance({},
-                                       [&] {
-                                         return question.outage() == 0 ? solve_base_case(script.channel, problem)
-                                                                       : solve_outage(script.channel, problem,
-                                                                                      OutageKey{question.outage()});
-                                       })
-                              .value();
+  parties->own_active_buses = active_buses_of(start.area->network());
   Reply reply;
   peer::PathAnswer& answer = *reply.answer.mutable_path();
-  answer.set_verdict(verdict.reason);
-  answer.set_margin(static_cast<float>(verdict.margin));
-  if (verdict.reason == peer::REASON_NONE || verdict.reason == peer::REASON_COLLAPSE) {
-    peer::PathQuestion final = question;
-    if (verdict.reason == peer::REASON_COLLAPSE) {
-      describe_nose(*verdict.point.point, {}, final);
-      answer.set_last_share(verdict.point->at.parameter);
+  peer::PathQuestion final = question;
+  CheckedPoint state;
+  if (question.outage() == 0) {
+    problem.has_last_solution = distance_between(start, problem.start(peer::PathStart::MODEL)) > 0;
+    Script<Candidate> script;
+    const Candidate base = script.advance({}, [&] { return solve_base_case(script.channel, problem); }).value();
+    answer.set_verdict(base.reason);
+    state = base.reason == peer::REASON_NONE ? base.point : CheckedPoint{};
+  } else {
+    Script<Verdict> script;
+    const OutageKey key{question.outage()};
+    const Verdict verdict = script.advance({}, [&] { return solve_outage(script.channel, problem, key); }).value();
+    answer.set_verdict(verdict.reason());
+    answer.set_connected(verdict.is_connected());
+    state = verdict.state();
+    if (verdict.reason() == peer::REASON_COLLAPSE) {
+      describe_nose(*state.point, {}, final);
+      answer.set_margin(static_cast<float>(verdict.margin()));
+      answer.set_last_share(state->at.parameter);
     }
-    reply.detail = conclude_(verdict.point->at.area.value(), final, answer);
+  }
+  if (state) {
+    reply.detail = conclude_(state->at.area.value(), final, answer);
     answer.set_has_concluded(true);
   }
   return reply;

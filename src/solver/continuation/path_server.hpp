@@ -20,6 +20,7 @@ class PathServer {
   [[nodiscard]] Reply answer(const peer::PathQuestion& question, AnswerId id) const;
 
  private:
+  [[nodiscard]] peer::PathAnswer answer_about_link(const peer::PathQuestion& question) const;
   [[nodiscard]] Reply solve_alone(const peer::PathQuestion& question) const;
 
   Start start_;

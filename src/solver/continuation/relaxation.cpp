@@ -12,33 +12,25 @@ namespace {
 
 using Answer = peer::PathAnswer;
 
-Task<CheckedPoint> step_from(Coordinator& coordinator, const CheckedPoint& from, double share, double length,
-                             bool may_jump = true) {
+Task<CheckedPoint> step_from(Coordinator& coordinator, const CheckedPoint& from, double length) {
   peer::NewtonStep step;
   step.set_length(length);
   step.set_droops(true);
-  return coordinator.step_in_lockstep(from.point, share, std::move(step), may_jump);
+  return coordinator.step_in_lockstep(from.point, 1, std::move(step));
 }
 
-enum class Goal : std::uint8_t { upper_root, any_root, nearby_root };
-
 /// From where the plants have begun to droop.
-Task<Verdict> settle(Coordinator& coordinator, CheckedPoint here, double share, Tolerance tolerance, Goal goal) {
-  const bool stays_near = goal == Goal::nearby_root;
+Task<Candidate> settle(Coordinator& coordinator, CheckedPoint here, Tolerance tolerance) {
   double allowed = 1;
   for (int long_steps = 0;
        here && std::isfinite(here->distance) && long_steps < relaxation::most_long_steps && coordinator.has_budget();) {
     const double corrector = here->length_of(0);
     if (here.all(&Answer::is_near) && corrector < continuation::same_place && !here.any(&Answer::wants_switching)) {
-      const bool gives_lower_roots = goal == Goal::any_root;
-      co_return co_await solve_briefly(coordinator, std::move(here), share, tolerance, gives_lower_roots);
+      co_return co_await solve_briefly(coordinator, std::move(here), 1, tolerance);
     }
-    CheckedPoint next = co_await step_from(coordinator, here, share,
-                                           allowed * std::min(1.0, relaxation::longest_step / corrector), !stays_near);
+    CheckedPoint next =
+        co_await step_from(coordinator, here, allowed * std::min(1.0, relaxation::longest_step / corrector));
     long_steps = std::max(0, long_steps + (next && next.all(&Answer::is_near) ? -1 : 1));
-    if (stays_near && (!next || next.any(&Answer::has_jumped))) {
-      break;
-    }
     if (next) {
       here = std::move(next);
       allowed = 1;
@@ -46,23 +38,18 @@ Task<Verdict> settle(Coordinator& coordinator, CheckedPoint here, double share, 
       allowed *= (next.allowed_length > 0 ? next.allowed_length : 1) / 2;
     }
   }
-  co_return Verdict{};
+  co_return Candidate{};
 }
 
-Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, double share, Tolerance tolerance, Goal goal) {
-  CheckedPoint drooping = co_await step_from(coordinator, start, share, 0);
-  co_return co_await settle(coordinator, std::move(drooping), share, tolerance, goal);
-}
-
-Task<Verdict> settle_round_plant(Coordinator& coordinator, CheckedPoint drooping, std::size_t party, int rank,
-                                 Tolerance tolerance) {
+Task<Candidate> settle_round_plant(Coordinator& coordinator, CheckedPoint drooping, std::size_t party, int rank,
+                                   Tolerance tolerance) {
   CheckedPoint lifted = co_await coordinator.lift_limits(drooping.point, party, rank);
-  co_return co_await settle(coordinator, std::move(lifted), 1, tolerance, Goal::upper_root);
+  co_return co_await settle(coordinator, std::move(lifted), tolerance);
 }
 
 /// Headroom comes first. Sound roots lie above each other at every node, so the highest is the same wherever the
 /// borders run.
-std::pair<bool, double> preference_for(const Verdict& root) {
+std::pair<bool, double> preference_for(const Candidate& root) {
   const Position& at = root.point->at;
   double level_pu = at.area ? std::reduce(at.area->state().vm.begin(), at.area->state().vm.end()) : 0;
   for (std::size_t row = 1; row + 2 < at.boundary.size(); row += 2) {
@@ -87,38 +74,31 @@ bool rests_on_few_plants(const CheckedPoint& point) {
   return holding <= relaxation::few_plants && plants > 1;
 }
 
-Task<Verdict> regain_voltage_control(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
+Task<Candidate> regain_voltage_control(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
   if (!start) {
-    co_return Verdict{};
+    co_return Candidate{};
   }
   coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
-  const CheckedPoint drooping = co_await step_from(coordinator, start, 1, 0);
+  const CheckedPoint drooping = co_await step_from(coordinator, start, 0);
   if (!drooping) {
-    co_return Verdict{};
+    co_return Candidate{};
   }
   const int parties = static_cast<int>(start.others().size()) + (start->at.area ? 1 : 0);
-  std::vector<Job<Verdict>> jobs;
+  std::vector<Job<Candidate>> jobs;
   for (int trial = 0; trial < std::min(relaxation::most_trials, parties * relaxation::most_trials_in_an_area);
        ++trial) {
     jobs.emplace_back([&, trial](Coordinator& each) {
       return settle_round_plant(each, drooping, trial % parties, 1 + trial / parties, tolerance);
     });
   }
-  std::vector<Verdict> found = co_await in_parallel(coordinator, std::move(jobs));
-  std::erase_if(found, [](const Verdict& each) { return !each.is_sound(); });
-  co_return found.empty() ? Verdict{} : std::ranges::max(found, {}, preference_for);
+  std::vector<Candidate> found = co_await in_parallel(coordinator, std::move(jobs));
+  std::erase_if(found, [](const Candidate& each) { return !each.is_sound(); });
+  co_return found.empty() ? Candidate{} : std::ranges::max(found, {}, preference_for);
 }
 
-Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
-  return relax(coordinator, std::move(start), 1, tolerance, Goal::upper_root);
-}
-
-Task<Verdict> relax_to_any_root(Coordinator& coordinator, CheckedPoint start, double share, Tolerance tolerance) {
-  return relax(coordinator, std::move(start), share, tolerance, Goal::any_root);
-}
-
-Task<Verdict> relax_nearby(Coordinator& coordinator, CheckedPoint start, double share, Tolerance tolerance) {
-  return relax(coordinator, std::move(start), share, tolerance, Goal::nearby_root);
+Task<Candidate> relax(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
+  CheckedPoint drooping = co_await step_from(coordinator, start, 0);
+  co_return co_await settle(coordinator, std::move(drooping), tolerance);
 }
 
 }  // namespace tieline::solver

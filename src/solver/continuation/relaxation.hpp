@@ -9,19 +9,13 @@
 namespace tieline::solver {
 
 /// From the voltages of `start` to a root at a share of 1, which is not concluded.
-Task<Verdict> relax(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance);
-
-/// To a root at `share`, which may lie on the lower branch.
-Task<Verdict> relax_to_any_root(Coordinator& coordinator, CheckedPoint start, double share, Tolerance tolerance);
-
-/// To a root at `share` with much the same voltages. It gives up as soon as any moves further.
-Task<Verdict> relax_nearby(Coordinator& coordinator, CheckedPoint start, double share, Tolerance tolerance);
+Task<Candidate> relax(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance);
 
 /// With every plant at a limit nothing fixes the level of the voltages, so a search that meets such a state goes
 /// astray, or ends at a root between two sound ones. But some plant holds its voltage in every sound root, and while
 /// one does so whatever it takes, the others settle. So this relaxes from `start` with each plant in turn free of its
 /// limits, which then return. It has a budget of its own, and gives only a sound root.
-Task<Verdict> regain_voltage_control(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance);
+Task<Candidate> regain_voltage_control(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance);
 
 /// Only a few plants hold a voltage at this point of an outage, and another might take over from one of them.
 bool rests_on_few_plants(const CheckedPoint& point);

@@ -6,7 +6,6 @@
 
 #include "solver/constants.hpp"
 #include "solver/continuation/jobs.hpp"
-#include "solver/continuation/lockstep.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/switching.hpp"
 
@@ -22,13 +21,13 @@ bool has_same_limits(const CheckedPoint& one, const CheckedPoint& other) {
          std::ranges::equal(one.others(), other.others(), {}, id_of, id_of);
 }
 
-bool is_connected(const Verdict& past) {
-  return past.point && !past.point.any(&Answer::has_shifted);
+bool is_near(const CheckedPoint& past) {
+  return past && !past.any(&Answer::has_shifted);
 }
 
 struct Trial {
   std::vector<CheckedPoint> next;  ///< Each with one plant switched that would break a rule.
-  Verdict found;
+  Candidate found;
 };
 
 class Switchback {
@@ -36,9 +35,9 @@ class Switchback {
   Switchback(Coordinator& coordinator, CheckedPoint before_nose, double share)
       : coordinator_(coordinator), share_(share), known_{std::move(before_nose)} {}
 
-  Task<Verdict> run() {
-    Verdict nearest;
-    for (std::size_t tried = 0; !is_connected(nearest) && tried < known_.size() && coordinator_.has_budget();) {
+  Task<Candidate> run() {
+    Candidate nearest;
+    for (std::size_t tried = 0; !is_near(nearest.point) && tried < known_.size() && coordinator_.has_budget();) {
       std::vector<Job<Trial>> jobs;
       std::ranges::stable_sort(known_ | std::views::drop(tried), {},
                                [this](const CheckedPoint& point) { return step_from(point); });
@@ -55,12 +54,12 @@ class Switchback {
   }
 
  private:
-  [[nodiscard]] double distance_of(const Verdict& verdict) const {
-    if (!verdict.point || verdict.point.any(&Answer::has_jumped)) {
+  [[nodiscard]] double distance_of(const Candidate& candidate) const {
+    if (!candidate.point || candidate.point.any(&Answer::has_jumped)) {
       return std::numeric_limits<double>::infinity();
     }
-    return distance_between(known_.front()->at, verdict.point->at) +
-           (is_connected(verdict) ? 0 : continuation::longest_switchback);
+    return distance_between(known_.front()->at, candidate.point->at) +
+           (is_near(candidate.point) ? 0 : continuation::longest_switchback);
   }
 
   [[nodiscard]] double step_from(const CheckedPoint& point) const {
@@ -102,47 +101,38 @@ class Switchback {
   std::vector<CheckedPoint> known_;  ///< All at the same voltages, each in other limit states.
 };
 
-double slack_of(const std::vector<double>& boundary) {
-  return boundary.rbegin()[1];
-}
-
-/// The equations go on past the headroom, where no network does, so a leap of the slack to there passes no nose.
-bool leaps_past_headroom(const Verdict& nose, const Verdict& past) {
-  const double leap = slack_of(past.point->at.boundary) - slack_of(nose.furthest->at.boundary);
-  return past.reason == peer::REASON_SHORTFALL && nose.reason == peer::REASON_COLLAPSE &&
-         std::abs(leap) > continuation::longest_slack_switchback;
-}
-
 }  // namespace
 
-Task<CheckedPoint> pass_in_lockstep(Coordinator& coordinator, Verdict verdict, bool searches) {
-  const double share = std::min(1.0, verdict.furthest->nearest_parameter() + continuation::switchback_share);
-  coordinator.set_budget(std::min(coordinator.exchanges() + continuation::switchback_exchanges, coordinator.budget()));
-  const Job<WayRound> go_round = [&](Coordinator& each) -> Task<WayRound> {
-    if (verdict.reason == peer::REASON_UNDETERMINED) {
-      co_return WayRound{};
+Task<CheckedPoint> pass_in_lockstep(Coordinator& coordinator, CurveEnd end, bool searches) {
+  const CheckedPoint& turn = end.furthest();
+  const double share = std::min(1.0, turn->nearest_parameter() + continuation::switchback_share);
+  coordinator.set_budget(coordinator.exchanges() + continuation::switchback_exchanges);
+  const Job<Stretch> go_round = [&](Coordinator& each) -> Task<Stretch> {
+    if (!end.has_turn()) {
+      co_return Stretch{};
     }
-    co_return co_await follow_round_nose(each, verdict, rough_tolerance, share);
+    co_return co_await follow_round_turn(each, end, rough_tolerance, share);
   };
-  Verdict nearest;
-  const Job<WayRound> search = [&](Coordinator& each) -> Task<WayRound> {
+  Candidate nearest;
+  const Job<Stretch> search = [&](Coordinator& each) -> Task<Stretch> {
     if (searches) {
-      const bool is_flat = verdict.furthest->top_speed() < continuation::least_believed_tangent;
+      const bool is_flat = turn->top_speed() < continuation::least_believed_tangent;
       each.limit_search(is_flat ? continuation::flat_switchback_extent : continuation::switchback_extent);
-      Switchback switchback(each, verdict.furthest, share);
+      Switchback switchback(each, turn, share);
       nearest = co_await switchback.run();
     }
-    co_return WayRound{};
+    co_return Stretch{};
   };
   // A curve that runs far back in the share can pass by a nearer state.
-  const std::function<bool(const WayRound&)> suffices = [&](const WayRound& round) {
-    return is_connected(round.past) && round.least_share >= verdict.margin - continuation::margin_resolution / 4;
+  const std::function<bool(const Stretch&)> suffices = [&](const Stretch& round) {
+    return round.has_arrived && is_near(round.end.last) && std::ranges::all_of(round.passed, [&](const auto& point) {
+             return point->at.parameter >= end.share() - continuation::margin_resolution / 4;
+           });
   };
-  std::vector<Job<WayRound>> jobs{go_round, search};
-  const std::vector<WayRound> ways = co_await in_parallel(coordinator, std::move(jobs), suffices);
-  const WayRound& round = ways.front();
-  const Verdict& past = !suffices(round) && (is_connected(nearest) || !round.past.point) ? nearest : round.past;
-  co_return past.point && !leaps_past_headroom(verdict, past) ? past.point : CheckedPoint{};
+  std::vector<Job<Stretch>> jobs{go_round, search};
+  const std::vector<Stretch> ways = co_await in_parallel(coordinator, std::move(jobs), suffices);
+  const Stretch& round = ways.front();
+  co_return !suffices(round) && (is_near(nearest.point) || !round.has_arrived) ? nearest.point : round.end.last;
 }
 
 }  // namespace tieline::solver

@@ -39,24 +39,24 @@ class Attempt {
         number_(number),
         kind_(number / static_cast<int>(search.starts.size())) {}
 
-  Task<Verdict> run() {
+  Task<Candidate> run() {
     const CheckedPoint& start = search_.starts[number_ % search_.starts.size()];
-    Verdict verdict;
+    Candidate candidate;
     const bool starts_flat = search_.tries_flat_start && number_ + 1 == search_.attempts;
     if (kind_ < continuation::textbook_attempts || starts_flat) {
       peer::NewtonStep first = plain_step(0);
       first.set_releases(kind_ / 2 == 1 || starts_flat);
       first.set_flattens(starts_flat);
       first.set_raises(search_.raises);
-      verdict = co_await switch_from(co_await coordinator_.step_in_lockstep(start.point, search_.share, first));
+      candidate = co_await switch_from(co_await coordinator_.step_in_lockstep(start.point, search_.share, first));
     }
     const int until = coordinator_.exchanges() + search_.drawing_exchanges;
-    for (int draw = 0; !verdict.point && coordinator_.exchanges() < until && coordinator_.has_budget(); ++draw) {
+    for (int draw = 0; !candidate.point && coordinator_.exchanges() < until && coordinator_.has_budget(); ++draw) {
       // Limits are located on the linearised curve, so at its end a plant may still have to switch.
-      verdict = co_await switch_from(
+      candidate = co_await switch_from(
           co_await pivot_from_drawn_states(coordinator_, start, 1 + number_ + draw * search_.attempts));
     }
-    co_return verdict;
+    co_return candidate;
   }
 
  private:
@@ -67,12 +67,12 @@ class Attempt {
     return step;
   }
 
-  [[nodiscard]] bool is_wanted(Standing standing) const {
-    return (standing != Standing::lower_branch || search_.gives_lower_roots) && standing != Standing::implausible;
+  [[nodiscard]] static bool is_wanted(Standing standing) {
+    return standing != Standing::lower_branch && standing != Standing::implausible;
   }
 
   /// All plants that break a rule switch or, while that fails or goes round in a circle, the worst quarter of those.
-  Task<Verdict> switch_from(CheckedPoint last) {
+  Task<Candidate> switch_from(CheckedPoint last) {
     const bool is_brief = search_.effort == Search::brief;
     closest_ = {};
     CheckedPoint here = co_await converge(last, is_brief ? continuation::patience : continuation::first_patience);
@@ -83,8 +83,8 @@ class Attempt {
     Places passed;
     for (int failures = 0; last;) {
       if (here && search_.tolerance.is_met_at(here, search_.share) && !here.any(&Answer::implausible)) {
-        Verdict verdict = co_await with_standing(coordinator_, verdict_at_root(std::move(here)));
-        co_return is_wanted(verdict.standing) ? std::move(verdict) : Verdict{};
+        Candidate candidate = co_await with_standing(coordinator_, candidate_at_root(std::move(here)));
+        co_return is_wanted(candidate.standing) ? std::move(candidate) : Candidate{};
       }
       const bool goes_on = here && here.any(&Answer::wants_switching);
       last = goes_on ? here : last;
@@ -97,7 +97,7 @@ class Attempt {
       here = co_await converge(co_await coordinator_.step_in_lockstep(last.point, search_.share, step),
                                continuation::patience);
     }
-    co_return Verdict{};
+    co_return Candidate{};
   }
 
   /// With the limit states as they are, until they can be judged or the tolerance is met.
@@ -133,7 +133,7 @@ class Attempt {
   double longest_step_ = (1 + (number_ + 1) % 4) * continuation::longest_step;
 };
 
-Task<Verdict> attempt(Coordinator& coordinator, const Search& search, int number) {
+Task<Candidate> attempt(Coordinator& coordinator, const Search& search, int number) {
   Attempt one(coordinator, search, number);
   co_return co_await one.run();
 }
@@ -151,18 +151,18 @@ std::ranges::minmax_result<double> voltage_range_of(const Position& position) {
   return std::ranges::minmax(magnitudes);
 }
 
-Task<Verdict> switch_between_solves(Coordinator& coordinator, const Search& search) {
-  std::vector<Job<Verdict>> jobs;
+Task<Candidate> switch_between_solves(Coordinator& coordinator, const Search& search) {
+  std::vector<Job<Candidate>> jobs;
   jobs.reserve(search.attempts);
   for (int number = 0; number < search.attempts; ++number) {
     jobs.emplace_back([&, number](Coordinator& each) { return attempt(each, search, number); });
   }
-  const std::function<bool(const Verdict&)> is_enough = [&](const Verdict& each) {
+  const std::function<bool(const Candidate&)> is_enough = [&](const Candidate& each) {
     return each.point && search.rank(each) >= 1;
   };
-  std::vector<Verdict> found = co_await in_parallel(coordinator, std::move(jobs), is_enough);
-  Verdict best;
-  for (Verdict& each : found) {
+  std::vector<Candidate> found = co_await in_parallel(coordinator, std::move(jobs), is_enough);
+  Candidate best;
+  for (Candidate& each : found) {
     if (each.point && (!best.point || search.rank(each) > search.rank(best))) {
       best = std::move(each);
     }
@@ -170,8 +170,8 @@ Task<Verdict> switch_between_solves(Coordinator& coordinator, const Search& sear
   co_return best;
 }
 
-Task<Verdict> solve_as_central_solver(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance,
-                                      std::function<double(const Verdict&)> rank) {
+Task<Candidate> solve_as_central_solver(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance,
+                                        std::function<double(const Candidate&)> rank) {
   const Search search{.starts = {std::move(start)},
                       .attempts = continuation::textbook_attempts + 1,
                       .tolerance = tolerance,
@@ -180,20 +180,19 @@ Task<Verdict> solve_as_central_solver(Coordinator& coordinator, CheckedPoint sta
   co_return co_await switch_between_solves(coordinator, search);
 }
 
-Task<Verdict> solve_from_above(Coordinator& coordinator, CheckedPoint lower, CheckedPoint start, Tolerance tolerance) {
+Task<Candidate> solve_from_above(Coordinator& coordinator, CheckedPoint lower, CheckedPoint start,
+                                 Tolerance tolerance) {
   coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
   const Search search{.starts = {std::move(start), std::move(lower)},
                       .attempts = 4,
                       .tolerance = tolerance,
-                      .rank = [](const Verdict& root) { return root.is_sound() ? 1.0 : 0.0; },
+                      .rank = [](const Candidate& root) { return root.is_sound() ? 1.0 : 0.0; },
                       .raises = true};
   co_return co_await switch_between_solves(coordinator, search);
 }
 
-Task<Verdict> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share, Tolerance tolerance,
-                            bool gives_lower_roots) {
-  Search search{{std::move(from)}, share, 1, tolerance, [](const Verdict&) { return 1.0; }, Search::brief};
-  search.gives_lower_roots = gives_lower_roots;
+Task<Candidate> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share, Tolerance tolerance) {
+  const Search search{{std::move(from)}, share, 1, tolerance, [](const Candidate&) { return 1.0; }, Search::brief};
   co_return co_await switch_between_solves(coordinator, search);
 }
 

@@ -20,13 +20,12 @@ struct Search {
   double share = 1;
   int attempts = 1;
   Tolerance tolerance;
-  /// Of two verdicts, the one that ranks higher is kept. At 1 or more, the search ends.
-  std::function<double(const Verdict&)> rank;
+  /// Of two roots, the one that ranks higher is kept. At 1 or more, the search ends.
+  std::function<double(const Candidate&)> rank;
   Effort effort = usual;
   /// For this long, an attempt that has no root starts anew in drawn limit states. Only for a share of 1.
   int drawing_exchanges = 0;
   bool tries_flat_start = false;  ///< The last attempt does, since the base case may itself lie on a lower branch.
-  bool gives_lower_roots = false;
   bool raises = false;  ///< Every attempt starts from the highest plausible voltages, at the angles of its start.
 };
 
@@ -34,18 +33,17 @@ struct Search {
 std::ranges::minmax_result<double> voltage_range_of(const Position& position);
 
 /// The best root that any attempt finds, not concluded.
-Task<Verdict> switch_between_solves(Coordinator& coordinator, const Search& search);
+Task<Candidate> switch_between_solves(Coordinator& coordinator, const Search& search);
 
 /// Only the attempts that a central solver would make, the last from flat voltages.
-Task<Verdict> solve_as_central_solver(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance,
-                                      std::function<double(const Verdict&)> rank);
+Task<Candidate> solve_as_central_solver(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance,
+                                        std::function<double(const Candidate&)> rank);
 
 /// A root on the lower branch may have a twin across its nose, to which Newton's method comes down from above. This
 /// tries the angles of that root and of `start`, with a budget of its own.
-Task<Verdict> solve_from_above(Coordinator& coordinator, CheckedPoint lower, CheckedPoint start, Tolerance tolerance);
+Task<Candidate> solve_from_above(Coordinator& coordinator, CheckedPoint lower, CheckedPoint start, Tolerance tolerance);
 
 /// One brief attempt from there.
-Task<Verdict> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share, Tolerance tolerance,
-                            bool gives_lower_roots = false);
+Task<Candidate> solve_briefly(Coordinator& coordinator, CheckedPoint from, double share, Tolerance tolerance);
 
 }  // namespace tieline::solver

@@ -1,7 +1,6 @@
 #include "solver/continuation/tracer.hpp"
 
 #include <cmath>
-#include <functional>
 #include <numeric>
 
 #include "solver/constants.hpp"
@@ -44,7 +43,7 @@ class Tracer {
       }
       const Bracket nose = beyond_ ? bracket_between(*before, *beyond_) : Bracket{};
       const bool is_at_nose = nose.is_conclusive(0.5);
-      if (pass_turn(before, nose)) {
+      if (course_.passes_switchbacks && (is_at_nose || is_stuck()) && pass_switchback(*before, nose)) {
         has_moved = true;
         continue;
       }
@@ -56,31 +55,15 @@ class Tracer {
       }
       step_toward(before, is_at_nose ? course_.until : nose.upper);
       has_moved = true;
+      if (course_.ends_after_one_step && !beyond_ &&
+          passed_.back()->nearest_parameter() > before->nearest_parameter()) {
+        bounds_.until = course_.until = std::min(course_.until, passed_.back()->at.parameter);
+      }
     }
     return {Leg::lost, last_passed()};
   }
 
-  Leg resume(CurvePoint before, CurvePoint beyond, bool moves_before) {
-    before = moves_before ? corrected(before) : before;
-    beyond = before && leads_forward(*before) ? corrected(beyond) : nullptr;
-    if (beyond && !leads_forward(*beyond) && bracket_between(*before, *beyond).is_conclusive()) {
-      return {Leg::nose, before, beyond};
-    }
-    return {};
-  }
-
  private:
-  /// After one step at least. Null if it does not come to lie on the curve.
-  CurvePoint corrected(CurvePoint point) {
-    for (int corrections = 0; point && corrections < continuation::most_corrections; ++corrections) {
-      point = step(point, Aim::nearest);
-      if (point && is_exact(*point)) {
-        return point;
-      }
-    }
-    return nullptr;
-  }
-
   [[nodiscard]] CurvePoint last_passed() const { return passed_.empty() ? nullptr : passed_.back(); }
 
   [[nodiscard]] bool is_stuck() const { return !beyond_ && bounds_.distance < course_.longest_step / 8; }
@@ -175,12 +158,6 @@ class Tracer {
   }
 
   /// Whether it has found a way on, where the curve seems to end.
-  bool pass_turn(const CurvePoint& before, const Bracket& nose) {
-    const bool is_at_nose = nose.is_conclusive(0.5);
-    return ((is_at_nose || is_stuck()) && pass_switchback(*before, nose)) ||
-           (course_.doubts_noses && is_at_nose && is_bracket_narrow() && pass_limit_by_limit(before, nose.upper));
-  }
-
   bool pass_switchback(const Linearisation& before, const Bracket& bracket) {
     const double nose = is_stuck() ? before.at.parameter : bracket.upper;
     if (!before.at.area || (beyond_ && beyond_->at.area->state().modes == before.at.area->state().modes)) {
@@ -194,52 +171,17 @@ class Tracer {
                      is_cheap ? continuation::small_areas_switchback_regimes : continuation::switchback_regimes);
   }
 
-  /// Behind a series capacitor, plants that switch together can end in a regime that leads backward, although the curve
-  /// goes on through the same limits one at a time. Where it does turn, a switchback is sought from close by.
-  bool pass_limit_by_limit(CurvePoint point, double nose) {
-    const std::optional<Interior>& area = point->at.area;
-    if (!area || beyond_->at.area->state().modes == area->state().modes ||
-        point->length_of(1) > continuation::steepest_switchback_tangent || !has_series_capacitor(area->network())) {
-      return false;
-    }
-    const StepBounds bounds{course_.sign, continuation::lockstep_step, just_past(nose)};
-    for (int limits = 0; limits < continuation::most_single_limits; ++limits) {
-      std::optional<Position> position = at_first_limit(point, bounds);
-      if (!position || !position->area->is_sane()) {
-        break;
-      }
-      CurvePoint next = linearise(std::move(*position), 0);
-      if (!leads_forward(*next)) {
-        return jump_past(*point, next->at.parameter, continuation::small_areas_switchback_regimes);
-      }
-      point = std::move(next);
-      if (point->at.parameter > bounds.until - continuation::same_place) {
-        return go_on_from([&](Tracer& /*further*/) { return point; }, nose);
-      }
-    }
-    return false;
-  }
-
-  [[nodiscard]] double just_past(double nose) const {
-    return std::min(course_.until, nose + continuation::margin_resolution / 4);
-  }
-
-  /// To one of the nearest other limit states.
+  /// To one of the nearest other limit states. It forgets the nose if that, once corrected, lies beyond it.
   bool jump_past(const Linearisation& before, double nose, int most_regimes) {
-    const double target = just_past(nose);
+    const double target = std::min(course_.until, nose + continuation::margin_resolution / 4);
     const std::optional<LinearStep> step = step_past_switchback(before, target - before.at.parameter, most_regimes);
-    return go_on_from([&](Tracer& further) { return step ? further.take(*step, 0) : nullptr; }, (nose + target) / 2);
-  }
-
-  /// Forgets the nose, if what `reach` gives with fresh bounds is as far as `share` once it has been corrected.
-  bool go_on_from(const std::function<CurvePoint(Tracer&)>& reach, double share) {
     ++steps_;
     Tracer further = *this;
     further.bounds_.distance = course_.longest_step;
     further.passed_.clear();
     further.beyond_.reset();
-    further.note(reach(further), true);
-    if (further.passed_.empty() || further.passed_.back()->at.parameter < share - 1e-9) {
+    further.note(step ? further.take(*step, 0) : nullptr, true);
+    if (further.passed_.empty() || further.passed_.back()->at.parameter < (nose + target) / 2 - 1e-9) {
       return false;
     }
     *this = std::move(further);
@@ -359,10 +301,6 @@ bool evaluate(Position& position) {
     position.area->evaluate();
   }
   return !position.area || position.area->is_sane();
-}
-
-Leg resume(const CurvePoint& before, const CurvePoint& beyond, const Course& course, bool moves_before) {
-  return Tracer(*before, course).resume(before, beyond, moves_before);
 }
 
 Leg trace(const CurvePoint& from, const Course& course) {

@@ -36,7 +36,8 @@ struct Course {
   /// How far an X-node's magnitude may move before the leg must end.
   double radius = std::numeric_limits<double>::infinity();
   double refactor_distance = 0;
-  bool doubts_noses = false;  ///< Of an outage in long steps, where a false one would be a verdict.
+  bool passes_switchbacks = false;   ///< That can change the sign that leads forward, which a link must see.
+  bool ends_after_one_step = false;  ///< It then arrives at the share of that step, unless it has met a nose.
 };
 
 struct Leg {
@@ -53,9 +54,6 @@ struct Leg {
 };
 
 Leg trace(const CurvePoint& from, const Course& course);
-
-/// The bracket of a nose once more, from its points with newer equivalents. It is `lost` unless they still bound one.
-Leg resume(const CurvePoint& before, const CurvePoint& beyond, const Course& course, bool moves_before);
 
 /// Places the area at the position's boundary, and evaluates it. False if its voltages have lost all meaning.
 bool evaluate(Position& position);

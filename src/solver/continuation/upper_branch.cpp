@@ -168,33 +168,33 @@ Task<bool> is_upper(Coordinator& coordinator, CheckedPoint point) {
   co_return tested&& has_one_sign(*coordinator.parties(), tested);
 }
 
-Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict, bool is_known_upper) {
-  if (!verdict.is_root() || verdict.standing != Standing::untested) {
-    co_return verdict;
+Task<Candidate> with_standing(Coordinator& coordinator, Candidate candidate, bool is_known_upper) {
+  if (!candidate.is_root() || candidate.standing != Standing::untested) {
+    co_return candidate;
   }
-  const CheckedPoint& root = verdict.point;
+  const CheckedPoint& root = candidate.point;
   bool circulates = false;
   if (!is_known_upper) {
     const Parties& parties = *coordinator.parties();
-    verdict.standing = Standing::lower_branch;
+    candidate.standing = Standing::lower_branch;
     if (has_failed_before(parties, root->at)) {
-      co_return verdict;
+      co_return candidate;
     }
     const CheckedPoint tested = co_await coordinator.test_branch(root);
     if (!tested || !has_one_sign(parties, tested)) {
       if (tested && root->at.area) {
         parties.lower_roots.push_back(place_of(root->at));
       }
-      co_return verdict;
+      co_return candidate;
     }
     circulates = circulates_through_ties(parties, tested);
   }
   if (circulates || root.any(&Answer::implausible)) {
-    verdict.standing = Standing::implausible;
+    candidate.standing = Standing::implausible;
   } else {
-    verdict.standing = root.any(&Answer::holds_voltage) ? Standing::sound : Standing::unregulated;
+    candidate.standing = root.any(&Answer::holds_voltage) ? Standing::sound : Standing::unregulated;
   }
-  co_return verdict;
+  co_return candidate;
 }
 
 }  // namespace tieline::solver

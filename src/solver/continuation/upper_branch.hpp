@@ -15,8 +15,8 @@ void test_branch(const Interior& area, bool is_base_case, peer::PathAnswer& answ
 /// outage takes none if it is upper, and the other areas hardly feel what the owner has lost.
 Task<bool> is_upper(Coordinator& coordinator, CheckedPoint point);
 
-/// Gives a root its `standing`, and leaves any other verdict as it is. An outage's root that `is_known_upper`, as the
+/// Gives a root its `standing`, and leaves any other candidate as it is. An outage's root that `is_known_upper`, as the
 /// end of a chain from an upper start, takes no exchange.
-Task<Verdict> with_standing(Coordinator& coordinator, Verdict verdict, bool is_known_upper = false);
+Task<Candidate> with_standing(Coordinator& coordinator, Candidate candidate, bool is_known_upper = false);
 
 }  // namespace tieline::solver

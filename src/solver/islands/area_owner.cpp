@@ -77,7 +77,6 @@ class Grouping final : public Conductor {
 
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override {
     Step step = batch_->advance(answers, own_id);
-    so_far_.exchanges += answers.empty() ? 0 : 1;
     std::vector<std::shared_ptr<Conductor>> hard;
     for (std::shared_ptr<Conductor>& offshoot : std::exchange(step.offshoots, {})) {
       if (auto* outage = dynamic_cast<OutageConductor*>(offshoot.get())) {

@@ -51,7 +51,6 @@ class OpenArea final : public AreaCase {
       }
     }
     outline_.set_is_senseless(grid::find_contradiction(*whole_.grid, solver->physics()).has_value());
-    outline_.set_is_small(is_small(*whole_.network));
     outline_.set_base_decades(base_decades_for(*whole_.grid));
     declare_dc_lines(*whole_.grid, division_->pieces(), outline_);
   }

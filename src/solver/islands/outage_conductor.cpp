@@ -353,7 +353,7 @@ class OutageStudy {
   const SettledArea& area_;
   CenterId self_;
   OutageKey key_;
-  const Handover& handover_;  ///< It counts this study's exchanges too.
+  const Handover& handover_;
   Channel& channel_;
   std::uint32_t& asked_;
   TieSet lost_ties_;
@@ -382,7 +382,6 @@ Step OutageConductor::advance(const PerCenter<peer::Answer>& answers, AnswerId o
   if (last) {
     return std::move(*last);
   }
-  ++handover_.exchanges;
   Step step{std::exchange(script_.channel.questions, {})};
   for (auto& [center, question] : step.questions) {
     for_each_question(question, [this](peer::Question& each) { each.set_island(island_); });

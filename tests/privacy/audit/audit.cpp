@@ -120,11 +120,8 @@ void Audit::inspect_question(const peer::Question& question) {
       inspect_flows(assumed.flows(), 1, question.batch().exponents().size(), "Corrections.flows");
     }
   } else if (question.has_path()) {
+    inspect_moves(question.path().link().from());
     inspect_moves(question.path());
-    for (const peer::Move& move : question.path().moves()) {
-      expect(is_close(move.slack_range().least()) && is_close(move.slack_range().most()), "Move.slack_range",
-             too_exact);
-    }
   }
 }
 
@@ -300,7 +297,8 @@ void Audit::inspect_rounded(const std::string& bytes) {
 void Audit::inspect_counts(const Field& field, const peer::Rounded& rounded) {
   const std::string name = name_of(field);
   const bool is_update = field.containing_type() == peer::JacobianUpdate::descriptor();
-  const std::size_t rows = 2 * halves_ + (name == "PathQuestion.rounded_tangent" ? 2 : 0);
+  const std::size_t rows =
+      2 * halves_ + (name == "PathQuestion.rounded_tangent" || name.starts_with("LinkEnd.") ? 2 : 0);
   const std::size_t most = name == "PlantResponse.sums" ? (2 * rows + 1) * (4 * rows + 3) : rows;
   if (rounded.size() > (is_update ? 4 * halves_ * halves_ : most)) {
     expect(false, name, "more entries than ties and outages explain");
@@ -312,6 +310,9 @@ void Audit::inspect_counts(const Field& field, const peer::Rounded& rounded) {
 }
 
 void Audit::inspect_moves(const peer::PathQuestion& question) {
+  for (const peer::Move& move : question.moves()) {
+    expect(is_close(move.slack_range().least()) && is_close(move.slack_range().most()), "Move.slack_range", too_exact);
+  }
   const auto moves = changes_.whole_moves(question);
   expect(moves.has_value(), "Move.rounded_voltages", unknown_origin);
   for (int index = 0; moves && index < question.moves_size(); ++index) {

@@ -1,0 +1,125 @@
+#include "solver/continuation/chain.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <list>
+
+#include "solver/constants.hpp"
+#include "solver/continuation/area_path.hpp"
+#include "solver/continuation/link.hpp"
+
+namespace tieline::solver {
+namespace {
+
+/// The most that Newton's method would still move a voltage, and the share that would move one as far. The second
+/// decides where the curve is all but flat.
+constexpr double largest_error_pu = 2e-3;
+constexpr double largest_share_error = 0.01;
+/// The band of the limit rules leaves this much.
+constexpr double negligible_error_pu = 1e-5;
+/// The links after one that fails are of no use unless that is mended, so only a few are halved at a time.
+constexpr int most_halved_at_a_time = 4;
+
+/// The way to a state from the one before it.
+struct Stage {
+  CheckedPoint to;
+  int halvings = 0;
+  std::optional<bool> is_linked;
+};
+
+Task<bool> test_link(Coordinator& coordinator, CheckedPoint from, Stage& stage) {
+  bool is_linked = is_on_curve(stage.to) && stage.to->at.parameter >= from->at.parameter;
+  if (is_linked) {
+    is_linked = co_await are_linked(coordinator, from, stage.to);
+  }
+  stage.is_linked = is_linked;
+  co_return is_linked;
+}
+
+/// The first stage begins at `from`.
+Task<bool> test_links(Coordinator& coordinator, CheckedPoint from, std::list<Stage>& stages) {
+  std::vector<Job<bool>> jobs;
+  for (Stage& stage : stages) {
+    if (!stage.is_linked) {
+      jobs.emplace_back([from, &stage](Coordinator& each) { return test_link(each, from, stage); });
+    }
+    from = stage.to;
+  }
+  co_await in_parallel(coordinator, std::move(jobs));
+  co_return true;
+}
+
+/// Drops a stage that cannot be halved, and all after it.
+Task<bool> halve_failures(Coordinator& coordinator, CheckedPoint from, std::list<Stage>& stages,
+                          const StateFinder& find, int most_halvings) {
+  std::vector<Job<CheckedPoint>> jobs;
+  std::vector<std::list<Stage>::iterator> halved;
+  for (auto stage = stages.begin(); stage != stages.end() && std::ssize(jobs) < most_halved_at_a_time; ++stage) {
+    if (stage->is_linked == false) {
+      if (stage->halvings == most_halvings) {
+        stages.erase(stage, stages.end());
+        break;
+      }
+      jobs.emplace_back([&find, from, stage](Coordinator& each) { return find(each, from, stage->to->at.parameter); });
+      halved.push_back(stage);
+    }
+    from = stage->to;
+  }
+  const std::vector<CheckedPoint> middles = co_await in_parallel(coordinator, std::move(jobs));
+  for (std::size_t index = 0; index < middles.size(); ++index) {
+    if (!middles[index]) {
+      stages.erase(halved[index], stages.end());
+      break;
+    }
+    halved[index]->is_linked.reset();
+    stages.insert(halved[index], Stage{middles[index], ++halved[index]->halvings});
+  }
+  co_return true;
+}
+
+}  // namespace
+
+double share_moving(double distance_pu, double speed) {
+  return distance_pu < negligible_error_pu ? 0 : distance_pu / speed;
+}
+
+bool is_on_curve(const CheckedPoint& point) {
+  if (!point || !point.all(is_solved)) {
+    return false;
+  }
+  const double error_pu = point->length_of(0);
+  const SlackRange& range = point->at.area.value().slack_range();
+  const double slack = point->at.boundary.rbegin()[1];
+  const bool has_sure_excess = std::abs(point->corrector.boundary.rbegin()[1]) < std::abs(range.excess(slack)) / 2;
+  return error_pu < largest_error_pu && share_moving(error_pu, point->top_speed()) < largest_share_error &&
+         (has_sure_excess || !point.any(&peer::PathAnswer::overdrawn));
+}
+
+bool Chain::passes_headroom() const {
+  return std::any_of(states_.begin() + 1, states_.end(),
+                     [](const CheckedPoint& state) { return state.any(&peer::PathAnswer::overdrawn); });
+}
+
+Task<bool> Chain::extend(Coordinator& coordinator, std::vector<CheckedPoint> states, StateFinder find,
+                         int most_halvings) {
+  std::list<Stage> stages;
+  for (const CheckedPoint& state : states) {
+    stages.push_back({state});
+  }
+  while (!stages.empty()) {
+    co_await test_links(coordinator, end(), stages);
+    for (; !stages.empty() && stages.front().is_linked == true; stages.pop_front()) {
+      states_.push_back(stages.front().to);
+    }
+    co_await halve_failures(coordinator, end(), stages, find, most_halvings);
+  }
+  co_return states.empty() || end().point == states.back().point;
+}
+
+void Chain::cut_at(double share) {
+  while (states_.size() > 1 && this->share() > share) {
+    states_.pop_back();
+  }
+}
+
+}  // namespace tieline::solver

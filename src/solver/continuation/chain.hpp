@@ -1,0 +1,40 @@
+#pragma once
+
+// The part of an outage's curve that has been shown: legal states from the start on, each linked to the next. Searches
+// offer states, and only link.hpp lets the chain grow.
+
+#include "solver/continuation/jobs.hpp"
+
+namespace tieline::solver {
+
+/// The share for which an error of voltage stands, on a curve of that speed. One may move no voltage at all.
+double share_moving(double distance_pu, double speed);
+
+/// Every area is in balance and obeys the limit rules, and the ties are so nearly in balance that the point stands for
+/// a state of its share.
+bool is_on_curve(const CheckedPoint& point);
+
+/// Seeks a state about halfway from one to the share `until`. It is not trusted.
+using StateFinder = std::function<Task<CheckedPoint>(Coordinator&, CheckedPoint from, double until)>;
+
+class Chain {
+ public:
+  explicit Chain(CheckedPoint start) : states_{std::move(start)} {}
+
+  [[nodiscard]] const CheckedPoint& start() const { return states_.front(); }
+  [[nodiscard]] const CheckedPoint& end() const { return states_.back(); }
+  [[nodiscard]] double share() const { return end()->at.parameter; }
+  /// Some state has units past their headroom. No grid gets any further.
+  [[nodiscard]] bool passes_headroom() const;
+
+  /// Grows through `states` in their order, as far as the links hold, and says whether all do. Those are tested side by
+  /// side. One that fails is halved at a state that `find` gives, up to `most_halvings` times.
+  Task<bool> extend(Coordinator& coordinator, std::vector<CheckedPoint> states, StateFinder find, int most_halvings);
+  /// Drops the states beyond that share, but never the start.
+  void cut_at(double share);
+
+ private:
+  std::vector<CheckedPoint> states_;
+};
+
+}  // namespace tieline::solver

@@ -1,0 +1,131 @@
+#include "solver/continuation/closing_check.hpp"
+
+#include <algorithm>
+
+#include "solver/continuation/method.hpp"
+#include "solver/continuation/upper_branch.hpp"
+
+namespace tieline::solver {
+namespace {
+
+using Answer = peer::PathAnswer;
+
+/// Of a last state: how far Newton's method would still move a voltage, and the share that would move one as far.
+constexpr double largest_error_pu = 1e-3;
+constexpr double largest_share_error = 2.5e-3;
+/// Beside a short tie, that error of voltage would stand for a far larger one of power.
+constexpr double largest_mismatch_pu = 1e-3;
+/// The points on both sides of a turn lie this close together.
+constexpr double widest_turn_pu = 0.01;
+
+bool has_no_headroom(const CheckedPoint& point) {
+  return point->at.area.value().slack_range().is_spent_at(point->at.boundary.rbegin()[1]);
+}
+
+/// At most, or 1 if it cannot be told. A voltage that falls ever faster is gone before its tangent says.
+double share_to_zero_voltage(const Linearisation& earlier, const Linearisation& point) {
+  double share = 1;
+  const auto note = [&](double vm, double speed_before, double speed) {
+    if (vm < continuation::lowest_plausible_vm_pu && speed < std::min(speed_before, 0.0)) {
+      share = std::min(share, -vm / speed);
+    }
+  };
+  const Interior& area = point.at.area.value();
+  for (Node bus = 0; bus < area.network().bus_count(); ++bus) {
+    note(area.state().vm[bus], earlier.tangent.nodes[bus].q, point.tangent.nodes[bus].q);
+  }
+  for (std::size_t row = 1; row + 2 < point.at.boundary.size(); row += 2) {
+    note(point.at.boundary[row], earlier.tangent.boundary[row], point.tangent.boundary[row]);
+  }
+  return share;
+}
+
+bool is_ordinary_root(const Candidate& root) {
+  return root.is_root() && root.is_sound() && outage_tolerance.is_met_at(root.point);
+}
+
+}  // namespace
+
+bool holds(const CheckedPoint& state) {
+  return state->at.parameter == 0 ||
+         (is_on_curve(state) && state->at.parameter < 1 && state->length_of(0) < largest_error_pu &&
+          share_moving(state->length_of(0), state->top_speed()) < largest_share_error &&
+          state.mismatch_pu() < largest_mismatch_pu);
+}
+
+bool shows_turn(const CheckedPoint& last, const CurveEnd& end) {
+  if (!end.has_turn() || end.last->sign != last->sign) {
+    return false;
+  }
+  double error = 1;
+  if (end.beyond) {
+    const bool is_close = distance_between(end.last->at, end.beyond->at) < widest_turn_pu;
+    error = end.error();
+    if (end.beyond->sign == last->sign || !is_close || !(error < continuation::largest_turn_error)) {
+      return false;
+    }
+  } else {
+    error = share_to_zero_voltage(*last.point, *end.last.point);
+  }
+  return end.share() >= last->at.parameter &&
+         end.share() + error <= last->at.parameter + continuation::margin_accuracy &&
+         end.share() + error < 1 - continuation::doubtful_share;
+}
+
+Task<bool> ClosingCheck::starts_on_upper_branch(Coordinator& coordinator) {
+  if (!is_start_upper_) {
+    is_start_upper_ = co_await is_upper(coordinator, chain_.start());
+  }
+  co_return *is_start_upper_;
+}
+
+Task<Candidate> ClosingCheck::root_of_chain(Coordinator& coordinator) {
+  if (!root_ && outage_tolerance.is_met_at(chain_.end())) {
+    const bool is_known_upper = co_await starts_on_upper_branch(coordinator);
+    root_ = co_await with_standing(coordinator, candidate_at_root(chain_.end()),
+                                   is_known_upper && !chain_.passes_headroom());
+  }
+  co_return root_.value_or(Candidate{});
+}
+
+Verdict ClosingCheck::judge(const Candidate& own, const CurveEnd& end, const Candidate& other) const {
+  const bool is_connected = own.is_root() && own.standing != Standing::lower_branch && !chain_.passes_headroom();
+  for (const Candidate* root : {&own, &other}) {
+    if (is_ordinary_root(*root) && !root->point.any(&Answer::overdrawn)) {
+      return Verdict(peer::REASON_NONE, root->point, root == &own && is_connected);
+    }
+  }
+  if (is_connected) {
+    return Verdict(peer::REASON_NONE, own.point, true);
+  }
+  if (chain_.passes_headroom() || is_ordinary_root(other)) {
+    return Verdict(peer::REASON_SHORTFALL);
+  }
+  if (holds(chain_.end()) && shows_turn(chain_.end(), end)) {
+    // The equations bend where the headroom ends, which can turn their curve.
+    return has_no_headroom(end.furthest()) ? Verdict(peer::REASON_SHORTFALL)
+                                           : Verdict(peer::REASON_COLLAPSE, chain_.end(), false, end.share());
+  }
+  return {};
+}
+
+Task<Verdict> ClosingCheck::decide(Coordinator& coordinator, CurveEnd end, Candidate other) {
+  const Candidate own = co_await root_of_chain(coordinator);
+  other = co_await with_standing(coordinator, std::move(other));
+  // Even a sound root need not be the one that the whole search would have chosen.
+  if (coordinator.was_cut_short()) {
+    co_return Verdict();
+  }
+  Verdict verdict = judge(own, end, other);
+  if (!verdict.state_ || verdict.state_.is_concluded()) {
+    co_return verdict;
+  }
+  // A replica that has taken over follows the path for itself, and may end elsewhere.
+  const CheckedPoint kept = co_await coordinator.conclude(verdict.state_);
+  const double allowed_pu =
+      2 * (verdict.reason_ == peer::REASON_NONE ? outage_tolerance.mismatch_pu : largest_mismatch_pu);
+  verdict.state_ = kept;
+  co_return kept.is_concluded() && kept.mismatch_pu() < allowed_pu ? verdict : Verdict();
+}
+
+}  // namespace tieline::solver

@@ -1,0 +1,255 @@
+#include "solver/continuation/link.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "base/malformed.hpp"
+#include "solver/algebra/boundary_system.hpp"
+#include "solver/continuation/path_code.hpp"
+#include "solver/continuation/switching_plants.hpp"
+#include "solver/continuation/tracer.hpp"
+
+namespace tieline::solver {
+namespace {
+
+/// A turn that is narrower than this may pass unseen.
+constexpr double largest_miss_pu = 0.01;
+/// Between states that are all but one, the miss is rounding.
+constexpr double least_allowed_miss_pu = 1e-5;
+/// Of the angle across a line, against a magnitude.
+constexpr double link_angle_weight = 0.4;
+/// The areas test again if the boundary's miss differs from the one that they were given by this part of the allowed.
+constexpr double negligible_part = 0.125;
+/// Two states of an area are one if neither their shares nor any voltage differ by this much.
+constexpr double same_state = 1e-4;
+/// A miss travels in units of so many bits below the allowed. A step and a remainder are counts of 2 to these powers.
+constexpr int miss_bits = 12;
+constexpr int step_exponent = -22;
+constexpr int remainder_exponent = -24;
+
+/// Of a step by node. No X-node counts, and half a tie stands for the whole, so that the borders play no part.
+double length_of(const Interior& area, std::span<const Pair> step) {
+  const Network& network = area.network();
+  double longest = 0;
+  const auto note = [&](double move) {
+    longest = std::abs(move) <= longest || std::isnan(longest) ? longest : std::abs(move);
+  };
+  for (Node bus = 0; bus < network.bus_count(); ++bus) {
+    note(step[bus].q);
+  }
+  for (int line = 0; const auto [from, to] : area.packed().ends) {
+    note((line++ < network.branch_count ? 1 : 2) * link_angle_weight * (step[from].p - step[to].p));
+  }
+  return longest;
+}
+
+/// The way between two states of one area.
+class Way {
+ public:
+  Way(const Interior& from, const Interior& to) {
+    State middle = from.state();
+    std::vector<Pair> step(middle.vm.size());
+    for (std::size_t node = 0; node < step.size(); ++node) {
+      step[node] = {to.state().va[node] - middle.va[node], to.state().vm[node] - middle.vm[node]};
+      middle.va[node] += step[node].p / 2;
+      middle.vm[node] += step[node].q / 2;
+    }
+    distance_ = length_of(from, step);
+    const PackedNetwork& packed = from.packed();
+    const std::vector<Complex> first = packed.node_powers(from.voltages());
+    const std::vector<Complex> last = packed.node_powers(to.voltages());
+    const std::vector<Complex> halfway = packed.node_powers(phasors(middle));
+    for (std::size_t node = 0; node < step.size(); ++node) {
+      const Complex remainder = 2.0 * (first[node] + last[node] - 2.0 * halfway[node]);
+      remainder_.push_back(from.network().energised[node] != 0 ? Pair{remainder.real(), remainder.imag()} : Pair{});
+    }
+  }
+
+  /// `elsewhere` is a distance that some other part of the island moves.
+  [[nodiscard]] double allowed_miss(double elsewhere) const {
+    return std::clamp(std::max(distance_, elsewhere) / 2, least_allowed_miss_pu, largest_miss_pu);
+  }
+
+  /// The equations at one end, with r in the share's column.
+  [[nodiscard]] ReducedArea bent_at(const Interior& end) const {
+    std::vector<Pair> remainder = remainder_;
+    for (const PackedNetwork::Regulator& regulator : end.packed().regulators) {
+      remainder[regulator.bus].q = is_held(end.state(), regulator.bus) ? 0 : remainder[regulator.bus].q;
+    }
+    return {end, end.state().slack, std::move(remainder)};
+  }
+
+ private:
+  double distance_ = 0;
+  std::vector<Pair> remainder_;
+};
+
+/// Of the area's buses, where its boundary misses by so much.
+double miss_of(const ReducedArea& bent, std::span<const double> boundary_miss) {
+  return length_of(bent.area(), bent.expand(boundary_miss, false));
+}
+
+/// Gives both ends' responses of the plants that switch. Each step is the boundary's, toward the other end.
+std::array<peer::PlantResponse, 2> responses_of(const Interior& from, const Interior& to,
+                                                std::span<const double> step_from, std::span<const double> step_to) {
+  // Plants with no impedance between them hand over all at once, and their limit states make no difference.
+  if (std::abs(step_from.back()) < same_state && from.distance_from(to.state()) < same_state) {
+    return {};
+  }
+  const std::vector<Node> plants = plants_switching(from, to, step_from, step_to);
+  return {plant_response(from, plants), plant_response(to, plants)};
+}
+
+/// The conductor's view of one end.
+struct End {
+  End(const Linearisation& point, const Way& way)
+      : point(point),
+        bent(way.bent_at(point.at.area.value())),
+        miss(equivalents_at(point.at).response(point.at, bent, {})) {}
+
+  [[nodiscard]] double own_miss() const { return miss_of(bent, point.at.own_part(miss)); }
+
+  /// With the other areas' parts of r. Gives how far that moves the boundary's miss.
+  double complete_miss(std::span<const std::vector<double>> remainders) {
+    const std::vector<double> before =
+        std::exchange(miss, equivalents_at(point.at).response(point.at, bent, remainders));
+    return std::transform_reduce(
+        before.begin(), before.end() - 2, miss.begin(), 0.0,
+        [](double one, double other) { return std::max(one, other); },
+        [](double one, double other) { return std::abs(one - other); });
+  }
+
+  /// Along its tangent, to that share.
+  [[nodiscard]] std::vector<double> step_to(double share) const {
+    return point.boundary_step(share - point.at.parameter);
+  }
+
+  const Linearisation& point;
+  ReducedArea bent;
+  std::vector<double> miss;  ///< Of the boundary.
+};
+
+class Link {
+ public:
+  Link(const Linearisation& from, const Linearisation& to)
+      : way_(from.at.area.value(), to.at.area.value()),
+        allowed_(way_.allowed_miss(x_node_distance(from.at.boundary, to.at.boundary))),
+        ends_{End(from, way_), End(to, way_)},
+        steps_{ends_[0].step_to(to.at.parameter), ends_[1].step_to(from.at.parameter)} {}
+
+  [[nodiscard]] bool is_straight_in_own_area() const {
+    return std::ranges::all_of(ends_, [this](const End& end) { return end.own_miss() <= allowed_; });
+  }
+
+  [[nodiscard]] std::vector<peer::LinkQuestion> questions(const Parties& parties, bool with_steps) const {
+    std::vector<peer::LinkQuestion> questions;
+    for (const Parties::Party& party : parties.others) {
+      peer::LinkQuestion& question = questions.emplace_back();
+      // To a power of two, since the conductor's own buses may give it.
+      question.set_distance(static_cast<float>(std::exp2(std::floor(std::log2(2 * allowed_)))));
+      for (const int end : {0, 1}) {
+        peer::LinkEnd& told = *question.add_ends();
+        *told.mutable_miss() = round_to(std::ilogb(allowed_) - miss_bits, part_of(ends_[end].miss, party.x_nodes));
+        if (with_steps) {
+          *told.mutable_step() = round_to(step_exponent, part_of(steps_[end], party.x_nodes));
+        }
+      }
+    }
+    return questions;
+  }
+
+  /// False if the misses that the areas were given still stand.
+  bool complete_misses(const Parties& parties, std::span<const peer::LinkAnswer> answers) {
+    bool has_moved = false;
+    for (int end = 0; end < 2 && !answers.empty(); ++end) {
+      std::vector<std::vector<double>> remainders;
+      for (std::size_t party = 0; party < answers.size(); ++party) {
+        remainders.push_back(restore(answers[party].ends(end).remainder(), 2 * parties.others[party].x_nodes.size()));
+      }
+      has_moved = !(ends_[end].complete_miss(remainders) < negligible_part * allowed_) || has_moved;
+    }
+    return has_moved;
+  }
+
+  [[nodiscard]] bool limits_allow_one_state(std::span<const peer::LinkAnswer> answers) const {
+    const Position& from = ends_[0].point.at;
+    const Position& to = ends_[1].point.at;
+    const auto own = responses_of(from.area.value(), to.area.value(), from.own_part(steps_[0]), to.own_part(steps_[1]));
+    return std::ranges::all_of(std::array{0, 1}, [&](int end) {
+      std::vector<peer::PlantResponse> others;
+      for (const peer::LinkAnswer& answer : answers) {
+        others.push_back(answer.ends(end).plants());
+      }
+      return solver::limits_allow_one_state(ends_[end].point, own[end], others);
+    });
+  }
+
+ private:
+  Way way_;
+  double allowed_;
+  std::array<End, 2> ends_;
+  std::array<std::vector<double>, 2> steps_;
+};
+
+bool is_straight(std::span<const peer::LinkAnswer> answers) {
+  return std::ranges::none_of(answers, &peer::LinkAnswer::bends);
+}
+
+}  // namespace
+
+Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint to) {
+  if (from->sign != to->sign) {
+    co_return false;
+  }
+  Link link(*from.point, *to.point);
+  if (!link.is_straight_in_own_area()) {
+    co_return false;
+  }
+  const Parties& parties = *coordinator.parties();
+  const auto answers = co_await coordinator.ask_about_link(from, to, link.questions(parties, true));
+  if (!answers) {
+    co_return false;
+  }
+  const bool has_moved = link.complete_misses(parties, *answers);
+  if (!link.is_straight_in_own_area() || !link.limits_allow_one_state(*answers)) {
+    co_return false;
+  }
+  if (!has_moved && is_straight(*answers)) {
+    co_return true;
+  }
+  const auto again = co_await coordinator.ask_about_link(from, to, link.questions(parties, false));
+  co_return again&& is_straight(*again);
+}
+
+peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const peer::LinkQuestion& question) {
+  require(question.ends_size() == 2, "a link has two ends");
+  const Way way(from, to);
+  peer::LinkAnswer answer;
+  const bool is_first = question.ends(0).has_step();
+  const std::size_t rows = 2 * from.ties().size() + 2;
+  for (const int end : {0, 1}) {
+    const ReducedArea bent = way.bent_at(end == 0 ? from : to);
+    const double miss = miss_of(bent, restore(question.ends(end).miss(), rows));
+    answer.set_bends(answer.bends() || !(miss <= way.allowed_miss(question.distance())));
+    peer::LinkResponse& told = *answer.add_ends();
+    if (is_first) {
+      *told.mutable_remainder() = round_to(remainder_exponent, bent.flows(ReducedArea::by_share));
+    }
+  }
+  if (is_first) {
+    auto responses =
+        responses_of(from, to, restore(question.ends(0).step(), rows), restore(question.ends(1).step(), rows));
+    for (const int end : {0, 1}) {
+      *answer.mutable_ends(end)->mutable_plants() = std::move(responses[end]);
+    }
+  }
+  return answer;
+}
+
+double own_bend_between(const Linearisation& from, const Linearisation& to) {
+  const Way way(from.at.area.value(), to.at.area.value());
+  return End(to, way).own_miss() / way.allowed_miss(x_node_distance(from.at.boundary, to.at.boundary));
+}
+
+}  // namespace tieline::solver

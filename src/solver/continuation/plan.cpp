@@ -1,0 +1,137 @@
+#include "solver/continuation/plan.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "solver/continuation/closing_check.hpp"
+#include "solver/continuation/link.hpp"
+#include "solver/continuation/method.hpp"
+#include "solver/continuation/tracer.hpp"
+
+namespace tieline::solver {
+namespace {
+
+/// A step is aimed at the first part of the miss that a link allows, and taken again above the second.
+constexpr double aimed_bend = 0.6;
+constexpr double largest_bend = 0.9;
+constexpr double first_reach_pu = 0.06;
+/// A step that had to be cut to this part of its reach is creeping toward limits that do not settle.
+constexpr double least_part_of_reach = 0.125;
+constexpr int most_legs = 32;
+/// Short of its goal by less than this share, a plan has as good as reached it.
+constexpr double negligible_share = 0.005;
+/// A waypoint is given up after so many corrections in all, or that have not halved its distance from the curve.
+constexpr int most_corrections = 16;
+constexpr int most_idle_corrections = 4;
+
+Course course_to(const Linearisation& from, double until, double reach = continuation::longest_step) {
+  return {.sign = from.sign,
+          .until = until,
+          .longest_step = reach,
+          .refactor_distance = continuation::conductor_refactor_distance};
+}
+
+/// The part of the step from `before` that the next one would take back.
+double reversal_at(const Linearisation& before, const Linearisation& here) {
+  std::vector<double> last(here.at.boundary.size() - 2);
+  std::transform(here.at.boundary.begin(), here.at.boundary.end() - 2, before.at.boundary.begin(), last.begin(),
+                 std::minus{});
+  return -std::transform_reduce(last.begin(), last.end(), here.corrector.boundary.begin(), 0.0) /
+         std::transform_reduce(last.begin(), last.end(), last.begin(), 0.0);
+}
+
+}  // namespace
+
+Plan plan_curve(CurvePoint from, double until, double widest_share) {
+  Plan plan;
+  double reach = first_reach_pu;
+  for (int legs = 0; legs < most_legs && reach > continuation::shortest_radius; ++legs) {
+    const CurvePoint here = plan.waypoints.empty() ? from : plan.waypoints.back();
+    if (here->at.parameter >= until - (plan.meets_turn ? negligible_share : 0)) {
+      return plan;
+    }
+    if (x_node_distance(from->at.boundary, here->at.boundary) > continuation::longest_step) {
+      break;
+    }
+    const bool is_last_leg = until - here->at.parameter < 1.25 * widest_share;
+    Course course = course_to(*here, is_last_leg ? until : here->at.parameter + widest_share, reach);
+    course.ends_after_one_step = true;
+    const Leg leg = trace(here, course);
+    if (leg.end == Leg::nose) {
+      plan.meets_turn = true;
+      until = std::min(until, bracket_between(*leg.last, *leg.beyond).lower) - continuation::last_state_clearance;
+      std::erase_if(plan.waypoints,
+                    [&](const CurvePoint& each) { return each->at.parameter > until + negligible_share; });
+      continue;
+    }
+    const double moved = leg.end == Leg::arrived ? std::min(reach, distance_between(here->at, leg.last->at)) : 0;
+    if (leg.end != Leg::arrived || (leg.last->at.parameter < course.until && moved < least_part_of_reach * reach)) {
+      plan.is_lost = true;
+      break;
+    }
+    const double bend = own_bend_between(*here, *leg.last);
+    const double fitting = moved * std::clamp(std::sqrt(aimed_bend / bend), 0.25, 2.0);
+    if (bend < largest_bend) {
+      plan.waypoints.push_back(leg.last);
+      reach = std::min(continuation::longest_step, bend < aimed_bend ? std::max(fitting, reach) : fitting);
+    } else {
+      reach = std::min(fitting, aimed_bend * moved);
+    }
+  }
+  plan.meets_turn = false;
+  return plan;
+}
+
+// Limits and headroom in other areas bend the equations where no equivalent shows it, and Newton's method can leap back
+// and forth. So first the areas stop such leaps at the setpoint. If they go on, the step is bisected.
+Task<CheckedPoint> reach_waypoint(Coordinator& coordinator, CurvePoint waypoint, bool is_last) {
+  const Course course = course_to(*waypoint, waypoint->at.parameter);
+  const auto is_reached = [&](const CheckedPoint& point) {
+    return course.until == 1 ? outage_tolerance.is_met_at(point) : (is_last ? holds(point) : is_on_curve(point));
+  };
+  double nearest = continuation::longest_step;
+  CurvePoint before;
+  for (int corrections = 0, idle = 0, reversals = 0; corrections < most_corrections && idle < most_idle_corrections;
+       ++corrections) {
+    CheckedPoint here;
+    if (is_last) {
+      here = co_await coordinator.check_before_nose(waypoint);
+    } else {
+      here = co_await coordinator.check(waypoint->at);
+    }
+    if (!here || here->sign != course.sign || !(here->distance < continuation::longest_step)) {
+      break;
+    }
+    if (is_reached(here)) {
+      co_return here;
+    }
+    idle = here->distance < nearest / 2 ? 0 : idle + 1;
+    nearest = std::min(nearest, here->distance);
+    const double back = before ? reversal_at(*before, *here.point) : 0;
+    before = here.point;
+    reversals += back > 0.5 ? 1 : 0;
+    if (reversals > 0 || corrections >= continuation::free_switching_exchanges) {
+      coordinator.stop_at_set_points();
+    }
+    if (Position between = here->after(0, std::max(0.5 / back, 0.25));
+        back > 0.5 && reversals > 1 && evaluate(between)) {
+      waypoint = std::make_shared<const Linearisation>(std::move(between));
+    } else if (const Leg leg = trace(here.point, course); leg.end == Leg::arrived) {
+      waypoint = leg.last;
+    } else {
+      break;
+    }
+  }
+  co_return CheckedPoint{};
+}
+
+Task<CheckedPoint> reach_halfway(Coordinator& coordinator, CheckedPoint from, double until) {
+  const Leg leg = trace(from.point, course_to(*from.point, std::midpoint(from->at.parameter, until)));
+  if (leg.end != Leg::arrived) {
+    co_return CheckedPoint{};
+  }
+  co_return co_await reach_waypoint(coordinator, leg.last);
+}
+
+}  // namespace tieline::solver

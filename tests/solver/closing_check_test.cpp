@@ -1,0 +1,285 @@
+// Each condition of the closing check, against a proposal that meets all the others. tests/planted takes them away.
+
+#include "solver/continuation/link.hpp"
+#include "solver/load_ramp.hpp"
+#include "solver/small_grids.hpp"
+
+namespace tieline::solver::testing {
+namespace {
+
+/// A plant at bus 1, a short line to bus 2, and from there 0.1 pu to a load. The nose is at 500 MW.
+SmallGrid feeder(double load_mw, const std::vector<int>& areas = {1, 1, 1}) {
+  SmallGrid grid(3);
+  grid.set_areas(areas);
+  grid.unit(1, load_mw);
+  grid.load(3, load_mw, 0);
+  grid.line(1, 2, 1e-4);
+  grid.line(2, 3, 0.1 - 1e-4);
+  return grid;
+}
+
+const std::vector<std::vector<int>> cuts{{1, 1, 1}, {1, 2, 2}, {2, 1, 1}};
+
+bool links(LoadRamp& ramp, const CheckedPoint& from, const CheckedPoint& to) {
+  return ramp.run([&](Coordinator& each) { return are_linked(each, from, to); });
+}
+
+bool links_either_way(LoadRamp& ramp, double from, double to) {
+  const CheckedPoint one = ramp.state_at(from);
+  const CheckedPoint other = ramp.state_at(to);
+  return links(ramp, one, other) || links(ramp, other, one);
+}
+
+TEST(ALink, JoinsStatesThatLieClose) {
+  for (const auto& areas : cuts) {
+    LoadRamp ramp(feeder(1000, areas));
+    EXPECT_TRUE(links(ramp, ramp.start, ramp.state_at(0.1)));
+    EXPECT_TRUE(links(ramp, ramp.state_at(0.48), ramp.state_at(0.485)));
+  }
+}
+
+TEST(ALink, MissesByAHundredthOfAPuAtMost) {
+  for (const auto& areas : cuts) {
+    LoadRamp ramp(feeder(1000, areas));
+    EXPECT_FALSE(links_either_way(ramp, 0.01, 0.22));
+  }
+}
+
+TEST(ALink, MissesByHalfItsLengthAtMost) {
+  for (const auto& areas : cuts) {
+    LoadRamp ramp(feeder(1000, areas));
+    EXPECT_FALSE(links_either_way(ramp, 0.4999, 0.49999));
+  }
+}
+
+// The second unit's line is past the angle at which it delivers most. So the curve turns where the first reaches PMAX.
+TEST(ALink, HasOneSignAtBothEnds) {
+  SmallGrid grid(2);
+  grid.set_areas({1, 1});
+  grid.unit(1, 0, 100);
+  grid.unit(2, 100, 110).pmax_mw = 200;
+  grid.load(1, 100, 0);
+  grid.line(1, 2, 0.01).r_pu = 0.2;
+  LoadRamp ramp(grid);
+  const CurveEnd turn = ramp.stretch_to(1).end;
+  ASSERT_TRUE(turn.beyond);
+  const double share = turn.share() - 1e-3;
+  const CheckedPoint before = ramp.state_at(share - 1e-3);
+  const CheckedPoint beyond = ramp.solved(turn.beyond, share);
+  ASSERT_NE(beyond->sign, before->sign);
+  EXPECT_TRUE(links(ramp, before, ramp.state_at(share)));
+  EXPECT_FALSE(links(ramp, before, beyond));
+}
+
+/// Behind a series capacitor, a plant starts at QMAX. Its voltage rises to the setpoint, where the curve turns back
+/// until the plant is at QMIN, and then goes on.
+SmallGrid switchback(const std::vector<int>& areas) {
+  SmallGrid grid = feeder(0, areas);
+  grid.generators[0].pg_mw = grid.bus(1).pd_mw = 10;
+  grid.branches[1].circuit.x_pu = -0.05;
+  grid::Generator& plant = grid.unit(3, 0);
+  plant.qmax_mvar = 2;
+  plant.qmin_mvar = -2;
+  plant.vg_pu = 1.005;
+  grid.bus(3).qd_mvar = 30;
+  return grid;
+}
+
+void start_bus_3_at_q_max(const grid::Grid& grid, State& state) {
+  for (std::size_t bus = 0; bus < grid.buses.size(); ++bus) {
+    state.modes[bus] = grid.buses[bus].number == 3 ? Mode::at_q_max : state.modes[bus];
+  }
+}
+
+CheckedPoint root_past_switchback(LoadRamp& ramp) {
+  const CurveEnd turn = ramp.stretch_to(1).end;
+  EXPECT_TRUE(turn.beyond);
+  const Stretch round = ramp.run([&](Coordinator& each) { return follow_round_turn(each, turn, outage_tolerance, 1); });
+  EXPECT_TRUE(round.has_arrived);
+  return round.end.last;
+}
+
+TEST(ALink, PassesNoLimitsThatAllowSeveralStates) {
+  for (const auto& areas : cuts) {
+    LoadRamp ramp(switchback(areas), start_bus_3_at_q_max);
+    const CheckedPoint root = root_past_switchback(ramp);
+    ASSERT_EQ(root->sign, ramp.start->sign);
+    EXPECT_FALSE(links(ramp, ramp.start, root));
+  }
+}
+
+/// Never finds a state, so that no link is halved.
+Task<CheckedPoint> find_none(Coordinator& /*coordinator*/, CheckedPoint /*from*/, double /*until*/) {
+  co_return CheckedPoint{};
+}
+
+bool offer(LoadRamp& ramp, ClosingCheck& check, const std::vector<CheckedPoint>& states) {
+  return ramp.run([&](Coordinator& each) { return check.chain().extend(each, states, find_none, 0); });
+}
+
+CurveEnd follow(LoadRamp& ramp, ClosingCheck& check) {
+  return ramp.run([&](Coordinator& each) { return follow_outage_curve(each, check.chain(), true); });
+}
+
+Verdict decide(LoadRamp& ramp, ClosingCheck& check, const CurveEnd& end, const CheckedPoint& root = {}) {
+  const Candidate other = root ? candidate_at_root(root) : Candidate{};
+  return ramp.run([&](Coordinator& each) { return check.decide(each, end, other); });
+}
+
+TEST(AChain, TakesOnlyStatesOnTheCurve) {
+  LoadRamp ramp(feeder(100));
+  ClosingCheck check(ramp.start);
+  EXPECT_FALSE(offer(ramp, check, {ramp.step(ramp.start, 0.5, {})})) << "the voltages have not moved";
+  EXPECT_TRUE(offer(ramp, check, {ramp.state_at(0.5)}));
+}
+
+TEST(AChain, EndsBeforeTheFirstLinkThatFails) {
+  LoadRamp ramp(feeder(1000));
+  ClosingCheck check(ramp.start);
+  EXPECT_FALSE(offer(ramp, check, {ramp.state_at(0.1), ramp.state_at(0.48), ramp.state_at(0.485)}));
+  EXPECT_EQ(check.chain().share(), 0.1);
+}
+
+TEST(TheClosingCheck, CallsARootConnectedOnlyAtTheEndOfAChain) {
+  for (const auto& areas : cuts) {
+    LoadRamp ramp(feeder(400, areas));
+    ClosingCheck chained(ramp.start);
+    const CurveEnd end = follow(ramp, chained);
+    EXPECT_TRUE(decide(ramp, chained, end).is_connected());
+    ClosingCheck bare(ramp.start);
+    const Verdict verdict = decide(ramp, bare, end, end.last);
+    EXPECT_EQ(verdict.reason(), peer::REASON_NONE);
+    EXPECT_FALSE(verdict.is_connected());
+  }
+}
+
+TEST(TheClosingCheck, TakesNoPointForARootThatIsNone) {
+  LoadRamp ramp(feeder(400));
+  ClosingCheck check(ramp.start);
+  const CheckedPoint unsolved = ramp.step(ramp.state_at(0.9), 1, {});
+  EXPECT_EQ(decide(ramp, check, {unsolved}, unsolved).reason(), peer::REASON_UNDETERMINED);
+}
+
+/// The load's bus starts near the lower root of 480 MW, which is at 0.6 pu.
+void start_low(const grid::Grid& /*grid*/, State& state) {
+  state.vm[2] = 0.55;
+  state.va[2] = -0.98;
+}
+
+TEST(TheClosingCheck, PublishesNoRootOfTheLowerBranch) {
+  LoadRamp ramp(feeder(480), start_low);
+  ClosingCheck chained(ramp.start);
+  const CurveEnd end = follow(ramp, chained);
+  ASSERT_EQ(chained.chain().share(), 1);
+  ASSERT_NEAR(end.last->at.area->state().vm[2], 0.6, 1e-3);
+  EXPECT_EQ(decide(ramp, chained, end).reason(), peer::REASON_UNDETERMINED);
+  ClosingCheck bare(ramp.start);
+  EXPECT_EQ(decide(ramp, bare, end, end.last).reason(), peer::REASON_UNDETERMINED);
+}
+
+TEST(TheClosingCheck, PublishesARootThatIsNotOrdinaryOnlyIfItIsConnected) {
+  SmallGrid grid = feeder(10);
+  grid.bus(3).qd_mvar = -1000;
+  LoadRamp ramp(grid);
+  ClosingCheck chained(ramp.start);
+  const CurveEnd end = follow(ramp, chained);
+  ASSERT_GT(end.last->at.area->state().vm[2], continuation::highest_plausible_vm_pu);
+  EXPECT_TRUE(decide(ramp, chained, end).is_connected());
+  ClosingCheck bare(ramp.start);
+  EXPECT_EQ(decide(ramp, bare, end, end.last).reason(), peer::REASON_UNDETERMINED);
+}
+
+/// The unit makes nothing of itself, so the slack reaches its PMAX at that load.
+SmallGrid short_of_headroom(double load_mw, double pmax_mw) {
+  SmallGrid grid = feeder(load_mw);
+  grid.generators[0].pg_mw = 0;
+  grid.generators[0].pmax_mw = pmax_mw;
+  return grid;
+}
+
+TEST(TheClosingCheck, CallsARootWithoutHeadroomAShortfall) {
+  LoadRamp ramp(short_of_headroom(400, 300));
+  ClosingCheck chained(ramp.start);
+  const CurveEnd end = follow(ramp, chained);
+  EXPECT_EQ(decide(ramp, chained, end).reason(), peer::REASON_SHORTFALL);
+  ClosingCheck bare(ramp.start);
+  EXPECT_EQ(decide(ramp, bare, end, end.last).reason(), peer::REASON_SHORTFALL);
+}
+
+TEST(TheClosingCheck, GivesNoMarginPastTheHeadroom) {
+  LoadRamp ramp(short_of_headroom(1000, 300));
+  ClosingCheck check(ramp.start);
+  const CurveEnd end = follow(ramp, check);
+  ASSERT_TRUE(end.beyond);
+  EXPECT_EQ(decide(ramp, check, end).reason(), peer::REASON_SHORTFALL);
+}
+
+class ACollapse : public ::testing::Test {
+ protected:
+  peer::Reason reason_at(const CurveEnd& turn) { return decide(ramp_, check_, turn).reason(); }
+
+  LoadRamp ramp_{feeder(1000)};
+  ClosingCheck check_{ramp_.start};
+  CurveEnd turn_ = follow(ramp_, check_);
+};
+
+TEST_F(ACollapse, HasAChainAndATurn) {
+  const Verdict verdict = decide(ramp_, check_, turn_);
+  EXPECT_EQ(verdict.reason(), peer::REASON_COLLAPSE);
+  EXPECT_NEAR(verdict.margin(), 0.5, 1e-3);
+}
+
+TEST_F(ACollapse, NeedsAChainThatEndsNearTheTurn) {
+  check_.chain().cut_at(0.44);
+  EXPECT_EQ(reason_at(turn_), peer::REASON_UNDETERMINED);
+}
+
+TEST_F(ACollapse, NeedsAPointOfTheOtherSign) {
+  EXPECT_EQ(reason_at({turn_.last}), peer::REASON_UNDETERMINED);
+  EXPECT_EQ(reason_at({turn_.last, turn_.last}), peer::REASON_UNDETERMINED);
+  EXPECT_EQ(reason_at({.last = turn_.last, .has_no_voltage_left = true}), peer::REASON_UNDETERMINED);
+}
+
+// Nearly every state has a twin on the lower branch.
+TEST_F(ACollapse, NeedsBothSidesOfTheTurnCloseTogether) {
+  const CheckedPoint last = check_.chain().end();
+  const Stretch down =
+      ramp_.run([&](Coordinator& each) { return follow_round_turn(each, turn_, outage_tolerance, 1); });
+  const CheckedPoint twin = ramp_.solved(down.end.last, last->at.parameter + 1e-3);
+  ASSERT_NE(twin->sign, last->sign);
+  EXPECT_EQ(reason_at({ramp_.state_at(last->at.parameter + 1e-3), twin}), peer::REASON_UNDETERMINED);
+}
+
+TEST_F(ACollapse, NeedsATurnThatLiesOnTheCurve) {
+  LoadRamp ramp(switchback({1, 1, 1}), start_bus_3_at_q_max);
+  ClosingCheck check(ramp.start);
+  const CurveEnd turn = follow(ramp, check);
+  ASSERT_EQ(decide(ramp, check, turn).reason(), peer::REASON_COLLAPSE);
+  // The plant holds its voltage, but where that is far from the setpoint.
+  peer::NewtonStep release;
+  release.set_releases(true);
+  const CheckedPoint last = ramp.state_at(check.chain().share() - 0.1);
+  ClosingCheck sooner(ramp.start);
+  ASSERT_TRUE(offer(ramp, sooner, {last}));
+  const CheckedPoint held = ramp.step(last, last->at.parameter, release);
+  ASSERT_NE(held->sign, last->sign);
+  EXPECT_EQ(decide(ramp, sooner, {ramp.state_at(last->at.parameter + 1e-3), held}).reason(), peer::REASON_UNDETERMINED);
+}
+
+TEST_F(ACollapse, IsNotShownByATurnAtTheWholeOutage) {
+  LoadRamp ramp(feeder(500.02));
+  ClosingCheck check(ramp.start);
+  const CurveEnd turn = follow(ramp, check);
+  ASSERT_TRUE(turn.beyond);
+  EXPECT_EQ(decide(ramp, check, turn).reason(), peer::REASON_UNDETERMINED);
+}
+
+TEST_F(ACollapse, IsUndeterminedOnceASearchHasBeenCutShort) {
+  const auto haste = std::make_shared<std::atomic<Haste>>(Haste::ends_hard_outages);
+  ramp_.coordinator().heed(haste, Haste::ends_hard_outages, Haste::ends_searches);
+  ASSERT_FALSE(ramp_.coordinator().has_budget());
+  EXPECT_EQ(reason_at(turn_), peer::REASON_UNDETERMINED);
+}
+
+}  // namespace
+}  // namespace tieline::solver::testing
