@@ -173,9 +173,8 @@ def expectation(given: argparse.Namespace, file: Path) -> Any:
 def try_file(given: argparse.Namespace, file: Path, scratch: Path) -> Iterator[str]:
     """The cells of its row."""
     program, study = Program(given.tieline.resolve()), scratch / "study"
-    held = program.run("import", file, study).returncode != 0
-    if held:
-        program.succeed("import", file, study, "--hold-controls")
+    held = "--hold-controls" in program.run("import", file, scratch / "plain").stderr
+    program.succeed("import", file, study, *["--hold-controls"] * held)
     yield "held" if held else "none"
     expected = expectation(given, file)
     if not expected or not expected["base"]:

@@ -7,6 +7,7 @@ import pandas as pd
 
 from tieline.importer.graph import components, joined_by
 from tieline.importer.model import NONE, Model
+from tieline.importer.refusal import BadInput
 
 TRACED = " to breakers"
 KINDS = {"branch": "branch", "gen": "generator", "dc_terminal": "dcline", "switch": "switch", "bus": "busbar"}
@@ -32,6 +33,8 @@ def single_outages(model: Model) -> dict[str, pd.DataFrame]:
 
 def default_list(model: Model) -> str:
     parts = [rows for rows in (*single_outages(model).values(), traced_outages(model)) if len(rows)]
+    if not parts:
+        raise BadInput("the network has neither branches nor units")
     return list_text(pd.concat(parts, ignore_index=True).drop_duplicates())
 
 

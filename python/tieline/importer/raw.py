@@ -97,7 +97,7 @@ class Raw:
         if number_in(heading, 0) != 0:
             raise BadInput("it only changes another case (IC is 1); save the whole case")
         data, *closed = re.split(r"^[ \t]*[Qq][ \t]*(?:/.*)?$", rest, maxsplit=1, flags=re.M)
-        parts = [[line for line in part.split("\n") if line.strip()] for part in TERMINATOR.split(data)]
+        parts = [[line for line in part.split("\n") if line.lstrip()[:1] not in ("", "/")] for part in TERMINATOR.split(data)]
         if revision >= 34 and parts[0] and parts[0][0].lstrip()[0].isdigit():
             parts.insert(0, [])
         names = [name for name, since in SECTIONS.items() if since <= revision]

@@ -22,6 +22,7 @@ def complete_buses(raw: Raw, model: Model) -> None:
         [str(int(number_in(record, 0))) for record in records],
         list(columns),
     )
+    refuse("bus numbers that are used twice", stated.index[stated.index.duplicated()])
     # A node goes by the first bus of its voltage level.
     own = buses.name.str.extract(r"^B(\d+)$")[0]
     level = model["voltage_level"].name.str.extract(r"(\d+)")[0].to_numpy()[buses.voltage_level]

@@ -89,7 +89,7 @@ class Nodes:
         for (kind, side), buses in self._at.items():
             table = self._equipment[kind]
             for column, part in zip(columns, (table.index, table[f"bus{side}_id"], buses), strict=True):
-                column.append(np.asarray(part))
+                column.append(np.asarray(part, int if part is buses else object))
         return pd.DataFrame(dict(zip(("element", "merged", "bus"), map(np.concatenate, columns), strict=True)))
 
     def _add_levels(self, network: Network) -> None:
