@@ -7,6 +7,7 @@ import json
 import os
 import resource
 import statistics
+import subprocess
 import sys
 import tempfile
 import time
@@ -32,6 +33,8 @@ TENFOLD = "--areas", 2, "--buses", 104_000, "--ties", 690, "--contingencies", 4_
 """Its larger center has ten times the buses of Tidewater's largest, and ten times an average one's ties."""
 
 QUICK_MS = 10
+
+WRITE_RAW = "import sys, powerio; powerio.emit(powerio.parse(sys.argv[1]), 'psse', sys.argv[2])"
 
 TURNS = 1, 2, 3
 """Each step runs once per turn. Turn N reads solution N, so that a replica has the answer in none of its caches."""
@@ -63,7 +66,7 @@ class Tour:
     """One study, from `synth` to `down`. The steps are generated lazily, since each builds on those before it."""
 
     def __init__(self, program: Program, scratch: Path, sizes: Sequence[object], ports: Sequence[object]) -> None:
-        self.run = program.succeed
+        self.run, self.importers_python = program.succeed, program.importers_python
         self.scratch, self.sizes, self.options = scratch, sizes, ("--deadline", 300, *ports)
         self.federation = Federation(program, scratch / "federation-1")
         self.center = scratch
@@ -115,6 +118,10 @@ class Tour:
         self.center = max(self.federation.folder.glob("centers/*"), key=lambda each: (each / "model.m").stat().st_size)
         print(self.run("check", self.center).splitlines()[0].rpartition("/centers/")[2], file=sys.stderr)
         yield Step("check", lambda _: self.run("check", self.center))
+        raw, imported = self.scratch / "own.raw", self.scratch / "imported"
+        subprocess.run([self.importers_python, "-c", WRITE_RAW, self.center / "model.m", raw], check=True)
+        yield Step("import, from RAW", lambda turn: self.run("import", raw, f"{imported}-{turn}"))
+        yield Step("convert", lambda turn: self.run("convert", f"{imported}-1/case.csv", f"{imported}-{turn}.m"))
 
     def joining(self) -> Iterator[Step]:
         """The new center never starts, so its addresses are never used."""

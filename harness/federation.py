@@ -24,6 +24,11 @@ from harness.replica import PATIENCE_S, Refused, Replica, at_once, wait_until
 class Program:
     path: Path
 
+    @property
+    def importers_python(self) -> Path:
+        """It has PowSyBl, PowerIO and pandapower, after `make importer`."""
+        return self.path.resolve().parents[1] / "lib/tieline/importer/python"
+
     def run(self, *words: object) -> subprocess.CompletedProcess[str]:
         command = [str(word) for word in (self.path, *words)]
         return subprocess.run(command, capture_output=True, text=True, timeout=3 * PATIENCE_S, check=False)

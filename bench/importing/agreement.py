@@ -162,7 +162,7 @@ pathlib.Path(sys.argv[2]).write_text(text)"""
 def expectation(given: argparse.Namespace, file: Path) -> Any:
     saved = given.out / f"{file.name}.json"
     if not saved.exists():
-        python = given.tieline.resolve().parents[1] / "lib/tieline/importer/python"
+        python = Program(given.tieline).importers_python
         if given.restate_raw and file.suffix.lower() == ".raw":
             subprocess.run([python, "-c", RESTATE, file, given.out / file.name], check=True)
             file = given.out / file.name

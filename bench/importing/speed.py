@@ -74,7 +74,7 @@ def _time_format(program: Program, form: str, cycles: int, scratch: Path) -> dic
 
 def measure(given: argparse.Namespace, scratch: Path) -> Figures:
     program = Program(given.tieline.resolve())
-    python = program.path.parents[1] / "lib/tieline/importer/python"
+    python = program.importers_python
     subprocess.run(
         [python, Path(__file__).with_name("write_exports.py"), given.case, scratch, str(given.cycles)], check=True
     )

@@ -18,7 +18,7 @@ from harness.federation import now, split
 from harness.replica import PATIENCE_S, wait_until
 
 COMMANDS = ["synth", "split", "check", "node", "up", "down", "replay", "demo", "submit", "status", "show", "watch"]
-COMMANDS += ["export", "verify", "backup", "restore", "init", "card", "place", "renew", "federate", "approve"]
+COMMANDS += ["import", "export", "verify", "backup", "restore", "init", "card", "place", "renew", "federate", "approve"]
 SMALL = ["--areas", "2", "--buses", "120", "--ties", "5", "--contingencies", "20", "--snapshots", "2"]
 BAD_INPUT, NOT_PUBLISHED = 2, 3
 

@@ -14,7 +14,7 @@ from harness.replica import PATIENCE_S
 
 
 def write_networks(program, folder):
-    python = program.path.resolve().parents[1] / "lib/tieline/importer/python"
+    python = program.importers_python
     assert python.exists(), "run: make importer"
     subprocess.run([python, Path(__file__).with_name("write_networks.py"), folder], check=True, timeout=PATIENCE_S)
     return folder

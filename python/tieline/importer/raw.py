@@ -6,6 +6,7 @@ Revision 34 is rewritten by PowerIO. Revision 36 loses what it has more than 35.
 from __future__ import annotations
 
 import io
+import json
 import re
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -47,6 +48,8 @@ SECTIONS = {
 
 TERMINATOR = re.compile(r"^[ \t]*0[ \t,]*(?:/.*)?$", re.M)
 FIELD = re.compile(r"""\s*('[^']*'|"[^"]*"|[^\s,/]+|(?=,))\s*,?|(/.*)""")
+UNIT_LIMITS = {4: "9999", 5: "-9999", 16: "9999", 17: "-9999"}
+"""By field of revision 34, the defaults of QT, QB, PT and PB. PowerIO would take 0."""
 Record = list[str]
 
 
@@ -65,6 +68,15 @@ def title_of(record: Record, count: int) -> str:
     return "-".join(value.strip("'\" ") for value in record[:count])
 
 
+def from_rawx(text: str) -> str:
+    units = json.loads(text).get("network", {}).get("generator", {})
+    for unit in units.get("data", []):
+        stated = dict(zip(map(str.lower, units["fields"]), unit, strict=False))
+        if any(stated.get(limit) is None for limit in ("qt", "qb", "pt", "pb")):
+            raise BadInput(f"a unit at bus {stated.get('ibus')} lacks QT, QB, PT or PB")
+    return str(powerio.emit(powerio.parse(io.StringIO(text), format="psse-rawx"), "psse35").text)
+
+
 @dataclass
 class Raw:
     heading: Record
@@ -79,7 +91,7 @@ class Raw:
         raw = cls._split(text)
         raw._refuse_what_is_not_modelled()
         if raw.revision == 34:
-            raw = cls._through_powerio(text)
+            raw = raw._through_powerio()
         if raw.revision == 36:
             raw._reduce_to_35()
         raw._restate_loads()
@@ -97,7 +109,9 @@ class Raw:
         if number_in(heading, 0) != 0:
             raise BadInput("it only changes another case (IC is 1); save the whole case")
         data, *closed = re.split(r"^[ \t]*[Qq][ \t]*(?:/.*)?$", rest, maxsplit=1, flags=re.M)
-        parts = [[line for line in part.split("\n") if line.lstrip()[:1] not in ("", "/")] for part in TERMINATOR.split(data)]
+        parts = [
+            [line for line in part.split("\n") if line.lstrip()[:1] not in ("", "/")] for part in TERMINATOR.split(data)
+        ]
         if revision >= 34 and parts[0] and parts[0][0].lstrip()[0].isdigit():
             parts.insert(0, [])
         names = [name for name, since in SECTIONS.items() if since <= revision]
@@ -107,11 +121,15 @@ class Raw:
         sections |= dict(zip(names, parts, strict=False)) | {"system": []}
         return cls(heading, revision, sections, parts[len(names) : -1], [])
 
-    @classmethod
-    def _through_powerio(cls, text: str) -> Raw:
-        written = powerio.emit(powerio.parse(io.StringIO(text), format="psse"), "psse35")
-        raw = cls._split(written.text or "")
-        raw.remarks += [finding.message for finding in written.diagnostics]
+    def _through_powerio(self) -> Raw:
+        def with_limits(unit: Record) -> Record:
+            unit = unit + [""] * (max(UNIT_LIMITS) + 1 - len(unit))
+            return [value or UNIT_LIMITS.get(index, "") for index, value in enumerate(unit)]
+
+        self._edit("generator", with_limits)
+        written = powerio.emit(powerio.parse(io.StringIO(self.text()), format="psse"), "psse35")
+        raw = self._split(written.text or "")
+        raw.remarks = self.remarks + [finding.message for finding in written.diagnostics]
         return raw
 
     def records(self, section: str) -> list[Record]:

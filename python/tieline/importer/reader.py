@@ -17,7 +17,7 @@ from tieline.importer.options import Options
 from tieline.importer.own_area import keep_area
 from tieline.importer.powsybl.conversion import Loaded, convert, export_details
 from tieline.importer.powsybl.details import Details
-from tieline.importer.raw import Raw
+from tieline.importer.raw import Raw, from_rawx
 from tieline.importer.raw_extras import add_outage_ratings, complete_buses
 from tieline.importer.refusal import BadInput
 
@@ -88,7 +88,7 @@ class Reader:
         if start.startswith("##C"):
             return self._read_ucte(content)
         if start.startswith("{") and '"caseid"' in start:
-            return self._read_raw(powerio.emit(powerio.parse(content, format="psse-rawx"), "psse35").text or "")
+            return self._read_raw(from_rawx(_text(content)))
         if re.match(r"(@!.*\n\s*)*[01]\s*[,\s]\s*[\d.,]", start):
             return self._read_raw(_text(content))
         raise BadInput(f"it is not {FORMATS}" if content else "it is empty")
