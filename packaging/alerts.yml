@@ -54,6 +54,10 @@ groups:
         expr: max(tieline_lost_solutions) > (max(max_over_time(tieline_lost_solutions[1d] offset 1h)) or vector(0))
         labels: {severity: critical}
         annotations: {summary: "This center has lost its part of {{ $value }} solutions. `tieline status` says which."}
+      - alert: TielineFilesLost
+        expr: max(tieline_lost_files) > (max(max_over_time(tieline_lost_files[1d] offset 1h)) or vector(0))
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} stored files are gone from every replica of this center."}
       - alert: TielineCertificateExpiring
         expr: tieline_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

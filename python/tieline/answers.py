@@ -118,7 +118,7 @@ class Solution:
     digest: str
     measured_at: datetime
     age_s: float
-    contingency_counts: dict[str, int]
+    contingency_counts: dict[str, int | None]
     smallest_margin: float | None
     """Among the collapses, if there are any."""
     areas: pd.DataFrame

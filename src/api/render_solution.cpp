@@ -87,7 +87,7 @@ void write_counts(JsonWriter& json, const peer::Assessment& assessment) {
   json.field("total", assessment.outages_size())
       .field("solved", count({.solved = true}))
       .field("no_solution", count({.solved = false}))
-      .field("unconnected", count({.connected = false}))
+      .field("unconnected", unconnected_count(assessment))
       .field("islanding", count({.islanding = true}))
       .field("overloading", count({.overloading = true}))
       .field("unstudied", std::ranges::count_if(assessment.outages(),

@@ -20,6 +20,15 @@ std::optional<bool> connected_of(const peer::OutageResult& outage) {
                                                                              : std::nullopt;
 }
 
+std::optional<std::ptrdiff_t> unconnected_count(const peer::Assessment& assessment) {
+  const auto is_untold = [](const peer::OutageResult& outage) {
+    return outage.no_solution() == peer::REASON_NONE && !outage.has_connected();
+  };
+  return std::ranges::any_of(assessment.outages(), is_untold)
+             ? std::nullopt
+             : std::optional(std::ranges::count(assessment.outages(), false, connected_of));
+}
+
 std::optional<float> smallest_margin(const peer::Assessment& assessment) {
   const auto gravest =
       std::min_element(assessment.outages().pointer_begin(), assessment.outages().pointer_end(), graver);
@@ -50,7 +59,7 @@ std::string render_verdict_metrics(const peer::Assessment& assessment) {
   }
   gauges("tieline_outages_unconnected", "Solved in the latest solution, but not on the curve from the base case.")
       .Add({})
-      .Set(static_cast<double>(std::ranges::count(assessment.outages(), false, connected_of)));
+      .Set(static_cast<double>(unconnected_count(assessment).value_or(0)));
   gauges("tieline_smallest_margin_ratio", "Of the latest solution's collapses; 1 if it has none.")
       .Add({})
       .Set(smallest_margin(assessment).value_or(1));

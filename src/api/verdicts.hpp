@@ -18,6 +18,7 @@ std::optional<float> margin_of(const peer::OutageResult& outage);
 
 /// Of a solved outage. Versions up to 0.6.0 did not store it.
 std::optional<bool> connected_of(const peer::OutageResult& outage);
+std::optional<std::ptrdiff_t> unconnected_count(const peer::Assessment& assessment);
 std::optional<float> smallest_margin(const peer::Assessment& assessment);
 std::ptrdiff_t count_with(peer::Reason reason, const peer::Assessment& assessment);
 

@@ -115,7 +115,9 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
   node.replica().subscribe({.superseded = [&] { node.runtime().after(parting, succeed); }});
   const auto metrics = [&](bool healthy) {
     node.metrics().ready.Set(healthy ? 1 : 0);
-    node.metrics().lost_solutions.Set(static_cast<double>(node.replica().vault().loss().solutions));
+    const store::Loss loss = node.replica().vault().loss();
+    node.metrics().lost_solutions.Set(static_cast<double>(loss.solutions));
+    node.metrics().lost_files.Set(static_cast<double>(loss.files));
     if (const auto disk = node.disk_outlook()) {
       node.metrics().record(*disk);
     }

@@ -102,7 +102,7 @@ void print_verdicts(const Json& solution) {
   if (const int searched = counts.at("undetermined").get<int>() - counts.at("unstudied").get<int>(); searched != 0) {
     fmt::print("  {} UNDETERMINED: the search found neither a solution nor a collapse\n", searched);
   }
-  if (counts.at("unconnected") != 0) {
+  if (counts.at("unconnected") > 0) {
     fmt::print("  {} solved, but NOT CONNECTED to the base case: other legal states may exist\n",
                text_of(counts.at("unconnected")));
   }

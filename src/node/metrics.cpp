@@ -38,6 +38,7 @@ Metrics::Metrics()
       ready(gauge(registry_, "ready", "1 while it has caught up, and a majority of its center answers.")),
       other_histories(gauge(registry_, "other_histories", "Replicas whose ledger contradicts this one's.")),
       lost_solutions(gauge(registry_, "lost_solutions", "Solutions of which this center has lost its part.")),
+      lost_files(gauge(registry_, "lost_files", "Stored files that this replica held, and now finds at no replica.")),
       certificate_expiry_s(gauge(registry_, "certificate_expiry_timestamp_seconds", "When the certificate expires.")),
       disk_free_bytes_(gauge(registry_, "disk_free_bytes", "Room left on the data folder's file system.")),
       disk_size_bytes_(gauge(registry_, "disk_size_bytes", "The size of that file system.")),

@@ -45,6 +45,7 @@ class Metrics {
   prometheus::Gauge& ready;
   prometheus::Gauge& other_histories;
   prometheus::Gauge& lost_solutions;
+  prometheus::Gauge& lost_files;
   prometheus::Gauge& certificate_expiry_s;
 
  private:

@@ -86,7 +86,8 @@ std::vector<std::string> Node::warnings() {
   for (const std::filesystem::path& file : misplaced_keys(config_)) {
     found.push_back(fmt::format("{} does not belong on this replica's machine; see tieline pack", file.string()));
   }
-  if (const store::Loss loss = replica_.vault().loss(); loss.solutions > 0) {
+  const store::Loss loss = replica_.vault().loss();
+  if (loss.solutions > 0) {
     const std::string which = loss.solutions == 1 ? fmt::format("solution {}", raw(loss.first))
                                                   : fmt::format("{} solutions, from {} to {}", loss.solutions,
                                                                 raw(loss.first), raw(loss.last));
@@ -94,6 +95,12 @@ std::vector<std::string> Node::warnings() {
         fmt::format("this center has lost its part of {}, at every replica. Calls for what is lost answer 503 unless a "
                     "backup or an archive brings it back",
                     which));
+  }
+  if (loss.files > 0) {
+    found.push_back(
+        fmt::format("this center has lost {} of its stored files, at every replica. Calls that need them answer 503 "
+                    "until they are put back from a backup",
+                    loss.files));
   }
   if (charter_file_.warning()) {
     found.push_back(*charter_file_.warning());

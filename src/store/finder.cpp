@@ -25,6 +25,7 @@ struct Finder::Search {
   bool is_coming = false;  ///< From the last sibling that was asked.
   bool can_wait = false;
   bool own_disk_awaited = true;
+  bool own_disk_lacks = false;
   bool overdue = false;         ///< The siblings were asked before this disk had answered.
   bool marked_expired = false;  ///< By a sibling.
   std::size_t unneeded_at = 0;  ///< How many siblings said so.
@@ -46,6 +47,8 @@ void Finder::find(const Digest& digest, Purpose purpose, Done done) {
       search->found = {{std::move(read.blob)}};
       search->finish();
     } else {
+      search->own_disk_lacks =
+          read.source == Disk::Read::Source::data_folder || read.source == Disk::Read::Source::archive;
       search->overdue ? ask_next(search) : ask_siblings(search, purpose);
     }
   });
@@ -125,6 +128,8 @@ void Finder::keep_refused(const Blob& blob) {
 void Finder::ask_next(const std::shared_ptr<Search>& search) {
   if (!search->done || search->unasked.empty()) {
     if (search->awaited.empty() && !search->own_disk_awaited) {
+      Found& found = search->found;
+      found.lost = search->own_disk_lacks && !found.expired && found.lacking.size() == context_.siblings.size();
       search->finish();
     }
     return;

@@ -30,10 +30,19 @@ void LostSolutions::review(std::span<const Witness::Solution> solutions, const T
   }
   // A solution that has lost its record is still read from its files, as from an archive that outlived the disks.
   disk_.look_for_blobs(std::move(seals), [this, unrecorded, done](const std::vector<Disk::Presence>& found) {
+    const auto judged = after_all(found.size(), [done](bool) { done(); });
     for (std::size_t place = 0; place < found.size(); ++place) {
-      list(unrecorded[place], found[place] != Disk::Presence::present);
+      const auto judge = [this, solution = unrecorded[place], judged](bool is_lost) {
+        list(solution, is_lost);
+        judged(true);
+      };
+      if (found[place] == Disk::Presence::present) {
+        judge(false);
+      } else {
+        finder_.find(unrecorded[place].seal, Finder::Purpose::upkeep,
+                     [judge](const Finder::Found& elsewhere) { judge(!elsewhere.blob); });
+      }
     }
-    done();
   });
 }
 

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "store/catalog.hpp"
+#include "store/finder.hpp"
 #include "store/vault.hpp"
 
 namespace tieline::store {
@@ -12,8 +13,8 @@ namespace tieline::store {
 /// Operators and readers are told of them. One leaves the list when a disk, a backup or an archive brings it back.
 class LostSolutions {
  public:
-  LostSolutions(const Context& context, Catalog& catalog, Shelf& shelf, Disk& disk)
-      : context_(context), catalog_(catalog), shelf_(shelf), disk_(disk) {}
+  LostSolutions(const Context& context, Catalog& catalog, Shelf& shelf, Disk& disk, Finder& finder)
+      : context_(context), catalog_(catalog), shelf_(shelf), disk_(disk), finder_(finder) {}
 
   /// Lists those of them that are lost, and no others.
   void review(std::span<const Witness::Solution> solutions, const Task& done);
@@ -31,6 +32,7 @@ class LostSolutions {
   Catalog& catalog_;
   Shelf& shelf_;
   Disk& disk_;
+  Finder& finder_;
   std::map<SnapshotId, Digest> seals_;
   bool reviewing_ = false;
 };

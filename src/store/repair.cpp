@@ -44,6 +44,7 @@ void Repair::copy_after(const std::string& key) {
   for (const Want& want : wants) {
     finder_.copy(want, [this, copied, was_held = want.record.empty()](bool met, const Finder::Found& found) {
       lost_ = lost_ || (mending_ && was_held && !met && found.lacking.size() < context_.siblings.size());
+      irreparable_so_far_ += was_held && !met && found.lost ? 1 : 0;
       refusals_in_a_row_ = found.refused ? refusals_in_a_row_ + 1 : 0;
       copied(met);
     });
@@ -52,6 +53,7 @@ void Repair::copy_after(const std::string& key) {
 
 void Repair::end_pass() {
   passing_ = false;
+  irreparable_ = std::exchange(irreparable_so_far_, 0);
   mending_ = false;
   if (!unmet_) {
     finder_.forget_refused();

@@ -18,6 +18,8 @@ class Repair {
   void note_loss() { lost_ = true; }
   /// Some of those have yet to be copied back, and a sibling may have them.
   [[nodiscard]] bool mending() const { return lost_ || mending_; }
+  /// How many of those the last pass found at no replica.
+  [[nodiscard]] std::uint64_t irreparable() const { return irreparable_; }
 
  private:
   void copy_after(const std::string& key);
@@ -30,6 +32,8 @@ class Repair {
   bool woken_ = false;  ///< Since this pass began.
   bool unmet_ = false;  ///< In this pass.
   std::size_t refusals_in_a_row_ = 0;
+  std::uint64_t irreparable_ = 0;
+  std::uint64_t irreparable_so_far_ = 0;  ///< In this pass.
   bool retry_set_ = false;
   bool lost_ = false;     ///< Since this pass began, or left over by it.
   bool mending_ = false;  ///< This pass began after a loss.

@@ -69,7 +69,7 @@ class ReplicatedVault final : public Vault {
         sweep_(context_, rows_, shelf_, disk),
         expiry_(context_, retention, rows_, catalog_, calls_),
         catch_up_(context_, {rows_, shelf_, catalog_, calls_, finder_, followers_}, [this] { become_healthy(); }),
-        lost_solutions_(context_, catalog_, shelf_, disk) {
+        lost_solutions_(context_, catalog_, shelf_, disk, finder_) {
     for (const std::uint32_t sibling : context_.siblings) {
       followers_.emplace_back(context_, sibling, rows_, catalog_, hosts_, calls_, [this] { catch_up_.advance(); });
     }
@@ -115,7 +115,11 @@ class ReplicatedVault final : public Vault {
     }
     return std::nullopt;
   }
-  [[nodiscard]] Loss loss() const override { return lost_solutions_.summary(); }
+  [[nodiscard]] Loss loss() const override {
+    Loss loss = lost_solutions_.summary();
+    loss.files = repair_.irreparable();
+    return loss;
+  }
   [[nodiscard]] bool has_lost(SnapshotId snapshot) const override { return lost_solutions_.contains(snapshot); }
   void override_wait() override { catch_up_.override_wait(); }
 

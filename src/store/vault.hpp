@@ -50,6 +50,7 @@ struct Loss {
   std::uint64_t solutions = 0;
   SnapshotId first{};
   SnapshotId last{};
+  std::uint64_t files = 0;  ///< Blobs that this replica held, and now finds at none. They may be of other solutions.
 };
 
 struct Retention {
@@ -93,6 +94,7 @@ class Vault {
   struct Fetched {
     std::optional<Blob> blob;
     bool expired = false;  ///< With no blob: gone for good, not merely out of reach.
+    bool lost = false;     ///< It has not expired, yet every replica says that it has none.
   };
 
   /// Starts at once, and calls no event before it returns. No two processes of a replica that run at the same time may

@@ -9,7 +9,7 @@ from open_bugs import within
 EDITS = {
     'slack = "reference"': lambda text: text.replace('slack = "shared"', 'slack = "reference"'),
     "deadline_s = 7": lambda text: re.sub(r"deadline_s = .*", "deadline_s = 7", text),
-    "2 centers with 6 replicas": lambda text: text[: text.rindex("[[centers]]")],
+    "2 centers with 6 replicas": lambda text: re.sub(r"precedence = .*", "", text[: text.rindex("[[centers]]")]),
     "3 centers with 8 replicas": lambda text: re.sub(r', "[^"]*"\](?!.*replicas =)', "]", text, flags=re.S),
 }
 

@@ -73,7 +73,14 @@ tests:
     interval: 10m
     input_series:
       - {series: 'tieline_lost_solutions{instance="a"}', values: 0x11 7x11 0 7x11}
+      - {series: 'tieline_lost_files{instance="a"}', values: 0x11 3x23}
     alert_rule_test:
+      - {alertname: TielineFilesLost, eval_time: 110m}
+      - alertname: TielineFilesLost
+        eval_time: 130m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "3 stored files are gone from every replica of this center."}
       - {alertname: TielineSolutionsLost, eval_time: 110m}
       - alertname: TielineSolutionsLost
         eval_time: 130m

@@ -1,6 +1,8 @@
 """A center that has lost solutions at every replica goes on working, and says what it has lost."""
 
+import os
 import shutil
+import signal
 
 import pytest
 from deployment import Deployment
@@ -80,9 +82,37 @@ def test_blobs_that_no_replica_has_count_too(federation):
     assert_lost(center[1], "/v1/solutions/4/area")
 
 
-def test_what_an_archive_still_serves_is_not_lost(program, federation, tmp_path):
+def test_files_that_leave_every_running_replica_are_told_of_until_one_comes_back(program, federation, tmp_path):
     center = federation.centers["area-1"]
+    earlier = {blob.name for replica in center for blob in replica.blobs()}
+    federation.must_publish(4)
     for replica in center:
+        replica.outcome(4)
+        program.succeed("backup", "--config", replica.settings, tmp_path / f"synced-{replica.replica}")
+    # Paused, they cannot copy from each other meanwhile.
+    for replica in center:
+        os.kill(replica.pid, signal.SIGSTOP)
+    taken = {blob: blob.read_bytes() for each in center for blob in each.blobs() if blob.name not in earlier}
+    for blob in taken:
+        blob.unlink()
+    for replica in center:
+        os.kill(replica.pid, signal.SIGCONT)
+    wait_until(lambda: all(each.metric("lost_files") > 0 and told_of_losses(each) for each in center), "all tell")
+    federation.kill(*center)
+    federation.restart(center)
+    wait_until(lambda: all(each.metric("lost_files") > 0 for each in center), "all tell after a restart")
+    assert_lost(center[0], "/v1/solutions/4/area")
+    for blob, content in taken.items():
+        if blob.is_relative_to(center[1].data_dir):
+            blob.write_bytes(content)
+    wait_until(lambda: not any(each.metric("lost_files") or told_of_losses(each) for each in center), "none tells")
+    assert center[0].get("/v1/solutions/4/area")["buses"]
+
+
+@pytest.mark.parametrize("archives", [3, 1])
+def test_what_an_archive_still_serves_is_not_lost(program, federation, tmp_path, archives):
+    center = federation.centers["area-1"]
+    for replica in center[-archives:]:
         # A backup waits until the disk has all that the center has decided.
         replica.outcome(3)
         program.succeed("backup", "--config", replica.settings, tmp_path / f"synced-{replica.replica}")

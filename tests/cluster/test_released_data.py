@@ -100,6 +100,7 @@ def test_verify_passes_before_any_replica_has_started(program, stopped):
 def test_every_answer_is_the_same_before_and_after_a_new_solution(program, released, stopped):
     with stopped.running() as federation:
         assert changed_answers(released, federation.one_per_center(0))[:10] == []
+        assert federation.replicas[0].get("/v1/solutions/1")["solution"]["contingencies"]["unconnected"] is None
         assert all(len(replica.get("/v1/status")["model_versions"]) == 1 for replica in federation.replicas)
 
         publication = federation.publish(5, federation.snapshot_files(1))

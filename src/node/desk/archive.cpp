@@ -70,7 +70,7 @@ void Archive::fetch(const std::string& digest, Subject what, Answered<Blob> done
       done(std::move(*fetched.blob));
     } else if (fetched.expired) {
       done(Refusal{Obstacle::expired, fmt::format("{} has expired under this center's retention limits", what.text)});
-    } else if (context_.vault.has_lost(what.snapshot)) {
+    } else if (fetched.lost || context_.vault.has_lost(what.snapshot)) {
       done(Refusal{
           Obstacle::unavailable,
           fmt::format(
