@@ -1,8 +1,8 @@
 // Writes the central oracle's results for one snapshot of a study: the base case, and then its outages in any order.
 //
 // Each is a line `BUSES SHARE LACKS_HEADROOM ID`, and then that many complex doubles, zero where there is no voltage.
-// SHARE is 1, or where the curve from the base case turns back. The state is the one at the end of that curve or else,
-// if plain Newton finds one, another root. An ordinary one comes first, and one on the lower branch does not count.
+// SHARE is 1, or where the curve from the base case first turns back. The state is the one at the end of that curve or
+// else, if the oracle finds one, another root. An ordinary one comes first, and one on the lower branch does not count.
 // Without a solution BUSES is 0.
 
 #include <fmt/core.h>
@@ -12,9 +12,9 @@
 
 #include "grid/outages.hpp"
 #include "grid/study.hpp"
-#include "solver_support/central_curve.hpp"
-#include "solver_support/oracle.hpp"
+#include "solver_support/island_outage.hpp"
 #include "solver_support/parallel.hpp"
+#include "solver_support/root_search.hpp"
 
 namespace tieline::solver::testing {
 namespace {
@@ -69,21 +69,51 @@ std::vector<Phasor> outputs_in(const CentralState& state, const WholeNetwork& ne
   return outputs;
 }
 
+/// Most outages of a large study move no voltage far, and its exact curve would stop at hundreds of limits on the way.
+std::optional<CentralState> root_nearby(const grid::Grid& after, Physics physics, const WholeNetwork& network,
+                                        const CentralState& start) {
+  constexpr double near_pu = 0.02;
+  CentralState state = start;
+  const auto is_near = [&](const Slack& slack) {
+    return Island(after, physics, network, slack).move_pu(start, state) <= near_pu;
+  };
+  const bool is_found = after.buses.size() >= least_buses_for_haste &&
+                        Newton(network, {.hasty = true}).solve_with_limits(state) && network.spare(state.slack) >= 0 &&
+                        std::ranges::all_of(network.slacks, is_near);
+  return is_found ? std::optional(std::move(state)) : std::nullopt;
+}
+
 void write_outage(const std::string& id, const grid::Grid& after, Physics physics, const CentralState& base,
                   std::span<const Phasor> outputs) {
-  const Curve curve = follow_outage(after, physics, base, outputs, fewest_steps);
-  const Quality quality = curve.is_solved() ? quality_of(after, physics, curve.state) : Quality::lower_branch;
-  std::optional<CentralState> state = quality == Quality::lower_branch ? std::nullopt : std::optional(curve.state);
-  if (quality != Quality::ordinary) {
-    const std::optional<CentralState> other = solve_centrally(after, physics, &base);
-    if (other && (state ? quality_of(after, physics, *other) == Quality::ordinary : other->is_plausible())) {
-      state = other;
-    }
+  const WholeNetwork network(after, physics, surviving_islands(after, base.islands));
+  if (!network.is_balanced()) {
+    write(id, std::nullopt, 0, true);
+    return;
   }
-  // The losses rise steeply over the last step to a nose, which is not taken.
-  constexpr double last_step_pu = 0.01;
-  const auto spare_pu = [&] { return WholeNetwork(after, physics, curve.state.islands).spare(curve.state.slack); };
-  write(id, state, curve.share, curve.lacks_headroom || (!curve.is_complete() && spare_pu() < last_step_pu));
+  const OutageStart start(after, network, base, outputs);
+  if (const std::optional<CentralState> near = root_nearby(after, physics, network, start.state)) {
+    write(id, near);
+    return;
+  }
+  std::optional<CentralState> state = start.state;
+  double share = 1;
+  bool lacks_headroom = false;
+  for (const Slack& slack : network.slacks) {
+    IslandOutage each(Island(after, physics, network, slack), base, start, usual_step_pu);
+    const auto& roots = each.roots();
+    const auto ordinary = std::ranges::find_if(
+        roots, [](const IslandOutage::Found& found) { return found.root.is_ordinary() && found.root.has_headroom; });
+    const IslandOutage::Found* found = ordinary != roots.end() ? &*ordinary : each.solution();
+    if (found == nullptr || found->way == IslandOutage::Way::wide_turns) {
+      state.reset();
+    } else if (state) {
+      state->take_island(found->root.state, slack.island);
+    }
+    share = std::min(share, each.share);
+    lacks_headroom = lacks_headroom || each.headroom_end ||
+                     std::ranges::any_of(roots, [](const auto& other) { return !other.root.has_headroom; });
+  }
+  write(id, state, share, lacks_headroom);
 }
 
 void write_states(const Options& options) {

@@ -19,6 +19,9 @@ struct Islands {
 
   [[nodiscard]] int count() const { return static_cast<int>(solved.size()); }
   [[nodiscard]] bool is_solved(int bus) const { return of_bus[bus] != dark && solved[of_bus[bus]]; }
+  [[nodiscard]] bool joins(const grid::Branch& branch, int island) const {
+    return branch.circuit.in_service && of_bus[branch.from] == island && of_bus[branch.to] == island;
+  }
   /// With no other solved.
   [[nodiscard]] Islands only(int island) const;
 };

@@ -1,7 +1,6 @@
 #include "solver_support/central_newton.hpp"
 
 #include <cmath>
-#include <ranges>
 #include <set>
 #include <span>
 #include <utility>
@@ -106,40 +105,6 @@ std::vector<std::tuple<double, int, int>> Newton::breaches(const CentralState& s
   std::erase_if(found, [](const auto& breach) { return std::get<0>(breach) <= band_pu; });
   std::ranges::sort(found, std::greater{});
   return found;
-}
-
-std::vector<double> Newton::rises(const CentralState& state, std::vector<double>& turns) {
-  turns.assign(count_, 0);
-  shortages(state);
-  differentiate(state);
-  std::vector<double> rises(count_, 1);
-  if (!jacobian().factor(2 * count_, false)) {
-    return rises;
-  }
-  for (const Slack& slack : network_.slacks) {
-    const bool regulated = is_regulated(state, slack.island);
-    auto buses = std::views::iota(0, count_) |
-                 std::views::filter([&](int bus) { return network_.islands.of_bus[bus] == slack.island; });
-    std::vector<double> step(2 * count_);
-    for (const int bus : buses) {
-      step[2 * bus + 1] = !regulated || is_held(state, bus) ? 1 : 0;
-    }
-    jacobian().solve(step);
-    double largest = 0;
-    for (const int bus : buses) {
-      largest = std::max(largest, std::abs(step[2 * bus + 1]));
-    }
-    for (const int bus : buses) {
-      rises[bus] = step[2 * bus + 1] / (regulated ? 1 : largest);
-      turns[bus] = is_reference_[bus] ? 0 : step[2 * bus] / (regulated ? 1 : largest);
-    }
-  }
-  return rises;
-}
-
-bool Newton::is_regulated(const CentralState& state, int island) const {
-  return std::ranges::any_of(std::views::iota(0, count_),
-                             [&](int bus) { return network_.islands.of_bus[bus] == island && is_held(state, bus); });
 }
 
 bool Newton::is_held(const CentralState& state, int bus) const {

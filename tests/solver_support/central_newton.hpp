@@ -27,9 +27,6 @@ struct CentralState {
   [[nodiscard]] std::vector<Phasor> voltages() const;
   /// Also whether it is solved.
   void take_island(const CentralState& other, int island);
-
-  /// The equations also have roots at a small part of rated voltage and at several times it.
-  [[nodiscard]] bool is_plausible() const { return std::ranges::min(vm) > 0.25 && std::ranges::max(vm) < 1.5; }
 };
 
 /// Bus b has equations and unknowns 2b and 2b + 1. A reference bus's angle gives its place to its island's slack.
@@ -51,11 +48,6 @@ class Newton {
   bool solve_with_limits(CentralState& state);
   /// After a solve: for each bus that breaks the limit rules, by how much, the bus, and its right limit. Worst first.
   [[nodiscard]] std::vector<std::tuple<double, int, int>> breaches(const CentralState& state) const;
-  /// By bus: how far its voltage rises at a root if all setpoints rise by 1. In an island where none is held, every
-  /// bus is fed reactive power instead, until one has moved by 1. `turns` is given the same for the angles.
-  [[nodiscard]] std::vector<double> rises(const CentralState& state, std::vector<double>& turns);
-  /// Whether a plant holds a voltage in that island.
-  [[nodiscard]] bool is_regulated(const CentralState& state, int island) const;
 
  private:
   [[nodiscard]] bool is_held(const CentralState& state, int bus) const;

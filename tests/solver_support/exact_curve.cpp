@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <ranges>
 #include <set>
 
@@ -27,7 +28,18 @@ CentralState ExactCurve::state_at(const Point& point) const {
   return state;
 }
 
-/// This tries each limit state of the plants that stop the curve, and of those that their switching would upset.
+std::vector<std::pair<double, int>> ExactCurve::breaches() const {
+  std::vector<std::pair<double, int>> found;
+  const std::vector<double> gaps = equations_.gaps();
+  for (std::size_t gap = 0; gap < 2 * equations_.plants().size(); ++gap) {
+    if (gaps[gap] < -band_pu) {
+      found.emplace_back(gaps[gap], equations_.plants()[gap / 2]);
+    }
+  }
+  std::ranges::sort(found);
+  return found;
+}
+
 bool ExactCurve::jump(const Point& from, double distance_pu) {
   constexpr int most_limit_states = 30;
   constexpr double further = 1e-4;
@@ -40,24 +52,45 @@ bool ExactCurve::jump(const Point& from, double distance_pu) {
     if (!equations_.solve_at_share(next)) {
       continue;
     }
-    std::vector<std::pair<double, int>> breaches;
-    const std::vector<double> gaps = equations_.gaps();
-    for (std::size_t gap = 0; gap < 2 * equations_.plants().size(); ++gap) {
-      if (gaps[gap] < -band_pu) {
-        breaches.emplace_back(gaps[gap], equations_.plants()[gap / 2]);
-      }
-    }
+    const std::vector<std::pair<double, int>> found = breaches();
     Coordinates move = next;
     move.add(-1, from);
-    if (breaches.empty() && equations_.length_pu(move) <= distance_pu) {
+    if (found.empty() && equations_.length_pu(move) <= distance_pu) {
       tracer_.emplace(equations_, std::move(next), step_pu_);
       return true;
     }
-    std::ranges::sort(breaches);
-    for (const int node : breaches | std::views::take(2) | std::views::values) {
+    for (const int node : found | std::views::take(2) | std::views::values) {
       for (const int limit : {-1, 0, 1}) {
         if (next.limit = waiting.front(), next.limit[node] = limit; seen.insert(next.limit).second) {
           waiting.push_back(next.limit);
+        }
+      }
+    }
+  }
+  return false;
+}
+
+bool ExactCurve::search(const Point& from, double share, const std::function<bool(const CentralState&)>& is_wanted) {
+  const int most_limit_states = size() < static_cast<int>(least_buses_for_haste) ? 3000 : 30;
+  constexpr double unsolved = 1e9;
+  std::multimap<double, std::vector<int>> waiting{{0, from.limit}};
+  std::set<std::vector<int>> seen{from.limit};
+  for (int tried = 0; tried < most_limit_states && !waiting.empty(); ++tried) {
+    Point next = from;
+    next.share = share;
+    next.limit = std::move(waiting.extract(waiting.begin()).mapped());
+    const bool is_solved = equations_.solve_at_share(next);
+    const std::vector<std::pair<double, int>> found = is_solved ? breaches() : decltype(breaches())();
+    if (is_solved && found.empty() && is_wanted(state_at(next))) {
+      return true;
+    }
+    for (const int node : equations_.plants()) {
+      const bool is_breach = std::ranges::count(found | std::views::values, node) > 0;
+      const double rank = is_solved ? static_cast<double>(found.size()) + (is_breach ? 0 : 2) : unsolved;
+      for (const int limit : {-1, 0, 1}) {
+        std::vector<int> other = next.limit;
+        if (other[node] = limit; seen.insert(other).second) {
+          waiting.emplace(rank, std::move(other));
         }
       }
     }

@@ -3,6 +3,7 @@
 // One island's curve from the base case through an outage. What was lost or went dark is replaced by the powers that it
 // exchanged with the surviving buses, and the share is how much of those has been taken away.
 
+#include <functional>
 #include <optional>
 #include <span>
 
@@ -23,7 +24,11 @@ class ExactCurve {
 
   Tracer::End advance(double goal, double widest_turn_pu) { return tracer_->advance(goal, widest_turn_pu); }
   /// Goes on from a legal state within `distance_pu` of `from` and just past its share, if other limit states give one.
+  /// It tries those of the plants that stop the curve, and of those that their switching would upset.
   bool jump(const Point& from, double distance_pu);
+  /// Tries thousands of limit states at `share`, those that come nearest to the rules first, until `is_wanted` takes a
+  /// legal one.
+  bool search(const Point& from, double share, const std::function<bool(const CentralState&)>& is_wanted);
 
   [[nodiscard]] const Tracer& tracer() const { return *tracer_; }
   [[nodiscard]] const CentralState& start() const { return start_; }
@@ -34,6 +39,9 @@ class ExactCurve {
   [[nodiscard]] int size() const { return equations_.size(); }
 
  private:
+  /// At the point that was solved last: each gap that is past its end, with its node. The worst comes first.
+  [[nodiscard]] std::vector<std::pair<double, int>> breaches() const;
+
   CentralState start_;
   IslandEquations equations_;
   double step_pu_;

@@ -10,7 +10,6 @@ namespace {
 
 constexpr double infinity = std::numeric_limits<double>::infinity();
 constexpr double whole_turn = 2 * std::numbers::pi;
-constexpr double pu_per_rad = 0.4;
 constexpr double mismatch_pu = 1e-10;
 /// Of an admittance: how much of it one rounding of the voltages leaves in a mismatch.
 constexpr double rounding = 1e-14;
@@ -32,10 +31,6 @@ double largest_of(std::span<const double> values) {
 
 int interval_of(const std::vector<double>& ends, double value) {
   return static_cast<int>(std::upper_bound(ends.begin() + 1, ends.end() - 1, value) - ends.begin()) - 1;
-}
-
-bool is_live(const grid::Branch& branch, const Islands& islands, int island) {
-  return branch.circuit.in_service && islands.of_bus[branch.from] == island && islands.of_bus[branch.to] == island;
 }
 
 /// An unloaded bus at the end of one plain line has the voltage of the other end, so it needs no equations.
@@ -106,7 +101,7 @@ void IslandEquations::add_nodes(const grid::Grid& grid, const WholeNetwork& netw
   is_idle[slack_.reference] = false;
   std::vector<std::vector<Neighbour>> neighbours(grid.buses.size());
   for (const grid::Branch& branch : grid.branches) {
-    if (!is_live(branch, network.islands, slack_.island)) {
+    if (!network.islands.joins(branch, slack_.island)) {
       continue;
     }
     if (is_idle[branch.from] || is_idle[branch.to]) {
@@ -308,7 +303,8 @@ bool IslandEquations::is_balanced(std::span<const double> mismatches) const {
     const double allowed = nodes_[index].rounding_pu * std::max(1.0, std::norm(nodes_[index].voltage)) *
                            (1 + (index == 0 ? 0 : std::abs(at_.x[2 * index])));
     const double q_allowed = is_held(at_, index) ? rounding * std::max(1.0, at_.x[2 * index + 1]) : allowed;
-    if (!(std::abs(mismatches[2 * index]) < allowed && std::abs(mismatches[2 * index + 1]) < q_allowed)) {
+    const bool holds = std::abs(mismatches[2 * index]) < allowed && std::abs(mismatches[2 * index + 1]) < q_allowed;
+    if (!holds) {
       return false;
     }
   }

@@ -12,6 +12,9 @@
 
 namespace tieline::solver::testing {
 
+/// How much an angle across a line counts in a distance.
+constexpr double pu_per_rad = 0.4;
+
 /// A point or a direction. Node n has its angle at 2n and its magnitude at 2n + 1. The reference is node 0, and the
 /// slack has the place of its angle.
 struct Coordinates {
@@ -58,7 +61,7 @@ class IslandEquations {
   /// Newton's method at the point's share and limit states.
   bool solve_at_share(Point& point);
 
-  /// The largest change of a magnitude, or of an angle across a line at 0.4 pu for each radian.
+  /// The largest change of a magnitude, or of an angle across a line at `pu_per_rad`.
   [[nodiscard]] double length_pu(const Coordinates& direction) const;
   [[nodiscard]] double dot(const Coordinates& one, const Coordinates& other) const;
   [[nodiscard]] double distance_from_flat_pu(const Point& point) const;

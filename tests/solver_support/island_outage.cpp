@@ -31,9 +31,9 @@ IslandOutage::IslandOutage(Island own, const CentralState& base, const OutageSta
     turns.push_back(turn.point.share);
     turn_width_pu = std::max(turn_width_pu, turn.width_pu);
   }
-  const Point& last = end == Tracer::End::turned ? tracer.turns().back().point : tracer.point();
-  share = last.share;
-  state = curve_->state_at(last);
+  last_point_ = end == Tracer::End::turned ? tracer.turns().back().point : tracer.point();
+  share = last_point_.share;
+  state = curve_->state_at(last_point_);
   at_waypoint = passes_waypoint ? at_waypoint : state;
   headroom_end = tracer.headroom_end();
 }
@@ -109,6 +109,15 @@ void IslandOutage::seek_past_turn() {
   if (next == Tracer::End::reached) {
     add_if_ordinary(Root(island, curve_->state()), Way::short_jumps);
   }
+}
+
+bool IslandOutage::has_root_past_headroom() {
+  const auto is_wanted = [&](const CentralState& found) {
+    const Root root(island, found);
+    return root.is_ordinary() && !root.has_headroom;
+  };
+  return std::ranges::any_of(roots(), [](const Found& found) { return !found.root.has_headroom; }) ||
+         (!is_complete() && curve_->search(last_point_, 1, is_wanted));
 }
 
 const IslandOutage::Found* IslandOutage::solution() {

@@ -41,6 +41,8 @@ class IslandOutage {
   [[nodiscard]] const std::vector<Found>& roots();
   /// The first of those with headroom, or null.
   [[nodiscard]] const Found* solution();
+  /// Whether an ordinary root lies beyond the end of the headroom. This search is far longer than that of `roots`.
+  [[nodiscard]] bool has_root_past_headroom();
 
   Island island;
   Tracer::End end;
@@ -57,6 +59,7 @@ class IslandOutage {
 
   const CentralState& base_;
   std::unique_ptr<ExactCurve> curve_;
+  Point last_point_;
   std::optional<Root> last_root_;
   std::optional<bool> has_event_at_end_;
   std::optional<std::vector<Found>> roots_;

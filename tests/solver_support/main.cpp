@@ -70,20 +70,15 @@ void print(const Solve& run, bool each_hard_outage) {
 
 /// Returns the number of faults.
 std::size_t print(const Audit& found) {
+  fmt::print("  solved by both {} (within {:.1e} pu), by neither {}, only here {}; not connected {}; faults {}\n",
+             found.both_solved, found.largest_difference_pu, found.neither_solved, found.only_federation_solved,
+             found.unconnected, found.faults.size());
   fmt::print(
-      "  solved by both {} (other limit states {}, of them lower {}, else within {:.1e} pu), by neither {}, only here "
-      "{}; faults {}\n",
-      found.both_solved, found.other_limit_states, found.lower_limit_states, found.largest_difference_pu,
-      found.neither_solved, found.only_federation_solved, found.faults.size());
-  fmt::print(
-      "  collapses {} (margins within {:.3f}, at a later nose {}, a root beyond {}), solved beyond a nose {}, "
-      "undetermined {} (of them "
-      "solved "
-      "centrally {}), unstudied {}, by the finest steps {}\n",
-      found.collapses, found.largest_margin_error, found.later_noses, found.roots_beyond_a_nose.size(),
-      found.solved_beyond_a_nose, found.undetermined.size() + found.missed.size(), found.missed.size(), found.unstudied,
-      found.by_finest_steps);
-  fmt::print("  not connected {}, stalls of the oracle {}\n", found.unconnected, found.stalls.size());
+      "  collapses {} (margins within {:.3f}, a root beyond {}), undetermined {} (of them solved centrally {}), "
+      "unstudied {}, by the finest steps {}, stalls of the oracle {}\n",
+      found.collapses, found.largest_margin_error, found.roots_beyond_a_nose.size(),
+      found.undetermined.size() + found.missed.size(), found.missed.size(), found.unstudied, found.by_finest_steps,
+      found.stalls.size());
   const auto list = [](std::string_view label, std::vector<std::string> cases) {
     std::ranges::sort(cases);
     for (const std::string& each : cases) {

@@ -5,9 +5,9 @@
 
 #include "grid/outages.hpp"
 #include "solver_support/dice.hpp"
-#include "solver_support/oracle.hpp"
 #include "solver_support/random_grids.hpp"
 #include "solver_support/reported.hpp"
+#include "solver_support/root_search.hpp"
 
 namespace tieline::solver::testing {
 namespace {
@@ -53,9 +53,15 @@ grid::Grid draw_grid(int seed) {
   return grid;
 }
 
+bool is_regulated(const grid::Grid& grid, const CentralState& state) {
+  const WholeNetwork network(grid, {}, state.islands);
+  return Island(grid, {}, network, network.slacks.front()).is_regulated(state);
+}
+
 /// Tries every limit state from flat voltages. Only a state between 0.8 and 1.2 pu counts.
 bool has_ordinary_root(const grid::Grid& grid, const Islands& islands) {
   const WholeNetwork network(grid, {}, islands);
+  const Island island(grid, {}, network, network.slacks.front());
   Newton newton(network, {.iterations = 10});
   for (int states = 0; network.is_balanced() && states < std::pow(3, grid.generators.size()); ++states) {
     CentralState state = start_of(grid, network, nullptr);
@@ -63,9 +69,9 @@ bool has_ordinary_root(const grid::Grid& grid, const Islands& islands) {
       state.limit[unit.bus] = network.sites[unit.bus].set_point ? rest % 3 - 1 : 0;
       rest /= 3;
     }
-    if (newton.is_regulated(state, 0) && newton.solve(state) && newton.breaches(state).empty() &&
+    if (island.is_regulated(state) && newton.solve(state) && newton.breaches(state).empty() &&
         network.spare(state.slack) > 0 && std::ranges::min(state.vm) > 0.8 && std::ranges::max(state.vm) < 1.2 &&
-        quality_of(grid, {}, state) == Quality::ordinary) {
+        Root(island, state).is_ordinary()) {
       return true;
     }
   }
@@ -85,7 +91,7 @@ Audit try_every_limit_state(const Solve& run, const RandomStudy& study, const gr
   Audit audit;
   const auto judge = [&](const std::string& name, const std::optional<Reported>& ours, const grid::Grid& solved,
                          const grid::Grid& without_idle, const Islands& islands) {
-    if (ours && is_regulated(solved, {}, ours->state)) {
+    if (ours && is_regulated(solved, ours->state)) {
       ++audit.both_solved;
     } else if (has_ordinary_root(without_idle, islands)) {
       audit.faults.push_back(name + (ours ? ": no voltage is held" : ": it is not solved") + ", though it could be");

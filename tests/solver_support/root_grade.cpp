@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 #include <numbers>
 #include <ranges>
 
@@ -61,6 +60,22 @@ double Island::distance_pu(const CentralState& one, const CentralState& other) c
   return std::sqrt(squared);
 }
 
+double Island::move_pu(const CentralState& one, const CentralState& other) const {
+  double move = 0;
+  for (const int bus : buses) {
+    move = std::max(move, std::abs(one.vm[bus] - other.vm[bus]));
+  }
+  for (const grid::Branch& branch : grid.branches) {
+    const double twist = one.va[branch.from] - one.va[branch.to] - other.va[branch.from] + other.va[branch.to];
+    move = has(branch) ? std::max(move, pu_per_rad * std::abs(std::remainder(twist, 2 * std::numbers::pi))) : move;
+  }
+  return move;
+}
+
+bool Island::has(const grid::Branch& branch) const {
+  return network.islands.joins(branch, slack.island);
+}
+
 bool Island::is_regulated(const CentralState& state) const {
   return std::ranges::any_of(buses, [&](int bus) { return network.sites[bus].is_plant() && state.limit[bus] == 0; });
 }
@@ -100,11 +115,8 @@ Root::Root(const Island& island, CentralState solution)
   std::tie(lowest_pu, highest_pu) = island.voltage_range(state);
   is_plausible = lowest_pu > 0.25 && highest_pu < 1.5;
   has_line_past_right_angle = std::ranges::any_of(island.grid.branches, [&](const grid::Branch& branch) {
-    const std::vector<int>& of_bus = island.network.islands.of_bus;
     const double shift = branch.circuit.shift_deg / 180 * std::numbers::pi;
-    return branch.circuit.in_service && of_bus[branch.from] == island.slack.island &&
-           of_bus[branch.to] == island.slack.island &&
-           std::cos(state.va[branch.from] - state.va[branch.to] - shift) < 0;
+    return island.has(branch) && std::cos(state.va[branch.from] - state.va[branch.to] - shift) < 0;
   });
 }
 

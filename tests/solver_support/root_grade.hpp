@@ -19,6 +19,9 @@ struct Island {
   [[nodiscard]] std::pair<double, double> voltage_range(const CentralState& state) const;
   /// The largest of a complex voltage.
   [[nodiscard]] double distance_pu(const CentralState& one, const CentralState& other) const;
+  /// The largest change of a magnitude, or of an angle across a line at `pu_per_rad`.
+  [[nodiscard]] double move_pu(const CentralState& one, const CentralState& other) const;
+  [[nodiscard]] bool has(const grid::Branch& branch) const;
   /// Whether a plant holds a voltage.
   [[nodiscard]] bool is_regulated(const CentralState& state) const;
 

@@ -58,6 +58,21 @@ std::vector<Root> find_roots(const Island& island, const CentralState* base) {
   return roots;
 }
 
+std::optional<CentralState> solve_centrally(const grid::Grid& grid, Physics physics) {
+  const WholeNetwork network(grid, physics, base_islands(grid));
+  std::optional<CentralState> all;
+  for (const Slack& slack : network.slacks) {
+    std::vector<Root> roots = find_roots(Island(grid, physics, network, slack));
+    std::erase_if(roots, [](const Root& root) { return root.side == Side::lower || !root.has_headroom; });
+    if (!roots.empty()) {
+      all ? all->take_island(roots.back().state, slack.island) : void(all = roots.back().state);
+    } else if (!all) {
+      break;
+    }
+  }
+  return all;
+}
+
 std::optional<CentralState> refine(const grid::Grid& grid, Physics physics, CentralState state) {
   const WholeNetwork network(grid, physics, state.islands);
   if (!network.is_balanced()) {

@@ -16,6 +16,9 @@ CentralState start_of(const grid::Grid& grid, const WholeNetwork& network, const
 /// one that has it.
 std::vector<Root> find_roots(const Island& island, const CentralState* base = nullptr);
 
+/// A base case from the stored voltages. Only the main island must have a solution.
+std::optional<CentralState> solve_centrally(const grid::Grid& grid, Physics physics);
+
 /// The exact solution that Newton's method reaches from `state`, with the same limit states.
 std::optional<CentralState> refine(const grid::Grid& grid, Physics physics, CentralState state);
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
-#include <numbers>
 
 #include "solver_support/island_outage.hpp"
 #include "solver_support/root_search.hpp"
@@ -51,9 +50,10 @@ Root best_reading(const Island& island, const Reported& report) {
 double distance_from_exact_pu(const Island& island, const Reported& report) {
   double least_pu = std::numeric_limits<double>::infinity();
   for (CentralState& state : readings_of(report)) {
-    state.islands = state.islands.only(island.slack.island);
+    state.islands = island.network.islands.only(island.slack.island);
     for (int bus = 0; bus < std::ssize(state.vm); ++bus) {
       state.energised[bus] = state.islands.is_solved(bus);
+      state.limit[bus] = state.energised[bus] ? state.limit[bus] : 0;
     }
     if (const std::optional<CentralState> exact = refine(island.grid, island.physics, state)) {
       least_pu = std::min(least_pu, island.distance_pu(state, *exact));
@@ -137,11 +137,11 @@ class Judge {
       const bool is_at_end = each.is_complete() && distance_pu < outage_tolerance_pu;
       audit_.largest_difference_pu = std::max(audit_.largest_difference_pu, is_at_end ? distance_pu : 0);
       if (!is_at_end || !each.is_unchanged()) {
-        *verdict_.connected ? judge_connected(each, distance_pu) : judge_unconnected(each, is_at_end);
+        verdict_.connected ? judge_connected(each, distance_pu) : judge_unconnected(each, is_at_end);
       }
       is_found = is_found && (is_at_end || each.solution() != nullptr);
     }
-    if (!*verdict_.connected) {
+    if (!verdict_.connected) {
       require(!network_.is_balanced() || !std::ranges::all_of(islands_, leads_unbroken_to_ordinary),
               "it is not connected, but the curve leads unbroken to that state");
       ++audit_.unconnected;
@@ -279,27 +279,15 @@ class Judge {
 
   /// The stored state is that of an island that gives way.
   [[nodiscard]] bool holds_last_state(const IslandOutage& each) const {
-    const std::vector<Phasor>& stored = verdict_.last_voltages;
-    const CentralState& own = each.at_waypoint;
-    const auto fits = [&](int bus) { return std::abs(std::abs(stored[bus]) - own.vm[bus]) <= last_state_tolerance_pu; };
-    const auto is_twisted = [&](const grid::Branch& branch) {
-      constexpr double rad_per_pu = 2.5;
-      const std::vector<int>& of_bus = network_.islands.of_bus;
-      const double twist =
-          std::arg(stored[branch.from] * std::conj(stored[branch.to])) - own.va[branch.from] + own.va[branch.to];
-      return branch.circuit.in_service && of_bus[branch.from] == each.island.slack.island &&
-             of_bus[branch.to] == each.island.slack.island &&
-             std::abs(std::remainder(twist, 2 * std::numbers::pi)) > rad_per_pu * last_state_tolerance_pu;
-    };
     return each.has_stalled() ||
-           ((islands_.size() == 1 || !each.is_unchanged()) && std::ranges::all_of(each.island.buses, fits) &&
-            std::ranges::none_of(each.island.grid.branches, is_twisted));
+           ((islands_.size() == 1 || !each.is_unchanged()) &&
+            each.island.move_pu(verdict_.last_state, each.at_waypoint) <= last_state_tolerance_pu);
   }
 
   void judge_shortfall() {
     const auto lacks_headroom = [](IslandOutage& each) {
       return each.headroom_end || each.has_stalled() || (each.is_complete() && each.has_event_at_end()) ||
-             std::ranges::any_of(each.roots(), [](const auto& found) { return !found.root.has_headroom; });
+             each.has_root_past_headroom();
     };
     require(!network_.is_balanced() || std::ranges::any_of(islands_, lacks_headroom),
             "a shortfall, but there is headroom to spare: {}",
@@ -325,33 +313,21 @@ Verdict read_verdict(const Solve& run, const std::string& id, const Reported& ba
     verdict.solved = check_report(report, after, physics, &base);
     check_public_part(result, report, after);
     require(result.islanding() == (verdict.solved->state.energised != base.state.energised), "a loss is unlisted");
-    if (std::getenv("TIELINE_EXACT_AUDIT") != nullptr && std::getenv("TIELINE_EITHER") == nullptr) {
-      verdict.connected = result.connected();
-    }
+    require(result.has_connected(), "it does not say whether it is connected");
+    verdict.connected = result.connected();
   } else if (result.no_solution() == peer::REASON_COLLAPSE) {
     verdict.margin = result.margin();
     verdict.last_share = run.last_share(id);
-    verdict.last_voltages = voltages_of(run.report(id), after);
+    for (const Phasor voltage : voltages_of(run.report(id), after)) {
+      verdict.last_state.vm.push_back(std::abs(voltage));
+      verdict.last_state.va.push_back(std::arg(voltage));
+    }
   }
   return verdict;
 }
 
 Audit judge_verdict(const std::string& name, const Verdict& verdict, const Reported& base, const grid::Grid& after,
                     Physics physics) {
-  if (verdict.solved && !verdict.connected) {
-    Verdict said = verdict;
-    try {
-      said.connected = true;
-      return judge_verdict(name, said, base, after, physics);
-    } catch (const std::runtime_error& first) {
-      said.connected = false;
-      try {
-        return judge_verdict(name, said, base, after, physics);
-      } catch (const std::runtime_error& second) {
-        throw std::runtime_error(fmt::format("{} | {}", first.what(), second.what()));
-      }
-    }
-  }
   // A plant at its limit whose voltage is off its setpoint by a rounding error, as beside a stiff line, stays there.
   Reported start = base;
   for (std::size_t bus = 0; bus < base.limit_by_output.size(); ++bus) {
@@ -382,7 +358,9 @@ Audit judge_base_island(const std::string& name, const Reported* ours, peer::Rea
   const std::optional<Root> own = ours != nullptr ? std::optional(best_reading(island, *ours)) : std::nullopt;
   std::vector<Root> roots = network.is_balanced() ? find_roots(island) : std::vector<Root>();
   const auto agrees = [&](const Root& root) { return island.distance_pu(own->state, root.state) < base_tolerance_pu; };
-  if (network.is_balanced() && (!own || own->lowest_pu < lowest_normal_pu || std::ranges::none_of(roots, agrees))) {
+  // In a large network that curve stops at thousands of limits, so it is followed only if Newton's method disagrees.
+  const bool may_have_sunk = own && own->lowest_pu < lowest_normal_pu && grid.buses.size() < least_buses_for_haste;
+  if (network.is_balanced() && (!own || may_have_sunk || std::ranges::none_of(roots, agrees))) {
     if (std::optional<Root> root = root_by_loading(island); root && root->is_ordinary()) {
       roots.push_back(std::move(*root));
     }

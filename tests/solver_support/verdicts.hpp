@@ -15,10 +15,10 @@ namespace tieline::solver::testing {
 struct Verdict {
   peer::Reason no_solution = peer::REASON_NONE;
   std::optional<Reported> solved;
-  std::optional<bool> connected;
+  bool connected = false;
   double margin = 0;  ///< This and the rest are of a collapse.
   double last_share = 0;
-  std::vector<Phasor> last_voltages;
+  CentralState last_state;  ///< Only its voltages.
 };
 
 /// Checks a solved state against the equations, the limits and the lists.
@@ -28,7 +28,7 @@ Verdict read_verdict(const Solve& run, const std::string& id, const Reported& ba
 Audit judge_verdict(const std::string& name, const Verdict& verdict, const Reported& base, const grid::Grid& after,
                     Physics physics);
 
-/// `ours` has no island but the one that `islands` marks, and is null if that was refused.
+/// Of the one island that `islands` marks as solved. `ours` is null if it was refused.
 Audit judge_base_island(const std::string& name, const Reported* ours, peer::Reason refusal, const grid::Grid& grid,
                         Physics physics, const Islands& islands);
 
