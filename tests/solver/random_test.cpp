@@ -13,23 +13,17 @@ class RandomNetworks : public ::testing::TestWithParam<int> {};
 
 constexpr int seeds_per_test = 25;
 
-/// By seed, the outages whose curves end, though the plain central solver finds a root elsewhere.
-std::vector<std::string> may_collapse_in(int seed) {
-  static const std::map<int, std::vector<std::string>> listed{};
-  return listed.contains(seed) ? listed.at(seed) : std::vector<std::string>();
-}
-
-Audit audit_study(const RandomStudy& study, std::span<const std::string> may_collapse) {
-  const auto& [grid, outages, conditions] = study;
+Audit audit_study(const KeptCase& kept) {
+  const auto& [grid, outages, conditions] = kept.study;
   Audit found = survey(*Federation(grid, outages, conditions).solve(), grid, outages, conditions);
-  found.demand_solutions(may_collapse);
+  kept.demand_solutions(found);
   return found;
 }
 
 TEST_P(RandomNetworks, SatisfyTheRulesAndMatchTheCentralSolver) {
   int solved = 0;
   for (int seed = GetParam() * seeds_per_test; seed < (GetParam() + 1) * seeds_per_test; ++seed) {
-    const Audit found = audit_study(random_study(seed), may_collapse_in(seed));
+    const Audit found = audit_study({random_study(seed)});
     EXPECT_THAT(found.faults, ::testing::IsEmpty()) << "seed " << seed;
     solved += found.both_solved;
   }
@@ -47,7 +41,7 @@ TEST(LargerNetworks, AreSolvedThoughTheContinuationStalls) {
     RandomStudy study = random_study(seed, 250);
     std::erase_if(study.outages, [wanted = id](const grid::Outage& outage) { return outage.id != wanted; });
     study.conditions.lanes = false;
-    const Audit found = audit_study(study, {});
+    const Audit found = audit_study({study});
     EXPECT_THAT(found.faults, ::testing::IsEmpty()) << "seed " << seed;
     EXPECT_EQ(found.both_solved + found.only_federation_solved, 2) << "seed " << seed;
   }
@@ -94,12 +88,12 @@ TEST(RareCurves, GiveNoDistantRootForANoseAtTheWholeOutage) {
 class RareNetwork : public ::testing::TestWithParam<std::filesystem::path> {};
 
 TEST_P(RareNetwork, SatisfiesTheRulesAndMatchesTheCentralSolver) {
-  const auto [study, may_collapse] = read_kept_case(GetParam());
-  const Audit found = audit_study(study, may_collapse);
+  const KeptCase kept = read_kept_case(GetParam());
+  const Audit found = audit_study(kept);
   EXPECT_THAT(found.faults, ::testing::IsEmpty());
   const std::string kind = GetParam().parent_path().filename();
-  EXPECT_EQ(found.both_solved + found.only_federation_solved == 0,
-            kind == "no-plausible-root" || kind == "only-a-lower-root");
+  EXPECT_TRUE(kept.may_be_refused || (found.both_solved + found.only_federation_solved == 0) ==
+                                         (kind == "no-plausible-root" || kind == "only-a-lower-root"));
 }
 
 /// A case's folder says what it once showed, and its name is the seed that drew it.

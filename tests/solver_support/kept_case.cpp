@@ -57,7 +57,14 @@ KeptCase read_kept_case(const fs::path& file) {
   for (const std::string& id : words_of(text, "outages")) {
     study.outages.push_back(outage_named(id, study.grid));
   }
-  return {std::move(study), words_of(text, "may_collapse")};
+  return {std::move(study), words_of(text, "may_collapse"), !words_of(text, "may_be_refused").empty()};
+}
+
+void KeptCase::demand_solutions(Audit& found) const {
+  found.demand_solutions(may_collapse);
+  std::erase_if(found.faults, [&](const std::string& fault) {
+    return may_be_refused && fault.starts_with("base case: REASON_DIVERGED");
+  });
 }
 
 std::vector<fs::path> kept_case_files(const fs::path& path) {

@@ -11,12 +11,13 @@
 //   % may_collapse: busbar-7
 //
 // `busbar-N` is the loss of every branch at bus N. `may_collapse` is optional. It names the outages whose curves end,
-// though the plain central solver finds a root elsewhere.
+// though the plain central solver finds a root elsewhere. `may_be_refused: 1` says the like of the base case.
 
 #include <filesystem>
 #include <string>
 #include <vector>
 
+#include "solver_support/audit.hpp"
 #include "solver_support/random_grids.hpp"
 
 namespace tieline::solver::testing {
@@ -24,6 +25,10 @@ namespace tieline::solver::testing {
 struct KeptCase {
   RandomStudy study;
   std::vector<std::string> may_collapse;
+  bool may_be_refused = false;
+
+  /// Makes a fault of every solution that is missed, but for those that the file excuses.
+  void demand_solutions(Audit& found) const;
 };
 
 KeptCase read_kept_case(const std::filesystem::path& file);

@@ -190,26 +190,27 @@ bool Tracer::step() {
     next.point.share = aim.gap == goal_gap ? goal_ : next.point.share;
     note_turn(next);
     idle_steps_ = aim.length > no_length_pu ? 0 : idle_steps_ + 1;
+    const bool is_nose = here_.tangent.share > 0 && next.tangent.share < 0;
     here_ = std::move(next);
     has_own_factors_ = true;
     crossed_.reset();
-    if (ends_piece && aim.length > no_length_pu) {
-      note_corner(*aim.gap);
+    if (is_nose || (ends_piece && aim.length > no_length_pu)) {
+      note_landmark(aim.gap);
     }
     return !ends_piece || cross(*aim.gap);
   }
   return false;
 }
 
-void Tracer::note_corner(std::size_t gap) {
-  constexpr double same_share = 1e-6;
+void Tracer::note_landmark(std::optional<std::size_t> gap) {
   const Point& point = here_.point;
-  const auto is_same = [&](const Corner& corner) {
-    return corner.gap == gap && std::abs(corner.share - point.share) < same_share && corner.limit == point.limit;
+  const auto is_same = [&](const Landmark& other) {
+    return other.gap == gap && std::abs(other.point.share - point.share) < (gap ? 1e-6 : 1e-3) &&
+           other.point.limit == point.limit && length_of(difference(point, other.point)) < 2 * short_step * step_pu_;
   };
   if (!turns_.empty()) {
-    is_closed_ = std::ranges::any_of(corners_, is_same);
-    corners_.push_back({gap, point.share, point.limit});
+    is_closed_ = std::ranges::any_of(landmarks_, is_same);
+    landmarks_.push_back({gap, point});
   }
 }
 

@@ -44,10 +44,10 @@ class Tracer {
     std::vector<double> slopes;
   };
 
-  struct Corner {
-    std::size_t gap = 0;
-    double share = 0;
-    std::vector<int> limit;
+  /// Where a gap closes, or else a nose.
+  struct Landmark {
+    std::optional<std::size_t> gap;
+    Point point;
   };
 
   struct Aim {
@@ -68,7 +68,7 @@ class Tracer {
   bool is_smooth_to(Place& next, const Aim& aim);
   bool step();
   bool cross(std::size_t gap);
-  void note_corner(std::size_t gap);
+  void note_landmark(std::optional<std::size_t> gap);
   void note_turn(const Place& next);
 
   IslandEquations& equations_;
@@ -85,8 +85,8 @@ class Tracer {
   Place here_;
   std::vector<Turn> turns_;
   bool is_in_turn_ = false;
-  std::vector<Corner> corners_;  ///< Since the first turn.
-  bool is_closed_ = false;       ///< The curve has come to a corner for the second time.
+  std::vector<Landmark> landmarks_;  ///< Since the first turn.
+  bool is_closed_ = false;           ///< The curve has come to one of them for the second time.
   std::optional<double> headroom_end_;
 };
 
