@@ -76,14 +76,19 @@ void require_no_better(const Root& ours, const Root& other) {
           "it is no ordinary state, {}; the oracle has one {}", ours.description(), other.description());
 }
 
-/// How far a voltage that is below normal lies under the other state's, if the two are different roots there.
-double sunk_by_pu(const Island& island, const Root& ours, const Root& other) {
-  double sunk_pu = 0;
+/// Whether a bus below normal is far higher in the other root, or that has the same limit states and is higher overall.
+bool is_below(const Island& island, const Root& ours, const Root& other) {
+  const CentralState& state = ours.state;
+  bool has_sunk = false;
+  bool has_same_limits = true;
+  double sum_pu = 0;
   for (const int bus : island.buses) {
-    const double gap_pu = other.state.vm[bus] - ours.state.vm[bus];
-    sunk_pu = gap_pu >= same_root_pu && ours.state.vm[bus] < lowest_normal_pu ? std::max(sunk_pu, gap_pu) : sunk_pu;
+    const double gap_pu = other.state.vm[bus] - state.vm[bus];
+    has_sunk = has_sunk || (gap_pu >= same_root_pu && state.vm[bus] < lowest_normal_pu);
+    has_same_limits = has_same_limits && state.limit[bus] == other.state.limit[bus];
+    sum_pu += gap_pu;
   }
-  return sunk_pu;
+  return has_sunk || (has_same_limits && sum_pu > 0 && island.distance_pu(state, other.state) > outage_tolerance_pu);
 }
 
 std::string course_of(const IslandOutage& each) {
@@ -192,10 +197,9 @@ class Judge {
     require(ours.side != Side::lower && ours.is_usual(), "it is not connected, and no ordinary state: {}; {}",
             ours.description(), course_of(each));
     for (const auto& [root, way] : each.roots()) {
-      if (const double sunk_pu = sunk_by_pu(each.island, ours, root);
-          sunk_pu > 0 && root.is_ordinary() && root.has_headroom && way != Way::wide_turns) {
-        audit_.below_another_state.push_back(fmt::format("{}: it is {}, and {:.3f} pu below the state that {} finds",
-                                                         name_, ours.description(), sunk_pu, name_of(way)));
+      if (root.is_ordinary() && root.has_headroom && way != Way::wide_turns && is_below(each.island, ours, root)) {
+        audit_.below_another_state.push_back(fmt::format("{}: it is {}, and below the state that {} finds, {}", name_,
+                                                         ours.description(), name_of(way), root.description()));
         break;
       }
     }
@@ -384,9 +388,8 @@ Audit judge_base_island(const std::string& name, const Reported* ours, peer::Rea
   }
   for (const Root& root : roots) {
     require_no_better(*own, root);
-    const double sunk_pu = root.is_plausible ? sunk_by_pu(island, *own, root) : 0;
-    require(sunk_pu == 0, "it is {}, and {:.3f} pu below the oracle's state, {}", own->description(), sunk_pu,
-            root.description());
+    require(!root.is_plausible || !is_below(island, *own, root), "it is {}, and below the oracle's state, {}",
+            own->description(), root.description());
   }
   ++(roots.empty() ? audit.only_federation_solved : audit.both_solved);
   return audit;
