@@ -9,7 +9,8 @@ find_package(spdlog REQUIRED)
 find_path(HDF5_HEADERS hdf5.h PATH_SUFFIXES hdf5/serial REQUIRED)
 
 add_executable(fuzz parsers.cpp ../src/base/check.cpp ../src/base/federation.cpp ../src/base/files.cpp
-               ../src/base/malformed.cpp ../src/api/http.cpp ../src/api/json_writer.cpp)
+               ../src/base/digest.cpp ../src/base/file.cpp ../src/base/malformed.cpp
+               ../src/api/http.cpp ../src/api/json_writer.cpp)
 foreach(name arithmetic case_fields change_table csv csv_numbers csv_rows csv_splits dc_lines fields foreign_formats
              hdf5_paths islands mat_file mat_sizes matlab matpower_reader matpower_writer named_text names numbering
              outages review revision schema snapshot text topology unit_limits validation)
@@ -20,4 +21,4 @@ target_include_directories(fuzz SYSTEM PRIVATE ${HDF5_HEADERS})
 target_compile_options(fuzz PRIVATE -O1 -g1 -fsanitize=fuzzer,address,undefined -fno-sanitize-recover=all)
 target_compile_definitions(fuzz PRIVATE _GLIBCXX_ASSERTIONS)
 target_link_options(fuzz PRIVATE -fsanitize=fuzzer,address,undefined)
-target_link_libraries(fuzz PRIVATE absl::strings absl::time CURL::libcurl matio spdlog::spdlog z)
+target_link_libraries(fuzz PRIVATE absl::strings absl::time crypto CURL::libcurl matio spdlog::spdlog z)

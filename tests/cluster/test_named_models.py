@@ -3,6 +3,7 @@
 import csv
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -16,8 +17,8 @@ from tiny import Bus, Line, Network
 import tieline
 from harness.case import REFERENCE, read_case
 from harness.checker import Assessment
-from harness.federation import Federation, now, split
-from harness.replica import at_once
+from harness.federation import now, split
+from harness.replica import at_once, wait_until
 
 TWO_STATIONS = (Path(__file__).parents[1] / "grid/two-stations.csv").read_text()
 HEADER = "table,element,field,value\n"
@@ -147,45 +148,85 @@ def far_voltage_kv(circuits, load_mva):
     return abs(voltage)
 
 
-def test_owners_who_differ_on_the_nominal_voltage_meet_at_named_boundaries(program, tmp_path):
-    models = {
-        1: owners_model(400, True, 10, [("XA", 999), ("XB", 999), ("Abroad", 25)]),
-        2: owners_model(380, False, 150, [("XB", -999), ("XA", -999)]),
-    }
+class Owner(ControlRoom):
+    def found(self, model):
+        own = self.folder.with_suffix(".csv")
+        own.write_text(model)
+        identity = "--name", self.name, "--id", self.number
+        self.program.succeed("init", self.folder, *identity, "--model", own, "--replica", next(self.addresses))
+        assert "Own" not in self.card.read_text() and "To X" not in self.card.read_text()
+
+    def submit(self, snapshot, rows=""):
+        version = f"&model_version={self.model_version}" if self.model_version else ""
+        self.replicas[0].submit(snapshot, now(), f"{HEADER}{rows}end,,,\n".encode(), f"&partial=true{version}")
+
+
+def assessed(owners, snapshot):
+    assert {owner.replicas[0].outcome(snapshot)["state"] for owner in owners} == {"published"}
+    return Assessment([owner.replicas[0] for owner in owners], snapshot)
+
+
+def tie_numbers(area):
+    return {tie["boundary"]: tie["id"] for tie in area["ties"]}
+
+
+@pytest.fixture
+def owners(program, tmp_path):
+    """Two that run, and a third that owns the other end of the boundary Abroad."""
     addresses = free_addresses()
-    rooms = [ControlRoom(program, tmp_path / f"room-{number}", number, addresses) for number in models]
-    for room in rooms:
-        (tmp_path / "own.csv").write_text(models[room.number])
-        identity = "--name", room.name, "--id", room.number
-        program.succeed("init", room.folder, *identity, "--model", tmp_path / "own.csv", "--replica", next(addresses))
-        assert "Own" not in room.card.read_text() and "To X" not in room.card.read_text()
-    said = program.succeed("federate", *(room.card for room in rooms), "--out", rooms[0].charter)
+    high, low, third = (Owner(program, tmp_path / f"room-{number}", number, addresses) for number in (1, 2, 3))
+    high.found(owners_model(400, True, 10, [("XA", 999), ("XB", 999), ("Abroad", 25)]))
+    low.found(owners_model(380, False, 150, [("XB", -999), ("XA", -999)]))
+    third.found(owners_model(380, False, 70, [("Abroad", 0)]))
+    said = program.succeed("federate", high.card, low.card, "--out", high.charter)
     assert "agree on 2 ties" in said and "No other card has the boundary Abroad of area-1" in said
-    shutil.copy(rooms[0].charter, rooms[1].charter)
-    both = Federation(program, tmp_path)
+    shutil.copy(high.charter, low.charter)
     with ExitStack() as cleanup:
-        for room in rooms:
-            cleanup.callback(room.down)
-        at_once(rooms, ControlRoom.start)
-        both.replicas = [replica for room in rooms for replica in room.replicas]
-        versions = [replica.get("/v1/status")["model_versions"] for replica in both.replicas]
-        files = {name: f"{HEADER}end,,,\n".encode() for name in both.centers}
-        files["area-1"] = f"{HEADER}boundary,To Abroad,p,40\nend,,,\n".encode()
-        for replica in both.replicas:
-            replica.submit(1, now(), files[replica.center], "&partial=true")
-        assert [replica.outcome(1)["state"] for replica in both.replicas] == ["published"] * 2
-        published = Assessment(both.replicas, 1)
-        assert 380 * published.areas[1]["buses"][0]["vm_pu"] == pytest.approx(far_voltage_kv(2, 150 + 30j), abs=0.04)
-        after = published.areas_after("To XA")[1]["buses"][0]["vm_pu"]
-        assert 380 * after == pytest.approx(far_voltage_kv(1, 150 + 30j), abs=0.04)
-        [abroad] = published.areas[0]["branches"]
-        assert (abroad["boundary"], abroad["to_bus"]) == ("Abroad", None)
-        assert abroad["p_to_mw"] == pytest.approx(-40, abs=0.01)
-        assert {tie["boundary"]: tie["id"] for tie in published.areas[0]["ties"]} == {
-            tie["boundary"]: tie["id"] for tie in published.areas[1]["ties"]
-        }
-        at_once(rooms, ControlRoom.start)
-        assert [replica.get("/v1/status")["model_versions"] for replica in both.replicas] == versions
+        for owner in high, low, third:
+            cleanup.callback(program.run, "down", owner.folder)
+        at_once([high, low], Owner.start)
+        yield high, low, third
+
+
+def test_owners_who_differ_on_the_nominal_voltage_meet_at_named_boundaries(owners):
+    high, low, _ = owners
+    high.submit(1, "boundary,To Abroad,p,40\n")
+    low.submit(1)
+    published = assessed([high, low], 1)
+    assert 380 * published.areas[1]["buses"][0]["vm_pu"] == pytest.approx(far_voltage_kv(2, 150 + 30j), abs=0.04)
+    after = published.areas_after("To XA")[1]["buses"][0]["vm_pu"]
+    assert 380 * after == pytest.approx(far_voltage_kv(1, 150 + 30j), abs=0.04)
+    [abroad] = published.areas[0]["branches"]
+    assert (abroad["boundary"], abroad["to_bus"]) == ("Abroad", None)
+    assert abroad["p_to_mw"] == pytest.approx(-40, abs=0.01)
+    assert tie_numbers(published.areas[0]) == tie_numbers(published.areas[1])
+    (low.center / "last-up").unlink()
+    assert "keeps its model" not in low.program.succeed("up", low.folder, "--only", low.name)
+    assert len(low.replicas[0].get("/v1/status")["model_versions"]) == 1
+
+
+def test_a_boundary_becomes_a_tie_when_its_other_owner_joins(program, owners):
+    high, low, third = owners
+    high.submit(1)
+    low.submit(1)
+    before = tie_numbers(assessed([high, low], 1).areas[0])
+    said = program.succeed("federate", *(each.card for each in owners), "--amend", high.charter, "--out", third.charter)
+    assert 'the boundary "Abroad" becomes tie' in said and "register their models again" in said
+    with ThreadPoolExecutor() as background:
+        newcomer = background.submit(third.start)
+        for owner in high, low:
+            owner.approve(third.charter)
+        newcomer.result()
+    for owner in high, low:
+        owner.await_charter(third.charter)
+        wait_until(owner.replicas[0].is_healthy, "it serves under the new charter")
+    answer = program.succeed("submit", high.center, "--model", high.center / "model.csv", "--json")
+    high.model_version = json.loads(answer)["model_version"]
+    for owner in owners:
+        owner.submit(2)
+    published = assessed(owners, 2)
+    assert tie_numbers(published.areas[0]) == before | tie_numbers(published.areas[2])
+    assert 380 * published.areas[2]["buses"][0]["vm_pu"] == pytest.approx(far_voltage_kv(1, 70 + 30j), abs=0.04)
 
 
 def test_a_model_that_was_stored_without_its_bus_names_keeps_its_version(program, start):
