@@ -154,9 +154,11 @@ def compare(federation: Federation, places: Places, expected: Any, base: Tally, 
             outages.add(name, places, result["instant"], None if key in unsolved else read(f"?contingency={key}"), key)
 
 
-RESTATE = """import sys, pathlib, tieline.importer.raw as raw
-text = raw.Raw.of(pathlib.Path(sys.argv[1]).read_text(errors="replace")).text()
-pathlib.Path(sys.argv[2]).write_text(text)"""
+RESTATE = """import sys, pathlib
+from tieline.importer.reader import Options, Reader
+reader = Reader(Options(hold_controls=True))
+reader.read(pathlib.Path(sys.argv[1]))
+pathlib.Path(sys.argv[2]).write_text(reader.raw_text)"""
 
 
 def expectation(given: argparse.Namespace, file: Path) -> Any:

@@ -70,6 +70,32 @@ def test_each_revision_of_raw_means_what_psse_means(program, raw_flows, tmp_path
     assert low == (["B4"] if revision > 32 else [])
 
 
+def test_records_that_powsybl_misreads_mean_what_psse_means(program, tmp_path):
+    """Each replacement adds to the network, and another takes the same away in plain terms."""
+    sections = raw_case.raw(33).split("0 / END OF DATA\r\n")
+    sections[0] = sections[0].replace("115,1,2", "115,2,2")
+    sections[1] += "4,'2',1,2,1,-30,0,0,0,0,0\n3,'2',1,2,1,30,12,0,0,0,12\n3,'3',1,2,1,0,-12,0,0,0,0\n"
+    sections[2] += "3,'2',1,0,-15\n"
+    # 7.5 MVAr by a power factor of 0.8, and -7.5 by limits without a range.
+    sections[3] += "4,'W',10,0,99,-99,1,0,100,0,1,0,0,1,1,100,10,10,1,1,0,1,0,1,0,1,3,0.8\n"
+    sections[3] += "4,'X',-10,0,-7.5,-7.5,1,0,100,0,1,0,0,1,1,100,-10,-10\n"
+    sections[4] = sections[4].replace("1,2,'1 ',0.01", "1,-2,'1 ',1.0D-2")
+    sections[8] += "'LINK',1,0\n3,1,2,200,1,0,0,0,100,0,1,99,-99,0,100\n4,2,2,-30,1,0,0,0,100,0,1,99,-99,0,100\n"
+    sections[16] = sections[16].replace("' ',10,", "' ',13,")
+    (tmp_path / "case.raw").write_text("0\n".join(sections))
+    program.succeed("import", tmp_path / "case.raw", tmp_path / "study")
+    with published(program, tmp_path / "study") as federation:
+        assert flows_in(areas(federation)) == raw_case.flows(program, tmp_path / "matpower")
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "name"), [("\n4,'1 ',1,2", "\n2,'1 ',1,2", "B2-L1"), ("\n1,3,'B '", "\n1,9,'B '", "L-1-9-B")]
+)
+def test_a_record_that_powsybl_would_pass_over_is_refused(program, tmp_path, old, new, name):
+    (tmp_path / "case.raw").write_text(raw_case.raw(33).replace(old, new))
+    assert name in refusal(program, tmp_path / "case.raw", tmp_path)
+
+
 @pytest.mark.parametrize(("options", "mva"), [([], 50), (["--outage-rating", 2], 60)])
 def test_a_later_rating_may_hold_after_an_outage(program, tmp_path, options, mva):
     (tmp_path / "case.raw").write_text(raw_case.raw(33))

@@ -1,4 +1,4 @@
-"""PSS/E RAW. PowSyBl reads revisions 32, 33 and 35; this module brings a file into the form that it reads rightly.
+"""PSS/E RAW. PowSyBl reads revisions 32, 33 and 35; this module brings a file into one of those.
 
 Revision 34 is rewritten by PowerIO. Revision 36 loses what it has more than 35.
 """
@@ -11,7 +11,6 @@ import re
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
-import numpy as np
 import powerio
 
 from tieline.importer.refusal import BadInput, listed, refuse
@@ -48,6 +47,7 @@ SECTIONS = {
 
 TERMINATOR = re.compile(r"^[ \t]*0[ \t,]*(?:/.*)?$", re.M)
 FIELD = re.compile(r"""\s*('[^']*'|"[^"]*"|[^\s,/]+|(?=,))\s*,?|(/.*)""")
+FORTRAN_EXPONENT = r"[dD](?<=[\d.].)(?=[-+]\d)"
 UNIT_LIMITS = {4: "9999", 5: "-9999", 16: "9999", 17: "-9999"}
 """By field of revision 34, the defaults of QT, QB, PT and PB. PowerIO would take 0."""
 Record = list[str]
@@ -94,9 +94,6 @@ class Raw:
             raw = raw._through_powerio()
         if raw.revision == 36:
             raw._reduce_to_35()
-        raw._restate_loads()
-        raw._restate_switching_devices()
-        raw._correct_impedances()
         return raw
 
     @classmethod
@@ -108,6 +105,8 @@ class Raw:
             raise BadInput(f"it is of RAW revision {revision}; save it as one of 32 to 36")
         if number_in(heading, 0) != 0:
             raise BadInput("it only changes another case (IC is 1); save the whole case")
+        if re.search(FORTRAN_EXPONENT, rest):
+            rest = re.sub(f"('[^'\\n]*')|{FORTRAN_EXPONENT}", lambda found: found[1] or "E", rest)
         data, *closed = re.split(r"^[ \t]*[Qq][ \t]*(?:/.*)?$", rest, maxsplit=1, flags=re.M)
         parts = [
             [line for line in part.split("\n") if line.lstrip()[:1] not in ("", "/")] for part in TERMINATOR.split(data)
@@ -126,7 +125,7 @@ class Raw:
             unit = unit + [""] * (max(UNIT_LIMITS) + 1 - len(unit))
             return [value or UNIT_LIMITS.get(index, "") for index, value in enumerate(unit)]
 
-        self._edit("generator", with_limits)
+        self.edit("generator", with_limits)
         written = powerio.emit(powerio.parse(io.StringIO(self.text()), format="psse"), "psse35")
         raw = self._split(written.text or "")
         raw.remarks = self.remarks + [finding.message for finding in written.diagnostics]
@@ -143,7 +142,7 @@ class Raw:
             yield start, records[start : start + count]
             start += count
 
-    def _edit(self, section: str, change: Callable[[Record], Record]) -> None:
+    def edit(self, section: str, change: Callable[[Record], Record]) -> None:
         self.sections[section] = [",".join(change(record)) for record in self.records(section)]
 
     def _refuse_what_is_not_modelled(self) -> None:
@@ -164,77 +163,15 @@ class Raw:
 
         bypassed = [each for each in self.records("branch") if has_bypass(each) and number_in(each, 24)]
         refuse("bypassed branches, which Tieline does not model", (title_of(each, 3) for each in bypassed))
-        self._edit("load", lambda load: load[:18])
-        self._edit("fixed shunt", lambda shunt: shunt[:5])
-        self._edit("generator", lambda unit: unit[:30])
-        self._edit("branch", lambda branch: branch[:24] + branch[24 + has_bypass(branch) :])
-        self._edit("switching device", lambda device: [*device[:4], *["0"] * 12, *device[5:]])
-        self._edit("switched shunt", lambda shunt: shunt[:12] + shunt[13:])
+        self.edit("load", lambda load: load[:18])
+        self.edit("fixed shunt", lambda shunt: shunt[:5])
+        self.edit("generator", lambda unit: unit[:30])
+        self.edit("branch", lambda branch: branch[:24] + branch[24 + has_bypass(branch) :])
+        self.edit("switching device", lambda device: [*device[:4], *["0"] * 12, *device[5:]])
+        self.edit("switched shunt", lambda shunt: shunt[:12] + shunt[13:])
         for switches in self.substations[1::3]:
             switches[:] = [",".join([*_fields(line)[:8], "0", "0", "0"]) for line in switches]
         self.revision = 35
-
-    def _restate_loads(self) -> None:
-        """PowSyBl adds YQ to the load, though a positive one is capacitive, and passes over a load's generation."""
-
-        def restate(load: Record) -> Record:
-            if number_in(load, 10):
-                load[10] = repr(-number_in(load, 10))
-            if self.revision >= 34 and number_in(load, 16):
-                load[5], load[6] = (repr(number_in(load, at) - number_in(load, at + 9)) for at in (5, 6))
-                load[14:17] = "000"
-            return load
-
-        self._edit("load", restate)
-
-    def _restate_switching_devices(self) -> None:
-        """As the branches that they are in the power flow."""
-        for device in self.records("switching device"):
-            ratings, status = (device[4:16] + ["0"] * 12)[:12], str(int(number_in(device, 16, 1) != 0))
-            self.sections["branch"].append(
-                ",".join([*device[:3], "0", device[3], "0", "' '", *ratings, *"0000", status])
-            )
-        self.sections["switching device"] = []
-
-    def _correction_tables(self) -> dict[int, tuple[list[float], list[complex]]]:
-        width, tables, rest = 3 if self.revision >= 34 else 2, {}, []
-        for record in self.records("impedance correction"):
-            rest += [number_in(record, index) for index in range(len(record))]
-            points = np.reshape(rest[1 : 1 + (len(rest) - 1) // width * width], (-1, width))
-            if width == 2 or not points[-1].any():  # From revision 34 a table goes on until a point of zeros.
-                points = points[points[:, 1:].any(axis=1)]
-                tables[int(rest[0])] = points[:, 0].tolist(), (points[:, 1:] @ [1, 1j][: width - 1]).tolist()
-                rest = []
-        return tables
-
-    def _correct_impedances(self) -> None:
-        """PowSyBl passes over the tables. The factor at the present ratio or angle goes into the impedance."""
-        if not self.sections["impedance correction"]:
-            return
-        tables = self._correction_tables()
-        code_at, table_at = (15, 23) if self.revision >= 34 else (6, 13)
-        corrected, beyond = [], []
-        for start, (first, impedance, *windings) in self.transformers():
-            if any(number_in(winding, table_at) for winding in windings):
-                table = tables.get(int(number_in(windings[0], table_at)))
-                by_angle = abs(number_in(windings[0], code_at)) in (3, 5)
-                if (
-                    len(windings) == 3
-                    or not table
-                    or number_in(first, 5, 1) == 3
-                    or (number_in(first, 4, 1) == 2 and not by_angle)
-                ):
-                    beyond.append(title_of(first, 4))
-                else:
-                    factor = np.interp(number_in(windings[0], 2) if by_angle else number_in(windings[0], 0, 1), *table)
-                    value = complex(number_in(impedance, 0), number_in(impedance, 1)) * complex(factor)
-                    self.sections["transformer"][start + 1] = ",".join(
-                        [repr(value.real), repr(value.imag), *impedance[2:]]
-                    )
-                    corrected.append(title_of(first, 4))
-        refuse("impedance corrections of three windings, with CW 2 or CZ 3, or without a table", beyond)
-        self.remarks += listed("transformers whose impedance correction is that of the present position", corrected)
-        self.sections["impedance correction"] = []
 
     def text(self) -> str:
         parts = [self.sections[name] for name, since in SECTIONS.items() if since <= self.revision] + self.substations

@@ -1,7 +1,8 @@
-"""What a RAW file has and PowSyBl does not keep: buses' limits and areas, and all ratings but the first."""
+"""What a RAW file has and PowSyBl does not keep: buses' limits and areas, shunts between steps, and later ratings."""
 
 from __future__ import annotations
 
+from collections import Counter
 from collections.abc import Iterator
 
 import numpy as np
@@ -34,6 +35,62 @@ def complete_buses(raw: Raw, model: Model) -> None:
     buses[["vmax_pu", "vmin_pu"]] = stated[["vmax_pu", "vmin_pu"]].where(~buses.hidden, 0.0, axis=0).fillna(0.0)
 
 
+def _switched_shunt_name(raw: Raw, record: Record) -> str:
+    return f"B{record[0]}-SwSH{title_of(record[1:], 1) or 1 if raw.revision >= 35 else 1}"
+
+
+def _names(raw: Raw, table: str) -> Iterator[str]:
+    """Those that the file's records have in a table of the model."""
+
+    def injections(section: str, letters: str) -> Iterator[str]:
+        return (f"B{each[0]}-{letters}{title_of(each[1:], 1) or 1}" for each in raw.records(section))
+
+    if table == "branch":
+        yield from (name for name, _ in _ratings(raw))
+    elif table == "shunt":
+        yield from injections("fixed shunt", "SH")
+        yield from (_switched_shunt_name(raw, record) for record in raw.records("switched shunt"))
+    else:
+        yield from injections(*{"load": ("load", "L"), "gen": ("generator", "G")}[table])
+
+
+def require_every_record(raw: Raw, model: Model) -> None:
+    """PowSyBl passes over one that repeats an identifier, or stands at a bus that the file lacks."""
+    count = {section: len(lines) for section, lines in raw.sections.items()}
+    windings = sum(3 if len(records) == 5 else 1 for _, records in raw.transformers())
+    for table, stated, found in (
+        ("load", count["load"], model.count("load")),
+        ("gen", count["generator"], (~model["gen"].compensator.astype(bool)).sum()),
+        ("shunt", count["fixed shunt"] + count["switched shunt"], model.count("shunt")),
+        ("branch", count["branch"] + windings, model.count("branch")),
+    ):
+        if found < stated:
+            lost = Counter(map(_key, _names(raw, table))) - Counter(map(_key, model[table].name))
+            refuse("records that repeat an identifier, or stand at a bus that the file lacks", lost)
+    if model.count("dc_terminal") < (count["two-terminal DC"] + count["VSC DC"]) // 3 * 2:
+        raise BadInput("a DC line repeats a name, or stands at a bus that the file lacks")
+
+
+def complete_shunts(raw: Raw, model: Model) -> None:
+    """PowSyBl takes the step nearest to BINIT. The rest becomes the shunt's fixed part."""
+    shunts, steps = model["shunt"], model["shunt_step"]
+    at = 11 if raw.revision >= 35 else 9
+    stated = {_key(_switched_shunt_name(raw, each)): number_in(each, at) for each in raw.records("switched shunt")}
+    if stated:
+        now = steps[steps.position == shunts.position.to_numpy()[steps.shunt]].set_index("shunt").b_mvar
+        shunts["b_mvar"] = (shunts.name.map(_key).map(stated) - now).round(9).fillna(0) + 0.0
+
+
+def estimated_dc_lines(raw: Raw) -> list[str]:
+    """PowSyBl takes a converter's Q from its largest angle, and of its losses only ALOSS."""
+    commutated, sourced = raw.records("two-terminal DC"), raw.records("VSC DC")
+    names = [title_of(line, 1) for line in commutated[::3] if number_in(line, 1)]
+    for line, *converters in zip(sourced[::3], sourced[1::3], sourced[2::3], strict=True):
+        has_losses = number_in(line, 2) or any(number_in(each, at) for each in converters for at in (5, 6, 7))
+        names += [title_of(line, 1)] * bool(number_in(line, 1, 1) and has_losses)
+    return listed("DC lines whose losses and reactive power are only estimated", names)
+
+
 def _ratings(raw: Raw) -> Iterator[tuple[str, Record]]:
     """Each branch's name in the model, and its ratings."""
     first, count = (7, 12) if raw.revision >= 34 else (6, 3)
@@ -48,8 +105,7 @@ def _ratings(raw: Raw) -> Iterator[tuple[str, Record]]:
 
 
 def _key(name: str) -> str:
-    """A minus marks the metered end."""
-    return name.replace(" ", "").replace("--", "-")
+    return name.replace(" ", "")
 
 
 def add_outage_ratings(raw: Raw, model: Model, which: int) -> None:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import io
 import re
+from dataclasses import replace
 from pathlib import Path
 
 import powerio
@@ -18,7 +19,14 @@ from tieline.importer.own_area import keep_area
 from tieline.importer.powsybl.conversion import Loaded, convert, export_details
 from tieline.importer.powsybl.details import Details
 from tieline.importer.raw import Raw, from_rawx
-from tieline.importer.raw_extras import add_outage_ratings, complete_buses
+from tieline.importer.raw_corrections import correct
+from tieline.importer.raw_extras import (
+    add_outage_ratings,
+    complete_buses,
+    complete_shunts,
+    estimated_dc_lines,
+    require_every_record,
+)
 from tieline.importer.refusal import BadInput
 
 FORMATS = "PSS/E RAW, CGMES, UCTE-DEF, IIDM or pandapower's JSON"
@@ -102,6 +110,7 @@ class Reader:
 
     def _read_raw(self, text: str) -> Converted:
         raw = Raw.of(text)
+        correct(raw)
         self.raw_text = raw.text()
         network = _load("case.raw", self.raw_text.encode())
         has_shares = any(float(value or 0) for load in raw.records("load") for value in load[7:11])
@@ -109,8 +118,10 @@ class Reader:
         source = convert(Loaded(network, details), self._options.own)
         source.model.remarks += raw.remarks
         complete_buses(raw, source.model)
+        require_every_record(raw, source.model)
+        complete_shunts(raw, source.model)
         add_outage_ratings(raw, source.model, self._options.outage_rating)
-        return source
+        return replace(source, other_controls=[*source.other_controls, *estimated_dc_lines(raw)])
 
     def _read_ucte(self, content: bytes) -> Converted:
         """The format has no last line, so only the file before shows a clean cut."""
