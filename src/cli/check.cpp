@@ -15,6 +15,7 @@
 #include "cli/user_tables.hpp"
 #include "grid/equipment.hpp"
 #include "grid/matpower.hpp"
+#include "grid/resonance.hpp"
 #include "grid/review.hpp"
 #include "grid/study.hpp"
 #include "node/federation_config.hpp"
@@ -82,6 +83,7 @@ void run_check(CheckOptions options) {
   const Physics physics = options.settings.applied_to(agreed_settings(file)).physics;
   const grid::CaseFile case_file = grid::read_case(file, physics);
   const grid::Grid& grid = case_file.grid;
+  grid::refuse_resonant_loops(grid, file.string());
   describe(file, grid);
   for (const std::string& remark : case_file.remarks) {
     fmt::print("  {}\n", remark);

@@ -1,4 +1,5 @@
 #include "grid/split.hpp"
+#include "grid/resonance.hpp"
 
 #include <fmt/format.h>
 
@@ -95,6 +96,7 @@ grid::Study load_study(const SplitOptions& options) {
   const fs::path file = bare_case ? options.study : grid::case_file(options.study);
   const Physics physics = options.settings.applied_to({}).physics;
   grid::CaseFile read = grid::read_case(file, physics);
+  grid::refuse_resonant_loops(read.grid, file.string());
   for (const std::string& remark : read.remarks) {
     fmt::print("{}.\n", remark);
   }

@@ -8,5 +8,5 @@ tieline_library(grid tieline_base tieline_proto absl::strings ${METIS_LIBRARY} $
 target_link_libraries(tieline_grid PRIVATE Eigen3::Eigen)
 set_source_files_properties(hdf5_paths.cpp PROPERTIES COMPILE_OPTIONS "-isystem;${HDF5_HEADERS}")
 # As in synth, with which it shares Eigen's templates.
-set_source_files_properties(strains.cpp PROPERTIES
+set_source_files_properties(resonance.cpp strains.cpp PROPERTIES
   COMPILE_DEFINITIONS EIGEN_DONT_VECTORIZE COMPILE_OPTIONS -ffp-contract=off)

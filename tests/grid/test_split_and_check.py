@@ -137,3 +137,11 @@ def test_check_names_every_bad_file(study: Path, federation: Path) -> None:
     assert "line 2: the model has no branch 1" in result.stderr
     assert "4.csv: the file lacks pd of bus 7, qd of bus 7" in result.stderr
     assert tieline("check", center / "model.m", "--snapshot", center / "snapshots/4.csv", "--partial").returncode == 0
+
+
+def test_a_loop_whose_reactances_cancel_is_refused_by_name(study: Path, federation: Path) -> None:
+    (study / "case.m").write_text(CASE.replace("1;\n];\n", "1;\n  1 7 0 -0.195 0 0 0 0 0 0 1;\n];\n"))
+    for result in (tieline("check", study), tieline("split", study, federation)):
+        assert result.returncode == 2
+        assert "the reactances of branches 1, 2, 3 cancel" in result.stderr
+    assert not federation.exists()

@@ -8,6 +8,7 @@
 #include "grid/boundaries.hpp"
 #include "grid/matpower.hpp"
 #include "grid/outages.hpp"
+#include "grid/resonance.hpp"
 #include "grid/revision.hpp"
 #include "node/desk/answers.hpp"
 #include "node/desk/intake.hpp"
@@ -62,6 +63,7 @@ class Registering : public std::enable_shared_from_this<Registering> {
                                      files_.case_name, raw(tie.id)));
       }
     }
+    grid::refuse_resonant_loops(case_.grid, files_.case_name);
     list_ = files_.outages_text ? grid::read_outage_list(*files_.outages_text, files_.outages_name, case_.grid)
                                 : grid::OutageList{.outages = grid::all_single_outages(case_.grid), .closed = true};
     model_ = {case_.grid, list_.outages};
