@@ -65,7 +65,12 @@ inline constexpr double sag_toward_nose_pu = 0.2;
 /// Below this voltage, so does a fall to this share, since limits that the outage reaches bring the nose nearer.
 inline constexpr double lowest_vm_pu = 0.7;
 inline constexpr double slight_sag = 0.95;
-/// In a small area with a series capacitor, so does a move of this much once a plant has switched.
+/// An area with up to this many plants watches them all. Any other watches those within so many lines of a series
+/// capacitor. A watched plant counts as switching if it moves by this share of its distance from a limit.
+inline constexpr int few_plants = 32;
+inline constexpr int lines_to_a_capacitor = 2;
+inline constexpr double near_limit_share = 0.125;
+/// In an area with few plants and a series capacitor, the general path takes a move of this much once one has switched.
 inline constexpr double far_among_limits_pu = 0.05;
 /// A dark island drifts with the steps. Its lost line's current is added to the live end's and taken out again, which
 /// would round that bus's residual away if the drift had no bound.

@@ -1,7 +1,9 @@
 #include "solver/algebra/quadratic_form.hpp"
 
 #include <Eigen/Cholesky>
-#include <Eigen/QR>
+#include <Eigen/Eigenvalues>
+
+#include "solver/algebra/dense.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -17,15 +19,24 @@ Eigen::MatrixXd symmetric_part(const Matrix& matrix) {
   return (whole + whole.transpose()) / 2;
 }
 
-/// At most as many rows as columns, with the same products of columns.
-Eigen::MatrixXd compressed(const Eigen::MatrixXd& rows) {
-  if (rows.size() == 0) {
-    return {0, rows.cols()};
+/// Turns the rows of `mixtures` among themselves, to the principal axes of the sums with those `products`. It keeps the
+/// `most` of greatest weight, in falling order.
+Eigen::MatrixXd principal(const Eigen::MatrixXd& mixtures, const Eigen::MatrixXd& products, Eigen::Index most) {
+  if (mixtures.rows() < 2) {
+    return mixtures;
   }
-  const Eigen::ColPivHouseholderQR<Eigen::MatrixXd> factors(rows);
-  const Eigen::MatrixXd triangle =
-      factors.matrixR().topRows(std::min(rows.rows(), rows.cols())).triangularView<Eigen::Upper>();
-  return triangle * factors.colsPermutation().transpose();
+  const Eigen::SelfAdjointEigenSolver<Eigen::MatrixXd> axes(-mixtures * products * mixtures.transpose());
+  return axes.eigenvectors().leftCols(std::min(most, mixtures.rows())).transpose() * mixtures;
+}
+
+/// Of each row with each.
+Eigen::MatrixXd products_of(const Matrix& rows) {
+  Matrix turned(rows.columns(), rows.rows());
+  Eigen::Map<RowMajor>(turned[0], turned.rows(), turned.columns()) =
+      Eigen::Map<const RowMajor>(rows[0], rows.rows(), rows.columns()).transpose();
+  Matrix products(rows.rows(), rows.rows());
+  multiply_add(products.view(), 1, rows.view(), turned.view());
+  return copy_of(products);
 }
 
 }  // namespace
@@ -36,7 +47,7 @@ bool is_positive_definite(const Matrix& matrix) {
 
 NormalForm normal_form(const Matrix& matrix, const Matrix& sums) {
   const Eigen::LDLT<Eigen::MatrixXd> factors(symmetric_part(matrix));
-  Eigen::MatrixXd rows = factors.transpositionsP() * copy_of(sums);
+  Eigen::MatrixXd rows = factors.transpositionsP() * Eigen::MatrixXd::Identity(matrix.rows(), matrix.rows());
   factors.matrixL().solveInPlace(rows);
   std::vector<int> positive;
   std::vector<int> negative;
@@ -45,14 +56,16 @@ NormalForm normal_form(const Matrix& matrix, const Matrix& sums) {
     rows.row(row) /= std::sqrt(std::abs(pivot));
     (pivot > 0 ? positive : negative).push_back(row);
   }
-  const Eigen::MatrixXd below = compressed(rows(negative, Eigen::all));
-  const Eigen::MatrixXd above = compressed(rows(positive, Eigen::all));
+  const Eigen::MatrixXd products = products_of(sums);
   // One negative coordinate that no sum reads stands for all such.
-  const int negative_count = std::min(static_cast<int>(negative.size()), sums.columns() + 1);
-  NormalForm form{Matrix(negative_count + static_cast<int>(above.rows()), sums.columns()), negative_count};
-  Eigen::Map<RowMajor> all(form.sums[0], form.sums.rows(), form.sums.columns());
+  const Eigen::MatrixXd below = principal(rows(negative, Eigen::all), products, sums.columns() + 1);
+  const Eigen::MatrixXd above = principal(rows(positive, Eigen::all), products, sums.columns());
+  Matrix mixtures(static_cast<int>(below.rows() + above.rows()), matrix.rows());
+  Eigen::Map<RowMajor> all(mixtures[0], mixtures.rows(), mixtures.columns());
   all.topRows(below.rows()) = below;
   all.bottomRows(above.rows()) = above;
+  NormalForm form{Matrix(mixtures.rows(), sums.columns()), static_cast<int>(below.rows())};
+  multiply_add(form.sums.view(), 1, mixtures.view(), sums.view());
   return form;
 }
 

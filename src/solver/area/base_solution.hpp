@@ -56,7 +56,8 @@ struct Interconnection {
   PerCenter<BoundaryPart> parts;        ///< Of every area, the owner's too. An area with no live half has an empty one.
   PerCenter<std::vector<float>> kinks;  ///< Each area's Kink::flows.
   double base_mismatch_pu = 0;
-  double move_by_slack = 0;  ///< The largest of the equivalents'.
+  bool holds_voltage = false;  ///< Some plant does.
+  double move_by_slack = 0;    ///< The largest of the equivalents'.
   /// The other areas' parts, reduced to the owner's X-nodes.
   std::shared_ptr<const Reduction> reduction;
 };

@@ -26,8 +26,7 @@ PackedNetwork blended(const Interior& area, double weight) {
     Complex unloaded;
     for (int end = layout.end_ranges[position].first; end < layout.end_ranges[position].second; ++end) {
       const Line& line = network.lines[layout.ends[end].line];
-      const Complex turn = line.shift_rad == 0 ? line.tap : std::polar<double>(line.tap, -line.shift_rad);
-      const Complex series = line.live ? -line.y_ft * turn : 0;
+      const Complex series = line.live ? series_admittance(line) : 0;
       Complex& mutual = packed.couplings[end].mutual;
       mutual = weight * std::conj(voltages[node]) * mutual * voltages[layout.ends[end].far] - (1 - weight) * series;
       unloaded += series;

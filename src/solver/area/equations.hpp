@@ -66,6 +66,11 @@ inline EndFlow end_flow(Complex y_near, Complex y_far, const Terminal& near, con
           {mutual.imag(), by_far.real(), -mutual.real(), by_far.imag()}};
 }
 
+/// Without the tap, the shift and the charging.
+inline Complex series_admittance(const Line& line) {
+  return -line.y_ft * (line.shift_rad == 0 ? line.tap : std::polar<double>(line.tap, -line.shift_rad));
+}
+
 /// Into the line at its from end and at its to end.
 std::pair<Complex, Complex> line_flows(const Line& line, std::span<const Complex> voltages);
 

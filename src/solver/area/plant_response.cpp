@@ -12,12 +12,6 @@
 namespace tieline::solver {
 namespace {
 
-/// The sums keep this many bits of the largest. Beside a stiff tie that is large, and nearly all of its square cancels
-/// against the boundary system, so their unit is also at most 2^-`cancelling_bits` over it.
-constexpr int sum_bits = 10;
-constexpr int cancelling_bits = 8;
-/// Sums below this unit would matter only at an X-node that is behind thousands of pu.
-constexpr int least_sum_exponent = -16;
 /// Past this, the plants are singular with the X-nodes held.
 constexpr double largest_sum = 1e6;
 
@@ -56,10 +50,6 @@ void copy_x_nodes(const Interior& area, std::span<const Pair> by_node, double sc
     *rows++ = scale * by_node[area.network().bus_count() + tie].p;
     *rows++ = scale * by_node[area.network().bus_count() + tie].q;
   }
-}
-
-int column_count(std::span<const int> x_nodes) {
-  return 4 * static_cast<int>(x_nodes.size()) + 1;
 }
 
 /// By bus: what the limit rules read.
@@ -161,7 +151,7 @@ HeldResponse held_response(const Interior& area, std::span<const Node> plants) {
   return response;
 }
 
-peer::PlantResponse told(const HeldResponse& response) {
+peer::PlantResponse told(const HeldResponse& response, Fineness fineness) {
   peer::PlantResponse message;
   if (response.outputs.rows() == 0) {
     return message;
@@ -174,63 +164,79 @@ peer::PlantResponse told(const HeldResponse& response) {
     message.set_is_singular(true);
     return message;
   }
-  const auto size = [](double sum) { return std::abs(sum); };
-  const int largest = std::ilogb(std::max(size(std::ranges::max(sums, {}, size)), std::ldexp(1, least_sum_exponent)));
-  const int exponent = std::min(std::max(largest - sum_bits, least_sum_exponent), -cancelling_bits - largest);
-  const auto rounds_away = [&](double sum) { return std::abs(sum) < std::ldexp(0.5, exponent); };
-  while (std::ssize(sums) > form.negative * columns && std::ranges::all_of(sums.last(columns), rounds_away)) {
+  const auto is_negligible = [&](std::span<const double> row) {
+    return std::transform_reduce(row.begin(), row.end(), row.begin(), 0.0) < std::pow(fineness.negligible, 2);
+  };
+  while (std::ssize(sums) > form.negative * columns && is_negligible(sums.last(columns))) {
     sums = sums.first(sums.size() - columns);
   }
   if (!sums.empty()) {
-    *message.mutable_sums() = round_to(exponent, sums);
+    const auto size = [](double sum) { return std::abs(sum); };
+    const int largest = std::ilogb(std::max(size(std::ranges::max(sums, {}, size)), fineness.negligible));
+    // Beside a stiff tie the sums are large, and nearly all of their squares cancels against the boundary system.
+    *message.mutable_sums() = round_to(std::min(largest, 2 - largest) - fineness.bits, sums);
     message.set_negative(form.negative);
   }
   return message;
 }
 
+ToldPlants::ToldPlants(std::span<const AreaResponse> areas) {
+  for (const auto& [x_nodes, response] : areas) {
+    const std::uint32_t columns = 4 * x_nodes.size() + 1;
+    const std::uint32_t count = response->sums().size() / columns;
+    require(count <= 2 * columns + 1 && response->negative() <= count, "the ties explain the plants' response");
+    is_singular_ = is_singular_ || response->is_singular();
+    const std::vector<double> sums = restore(response->sums(), std::size_t{count} * columns);
+    if (count > 0) {
+      areas_.push_back({rows_of(x_nodes), Matrix(static_cast<int>(count), static_cast<int>(columns))});
+      std::ranges::copy(sums, areas_.back().sums[0]);
+      signs_.insert(signs_.end(), response->negative(), -1);
+      signs_.insert(signs_.end(), count - response->negative(), 1);
+    }
+  }
+}
+
+Matrix ToldPlants::sides(int row_count) const {
+  Matrix sides(row_count, count());
+  for (int column = 0; const auto& [rows, sums] : areas_) {
+    for (int index = 0; index < sums.rows(); ++index, ++column) {
+      for (int place = 0; place < std::ssize(rows); ++place) {
+        sides[rows[place]][column] = -sums[index][place];
+      }
+    }
+  }
+  return sides;
+}
+
+void ToldPlants::add_outputs(const Matrix& steps, View<double> outputs) const {
+  for (int first = 0; const Area& area : areas_) {
+    const int size = static_cast<int>(area.rows.size());
+    const int mixtures = area.sums.rows();
+    std::vector<int> rows = area.rows;
+    rows.push_back(steps.rows() - 1);
+    multiply_add(outputs.part(first, 0, mixtures, outputs.columns), 1,
+                 area.sums.view().part(0, size, mixtures, size + 1), gather(steps, rows).view());
+    first += mixtures;
+  }
+}
+
+void ToldPlants::add_own_outputs(View<double> outputs) const {
+  for (int index = 0; index < count(); ++index) {
+    outputs[index][index] += signs_[index];
+  }
+}
+
 bool limits_allow_one_state(std::span<const AreaResponse> areas, int x_count,
                             const std::function<void(Matrix&)>& solve) {
-  int count = 0;
-  for (const auto& [x_nodes, response] : areas) {
-    const std::uint32_t columns = column_count(x_nodes);
-    const std::uint32_t size = response->sums().size();
-    require(size % columns == 0 && size / columns <= 2 * columns + 1 && response->negative() <= size / columns,
-            "the plants' response covers its area's live halves");
-    if (response->is_singular()) {
-      return false;
-    }
-    count += static_cast<int>(size / columns);
-  }
-  if (count == 0) {
-    return true;
-  }
-  Matrix form(count, count);
-  Matrix steps(2 * x_count + 1, count);
-  std::vector<Matrix> by_boundary;
-  for (int first = 0; const auto& [x_nodes, response] : areas) {
-    const int rows = 2 * static_cast<int>(x_nodes.size());
-    const std::vector<double> sums = restore(response->sums(), response->sums().size());
-    Matrix& outputs = by_boundary.emplace_back(static_cast<int>(sums.size()) / column_count(x_nodes), rows + 1);
-    for (int index = 0; index < outputs.rows(); ++index, ++first) {
-      const double* own = &sums[index * column_count(x_nodes)];
-      form[first][first] = index < static_cast<int>(response->negative()) ? -1 : 1;
-      for (int row = 0; row < rows; ++row) {
-        steps[row_of(x_nodes, row)][first] = -own[row];
-      }
-      std::copy_n(own + rows, rows + 1, outputs[index]);
-    }
-  }
-  if (x_count > 0) {
+  const ToldPlants plants(areas);
+  Matrix form(plants.count(), plants.count());
+  plants.add_own_outputs(form.view());
+  if (plants.count() > 0 && x_count > 0) {
+    Matrix steps = plants.sides(2 * x_count + 1);
     solve(steps);
+    plants.add_outputs(steps, form.view());
   }
-  for (int area = 0, first = 0; area < std::ssize(areas); first += by_boundary[area++].rows()) {
-    if (const Matrix& outputs = by_boundary[area]; outputs.rows() > 0) {
-      std::vector<int> rows = rows_of(areas[area].x_nodes);
-      rows.push_back(2 * x_count);
-      multiply_add(form.view().part(first, 0, outputs.rows(), count), 1, outputs.view(), gather(steps, rows).view());
-    }
-  }
-  return is_positive_definite(form);
+  return !plants.is_singular() && is_positive_definite(form);
 }
 
 }  // namespace tieline::solver

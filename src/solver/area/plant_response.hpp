@@ -38,8 +38,13 @@ struct HeldResponse {
 /// `area` is evaluated and has factors. If it is the whole island, the slack is a part of K_a.
 HeldResponse held_response(const Interior& area, std::span<const Node> plants);
 
+struct Fineness {
+  int bits = 10;                ///< That the sums keep of the largest.
+  double negligible = 0x1p-11;  ///< A mixture of plants whose sums have a smaller norm is left out.
+};
+
 /// What may cross of it. It is empty if there is no plant, or none that matters to the other areas.
-peer::PlantResponse told(const HeldResponse& response);
+peer::PlantResponse told(const HeldResponse& response, Fineness fineness = {});
 
 inline peer::PlantResponse plant_response(const Interior& area, std::span<const Node> plants) {
   return told(held_response(area, plants));
@@ -48,6 +53,31 @@ inline peer::PlantResponse plant_response(const Interior& area, std::span<const 
 struct AreaResponse {
   std::span<const int> x_nodes;
   const peer::PlantResponse* response = nullptr;
+};
+
+/// The mixtures of plants that some areas have told of, one area's after another's.
+class ToldPlants {
+ public:
+  explicit ToldPlants(std::span<const AreaResponse> areas);
+
+  [[nodiscard]] bool is_singular() const { return is_singular_; }
+  [[nodiscard]] int count() const { return static_cast<int>(signs_.size()); }
+  /// Of a boundary system with that many rows: a column for each mixture.
+  [[nodiscard]] Matrix sides(int row_count) const;
+  /// A row for each mixture: what the columns of the boundary's `steps` add to its output.
+  void add_outputs(const Matrix& steps, View<double> outputs) const;
+  /// What each adds to its own, while the X-nodes stand still.
+  void add_own_outputs(View<double> outputs) const;
+
+ private:
+  struct Area {
+    std::vector<int> rows;
+    Matrix sums;
+  };
+
+  std::vector<Area> areas_;
+  std::vector<int> signs_;
+  bool is_singular_ = false;
 };
 
 /// `solve` is as BoundaryLu::solve, for an island with that many X-nodes.

@@ -166,6 +166,8 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
 void Settled::describe(std::span<const Complex> voltages) {
   const Network& network = base_->network;
   *equivalent_.mutable_outline() = Pieces(network).outline(model_grid(), false);
+  equivalent_.set_holds_voltage(std::ranges::any_of(
+      packed_->regulators, [this](const PackedNetwork::Regulator& each) { return is_held(base_->state, each.bus); }));
   *equivalent_.mutable_slack_range() = told_slack_range(network);
   for (const int tie : live_ties(network)) {
     const Line& line = network.lines[network.branch_count + tie];

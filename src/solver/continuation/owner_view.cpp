@@ -53,6 +53,7 @@ std::shared_ptr<const OwnerView> view_interconnection(std::shared_ptr<const Sett
             "a kink covers its area's live halves");
     whole->kinks[center].assign(equivalent->kink().begin(), equivalent->kink().end());
     whole->move_by_slack = std::max<double>(whole->move_by_slack, equivalent->move_by_slack());
+    whole->holds_voltage = whole->holds_voltage || equivalent->holds_voltage();
     view->equivalents[center] = without_values(*equivalent);
   }
   for_each_index(

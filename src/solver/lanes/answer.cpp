@@ -7,6 +7,7 @@
 #include "base/malformed.hpp"
 #include "solver/lanes/batches.hpp"
 #include "solver/lanes/group.hpp"
+#include "solver/lanes/one_state.hpp"
 #include "solver/lanes/proposal.hpp"
 
 namespace tieline::solver {
@@ -43,11 +44,13 @@ class BatchAnswerer {
         is_plain_(count_, !area.live_ties.empty() && !area.tables.impedance.is_high()),
         opened_(count_),
         is_loose_(count_),
-        has_failed_(count_) {
+        has_failed_(count_),
+        told_plants_(count_) {
     require(boundaries_.columns() == count_, "each outage has a boundary");
     if (earlier) {
       add_voltages(boundaries_, 1, grid_.unpack_each(earlier->boundaries.bytes, earlier->boundaries.sizes));
       earlier_corrections_ = std::move(earlier->corrections);
+      told_plants_ = std::move(earlier->plants);
       packed_ = grid_.pack_each(boundaries_.view(), first_numbers(boundaries_.rows()));
     }
     starts_ = packed_.starts();
@@ -77,7 +80,8 @@ class BatchAnswerer {
     }
     write_corrections(digest);
     detail_.add_flows(digest.value());
-    area_.answered.keep(id, digest.value(), question_, {std::move(packed_), answer_.corrections()});
+    area_.answered.keep(id, digest.value(), question_,
+                        {std::move(packed_), answer_.corrections(), std::move(told_plants_)});
     if (question_.has_after()) {
       answer_.set_corrections(add_runs(answer_.corrections(), -1, earlier_corrections_, flow_changes_.rows(), count_));
     }
@@ -201,6 +205,7 @@ class BatchAnswerer {
       const int place = places[index];
       if (each.residual_pu) {
         each.record(area_, grid_, std::string(packed_at(place)), detail_);
+        tell_plants(place, each);
       } else {
         has_failed_[place] = true;
       }
@@ -216,6 +221,23 @@ class BatchAnswerer {
     }
     set_columns(from_columns(flow_changes_.rows(), static_cast<int>(cases.size()), cases, &LaneCase::flow_changes_pu),
                 columns, flow_changes_);
+  }
+
+  /// What passes for some plants passes for any of them, so the owner keeps the last response until others switch.
+  void tell_plants(int place, const LaneCase& solved) {
+    AnsweredQuestions::Plants& told = told_plants_[place];
+    AnsweredQuestions::Plants now{.is_loose = is_loose_[place]};
+    std::ranges::set_union(told.regulators, solved.correction.ever_switched(), std::back_inserter(now.regulators));
+    if (now == told) {
+      return;
+    }
+    told = std::move(now);
+    peer::PlantResponse response = held_plant_response(area_, told.regulators, grid_.largest_weight(), told.is_loose);
+    if (response.has_sums() || response.is_singular()) {
+      peer::PlantsInOutage& plants = *answer_.add_plants();
+      plants.set_outage(place);
+      *plants.mutable_response() = std::move(response);
+    }
   }
 
   void write_corrections(BatchDigest& digest) {
@@ -261,11 +283,12 @@ class BatchAnswerer {
   Matrix predictions_;  ///< The changes of the flows by the equivalent.
   Matrix flow_changes_;
   std::vector<int> near_columns_;
-  std::vector<std::size_t> starts_;  ///< Of the packed boundary, by place, as are the next four.
+  std::vector<std::size_t> starts_;  ///< Of the packed boundary, by place, as are the next five.
   std::vector<bool> is_plain_;       ///< It may be proved.
   std::vector<std::vector<std::uint32_t>> opened_;
   std::vector<bool> is_loose_;
   std::vector<bool> has_failed_;
+  std::vector<AnsweredQuestions::Plants> told_plants_;
   peer::BatchAnswer answer_;
   center::Detail detail_;
 };

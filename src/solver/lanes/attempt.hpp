@@ -29,6 +29,7 @@ struct Attempt {
   std::vector<double> corrections;  ///< The sum of the c_a, by row of the interconnection, as is the next.
   std::vector<double> answered;     ///< The sum of the c_a at z.
   AreaCorrections by_area;
+  PerCenter<peer::PlantResponse> others_plants;  ///< The last that each has told.
   bool starts_from_memory = false;
   Trial last_trial;
   double gap_before_pu = 0;  ///< In the trial before that, if there was one.

@@ -8,6 +8,7 @@
 #include "solver/area/violations.hpp"
 #include "solver/lanes/exchange.hpp"
 #include "solver/lanes/group.hpp"
+#include "solver/lanes/one_state.hpp"
 #include "solver/lanes/questions.hpp"
 #include "solver/sort_unique.hpp"
 
@@ -99,8 +100,9 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     std::vector<std::pair<int, OwnersChange>> admitted;
     std::vector<int> lines;
     for (const int outage : outages_) {
-      const bool may_fit =
-          owner_->surroundings && element_count(area_.base->solver->model().outages[outage]) <= lanes::most_elements;
+      // Where no plant holds a voltage, an ordinary state must be sought.
+      const bool may_fit = owner_->surroundings && owner_->interconnection->holds_voltage &&
+                           element_count(area_.base->solver->model().outages[outage]) <= lanes::most_elements;
       if (auto found = may_fit ? owner_->general.local_change(outage) : std::nullopt) {
         lines.insert(lines.end(), found->change.lines.begin(), found->change.lines.end());
         admitted.emplace_back(outage, std::move(*found));
@@ -111,6 +113,7 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     if (!admitted.empty()) {
       std::vector<int> watched = area_.ends_of(lines);
       std::ranges::copy(own_x_nodes(), std::back_inserter(watched));
+      watched.push_back(area_.tables.node_count);  // The slack.
       model_.emplace(area_.tables, area_.live_ties, &*owner_->surroundings, std::move(watched));
     }
     for (auto& [outage, found] : admitted) {
@@ -258,7 +261,9 @@ class BatchConductor : public Conductor, public std::enable_shared_from_this<Bat
     read_proposals(*owner_, answers, attempts_);
     std::vector<std::uint32_t> finished;
     for (auto& attempt : attempts_) {
-      if (attempt->closed_within_pu) {
+      if (attempt->closed_within_pu && !limits_allow_one_state(*owner_, *model_, *attempt)) {
+        attempt->failed = true;
+      } else if (attempt->closed_within_pu) {
         finished.push_back(step.finished.outages_size());
         finish(*attempt, step);
         // From a good start, a loose outage could close before any exchange has shown that it is loose.

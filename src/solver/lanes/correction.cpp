@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "solver/area/limits.hpp"
+#include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -57,8 +58,15 @@ void Correction::alter(int plant, const Plant& rest) {
     change.mode = Mode::scheduled;
   } else if (!std::isfinite(target(change))) {
     change.mode = Mode::holding;
+    note_switch(change);
   }
   switches_.push_back(change);
+}
+
+void Correction::note_switch(const Switch& change) {
+  if (change.q_min < change.q_max) {
+    ever_switched_.push_back(change.plant);
+  }
 }
 
 void Correction::ignore(int plant) {
@@ -72,6 +80,31 @@ void Correction::mark(EquationLanes& equations, int lane, float in_base_mode) co
   for (const int plant : ignored_) {
     equations.in_base_mode(plant, 0, lane) = 0;
   }
+}
+
+std::vector<int> Correction::ever_switched() const {
+  std::vector<int> plants = ever_switched_;
+  sort_unique(plants);
+  return plants;
+}
+
+void Correction::note_near_switch(int plant) {
+  if (!std::ranges::binary_search(ignored_, plant)) {
+    const auto altered = std::ranges::find(switches_, plant, &Switch::plant);
+    note_switch(altered != switches_.end()
+                    ? *altered
+                    : switch_of(plant, base_.network.buses[tables_.regulators[plant].bus].plant));
+  }
+}
+
+std::vector<int> Correction::lost_regulators() const {
+  std::vector<int> plants;
+  for (const Switch& change : switches_) {
+    if (change.q_min >= change.q_max && tables_.regulators[change.plant].mode == Mode::holding) {
+      plants.push_back(change.plant);
+    }
+  }
+  return plants;
 }
 
 bool Correction::loses_all_control() const {
@@ -133,6 +166,11 @@ double Correction::Cut::flow_of(const LinearLanes& linear, int lane) const {
          by_step[2] * linear.steps(far, 0, lane) + by_step[3] * linear.steps(far, 1, lane);
 }
 
+double Correction::Cut::flow_of(const float* step) const {
+  return by_step[0] * step[near_place] + by_step[1] * step[near_place + 1] + by_step[2] * step[far_place] +
+         by_step[3] * step[far_place + 1];
+}
+
 void Correction::begin(const Voltages& state, const LinearLanes& linear, int lane) {
   start_ = linear.outputs_of(lane);
   for (Cut& cut : cuts_) {
@@ -182,10 +220,7 @@ void Correction::factor() {
   int row = 0;
   for (const Cut& cut : cuts_) {
     for (int column = 0; column < size; ++column) {
-      const float* near = responses_[column] + cut.near_place;
-      const float* far = responses_[column] + cut.far_place;
-      matrix[row][column] =
-          -(cut.by_step[0] * near[0] + cut.by_step[1] * near[1] + cut.by_step[2] * far[0] + cut.by_step[3] * far[1]);
+      matrix[row][column] = -cut.flow_of(responses_[column]);
     }
     matrix[row][row] += 1;
     ++row;
@@ -260,6 +295,7 @@ bool Correction::switch_modes(const Workspace& workspace) {
   for (std::size_t index = 0; index < switches_.size(); ++index) {
     if (const Wish wish = wish_at(index); wish.size >= least) {
       switches_[index].mode = wish.mode;
+      note_switch(switches_[index]);
       changed = true;
     }
   }

@@ -34,6 +34,23 @@ class Correction {
     const float* response = nullptr;
   };
 
+  /// One equation of a lost line.
+  struct Cut {
+    Row row{};
+    int far = 0;
+    int near_place = 0;
+    int far_place = 0;
+    std::array<double, 4> by_step{};  ///< Angle and magnitude at the near end, then at the far one.
+    double base_flow = 0;             ///< The first step takes this out too.
+    int holding_plant = -1;           ///< Set where the row is not in the factors, and only that output changes.
+    double start = 0;                 ///< J_line d0.
+    const float* response = nullptr;
+
+    /// J_line d.
+    [[nodiscard]] double flow_of(const LinearLanes& linear, int lane) const;
+    [[nodiscard]] double flow_of(const float* step) const;  ///< For a response.
+  };
+
   /// What one `solve` predicts. The lanes take turns with it.
   struct Workspace {
     std::vector<float> outputs;
@@ -53,6 +70,13 @@ class Correction {
 
   [[nodiscard]] bool empty() const { return cuts_.empty() && switches_.empty(); }
   [[nodiscard]] const std::vector<Switch>& switches() const { return switches_; }
+  [[nodiscard]] std::span<const Cut> cuts() const { return cuts_; }
+  /// The regulators that any step has taken out of their base modes, and that can still hold a voltage.
+  [[nodiscard]] std::vector<int> ever_switched() const;
+  /// Counts a regulator among those, unless it is dark or has no range.
+  void note_near_switch(int plant);
+  /// Those that held one in the base case, and have no reactive range left.
+  [[nodiscard]] std::vector<int> lost_regulators() const;
   /// Some bus held its voltage in the base case, and none does now.
   [[nodiscard]] bool loses_all_control() const;
   /// The sum of Regulator::support over the plants that no longer hold their voltages.
@@ -88,26 +112,11 @@ class Correction {
   void respond(const LinearLanes& linear, int lane, std::vector<Side>& sides);
 
  private:
-  /// One equation of a lost line.
-  struct Cut {
-    Row row{};
-    int far = 0;
-    int near_place = 0;
-    int far_place = 0;
-    std::array<double, 4> by_step{};  ///< Angle and magnitude at the near end, then at the far one.
-    double base_flow = 0;             ///< The first step takes this out too.
-    int holding_plant = -1;           ///< Set where the row is not in the factors, and only that output changes.
-    double start = 0;                 ///< J_line d0.
-    const float* response = nullptr;
-
-    /// J_line d.
-    [[nodiscard]] double flow_of(const LinearLanes& linear, int lane) const;
-  };
-
   [[nodiscard]] Switch switch_of(int plant, const Plant& limits) const;
   [[nodiscard]] bool fixes_input(const Switch& change) const;
   [[nodiscard]] std::pair<double, double> voltage_and_q(const Switch& change, double input, double output) const;
   static double target(const Switch& change);
+  void note_switch(const Switch& change);
   void factor();
   void add_weights(int lane, std::vector<Side>& sides) const;
   bool switch_modes(const Workspace& workspace);
@@ -117,6 +126,7 @@ class Correction {
   const Tables& tables_;
   std::vector<Cut> cuts_;
   std::vector<Switch> switches_;
+  std::vector<int> ever_switched_;
   std::vector<int> ignored_;
   std::vector<std::vector<float>> direct_responses_;
 

@@ -69,7 +69,7 @@ std::uint64_t read_flows(const Owner& owner, const Owner::Party& party, const pe
   return digest.value();
 }
 
-void read_findings(const peer::BatchAnswer& answer, Attempts attempts) {
+void read_findings(CenterId center, const peer::BatchAnswer& answer, Attempts attempts) {
   const auto at = [attempts](std::size_t index) -> Attempt& {
     require(index < attempts.size(), "an answer keeps to its question");
     return *attempts[index];
@@ -83,6 +83,9 @@ void read_findings(const peer::BatchAnswer& answer, Attempts attempts) {
   }
   for (const peer::TieInOutage& overloaded : answer.overloaded()) {
     at(overloaded.outage()).result.add_overloaded_ties(overloaded.tie());
+  }
+  for (const peer::PlantsInOutage& plants : answer.plants()) {
+    at(plants.outage()).others_plants[center] = plants.response();
   }
   for (int index = 0; index < answer.reference_turns_rad_size(); ++index) {
     at(index).own.reference_turn_rad = answer.reference_turns_rad(index);
@@ -256,7 +259,7 @@ PerCenter<std::uint64_t> judge_answers(const Owner& owner, const LinearModel& mo
   PerCenter<std::uint64_t> digests;
   for (const Owner::Party& party : owner.others) {
     digests[party.center] = read_flows(owner, party, answers.at(party.center).batch(), attempts, boundaries);
-    read_findings(answers.at(party.center).batch(), attempts);
+    read_findings(party.center, answers.at(party.center).batch(), attempts);
   }
   std::vector<Attempt::Trial> lasts;
   for (const auto& attempt : attempts) {

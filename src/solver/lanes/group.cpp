@@ -136,12 +136,11 @@ class Group {
     });
   }
 
-  /// Behind a series capacitor the limits can allow several states, far apart, and only the curve tells which is the
-  /// connected one. A small area can afford to follow it.
+  /// Behind a series capacitor the limits can allow several states, far apart, and the base voltages show too little of
+  /// a distant one. An area with few plants can afford the general path for that.
   [[nodiscard]] bool may_have_left_curve(int lane) const {
     const LaneCase& each = *cases_[lane];
-    const Network& network = area_.base->network;
-    if (!is_small(network) || each.correction.switches().empty() || !has_series_capacitor(network)) {
+    if (!tables_.has_few_plants() || !tables_.has_series_capacitor || each.correction.switches().empty()) {
       return false;
     }
     // That is how a curve doubles back, and the state on its other side may hardly differ from the base case's.
@@ -154,10 +153,23 @@ class Group {
     }
     const std::vector<Complex> voltages = voltages_of(lane);
     return std::ranges::any_of(std::views::iota(0, tables_.bus_count), [&](Node bus) {
-      return network.energised[bus] != 0 && !each.is_dark(area_.position_of(bus)) &&
+      return area_.base->network.energised[bus] != 0 && !each.is_dark(area_.position_of(bus)) &&
              std::abs(std::abs(voltages[tables_.evaluation.arrival_of[bus]]) - area_.base->state.vm[bus]) >
                  lanes::far_among_limits_pu;
     });
+  }
+
+  /// No step shows where the curve leads between the base case and the solution. It may touch the limit of any plant
+  /// that has moved by a good part of its distance from there.
+  void note_near_switches(int lane) const {
+    for (const int plant : tables_.watched_plants) {
+      const double before = tables_.regulators[plant].base_output;
+      const double moved = std::abs(voltages_.regulators(plant, 1, lane) - before);
+      const double room = std::min(before - tables_.lowest[plant], tables_.highest[plant] - before);
+      if (moved > tables_.switch_margin_pu && moved > lanes::near_limit_share * room) {
+        cases_[lane]->correction.note_near_switch(plant);
+      }
+    }
   }
 
   /// Takes the step in the lanes where `taken` is 1, and gives the worst residual of each lane that is moving.
@@ -307,6 +319,7 @@ class Group {
           !encodable(each.flow_changes_pu) || may_have_left_curve(lane)) {
         each.residual_pu.reset();
       }
+      note_near_switches(lane);
       if (const auto reference = area_.base->reference) {
         const int bus = tables_.evaluation.arrival_of[*reference];
         each.reference_turn_rad = border_.turn_rad(lane) + std::arg(voltages_.ratio(bus, lane));

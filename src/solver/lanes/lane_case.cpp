@@ -91,7 +91,8 @@ void LaneCase::note(const LaneArea& area, const Excess& excess) {
   const double ratio = value / base.state.vm[bus];
   if (!is_flow) {
     const bool within_thresholds = value >= base.thresholds.vm_low[bus] && value <= base.thresholds.vm_high[bus];
-    if (value <= area.tables.lowest_vm[bus] || ratio >= lanes::highest_swell || within_thresholds) {
+    if (value <= area.tables.lowest_vm[bus] || ratio >= lanes::highest_swell ||
+        value >= continuation::highest_plausible_vm_pu || within_thresholds) {
       residual_pu.reset();
     }
     weakness.note_voltage(ratio);

@@ -95,14 +95,48 @@ std::vector<const float*> LinearModel::responses(std::span<const Row> rows) cons
   return found;
 }
 
-void LinearModel::compute(std::span<const Row> rows) const {
-  LinearLanes linear(tables_, width_for(rows.size()));
+LinearLanes LinearModel::cleared_lanes(std::size_t count) const {
+  LinearLanes linear(tables_, width_for(count));
   // No side lies outside the probed part, and nothing else is read.
   for (const int bus : probed_twigs_) {
     std::fill_n(&linear.halfway(bus, 0, 0), 2 * linear.width, 0.0F);
   }
   linear.halfway.clear_from(tables_.solves.trunk_start);
   linear.steps.clear_from(tables_.bus_count);
+  return linear;
+}
+
+std::vector<float> LinearModel::response_in(const LinearLanes& linear, int lane) const {
+  const std::size_t first_watched = tables_.lowest.size();
+  std::vector<float> response(response_size());
+  std::copy_n(linear.outputs_of(lane), first_watched, response.begin());
+  for (int place = 0; place < 2 * std::ssize(watched_); ++place) {
+    response[first_watched + place] = linear.steps(watched_[place / 2], place % 2, lane);
+  }
+  return response;
+}
+
+const std::vector<const float*>& LinearModel::boundary_responses() const {
+  std::call_once(boundary_once_, [this] {
+    const int rows = 2 * static_cast<int>(live_ties_.size()) + 1;
+    for (int first = 0; first < rows; first += most_lanes) {
+      const int count = std::min(most_lanes, rows - first);
+      LinearLanes linear = cleared_lanes(count);
+      for (int lane = 0; lane < count; ++lane) {
+        linear.steps(position_of(first + lane), (first + lane) % 2, lane) = 1;
+      }
+      probe(nullptr, linear);
+      linear.turn_outputs();
+      for (int lane = 0; lane < count; ++lane) {
+        boundary_responses_.push_back(by_boundary_.emplace_back(response_in(linear, lane)).data());
+      }
+    }
+  });
+  return boundary_responses_;
+}
+
+void LinearModel::compute(std::span<const Row> rows) const {
+  LinearLanes linear = cleared_lanes(rows.size());
   std::vector<Side> sides;
   sides.reserve(rows.size());
   for (int lane = 0; lane < std::ssize(rows); ++lane) {
@@ -112,13 +146,8 @@ void LinearModel::compute(std::span<const Row> rows) const {
   probe(nullptr, linear);
   linear.turn_outputs();
 
-  const std::size_t first_watched = tables_.lowest.size();
   for (int lane = 0; lane < std::ssize(rows); ++lane) {
-    std::vector<float> response(response_size());
-    std::copy_n(linear.outputs_of(lane), first_watched, response.begin());
-    for (int place = 0; place < 2 * std::ssize(watched_); ++place) {
-      response[first_watched + place] = linear.steps(watched_[place / 2], place % 2, lane);
-    }
+    std::vector<float> response = response_in(linear, lane);
     const std::lock_guard lock(mutex_);
     responses_.try_emplace(rows[lane], std::move(response));
   }

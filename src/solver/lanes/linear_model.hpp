@@ -56,6 +56,8 @@ class LinearModel {
   /// What one unit on the side of `row` does: to every regulator's output, then to the watched positions. Each is
   /// computed when first asked for, and kept. A holding bus's Q row counts in units of its input.
   [[nodiscard]] std::vector<const float*> responses(std::span<const Row> rows) const;
+  /// The same for a unit step of each row of the boundary, while the others stand still.
+  [[nodiscard]] const std::vector<const float*>& boundary_responses() const;
   [[nodiscard]] std::size_t response_size() const { return tables_.lowest.size() + 2 * watched_.size(); }
   /// Where a response has the steps of a watched position.
   [[nodiscard]] int place_of(int position) const;
@@ -65,6 +67,9 @@ class LinearModel {
  private:
   void unfold_probed(LinearLanes& linear) const;
   void compute(std::span<const Row> rows) const;
+  /// With no side and no step.
+  [[nodiscard]] LinearLanes cleared_lanes(std::size_t count) const;
+  [[nodiscard]] std::vector<float> response_in(const LinearLanes& linear, int lane) const;
 
   const Tables& tables_;
   std::span<const int> live_ties_;
@@ -73,6 +78,9 @@ class LinearModel {
   std::vector<int> probed_twigs_;  ///< Those that are watched and their ancestors, in descending order.
   mutable std::mutex mutex_;
   mutable std::unordered_map<Row, std::vector<float>> responses_;
+  mutable std::once_flag boundary_once_;
+  mutable std::vector<std::vector<float>> by_boundary_;
+  mutable std::vector<const float*> boundary_responses_;
 };
 
 }  // namespace tieline::solver

@@ -173,11 +173,12 @@ std::optional<AnsweredQuestions::Answered> AnsweredQuestions::take(const peer::B
   entries_.erase(found);
   lock.unlock();
 
-  const auto& [boundaries, corrections] = entry.answered;
+  const auto& [boundaries, corrections, plants] = entry.answered;
   const std::vector<std::size_t> starts = boundaries.starts();
   const std::vector<int> places = places_among(entry.keys, keys).value();
   Answered earlier{.corrections = runs_at(corrections, 2 * question.exponents().size(), places)};
   for (const int place : places) {
+    earlier.plants.push_back(plants[place]);
     earlier.boundaries.sizes.push_back(boundaries.sizes[place]);
     earlier.boundaries.bytes.append(boundaries.bytes, starts[place], boundaries.sizes[place]);
   }

@@ -69,10 +69,19 @@ class Questions {
 /// At an area: the latest questions and their answers. Any thread may call it.
 class AnsweredQuestions {
  public:
-  /// Both are whole.
+  /// The regulators whose response the owner has been told, and how finely.
+  struct Plants {
+    std::vector<int> regulators;
+    bool is_loose = false;
+
+    bool operator==(const Plants&) const = default;
+  };
+
+  /// All are whole.
   struct Answered {
     PackedColumns boundaries;
     std::string corrections;
+    std::vector<Plants> plants;  ///< By outage.
   };
 
   void keep(AnswerId id, std::uint64_t digest, const peer::BatchQuestion& question, Answered answered);
@@ -87,7 +96,7 @@ class AnsweredQuestions {
     Answered answered;
 
     [[nodiscard]] std::size_t bytes() const {
-      return sizeof(Entry) + answered.boundaries.bytes.size() + answered.corrections.size() + 12 * keys.size();
+      return sizeof(Entry) + answered.boundaries.bytes.size() + answered.corrections.size() + 64 * keys.size();
     }
   };
 

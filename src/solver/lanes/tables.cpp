@@ -23,6 +23,12 @@ Tables::SingleBlock single(const Block& block) {
           static_cast<float>(block.q_by_angle), static_cast<float>(block.q_by_magnitude)};
 }
 
+/// Beyond the rounding of a shift, which a line with no reactance may have.
+bool is_capacitive(const Line& line) {
+  const Complex series = series_admittance(line);
+  return series.imag() > 1e-6 * std::abs(series.real());
+}
+
 double squared(double value) {
   return std::copysign(value * value, value);
 }
@@ -108,6 +114,7 @@ Tables::Tables(const Schedule& schedule, const BaseSolution& solution)
   add_thresholds();
   add_shares();
   add_regulators();
+  add_watched_plants();
   const LinearLanes rises = rises_of(*this);
   add_voltage_bounds(rises);
   add_supports(rises);
@@ -168,10 +175,11 @@ void Tables::add_voltage_bounds(const LinearLanes& rises) {
       const double magnification = std::abs(rises.steps(solves.position_of[bus], 1, with_set_points));
       lowest_vm[bus] =
           std::max({lanes::deepest_sag * vm, vm - lanes::sag_toward_nose_pu / std::max(magnification - 0.5, 0.0),
-                    std::min(lanes::lowest_vm_pu, lanes::slight_sag * vm)});
+                    std::min(lanes::lowest_vm_pu, lanes::slight_sag * vm), continuation::lowest_plausible_vm_pu});
       Arrival& arrival = arrivals[evaluation.arrival_of[bus]];
       arrival.low_squared = squared(std::max(base.thresholds.vm_low[bus], lowest_vm[bus]));
-      arrival.high_squared = squared(std::min(base.thresholds.vm_high[bus], lanes::highest_swell * vm));
+      arrival.high_squared = squared(
+          std::min({base.thresholds.vm_high[bus], lanes::highest_swell * vm, continuation::highest_plausible_vm_pu}));
       if (magnification > lanes::weak_magnification) {
         weak_arrivals.push_back(evaluation.arrival_of[bus]);
       }
@@ -301,6 +309,24 @@ void Tables::add_regulators() {
   const std::size_t padded = (regulators.size() + most_lanes - 1) / most_lanes * most_lanes;
   lowest.resize(padded, -unbounded);
   highest.resize(padded, unbounded);
+}
+
+void Tables::add_watched_plants() {
+  std::vector<std::uint8_t> is_near(node_count);
+  for (int lines = 0; lines <= lanes::lines_to_a_capacitor; ++lines) {
+    const std::vector<std::uint8_t> was_near = is_near;
+    for (const Line& line : base.network.lines) {
+      if (line.live && (was_near[line.from] != 0 || was_near[line.to] != 0 || is_capacitive(line))) {
+        is_near[line.from] = is_near[line.to] = 1;
+      }
+    }
+  }
+  has_series_capacitor = std::ranges::count(is_near, 1) > 0;
+  for (int plant = 0; plant < std::ssize(regulators); ++plant) {
+    if (is_near[regulators[plant].bus] != 0 || has_few_plants()) {
+      watched_plants.push_back(plant);
+    }
+  }
 }
 
 void Tables::add_regulator(int position, std::span<const LineEnd> lines, double grip_pu) {

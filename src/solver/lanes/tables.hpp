@@ -8,6 +8,7 @@
 #include "solver/area/base_solution.hpp"
 #include "solver/area/equations.hpp"
 #include "solver/area/impedance.hpp"
+#include "solver/constants.hpp"
 #include "solver/lanes/schedule.hpp"
 
 namespace tieline::solver {
@@ -96,6 +97,7 @@ struct Tables {
   Tables(const Schedule& schedule, const BaseSolution& solution);
 
   [[nodiscard]] int tie_count() const { return node_count - bus_count; }
+  [[nodiscard]] bool has_few_plants() const { return std::ssize(regulators) <= lanes::few_plants; }
   [[nodiscard]] Terminal terminal(Node node) const { return {voltages[solves.position_of[node]], base.state.vm[node]}; }
   /// The side of a node's second equation for one pu of residual. Where a bus holds its voltage, that is in its input.
   [[nodiscard]] float q_side_of_unit(int position) const {
@@ -140,8 +142,10 @@ struct Tables {
 
   std::vector<Regulator> regulators;  ///< In the order of their stations.
   int holding_count = 0;
-  Rows<Sensitivity> outputs;  ///< By regulator: how its output follows a step.
-  std::vector<float> lowest;  ///< Bounds on the outputs, padded to whole vectors.
+  bool has_series_capacitor = false;
+  std::vector<int> watched_plants;  ///< In order: the regulators that may work against another.
+  Rows<Sensitivity> outputs;        ///< By regulator: how its output follows a step.
+  std::vector<float> lowest;        ///< Bounds on the outputs, padded to whole vectors.
   std::vector<float> highest;
 
  private:
@@ -157,6 +161,7 @@ struct Tables {
   void add_thresholds();
   void add_shares();
   void add_regulators();
+  void add_watched_plants();
   void add_voltage_bounds(const LinearLanes& rises);
   void add_supports(const LinearLanes& rises);
   void add_regulator(int position, std::span<const LineEnd> lines, double grip_pu);

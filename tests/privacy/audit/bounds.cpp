@@ -92,6 +92,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"BatchQuestion.loose", outages},
       {"BatchQuestion.assumed", outages},
       {"BatchAnswer.proposed", outages},
+      {"BatchAnswer.plants", outages},
       {"BatchAnswer.failed", outages},
       {"BatchAnswer.overloaded", outages * halves},
       {"BatchAnswer.reference_turns_rad", outages},

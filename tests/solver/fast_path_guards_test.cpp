@@ -1,0 +1,89 @@
+// What the fast path must leave to the general one, which follows the curve.
+
+#include <gmock/gmock.h>
+
+#include "solver/small_grids.hpp"
+#include "solver_support/kept_case.hpp"
+#include "solver_support/random_grids.hpp"
+
+namespace tieline::solver::testing {
+namespace {
+
+bool is_handed_on(const std::string& kept_case, const std::string& outage, int idle_buses = 0) {
+  RandomStudy study = read_kept_case(TIELINE_SOURCE_DIR "/tests/solver/cases/" + kept_case).study;
+  std::erase_if(study.outages, [&](const grid::Outage& each) { return each.id != outage; });
+  study.conditions.lanes = true;
+  for (int bus = 0, count = static_cast<int>(study.grid.buses.size()); bus < count; ++bus) {
+    enlarge(study.grid, bus, idle_buses);
+  }
+  return Federation(study.grid, study.outages, study.conditions).solve()->hard_outages.contains(outage);
+}
+
+// On the way to each of these roots the curve turns back at a limit, or it ends in other limit states.
+TEST(FastPath, HandsOnAnOutageWhosePlantsWorkAgainstEachOther) {
+  EXPECT_TRUE(is_handed_on("base-solution-near-its-nose/9915666.m", "branch-25"));
+  EXPECT_TRUE(is_handed_on("only-the-lottery-finds-it/7793935.m", "branch-17"));
+  EXPECT_TRUE(is_handed_on("sag-that-no-x-node-shows/60399411.m", "generator-2"));
+}
+
+// The plant at bus 42 reaches its setpoint only while the owner's, across a series capacitor, still holds its own.
+TEST(FastPath, HandsOnAnOutageWhoseCurveTouchesALimitThatNoStepPasses) {
+  EXPECT_TRUE(is_handed_on("limits-coupled-across-a-border/17561.m", "generator-11"));
+}
+
+TEST(FastPath, HandsOnTheSameWhateverIdleBusesThereAre) {
+  EXPECT_TRUE(is_handed_on("only-the-lottery-finds-it/4116540.m", "generator-1"));
+  EXPECT_TRUE(is_handed_on("only-the-lottery-finds-it/4116540.m", "generator-1", 120));
+}
+
+// Each of the plants at buses 2 and 3 raises its voltage by making more. Across a capacitor of under 0.2 pu, the two
+// together can lower theirs. Neither is at a limit, but the outage takes both a good part of the way.
+TEST(FastPath, JudgesThePlantsOfAllAreasTogether) {
+  for (const double x_pu : {0.17, 0.25}) {
+    SmallGrid grid(5);
+    grid.unit(1, 50);
+    for (const int bus : {2, 3}) {
+      grid.unit(bus, 0).qmax_mvar = 1.2;
+      grid.line(1, bus);
+      grid.line(4, bus, 5);
+    }
+    grid.line(2, 3, -x_pu);
+    grid.load(4, 50, 30);
+    grid.line(1, 5, 0.01);
+    grid.line(5, 4, 0.1);
+    grid.line(5, 4, 0.1);
+    for_every_cut(grid, [&](const SmallGrid& cut) {
+      EXPECT_EQ(Federation(cut, std::vector{branch_outage(8)}).solve()->hard_outages.contains("branch-8"), x_pu < 0.2)
+          << x_pu;
+    });
+  }
+}
+
+TEST(FastPath, HandsOnAStateAboveThePlausibleVoltages) {
+  for (const double bs_mvar : {305.0, 345.0}) {
+    SmallGrid grid = one_line(10);
+    grid.line(1, 2, 1);
+    grid.bus(2).bs_mvar = bs_mvar;
+    grid.bus(2).vm_pu = 1.4;
+    grid.bus(2).vmax_pu = 2;
+    for_every_cut(grid, [&](const SmallGrid& cut) {
+      const auto run = Federation(cut, std::vector{branch_outage(2)}).solve();
+      const double vm_pu = bus_of(run->report("branch-2"), 2).vm_pu;
+      EXPECT_NEAR(vm_pu, 1 / (1 - cut.buses[1].bs_mvar / 1000), 1e-3);
+      EXPECT_EQ(run->hard_outages.contains("branch-2"), vm_pu > 1.5);
+    });
+  }
+}
+
+TEST(FastPath, TakesNoOutageWhereNoPlantHoldsAVoltage) {
+  SmallGrid grid = one_line(10);
+  grid.line(1, 2, 1);
+  grid.generators[0].qmax_mvar = 45;
+  grid.bus(2).bs_mvar = -50;
+  for_every_cut(grid, [](const SmallGrid& cut) {
+    EXPECT_TRUE(Federation(cut, std::vector{branch_outage(2)}).solve()->hard_outages.contains("branch-2"));
+  });
+}
+
+}  // namespace
+}  // namespace tieline::solver::testing
