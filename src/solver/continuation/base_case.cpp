@@ -60,6 +60,14 @@ bool is_overwhelmed(const CheckedPoint& unloaded, const Candidate& end) {
          unloaded->top_speed() > least_move_pu;
 }
 
+/// The voltages run away well before the full load. Pivoting finds the states that tangled limits hide, and takes a
+/// hundred exchanges to find none here.
+bool is_plain_collapse(const Candidate& end) {
+  constexpr double most_share = 0.9;
+  return !end.is_root() && end.reason != peer::REASON_UNDETERMINED && end.margin < most_share && end.point &&
+         end.point->top_speed() > continuation::steep_tangent;
+}
+
 class BaseCase {
  public:
   BaseCase(Channel& channel, const IslandProblem& problem, SharedHaste haste)
@@ -197,10 +205,11 @@ class BaseCase {
     if (is_overwhelmed_ && !has_met_a_solution() && !must_restart()) {
       give_up_hope();
     }
-    if (has_few_ties() && !is_settled()) {
+    const bool pivots = has_few_ties() && (best_.is_root() || !(has_collapsed_ || is_overwhelmed_));
+    if (pivots && !is_settled()) {
       co_await fall_back(
           std::max(continuation::lockstep_exchanges - coordinator_.exchanges(), continuation::base_fallback_exchanges));
-    } else if (has_few_ties() && sag_of(best_.point) > 0) {
+    } else if (pivots && sag_of(best_.point) > 0) {
       co_await fall_back(continuation::brief_search_exchanges);
     } else if (!is_settled()) {
       co_await solve_as_textbook();
@@ -291,6 +300,7 @@ class BaseCase {
     }
     const Candidate loaded = co_await follow_curve(coordinator_, unloaded, rough_tolerance);
     is_overwhelmed_ = is_overwhelmed(unloaded, loaded);
+    has_collapsed_ = is_plain_collapse(loaded);
     if (loaded.is_root()) {
       loaded_ = co_await begin(loaded.point->at, true);
       consider(co_await follow_from(loaded_, true), Standing::implausible);
@@ -399,6 +409,7 @@ class BaseCase {
   bool was_warm_search_cut_short_ = false;
   bool ran_out_ = false;
   bool is_overwhelmed_ = false;
+  bool has_collapsed_ = false;
   bool is_hopeless_ = false;
   std::vector<CenterId> folded_;
 };
