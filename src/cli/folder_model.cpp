@@ -80,6 +80,11 @@ Files files_in(const fs::path& center) {
   return {grid::model_file(center), grid::outages_file(center)};
 }
 
+struct Order {
+  Ranks ranks;
+  Ranks offers;
+};
+
 /// What was last known of a folder's files.
 struct Note {
   std::string files;  ///< Their digest.
@@ -112,6 +117,21 @@ struct Note {
     node::replace_file(center / note_file, text);
   }
   void add(const std::string& model, std::uint64_t its_rank) { ranks[model] = std::max(ranks[model], its_rank); }
+  void add(const Order& order) {
+    for (const auto& [model, its_rank] : order.ranks) {
+      if (its_rank > 0) {
+        add(model, its_rank);
+      }
+    }
+    for (const auto& [model, at] : order.offers) {
+      offered_at = std::max(offered_at, at);
+    }
+  }
+  /// Whether a model with this rank and offer was the newest when the note was taken, or has been registered since.
+  [[nodiscard]] bool precedes(std::uint64_t its_rank, std::uint64_t its_offer) const {
+    const bool was_only_offered = its_rank == 0 && its_offer > 0;
+    return its_offer > offered_at || (its_rank >= rank && !was_only_offered);
+  }
   /// Names the model that was the newest, if the center has had none as new since.
   [[nodiscard]] std::optional<std::string> lost_above(std::uint64_t newest) const {
     const auto highest = std::ranges::max_element(ranks, {}, &Ranks::value_type::second);
@@ -142,10 +162,13 @@ std::optional<std::string> lost_model_in(const Json& status) {
   return std::nullopt;
 }
 
-struct Order {
-  Ranks ranks;
-  Ranks offers;
-};
+std::optional<std::string> loss_text(std::string_view center, const std::optional<std::string>& lost,
+                                     std::string_view left) {
+  if (!lost) {
+    return std::nullopt;
+  }
+  return fmt::format("{} has lost its newest {}, as after a restore, and would go on with {}", center, *lost, left);
+}
 
 Order read_order(Contact& contact, const std::function<bool()>& keep_trying) {
   const Json answer = read_ranks(contact, keep_trying).value_or(Json::object());
@@ -232,10 +255,6 @@ Loaded load_folder_model(Contact& contact, const fs::path& center, std::string_v
   const bool is_passed_over =
       !versions.empty() && !is_known &&
       (was_lost ? ranks[versions.back()] >= last.own_rank : last.files.empty() && !files.are_newer_than(listed.file));
-  const auto was_registered_since = [&](const std::string& model) {
-    const bool was_only_offered = ranks[model] == 0 && order.offers[model] > 0;
-    return order.offers[model] > last.offered_at || (ranks[model] >= last.rank && !was_only_offered);
-  };
   std::string version;
   if (is_unchanged) {
     version = last.version;
@@ -247,7 +266,7 @@ Loaded load_folder_model(Contact& contact, const fs::path& center, std::string_v
     // Those replicas cannot put an earlier model back in force, so the change is left for a later call to find.
     fmt::print("{} keeps its model {} until an `up` after its replicas have been upgraded.\n", name, versions.back());
     return {last.version};
-  } else if (is_known && (*own == last.version || was_registered_since(*own))) {
+  } else if (is_known && (*own == last.version || last.precedes(ranks[*own], order.offers[*own]))) {
     // These files bring nothing that the center has not had in force, or passed over, since the last call.
     version = *own;
     keep_newest_in_place_of(own);
@@ -256,9 +275,7 @@ Loaded load_folder_model(Contact& contact, const fs::path& center, std::string_v
     print_change(name, files, version, versions);
     versions.push_back(version);
     order = read_order(contact, keep_trying);
-    if (lost_model_in(status)) {
-      status = read_status(contact, keep_trying);
-    }
+    status = read_status(contact, keep_trying);
   }
   // Files that were passed over go below the model that stands in for them.
   const bool stands_in = ranks[version] > 0 && !last.is_source_of(version, ranks[version]) &&
@@ -266,24 +283,12 @@ Loaded load_folder_model(Contact& contact, const fs::path& center, std::string_v
   const std::uint64_t own_rank = std::max<std::uint64_t>(ranks[version] - (stands_in ? 1 : 0), 1);
   const std::uint64_t newest = ranks[versions.back()];
   Note now{digest, version, std::max(newest, before.rank), own_rank, before.offered_at, before.ranks};
-  for (const auto& [model, offered_at] : order.offers) {
-    now.offered_at = std::max(now.offered_at, offered_at);
-  }
-  for (const auto& [model, rank] : ranks) {
-    if (rank > 0) {
-      now.add(model, rank);
-    }
-  }
+  now.add(order);
   if (now != before) {
     now.write(center);
   }
-  Loaded loaded{version};
   const auto noted = has_ranks ? now.lost_above(newest) : std::nullopt;
-  if (const auto lost = noted ? noted : lost_model_in(status)) {
-    loaded.loss = fmt::format("{} has lost its newest {}, as after a restore, and would go on with {}", name, *lost,
-                              versions.back());
-  }
-  return loaded;
+  return {version, loss_text(name, noted ? noted : lost_model_in(status), versions.back())};
 }
 
 bool has_load_note(const fs::path& center) {
