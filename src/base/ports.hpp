@@ -62,6 +62,8 @@ class Link {
   [[nodiscard]] virtual bool stopped(ReplicaId sibling) const { return !connected(sibling); }
   /// A hint: long messages for it have yet to leave, so a repeat would only queue behind them.
   [[nodiscard]] virtual bool still_sending(ReplicaId /*replica*/) const { return false; }
+  /// A hint: how long even the shortest message now waits for this replica's own link.
+  [[nodiscard]] virtual Duration backlog() const { return {}; }
   /// A hint: some replica is so far away that one hop less is worth many messages more.
   [[nodiscard]] virtual bool reaches_far() const = 0;
   [[nodiscard]] virtual Welcome welcome() const { return Welcome::presumed; }

@@ -26,6 +26,14 @@ bool declines(Context& context, ReplicaId proposer, const peer::Ballot& ballot) 
   return false;
 }
 
+// Across a wide area all count the votes, and learn the decision a hop before the proposer could tell them. That takes
+// a message for each pair of replicas. So it is done once in a slot, and in a crowd only for what clients wait for.
+bool is_worth_telling_all(const Context& context, const peer::Proposal& proposal) {
+  const peer::Record& record = proposal.record();
+  return context.link.reaches_far() && !proposal.ballot().cold() && !context.log.votes().has_accepted() &&
+         (context.crowd() == 1 || record.has_published() || record.has_incomplete());
+}
+
 void send_once_synced(Context& context, const std::vector<ReplicaId>& to, peer::LedgerMessage reply) {
   context.log.sync([&context, to, reply = std::move(reply)] { context.send(to, reply); });
 }
@@ -55,11 +63,10 @@ void answer_accept(Context& context, ReplicaId proposer, const peer::Proposal& p
   if (declines(context, proposer, proposal.ballot())) {
     return;
   }
+  const bool to_all = is_worth_telling_all(context, proposal);
   context.log.accept(proposal);
   peer::LedgerMessage reply;
   *reply.mutable_accepted() = vote_on(context, proposal.ballot());
-  // Across a wide area all count the votes, and learn the decision a hop before the proposer could tell them.
-  const bool to_all = context.link.reaches_far() && !proposal.ballot().cold();
   send_once_synced(context, to_all ? context.everyone : std::vector{proposer}, std::move(reply));
 }
 

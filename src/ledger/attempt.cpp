@@ -85,21 +85,23 @@ void Attempt::begin(Phase phase) {
   voters_.clear();
   begun_at_ = context_.runtime.now();
   patience_ = 30ms + 3 * context_.round_trip;
-  ask();
+  ask(false);
 }
 
 Instant Attempt::remind() {
   if (context_.runtime.now() >= remind_at_) {
     context_.count("ledger_request_repeated");
-    patience_ = std::min<Duration>(2 * patience_, 1s);
-    ask();
+    patience_ = std::min<Duration>(2 * patience_, context_.crowd() * 1s);
+    ask(true);
   }
   return remind_at_;
 }
 
-void Attempt::ask() {
+void Attempt::ask(bool again) {
   std::vector<ReplicaId> awaited = context_.everyone;
-  std::erase_if(awaited, [this](ReplicaId replica) { return voters_.contains(replica); });
+  std::erase_if(awaited, [&](ReplicaId replica) {
+    return voters_.contains(replica) || (again && context_.link.still_sending(replica));
+  });
   peer::LedgerMessage message;
   if (phase_ == Phase::preparing) {
     *message.mutable_prepare() = ballot_;

@@ -36,7 +36,8 @@ class Attempt {
   [[nodiscard]] bool counts(ReplicaId from, BootId boot, const peer::LedgerMessage::Vote& vote, Phase phase);
   [[nodiscard]] Heard heard(ReplicaId replica) const;
   void begin(Phase phase);
-  void ask();
+  /// A repeat passes over those to whom the last copy may not even have left.
+  void ask(bool again);
 
   Context& context_;
   const Survey& survey_;

@@ -7,6 +7,7 @@
 
 #include "ledger/ballot.hpp"
 #include "ledger/log.hpp"
+#include "ledger/quorum.hpp"
 
 namespace tieline::ledger {
 
@@ -54,8 +55,7 @@ struct Context {
   void send(ReplicaId to, peer::LedgerMessage message) const { send(std::span(&to, 1), std::move(message)); }
   void count(std::string_view what) const;
   void observe_round_trip(Duration sample);
-  /// At a start all ask all, so a large federation takes this many times as long over it, or it would never finish.
-  [[nodiscard]] int crowd() const { return 1 + static_cast<int>(everyone.size() / 64); }
+  [[nodiscard]] int crowd() const { return crowd_of(everyone.size()); }
   /// A random time below `most`, which is positive.
   [[nodiscard]] Duration jitter(Duration most) const { return Duration(runtime.random() % most.count()); }
 };

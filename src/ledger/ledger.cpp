@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 #include <ranges>
 #include <set>
 #include <utility>
@@ -75,6 +76,9 @@ class Replica final : public Ledger {
         break;
       default:
         proposer_.receive_vote(from, message);
+        if (message.has_accepted() && message.accepted().slot() == context_.log.open_slot()) {
+          vote_heard_at_ = context_.runtime.now();
+        }
         if (message.has_accepted() && tally_.count(from, message.accepted()) && context_.log.has_room()) {
           learn_from_votes();
         }
@@ -311,13 +315,29 @@ class Replica final : public Ledger {
     }
   }
 
+  // A decision that is merely slow must not make proposers of all who wait for it. In a crowd a few have the first
+  // turn, and twice as many each next one.
+  [[nodiscard]] bool slot_is_stalled() const {
+    constexpr std::size_t first_finishers = 4;
+    if (!accepted_at_ || !context_.log.votes().has_accepted()) {
+      return false;
+    }
+    const std::vector<ReplicaId>& all = context_.everyone;
+    const std::size_t place = (std::ranges::find(all, context_.self) - all.begin() + position()) % all.size();
+    // Far apart in the list, so that they do not fail together.
+    const std::size_t turn = place % (all.size() / first_finishers + 1);
+    const Duration wait = context_.crowd() == 1
+                              ? tick_interval
+                              : (1 + static_cast<int>(std::bit_width(turn))) * (tick_interval + context_.round_trip);
+    return context_.runtime.now() - std::max(*accepted_at_, vote_heard_at_) >= wait;
+  }
+
   void tick() {
     awake_since_ = awake_since();
     ticked_at_ = context_.runtime.now();
     follower_.gossip();
     // The record may be chosen, and even reported by its proposer, with no running replica knowing.
-    if (accepted_at_ && context_.runtime.now() - *accepted_at_ >= tick_interval &&
-        context_.log.votes().has_accepted()) {
+    if (slot_is_stalled()) {
       proposer_.finish_slot();
     }
     context_.runtime.after(tick_interval, [this] { tick(); });
@@ -338,6 +358,7 @@ class Replica final : public Ledger {
   Instant awake_since_ = ticked_at_;
   std::optional<Request> early_request_;  ///< For a slot that is not open here yet.
   std::optional<Instant> accepted_at_;
+  Instant vote_heard_at_ = Instant::min();
   std::set<ReplicaId> refused_;
 };
 

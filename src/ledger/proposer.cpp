@@ -103,12 +103,24 @@ void Proposer::slot_filled(const Entry& entry) {
   const bool won = slot_.attempt && slot_.attempt->phase() == Attempt::Phase::chosen;
   const bool contested = slot_.ordinary.rivals > 1 || slot_.outranked;
   slot_ = {};
+  spread_turns(contested);
   slot_.preparing_ahead = context_.runtime.now() < expecting_until_;
   if (!won && has_wish()) {
     // All who waited for the slot hear of it at once.
     hold_back(Kind::ordinary, context_.jitter((contested ? 4 : 1) * context_.round_trip));
   }
   wake();
+}
+
+// In a crowd hundreds may wait, each with a model to register, and every ballot costs a message to all. Their number
+// shows only in how often they collide, so the span over which they draw their turns follows that.
+void Proposer::spread_turns(bool contested) {
+  if (context_.crowd() > 1) {
+    const auto most = static_cast<double>(context_.everyone.size());
+    turns_ = std::clamp(turns_ * (contested ? 4 : 0.7), 1.0, most);
+    const auto span = std::chrono::round<Duration>(turns_ * context_.round_trip);
+    slot_.patient_turn = has_wish() ? context_.runtime.now() + context_.jitter(span) : Instant::min();
+  }
 }
 
 void Proposer::hold_back(Kind kind, Duration delay) {
@@ -143,7 +155,8 @@ Instant Proposer::next_turn(Kind kind) {
     return current.not_before;
   }
   if (!has_urgent_wish()) {
-    return std::max(current.not_before, giving_way_until_);
+    const bool is_awaited = slot_.preparing_ahead || slot_.finishing;
+    return std::max({current.not_before, giving_way_until_, is_awaited ? Instant::min() : slot_.patient_turn});
   }
   // Only once in a slot, or a proposer that reaches no quorum would keep all others from theirs.
   const bool passes = current.rivals > 0 && !is_urgent(current.highest) && !slot_.hurried;

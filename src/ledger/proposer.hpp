@@ -50,6 +50,7 @@ class Proposer {
     bool outranked = false;
     Contest ordinary;
     Contest cold;
+    Instant patient_turn = Instant::min();  ///< For records that can wait.
     bool gathered = false;
     bool hurried = false;  ///< This replica has begun an urgent ballot.
     bool finishing = false;
@@ -69,6 +70,7 @@ class Proposer {
   void drive(Attempt& attempt);
   [[nodiscard]] bool is_worth_continuing(const Attempt& attempt, Kind kind) const;
   Contest& contest(Kind kind) { return kind == Kind::cold ? slot_.cold : slot_.ordinary; }
+  void spread_turns(bool contested);
   void hold_back(Kind kind, Duration delay);
 
   Context& context_;
@@ -80,6 +82,7 @@ class Proposer {
   OpenSlot slot_;
   Instant expecting_until_;
   Instant giving_way_until_ = Instant::min();
+  double turns_ = 1;  ///< The round trips over which those who wait for a slot spread their ballots.
   Slot last_urgent_slot_ = 0;
   std::optional<Instant> alarm_;
 };

@@ -6,6 +6,11 @@
 
 namespace tieline::ledger {
 
+/// At a start all ask all, so a large federation takes this many times as long over it, or it would never finish.
+constexpr int crowd_of(std::size_t replicas) {
+  return 1 + static_cast<int>(replicas / 64);
+}
+
 /// True if `counts` holds for a majority of the replicas in each of a majority of the centers.
 bool is_quorum(const Membership& membership, const std::function<bool(ReplicaId)>& counts);
 

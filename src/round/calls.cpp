@@ -52,13 +52,20 @@ ReplicaId Calls::first_choice(const Call& call) {
   return lagging.value_or(ReplicaId{call.center, first % replicas});
 }
 
+Duration Calls::pause_after_busy(const Running& call) const {
+  const Instant now = context_.runtime.now();
+  const Duration grown =
+      std::max(liveness_.stretched(ask_again_after), (now - call.first_declined_at.value_or(now)) / 4);
+  return std::max(ask_again_after, std::min(grown, Duration(context_.settings.deadline) / 20));
+}
+
 std::optional<ReplicaId> Calls::next_choice(const Running& call) {
   const std::uint32_t replicas = context_.membership.at(call.center).replicas;
   for (std::uint32_t step = 1; step <= replicas; ++step) {
     const ReplicaId replica{call.center, (call.legs.back().to.index + step) % replicas};
     const auto tried = std::ranges::find(call.legs, replica, &Leg::to);
     const bool open = tried == call.legs.end() || (tried->excuse == peer::EXCUSE_BUSY &&
-                                                   context_.runtime.now() - tried->checked_at > ask_again_after);
+                                                   context_.runtime.now() - tried->checked_at > pause_after_busy(call));
     // A stranded replica is the last resort, since it may hold what the others have lost.
     const bool all_declined = std::ranges::count(call.legs, peer::EXCUSE_NONE, &Leg::excuse) == 0;
     if (!open || !(all_declined ? liveness_.trusted(replica) : liveness_.fit(replica))) {
@@ -74,11 +81,15 @@ std::optional<ReplicaId> Calls::next_choice(const Running& call) {
   return std::nullopt;
 }
 
+void Calls::transmit(const Running& call, Leg& leg) {
+  leg.sent_at = leg.checked_at = context_.runtime.now();
+  leg.leaving = std::cmp_greater(call.request.ByteSizeLong(), overtaken_bytes);
+  post_.send(leg.to, call.request);
+}
+
 void Calls::send(Running& call, ReplicaId to) {
-  const Instant now = context_.runtime.now();
   std::erase_if(call.legs, [&](const Leg& leg) { return leg.to == to; });
-  call.legs.push_back({.to = to, .sent_at = now, .checked_at = now});
-  post_.send(to, call.request);
+  transmit(call, call.legs.emplace_back(Leg{.to = to}));
 }
 
 void Calls::receive(ReplicaId from, center::Response response) {
@@ -102,6 +113,7 @@ void Calls::receive(ReplicaId from, center::Response response) {
     leg->excuse = excuse;
     leg->checked_at = context_.runtime.now();
     if (excuse == peer::EXCUSE_BUSY) {
+      call.first_declined_at = call.first_declined_at.value_or(leg->checked_at);
       liveness_.mark_lagging(from);
     }
     review(nonce);
@@ -127,10 +139,9 @@ void Calls::probe_replied(ReplicaId from, const peer::Probe& reply) {
     }
     Running& call = found->second;
     const auto leg = std::ranges::find(call.legs, from, &Leg::to);
-    if (leg != call.legs.end() && leg->excuse == peer::EXCUSE_NONE && leg->sent_at <= asked_at) {
+    if (leg != call.legs.end() && leg->excuse == peer::EXCUSE_NONE && !leg->leaving && leg->sent_at <= asked_at) {
       post_.count("request_resent");
-      leg->sent_at = leg->checked_at = context_.runtime.now();
-      post_.send(from, call.request);
+      transmit(call, *leg);
     }
   }
 }
@@ -154,7 +165,7 @@ bool Calls::hopeless(const Running& call) const {
 }
 
 bool Calls::late(const Running& call) {
-  if (call.errand == Errand::waiting || call.legs.size() > 1 || hedge_credit_ < 1) {
+  if (call.errand == Errand::waiting || call.legs.size() > 1 || call.legs.front().leaving || hedge_credit_ < 1) {
     return false;
   }
   // A batch is dear, so it is doubled only when there is nothing else to do.
@@ -222,7 +233,10 @@ void Calls::send_probes() {
   for (auto& [nonce, call] : running_) {
     for (Leg& leg : call.legs) {
       if (const auto probe = due.find(leg.to); probe != due.end() && leg.excuse == peer::EXCUSE_NONE) {
-        probe->second.push_back(nonce);
+        leg.leaving = leg.leaving && post_.still_sending(leg.to);
+        if (!leg.leaving) {
+          probe->second.push_back(nonce);
+        }
         leg.checked_at = context_.runtime.now();
       }
     }

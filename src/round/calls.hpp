@@ -57,12 +57,14 @@ class Calls {
     Instant sent_at;
     Instant checked_at;
     peer::Excuse excuse = peer::EXCUSE_NONE;
+    bool leaving = false;  ///< The request is long, and still on its way out.
   };
 
   struct Running : Call {
     Scope::Alive alive;
     Instant started_at;
     std::vector<Leg> legs;
+    std::optional<Instant> first_declined_at;
   };
 
   [[nodiscard]] ReplicaId first_choice(const Call& call);
@@ -70,6 +72,8 @@ class Calls {
   [[nodiscard]] bool hopeless(const Running& call) const;
   [[nodiscard]] bool late(const Running& call);
   [[nodiscard]] bool probe_due(const Running& call, const Leg& leg);
+  [[nodiscard]] Duration pause_after_busy(const Running& call) const;
+  void transmit(const Running& call, Leg& leg);
   void send(Running& call, ReplicaId to);
   void review(std::uint64_t nonce);
   void send_probes();

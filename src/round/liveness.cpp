@@ -11,15 +11,16 @@ namespace {
 using namespace std::chrono_literals;
 using std::chrono::microseconds;
 
-/// Covers the scheduling of a protocol thread on a busy machine.
-constexpr Duration scheduling_allowance = 80ms;
-/// Where many replicas share a machine, that takes longer for each thread that queues for a core. Taking them for
+constexpr Duration scheduling_allowance = Strain::least_allowance;
+/// Where many replicas share a machine, scheduling takes longer for each thread that queues for a core. Taking them for
 /// silent would double their work, and watching them closely would take the cores that they wait for.
 constexpr Duration allowance_per_load = 30ms;
 constexpr Duration most_allowance = 400ms;
 constexpr Duration first_patience = 250ms;
 constexpr Duration most_patience = 2s;
 constexpr Duration silent_probe_period = 400ms;
+constexpr int allowances_between_reports = 4;
+constexpr Duration announcement_gap = 2s;
 constexpr int gone_after_patiences = 3;
 constexpr Duration lagging_for = 3s;
 constexpr Duration long_pause = 500ms;
@@ -47,7 +48,8 @@ void Usual::add(Duration sample) {
   mean += (sample - mean) / 8;
 }
 
-Liveness::Liveness(const Rounds::Context& context, Post& post) : context_(context), post_(post) {
+Liveness::Liveness(const Rounds::Context& context, Post& post)
+    : context_(context), post_(post), strain_(context.settings.deadline) {
   for (const ReplicaId replica : context.membership.replicas()) {
     peers_[replica];
     round_trips_[replica.center];
@@ -55,7 +57,12 @@ Liveness::Liveness(const Rounds::Context& context, Post& post) : context_(contex
 }
 
 Duration Liveness::least_patience() const {
-  return std::clamp(std::chrono::round<Duration>(load_ * allowance_per_load), scheduling_allowance, most_allowance);
+  const Duration for_load = std::min(std::chrono::round<Duration>(load_ * allowance_per_load), most_allowance);
+  return std::max(for_load, strain_.allowance());
+}
+
+Duration Liveness::tick_period() const {
+  return std::min(least_patience(), most_allowance) / 4;
 }
 
 Duration Liveness::patience(CenterId center) const {
@@ -134,6 +141,21 @@ bool Liveness::siblings_far() const {
 }
 
 void Liveness::probe(ReplicaId replica, std::span<const std::uint64_t> nonces) {
+  if (replica.center == context_.self.center) {
+    send_probe(replica, nonces);
+  } else if (post_.connected(replica)) {
+    queued_probes_.add(replica, nonces);
+    send_queued_probes();
+  }
+}
+
+void Liveness::send_queued_probes() {
+  while (const auto next = queued_probes_.take(context_.runtime.now(), strain_.allowance())) {
+    send_probe(next->to, next->nonces);
+  }
+}
+
+void Liveness::send_probe(ReplicaId replica, std::span<const std::uint64_t> nonces) {
   if (!post_.connected(replica)) {
     return;
   }
@@ -145,6 +167,7 @@ void Liveness::probe(ReplicaId replica, std::span<const std::uint64_t> nonces) {
   peer::RoundMessage message;
   message.mutable_probe()->set_sent_us(std::chrono::ceil<microseconds>(peer.probed_at.time_since_epoch()).count());
   message.mutable_probe()->mutable_nonces()->Add(nonces.begin(), nonces.end());
+  message.mutable_probe()->set_stranded(replica.center == context_.self.center && strain_.held_up());
   for (const auto& [center, loss] : lost_) {
     if (!loss.vouched && replica.center == context_.self.center) {
       message.mutable_probe()->add_centers(raw(center));
@@ -155,6 +178,7 @@ void Liveness::probe(ReplicaId replica, std::span<const std::uint64_t> nonces) {
 }
 
 void Liveness::answer(ReplicaId from, const peer::Probe& probe) {
+  peers_.at(from).held_up = probe.stranded();
   peer::RoundMessage message;
   message.mutable_probe_reply()->set_sent_us(probe.sent_us());
   const Duration stalled = post_.stalled_since(context_.runtime.now() - context_.settings.deadline);
@@ -173,10 +197,20 @@ void Liveness::answer(ReplicaId from, const peer::Probe& probe) {
   post_.send(from, std::move(message));
 }
 
-void Liveness::watch(ReplicaId replica, Duration recently) {
+bool Liveness::needs_probe(ReplicaId replica, Duration recently) const {
   const Peer& peer = peers_.at(replica);
-  if (replica != context_.self && !peer.waiting_since && peer.heard_at < context_.runtime.now() - recently) {
+  return replica != context_.self && !peer.waiting_since && peer.heard_at < context_.runtime.now() - recently;
+}
+
+void Liveness::watch(ReplicaId replica, Duration recently) {
+  if (needs_probe(replica, recently)) {
     probe(replica, {});
+  }
+}
+
+void Liveness::watch_at_once(ReplicaId replica, Duration recently) {
+  if (needs_probe(replica, recently)) {
+    send_probe(replica, {});
   }
 }
 
@@ -186,9 +220,25 @@ void Liveness::watch_all(Duration recently) {
   }
 }
 
+void Liveness::look_for_strain(ReplicaId replica, Duration waited) {
+  const Duration limit = patience(replica.center);
+  if (waited > limit - least_patience() / 4) {
+    const Usual& round_trip = round_trips_.at(replica.center);
+    const Duration unloaded = round_trip.samples > 0 ? round_trip.least : limit - least_patience();
+    if (replica.center == context_.self.center || peers_.at(replica).reported) {
+      strain_.note_late_replica(context_.runtime.now(), waited - unloaded);
+    } else {
+      strain_.note_late_link(replica.center, waited - unloaded);
+    }
+  }
+}
+
 void Liveness::heard(ReplicaId replica) {
   Peer& peer = peers_.at(replica);
   peer.heard_at = context_.runtime.now();
+  if (peer.waiting_since) {
+    look_for_strain(replica, peer.heard_at - *peer.waiting_since);
+  }
   const Instant answerable = peer.heard_at - round_trips_.at(replica.center).least;
   std::erase_if(peer.following, [&](Instant sent_at) { return sent_at <= answerable || peer.silent; });
   peer.waiting_since = peer.following.empty() ? std::nullopt : std::optional(peer.following.front());
@@ -243,6 +293,14 @@ void Liveness::announce_change() {
   post_.send(context_.membership.replicas(), std::move(message));
 }
 
+// Until it may do so again, only its replies say so.
+void Liveness::announce_stepping_aside() {
+  if (const Instant now = context_.runtime.now(); now >= may_announce_at_) {
+    may_announce_at_ = now + stretched(announcement_gap);
+    announce_change();
+  }
+}
+
 // Bad news is believed. Good news counts only once a probe has shown that both directions work.
 void Liveness::changed(ReplicaId replica, bool stranded) {
   peers_.at(replica).stranded |= stranded;
@@ -278,7 +336,7 @@ void Liveness::take_stock() {
       silent.push_back(sibling.index);
     }
   }
-  post_.report_silent(std::move(silent));
+  post_.report_silent(std::move(silent), allowances_between_reports * strain_.allowance());
 }
 
 // A probe that sat out a pause, ours or theirs, says nothing about the link, and would make us slow to notice the next
@@ -320,8 +378,11 @@ Instant Liveness::replied(ReplicaId replica, const peer::Probe& reply) {
   for (const std::uint32_t center : reply.centers()) {
     if (const auto found = lost_.find(CenterId{center});
         found != lost_.end() && !std::exchange(found->second.vouched, true)) {
+      const bool was_stranded = stranded_;
       take_stock();
-      announce_change();
+      if (!was_stranded) {
+        announce_stepping_aside();
+      }
     }
   }
   // Counting from the probe's departure, the word only ever ages as it is passed on.
@@ -333,16 +394,16 @@ void Liveness::mark_lagging(ReplicaId replica) {
   peers_.at(replica).lagging_until = context_.runtime.now() + lagging_for;
 }
 
-// A replica that runs in fits answers every probe in time, but keeps a wide-area link idle in between. On one machine
-// the likelier cause is a load that its siblings share.
-void Liveness::note_stall(bool stalled) {
-  constexpr int sluggish_from = 5;
-  stall_score_ = std::clamp(stall_score_ + (stalled ? 2 : -1), 0, 2 * sluggish_from);
-  const bool was =
-      std::exchange(sluggish_, context_.peers.reaches_far() && stall_score_ >= (sluggish_ ? 1 : sluggish_from));
+// A replica that runs in fits answers every probe in time, but keeps a wide-area link idle in between. Stepping aside
+// helps only if the cause is its own: on one machine, or if a sibling is held up too, it is a load that they share.
+void Liveness::review_sluggishness() {
+  const bool alone = std::ranges::none_of(
+      post_.siblings(), [this](ReplicaId sibling) { return trusted(sibling) && peers_.at(sibling).held_up; });
+  const bool was = std::exchange(
+      sluggish_, context_.peers.reaches_far() && strain_.runs_in_fits() && alone && !post_.siblings().empty());
   if (sluggish_ && !was) {
     post_.count("sluggish");
-    announce_change();
+    announce_stepping_aside();
   }
 }
 
@@ -354,10 +415,13 @@ void Liveness::follow_routes() {
   }
 }
 
-void Liveness::tick(Duration stalled) {
+void Liveness::tick(Duration stalled, bool interrupted) {
   follow_routes();
   load_ += ((context_.peers.reaches_far() ? 0 : context_.runtime.load()) - load_) / 4;
-  note_stall(stalled > Duration::zero());
+  strain_.tick(context_.runtime.now(), stalled, interrupted);
+  strain_.allow_for(context_.peers.backlog());  // A probe that has yet to leave cannot be answered.
+  review_sluggishness();
+  send_queued_probes();
   if (stalled > long_pause) {
     woke_at_ = context_.runtime.now();
   }
@@ -383,6 +447,7 @@ void Liveness::tick(Duration stalled) {
 
 void Liveness::rest() {
   load_ = 0;
+  queued_probes_.clear();
   for (auto& [replica, peer] : peers_) {
     peer.waiting_since.reset();
     peer.following.clear();
@@ -391,7 +456,7 @@ void Liveness::rest() {
 
 void Liveness::review(ReplicaId replica, Peer& peer) {
   if (!peer.waiting_since && !peer.silent) {
-    if (peer.stranded && context_.runtime.now() - peer.probed_at > silent_probe_period) {
+    if (peer.stranded && context_.runtime.now() - peer.probed_at > stretched(silent_probe_period)) {
       probe(replica, {});
     }
     return;
@@ -407,12 +472,8 @@ void Liveness::review(ReplicaId replica, Peer& peer) {
   if (!peer.silent && now - *peer.waiting_since > limit) {
     peer.silent = true;
     post_.count("silent_replica");
-    if (!reachable(context_.membership.at(replica.center))) {
-      // Whether that center is away, or this replica is stranded, shows in whether the others answer.
-      watch_all(silent_probe_period);
-    }
   }
-  if (now - peer.probed_at > (peer.silent ? silent_probe_period : limit / 2)) {
+  if (now - peer.probed_at > (peer.silent ? stretched(silent_probe_period) : limit / 2)) {
     probe(replica, {});
   }
 }

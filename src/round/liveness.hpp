@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "round/post.hpp"
+#include "round/probe_queue.hpp"
+#include "round/strain.hpp"
 
 namespace tieline::round {
 
@@ -33,7 +35,9 @@ class Liveness {
   /// The mean one to the center that is furthest away.
   [[nodiscard]] Duration longest_round_trip() const;
   /// How often `tick` is due.
-  [[nodiscard]] Duration tick_period() const { return least_patience() / 4; }
+  [[nodiscard]] Duration tick_period() const;
+  /// See Strain::stretched.
+  [[nodiscard]] Duration stretched(Duration wait) const { return strain_.stretched(wait); }
   /// The time between probes of a wait of this age. It grows, so that a saturated machine sees few probes, but stays
   /// short enough for word of progress to go round before anyone takes the solve for stalled.
   [[nodiscard]] Duration probe_period(Duration age) const;
@@ -44,7 +48,8 @@ class Liveness {
   /// This replica reaches no majority of its own center or of the centers, or none of a center that a sibling reaches.
   /// Or its ledger has stopped for want of a disk. It answers probes, but cannot finish work.
   [[nodiscard]] bool stranded() const { return stranded_; }
-  /// What it tells others: it is stranded, or it is held up so often that its siblings do its work sooner.
+  /// What it replies to probes: it is stranded, or it alone in its center is held up so often that its siblings do its
+  /// work sooner.
   [[nodiscard]] bool steps_aside() const { return stranded_ || sluggish_; }
   /// Down, or silent for much longer than a busy machine explains.
   [[nodiscard]] bool gone(ReplicaId replica) const;
@@ -63,11 +68,14 @@ class Liveness {
   /// When this replica itself last came out of a long pause.
   [[nodiscard]] std::optional<Instant> woke_at() const { return woke_at_; }
 
-  /// Also asks whether the requests with these nonces are being served.
+  /// Also asks whether the requests with these nonces are being served. A probe of another center waits for its turn,
+  /// and the wait for its reply starts when it leaves.
   void probe(ReplicaId replica, std::span<const std::uint64_t> nonces);
   void answer(ReplicaId from, const peer::Probe& probe);
   /// Probes, unless a probe is under way or the replica has replied within `recently`.
   void watch(ReplicaId replica, Duration recently);
+  /// The same, out of turn. For the one replica that a whole snapshot waits for.
+  void watch_at_once(ReplicaId replica, Duration recently);
   void watch_all(Duration recently);
   void watch_siblings(Duration recently);
   /// Probes each sibling every `period`, without waiting for replies, so that its silence counts from when it began.
@@ -84,8 +92,8 @@ class Liveness {
   Instant replied(ReplicaId replica, const peer::Probe& reply);
   void mark_lagging(ReplicaId replica);
 
-  /// `stalled` is the time for which this replica did not run, which it must not hold against others.
-  void tick(Duration stalled);
+  /// `stalled` is the time for which this replica did not run, which it must not hold against others. See Strain::tick.
+  void tick(Duration stalled, bool interrupted);
   /// Ticks stop while there is nothing to do.
   void rest();
 
@@ -100,6 +108,7 @@ class Liveness {
     bool silent = false;
     bool reported = false;  ///< As silent, by a sibling that hears a majority of its center.
     bool stranded = false;
+    bool held_up = false;  ///< A sibling, by its own word.
   };
 
   /// Another center, with no trusted replica but a stranded minority.
@@ -115,12 +124,19 @@ class Liveness {
   bool vouch_for(const Center& center);
   void follow_routes();
   void take_stock();
-  void note_stall(bool stalled);
+  void announce_stepping_aside();
+  void review_sluggishness();
+  [[nodiscard]] bool needs_probe(ReplicaId replica, Duration recently) const;
+  void send_probe(ReplicaId replica, std::span<const std::uint64_t> nonces);
+  void send_queued_probes();
+  void look_for_strain(ReplicaId replica, Duration waited);
   void look_for_loss(CenterId center, Duration waited);
   void review(ReplicaId replica, Peer& peer);
 
   const Rounds::Context& context_;
   Post& post_;
+  Strain strain_;
+  ProbeQueue queued_probes_;
   /// Every tick reads them all, with a cold cache.
   boost::container::flat_map<ReplicaId, Peer> peers_;
   boost::container::flat_map<CenterId, Usual> round_trips_;
@@ -131,8 +147,8 @@ class Liveness {
   std::optional<Instant> woke_at_;
   std::map<CenterId, Loss> lost_;
   bool stranded_ = false;
-  int stall_score_ = 0;
   bool sluggish_ = false;
+  Instant may_announce_at_ = Instant::min();
 };
 
 }  // namespace tieline::round

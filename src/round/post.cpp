@@ -5,9 +5,8 @@
 namespace tieline::round {
 namespace {
 
-/// A probe's reply may overtake a response this long. The request then counts as being served for as long as the
+/// A probe's reply may overtake a long response. The request then counts as being served for as long as the
 /// response would take at 2 Mbit/s, or a slow link would be asked to carry it again and again.
-constexpr std::int64_t overtaken_bytes = 60'000;
 constexpr Duration slowest_byte = std::chrono::microseconds(4);
 
 }  // namespace
@@ -28,16 +27,23 @@ bool Post::connected(ReplicaId replica) const {
          (inside(replica) ? context_.crew.connected(replica) : context_.peers.connected(replica));
 }
 
+bool Post::still_sending(ReplicaId replica) const {
+  return inside(replica) ? context_.crew.still_sending(replica) : context_.peers.still_sending(replica);
+}
+
 void Post::count(std::string_view what) const {
   if (events_.counted) {
     events_.counted(what);
   }
 }
 
-void Post::report_silent(std::vector<std::uint32_t> siblings) {
-  const bool news = !std::ranges::includes(silent_siblings_, siblings);
+void Post::report_silent(std::vector<std::uint32_t> siblings, Duration gap) {
   silent_siblings_ = std::move(siblings);
-  if (news) {
+  std::erase_if(reported_, [this](std::uint32_t index) { return std::ranges::count(silent_siblings_, index) == 0; });
+  if (reported_ != silent_siblings_ && context_.runtime.now() >= next_report_at_) {
+    reported_ = silent_siblings_;
+    next_report_at_ = context_.runtime.now() + gap;
+    count("sibling_reported");
     std::vector<ReplicaId> far = context_.membership.replicas();
     std::erase_if(far, [this](ReplicaId replica) { return inside(replica); });
     send_far(far, {});

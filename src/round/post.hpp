@@ -13,6 +13,9 @@
 
 namespace tieline::round {
 
+/// Shorter messages, probes among them, may pass one of this size on the way out.
+inline constexpr std::int64_t overtaken_bytes = 60'000;
+
 peer::RoundMessage about(SnapshotId snapshot);
 
 /// The one way out of a replica's rounds. It sees to it that only `peer` messages leave the center, and it knows
@@ -22,11 +25,14 @@ class Post {
   Post(const Rounds::Context& context, const Rounds::Events& events);
 
   [[nodiscard]] bool connected(ReplicaId replica) const;
+  /// See Link::still_sending.
+  [[nodiscard]] bool still_sending(ReplicaId replica) const;
   /// The other replicas of this center.
   [[nodiscard]] std::span<const ReplicaId> siblings() const { return siblings_; }
   void count(std::string_view what) const;
-  /// Tells the other centers at once of a sibling that is new on the list, and again with every message.
-  void report_silent(std::vector<std::uint32_t> siblings);
+  /// Every message to another center carries this list. A sibling that is new on it is worth a message to them all,
+  /// but not within `gap` of the last.
+  void report_silent(std::vector<std::uint32_t> siblings, Duration gap);
 
   void send(std::span<const ReplicaId> to, peer::RoundMessage message);
   void send(ReplicaId to, peer::RoundMessage message) { send(std::span(&to, 1), std::move(message)); }
@@ -69,6 +75,8 @@ class Post {
   const Rounds::Events& events_;
   std::vector<ReplicaId> siblings_;
   std::vector<std::uint32_t> silent_siblings_;
+  std::vector<std::uint32_t> reported_;  ///< Those of them that all have been told of.
+  Instant next_report_at_ = Instant::min();
   Instant progressed_at_ = Instant::min();
   Instant progressed_elsewhere_at_ = Instant::min();
   std::map<std::pair<ReplicaId, std::uint64_t>, Service> serving_;

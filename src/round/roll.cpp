@@ -61,7 +61,12 @@ void Roll::repeat_to(ReplicaId replica) {
 
 void Roll::tick(bool urgent) {
   const Instant now = site_.runtime.now();
-  if (pin_ || now - asked_at_ < (urgent ? urgent_period : std::max(least_period, (now - began_at_) / 8))) {
+  if (pin_) {
+    return;
+  }
+  urgent_since_ = urgent ? std::optional(urgent_since_.value_or(now)) : std::nullopt;
+  const Duration least = site_.liveness.stretched(urgent ? urgent_period : least_period);
+  if (now - asked_at_ < std::max(least, (now - urgent_since_.value_or(began_at_)) / 8)) {
     return;
   }
   asked_at_ = now;

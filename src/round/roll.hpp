@@ -32,6 +32,7 @@ class Roll {
   std::optional<peer::Stamp> pin_;
   Instant began_at_;
   Instant asked_at_;
+  std::optional<Instant> urgent_since_;
   std::uint32_t times_asked_ = 0;
 };
 

@@ -61,6 +61,7 @@ class ReplicaRounds final : public Rounds {
   }
 
   void receive(ReplicaId from, peer::RoundMessage message) override {
+    note_running();
     if (!site_.membership.has(from) || !(message.has_probe_reply() ? started_ : takes_part(from))) {
       return;
     }
@@ -101,6 +102,7 @@ class ReplicaRounds final : public Rounds {
   }
 
   void receive(ReplicaId from, center::CrewMessage message) override {
+    note_running();
     if (message.has_common()) {
       receive(from, std::move(*message.mutable_common()));
     } else if (!site_.membership.has(from) || !takes_part(from)) {
@@ -278,10 +280,18 @@ class ReplicaRounds final : public Rounds {
     scope_.after(site_.liveness.tick_period(), [this] { tick(); });
   }
 
+  void note_running() {
+    const Instant now = site_.runtime.now();
+    const Instant idle_since = std::max(std::exchange(ran_at_, now), tick_due_at_.value_or(now));
+    interrupted_ = interrupted_ || now - idle_since > tick_slack;
+  }
+
   void tick() {
+    note_running();
+    const bool interrupted = std::exchange(interrupted_, false);
     const Duration delay = site_.runtime.now() - *tick_due_at_;
     if (!rounds_.empty()) {
-      site_.liveness.tick(delay > tick_slack ? delay : Duration{});
+      site_.liveness.tick(delay > tick_slack ? delay : Duration{}, interrupted);
     }
     review();
     if (rounds_.empty()) {
@@ -326,6 +336,8 @@ class ReplicaRounds final : public Rounds {
   SnapshotId in_hand_{};
   SnapshotId latest_published_{};
   std::optional<Instant> tick_due_at_;  ///< Unset while there is no round, so an idle replica sleeps.
+  Instant ran_at_;
+  bool interrupted_ = false;  ///< Nothing has run for a while, although a tick was due.
   Instant caught_up_at_ = Instant::min();
   Scope scope_;
 };

@@ -19,6 +19,9 @@ constexpr int patiences_held = 8;
 /// The next two in order watch the combiner from the start. More join as time passes, in case those are down too.
 constexpr int first_watchers = 2;
 constexpr Duration watcher_joins_after = 300ms;
+/// Failures seldom strike more combiners of one snapshot. Overload makes each look failed as soon as it has begun.
+constexpr int prompt_handovers = 2;
+constexpr int most_doublings = 8;
 constexpr Duration newcomer_for = 2s;
 
 }  // namespace
@@ -363,8 +366,25 @@ bool Work::catching_up(const Asked& asked) const {
   return missed_base_ && !ready && !site_.post.siblings().empty() && !asked->message.common().stamp().base().empty();
 }
 
+// The wait counts from when the last one seemed to fail, which all see at about the same time.
+bool Work::has_its_turn(ReplicaId combiner) {
+  const Instant now = site_.runtime.now();
+  const ReplicaId last = std::exchange(nominee_, combiner).value_or(combiner);
+  const bool may_still_finish = site_.post.connected(last) && !context_.deadline.is_overdue_at(last);
+  if (last != combiner && may_still_finish && ++handovers_ > prompt_handovers) {
+    const int doublings = std::min(handovers_ - prompt_handovers - 1, most_doublings);
+    next_turn_at_ =
+        now + std::min(site_.liveness.patience(last.center) * (1 << doublings), Duration(site_.settings.deadline) / 8);
+  }
+  return now >= next_turn_at_;
+}
+
 void Work::watch_combiner() {
   if (!begun_at_ || (combiner_ && !combiner_->standby())) {
+    return;
+  }
+  const ReplicaId combiner = first_fit();
+  if (!has_its_turn(combiner)) {
     return;
   }
   const Instant now = site_.runtime.now();
@@ -376,13 +396,12 @@ void Work::watch_combiner() {
     combine();
     return;
   }
-  const ReplicaId combiner = first_fit();
   const Duration period = std::max(site_.liveness.patience(combiner.center) / 2, site_.liveness.probe_period(age / 2));
-  if (age < (ahead - first_watchers) * watcher_joins_after || now - watched_at_ < period) {
+  if (age < (ahead - first_watchers) * site_.liveness.stretched(watcher_joins_after) || now - watched_at_ < period) {
     return;
   }
   watched_at_ = now;
-  site_.liveness.watch(combiner, period / 2);
+  site_.liveness.watch_at_once(combiner, period / 2);
   peer::RoundMessage message = about(context_.snapshot);
   message.mutable_combine();
   site_.post.send(combiner, std::move(message));

@@ -71,6 +71,8 @@ class Work {
   void compare_bases(ReplicaId with);
   [[nodiscard]] bool catching_up(const Asked& asked) const;
   void review_held();
+  /// False while the last one is given more time.
+  bool has_its_turn(ReplicaId combiner);
   void watch_combiner();
 
   Context context_;
@@ -85,6 +87,9 @@ class Work {
   bool combine_when_pinned_ = false;
   std::optional<Instant> begun_at_;
   Instant watched_at_;
+  std::optional<ReplicaId> nominee_;  ///< The one that this replica takes for the combiner.
+  Instant next_turn_at_ = Instant::min();
+  int handovers_ = 0;
   std::optional<Instant> compared_at_;
   std::vector<Held> held_;                                   ///< Requests that are ahead of this replica's pin or base.
   solver::PerCenter<std::pair<std::string, Offer>> offers_;  ///< Each with the submission that it was made from.

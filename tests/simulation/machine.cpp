@@ -9,7 +9,7 @@ namespace tieline::simulation {
 
 using namespace std::chrono_literals;
 
-Machine::Machine(World& world, ReplicaId id) : world_(world), id_(id), disk_(world, *this) {}
+Machine::Machine(World& world, ReplicaId id) : world_(world), id_(id), disk_(world, *this), processor_(world) {}
 
 void Machine::start() {
   if (up_) {
@@ -32,6 +32,7 @@ void Machine::crash() {
   paused_ = false;
   ++life_;
   held_.clear();
+  processor_.reset();
   running_.reset();
   disk_.lose_power();
   world_.count("crash");
@@ -45,13 +46,21 @@ void Machine::restart() {
 void Machine::resume() {
   paused_ = false;
   while (!paused_ && !held_.empty()) {
-    const Task task = std::move(held_.front());
+    Task task = std::move(held_.front());
     held_.pop_front();
-    task();
+    run(std::move(task));
   }
 }
 
 void Machine::run(Task task) {
+  if (up_ && !paused_ && world_.conditions().cores) {
+    processor_.run([this, task = std::move(task)]() mutable { run_unless_paused(std::move(task)); });
+  } else {
+    run_unless_paused(std::move(task));
+  }
+}
+
+void Machine::run_unless_paused(Task task) {
   if (paused_) {
     held_.push_back(std::move(task));
   } else if (up_) {
@@ -84,9 +93,16 @@ double Machine::load() const {
   return world_.conditions().load;
 }
 
-void Machine::compute(Urgency /*urgency*/, Task work, Task done) {
-  // Two steps, so that other events fall between the work and its completion, as they do with real threads.
+void Machine::compute(Urgency urgency, Task work, Task done) {
   const Duration delay = world_.conditions().compute.draw(world_.random());
+  if (world_.conditions().cores) {
+    processor_.compute(urgency, delay, [this, work = std::move(work), done = std::move(done)]() mutable {
+      work();
+      after({}, std::move(done));
+    });
+    return;
+  }
+  // Two steps, so that other events fall between the work and its completion, as they do with real threads.
   after(delay / 2, [this, delay, work = std::move(work), done = std::move(done)]() mutable {
     work();
     after(delay / 2, std::move(done));

@@ -8,6 +8,7 @@
 
 #include "base/ports.hpp"
 #include "simulation/disk.hpp"
+#include "simulation/processor.hpp"
 
 namespace tieline::simulation {
 
@@ -45,6 +46,8 @@ class Machine final : public Runtime {
   [[nodiscard]] std::uint64_t life() const { return life_; }
   /// Runs `task` now, or at `resume` if paused, or never if down.
   void run(Task task);
+  /// See Processor::spend. It takes no time unless the conditions limit the cores.
+  Duration spend(Duration work) { return processor_.spend(work); }
 
   [[nodiscard]] Instant now() const override;
   [[nodiscard]] WallTime wall_time() const override;
@@ -54,9 +57,12 @@ class Machine final : public Runtime {
   void compute(Urgency urgency, Task work, Task done) override;
 
  private:
+  void run_unless_paused(Task task);
+
   World& world_;
   ReplicaId id_;
   SimulatedDisk disk_;
+  Processor processor_;
   Program program_;
   bool up_ = false;
   bool paused_ = false;

@@ -40,7 +40,7 @@ class Network {
   void throttle(ReplicaId sender, std::int64_t bytes_per_s) { endpoint(sender).bytes_per_s = bytes_per_s; }
   /// Hands over a message now, whatever the conditions: one that a tap recorded earlier, say.
   void inject(ReplicaId from, ReplicaId to, Message message) {
-    deliver(from, to, std::make_shared<const Message>(std::move(message)));
+    deliver(from, to, std::make_shared<const Message>(std::move(message)), 0);
   }
 
  private:
@@ -49,8 +49,11 @@ class Network {
 
     void send(std::span<const ReplicaId> to, Message message) override {
       const auto shared = std::make_shared<const Message>(std::move(message));
+      const Conditions& conditions = network.world_.conditions();
+      const bool size_matters = bytes_per_s > 0 || conditions.cores || conditions.link_bytes_per_s;
+      const auto bytes = size_matters ? static_cast<std::int64_t>(shared->ByteSizeLong()) : 0;
       for (const ReplicaId addressee : to) {
-        network.carry(self, addressee, shared);
+        network.carry(self, addressee, shared, bytes);
       }
     }
     [[nodiscard]] bool connected(ReplicaId replica) const override {
@@ -60,6 +63,7 @@ class Network {
     [[nodiscard]] bool still_sending(ReplicaId replica) const override {
       return busy_until.contains(replica) && busy_until.at(replica) > network.world_.elapsed();
     }
+    [[nodiscard]] Duration backlog() const override { return network.world_.link_backlog(self.center); }
     [[nodiscard]] bool reaches_far() const override {
       return network.world_.conditions().between_centers.most >= std::chrono::milliseconds(10);
     }
@@ -75,35 +79,43 @@ class Network {
 
   Endpoint& endpoint(ReplicaId self) { return endpoints_.try_emplace(self, *this, self).first->second; }
 
-  Duration time_to_leave(Endpoint& sender, ReplicaId to, const Message& message) {
+  Duration time_to_leave(Endpoint& sender, ReplicaId to, std::int64_t bytes) {
     constexpr std::int64_t short_bytes = 8 << 10;
-    const auto bytes = sender.bytes_per_s > 0 ? static_cast<std::int64_t>(message.ByteSizeLong()) : 0;
-    if (bytes <= short_bytes) {
-      return {};
+    const Duration written = world_.machine(sender.self).spend(message_cost(bytes));
+    if (sender.bytes_per_s == 0 || bytes <= short_bytes) {
+      if (to.center == sender.self.center || !world_.conditions().link_bytes_per_s) {
+        return written;
+      }
+      const Duration left = world_.queue_on_link(sender.self.center, written, bytes);
+      sender.busy_until[to] = world_.elapsed() + left;
+      return left;
     }
     const Duration crossing = std::chrono::microseconds(1'000'000 * bytes / sender.bytes_per_s);
     sender.busy_until[to] = sender.free_at = std::max(sender.free_at, world_.elapsed()) + crossing;
     return sender.free_at - world_.elapsed();
   }
 
-  void carry(ReplicaId from, ReplicaId to, const std::shared_ptr<const Message>& message) {
+  void carry(ReplicaId from, ReplicaId to, const std::shared_ptr<const Message>& message, std::int64_t bytes) {
     if (tap_) {
       tap_(from, to, *message);
     }
     if (filter_ && filter_(from, to, *message)) {
       return;
     }
-    const Duration queued = time_to_leave(endpoint(from), to, *message);
+    const Duration queued = time_to_leave(endpoint(from), to, bytes);
     for (const Duration delay : world_.route(from, to)) {
-      world_.after(queued + delay, [this, from, to, message] { deliver(from, to, message); });
+      world_.after(queued + delay, [this, from, to, message, bytes] { deliver(from, to, message, bytes); });
     }
   }
 
-  void deliver(ReplicaId from, ReplicaId to, const std::shared_ptr<const Message>& message) {
+  void deliver(ReplicaId from, ReplicaId to, const std::shared_ptr<const Message>& message, std::int64_t bytes) {
     Machine& machine = world_.machine(to);
     Endpoint& target = endpoint(to);
     if (target.receiver && target.life == machine.life()) {
-      machine.run([&target, from, message] { target.receiver(from, *message); });
+      machine.run([&machine, &target, from, message, bytes] {
+        machine.spend(message_cost(bytes));
+        target.receiver(from, *message);
+      });
     }
   }
 

@@ -80,6 +80,23 @@ std::vector<Duration> World::route(ReplicaId from, ReplicaId to) {
   return delays;
 }
 
+Duration World::queue_on_link(CenterId center, Duration delay, std::int64_t bytes) {
+  if (!conditions_.link_bytes_per_s) {
+    return delay;
+  }
+  constexpr double header_bytes = 130;  // Of TLS, TCP and IP, and an acknowledgement.
+  const std::chrono::duration<double> crossing((static_cast<double>(bytes) + header_bytes) /
+                                               *conditions_.link_bytes_per_s);
+  Duration& free_at = link_free_at_[center];
+  free_at = std::max(free_at, elapsed_) + std::chrono::round<Duration>(crossing);
+  return std::max(free_at - elapsed_, delay);
+}
+
+Duration World::link_backlog(CenterId center) const {
+  const auto found = link_free_at_.find(center);
+  return found == link_free_at_.end() ? Duration() : std::max(found->second - elapsed_, Duration());
+}
+
 void World::count(std::string_view what) {
   const auto found = counters_.find(what);
   if (found == counters_.end()) {

@@ -17,6 +17,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -42,6 +43,10 @@ struct Conditions {
   Delay between_centers{std::chrono::microseconds(200), std::chrono::milliseconds(2)};
   Delay sync{std::chrono::microseconds(100), std::chrono::milliseconds(3)};
   Delay compute{std::chrono::microseconds(10), std::chrono::milliseconds(2)};
+  /// What each machine has. Messages, timers and computations then queue for it. Unset, nothing ever does.
+  std::optional<double> cores;
+  /// Of the link on which all of a center's messages to other centers leave, one after the other.
+  std::optional<double> link_bytes_per_s;
 };
 
 /// How often each named path ran.
@@ -75,6 +80,9 @@ class World {
   [[nodiscard]] bool is_cut(ReplicaId from, ReplicaId to) const { return cuts_.contains({from, to}); }
   /// The delay of each copy of one message that arrives: none if it is lost, two if it is doubled.
   std::vector<Duration> route(ReplicaId from, ReplicaId to);
+  /// Puts a message on the center's link after `delay`, and gives the time from now until it has left.
+  Duration queue_on_link(CenterId center, Duration delay, std::int64_t bytes);
+  [[nodiscard]] Duration link_backlog(CenterId center) const;
 
   void count(std::string_view what);
   [[nodiscard]] std::uint64_t counted(std::string_view what) const;
@@ -95,6 +103,7 @@ class World {
   Duration elapsed_{};
   std::uint64_t scheduled_ = 0;
   std::set<std::pair<ReplicaId, ReplicaId>> cuts_;
+  std::map<CenterId, Duration> link_free_at_;
   std::map<ReplicaId, std::unique_ptr<Machine>> machines_;
   std::vector<Event> events_;  ///< A heap, earliest first.
 };

@@ -1,0 +1,35 @@
+#include "round/probe_queue.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tieline::round {
+
+void ProbeQueue::add(ReplicaId to, std::span<const std::uint64_t> nonces) {
+  const auto [waiting, is_new] = nonces_.try_emplace(to);
+  if (is_new) {
+    order_.push_back(to);
+  }
+  if (!nonces.empty()) {  // A caller names all that it waits for, so the earlier list is out of date.
+    waiting->second.assign(nonces.begin(), nonces.end());
+  }
+}
+
+std::optional<ProbeQueue::Probe> ProbeQueue::take(Instant now, Duration allowance) {
+  const std::chrono::duration<double> passed = now - std::exchange(credited_at_, now).value_or(now);
+  credit_ = std::min<double>(burst, credit_ + probes_per_allowance * (passed / allowance));
+  if (order_.empty() || credit_ < 1) {
+    return std::nullopt;
+  }
+  --credit_;
+  auto waiting = nonces_.extract(order_.front());
+  order_.pop_front();
+  return Probe{waiting.key(), std::move(waiting.mapped())};
+}
+
+void ProbeQueue::clear() {
+  order_.clear();
+  nonces_.clear();
+}
+
+}  // namespace tieline::round

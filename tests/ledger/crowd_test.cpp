@@ -1,0 +1,69 @@
+// Among many replicas a slow or crowded ledger must not answer with more ballots and votes.
+
+#include <gtest/gtest.h>
+
+#include "ledger/cluster.hpp"
+
+namespace tieline::ledger {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Crowd : public testing::Test {
+ protected:
+  static constexpr std::uint32_t centers = 44;
+  static constexpr std::uint64_t replicas = 3 * std::uint64_t{centers};
+
+  void SetUp() override {
+    cluster.start_all();
+    ASSERT_TRUE(cluster.settle(30s));
+    cluster.world().run_for(2s);
+    cluster.world().conditions().between_centers = {20ms, 21ms};
+    cluster.network().drop_if([this](ReplicaId, ReplicaId, const peer::LedgerMessage& message) {
+      votes += message.has_accepted() ? 1 : 0;
+      return false;
+    });
+    before = cluster.world().counters();
+  }
+  void TearDown() override { EXPECT_EQ(cluster.violation(), ""); }
+
+  std::uint64_t counted(const std::string& what) { return cluster.world().counted(what) - before[what]; }
+
+  Cluster cluster{1, std::vector<std::uint32_t>(centers, 3)};
+  simulation::Counters before;
+  std::uint64_t votes = 0;
+};
+
+TEST_F(Crowd, ASlowDecisionMakesProposersOfFewAndAllVotesGoRoundOnce) {
+  cluster.world().conditions().cores = 0.003;
+  ASSERT_TRUE(cluster.publish(replica(1, 0), 1, 60s));
+  cluster.world().run_for(10s);
+  EXPECT_LT(counted("ledger_slot_stalled"), replicas / 8);
+  EXPECT_LT(votes, replicas * replicas * 3 / 2);
+}
+
+TEST_F(Crowd, ARecordWhoseProposerIsGoneIsStillSeenThrough) {
+  cluster.network().drop_if([](ReplicaId, ReplicaId, const auto& message) { return message.has_accepted(); });
+  cluster.ledger(replica(1, 0)).propose(published(1));
+  cluster.world().run_for(100ms);
+  cluster.machine(replica(1, 0)).crash();
+  cluster.network().drop_if({});
+  EXPECT_TRUE(
+      cluster.world().run_until([&] { return cluster.ledger(replica(2, 0)).outcome(SnapshotId{1}).has_value(); }, 3s));
+}
+
+TEST_F(Crowd, AllRegisterTheirModelsAtOnceWithFewBallotsEach) {
+  cluster.world().conditions().cores = 0.05;
+  const std::size_t slots = cluster.history().size() + centers;
+  for (const ReplicaId id : cluster.everyone()) {
+    cluster.ledger(id).propose(model_registered(raw(id.center), "model"));
+  }
+  ASSERT_TRUE(cluster.world().run_until([&] { return cluster.history().size() >= slots; }, 120s));
+  RecordProperty("ballots", static_cast<int>(counted("ledger_ballot")));
+  RecordProperty("ms", static_cast<int>(cluster.world().elapsed() / 1ms));
+  EXPECT_LT(counted("ledger_ballot"), replicas + 4 * std::uint64_t{centers});
+  EXPECT_LT(votes, 4 * replicas * centers);
+}
+
+}  // namespace
+}  // namespace tieline::ledger

@@ -1,0 +1,248 @@
+// A federation that is short of CPU or links takes longer, and must not answer that with more messages. Times are
+// simulated, so they do not vary.
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <ranges>
+
+#include "round/phases.hpp"
+#include "round/pin.hpp"
+#include "round/post.hpp"
+#include "round/probe_queue.hpp"
+#include "round/strain.hpp"
+
+namespace tieline::round::testing {
+namespace {
+
+/// What each center has.
+struct Means {
+  double cores = 1;
+  double mbit_s = 100;
+};
+
+class Crowd {
+ public:
+  struct Cost {
+    double ms = 0;
+    double messages = 0;  ///< Between centers.
+  };
+
+  Crowd(int centers, std::uint32_t replicas)
+      : replicas_(replicas),
+        federation_(1, {.centers = centers,
+                        .replicas = replicas,
+                        .buses = 20 * centers,
+                        .outages = 5 * centers,
+                        .ties_per_center = 2,
+                        .deadline = 30s}) {
+    spread_out(federation_);
+    federation_.peers().drop_if([this](ReplicaId from, ReplicaId to, const auto&) {
+      messages_ += from.center != to.center ? 1 : 0;
+      return false;
+    });
+  }
+
+  Federation& federation() { return federation_; }
+
+  /// Every snapshot has the same readings, and so needs the same exchanges. It gives up at `most_messages`.
+  Cost publish(Means means, double most_messages = 1e9) {
+    federation_.world().conditions().cores = means.cores / replicas_;
+    federation_.world().conditions().link_bytes_per_s = means.mbit_s * 1e6 / 8;
+    messages_ = 0;
+    const Duration began = federation_.world().elapsed();
+    ++snapshot_;
+    for (const Center& center : federation_.membership().centers) {
+      federation_.submit_rival(snapshot_, center.id, federation_.inputs().readings(center.id, 1));
+    }
+    const std::uint64_t published = federation_.counted("published");
+    federation_.world().run_until(
+        [&] { return messages_ > most_messages || federation_.counted("published") > published; }, 30s);
+    const Duration took = federation_.world().elapsed() - began;
+    EXPECT_TRUE(federation_.outcome(snapshot_, {}).has_published());
+    federation_.world().run_until([&] { return messages_ > most_messages; }, 2s);
+    fmt::print("{} centers, {} cores, {} Mbit/s: {:.0f} ms, {} messages\n", federation_.membership().centers.size(),
+               means.cores, means.mbit_s, ms(took), messages_);
+    std::fflush(stdout);
+    return {ms(took), messages_};
+  }
+
+  void expect_graceful(Means means, double Means::* scarce, int halvings) {
+    Cost before = publish(means);
+    for (int step = 0; step < halvings && !::testing::Test::HasFailure(); ++step) {
+      means.*scarce /= 2;
+      const Cost cost = publish(means, 2 * before.messages);
+      EXPECT_LE(cost.messages, 1.5 * before.messages);
+      EXPECT_LE(cost.ms, 2.5 * before.ms);
+      before = cost;
+    }
+    if (!::testing::Test::HasFailure()) {
+      federation_.audit(snapshot_);
+    }
+  }
+
+ private:
+  std::uint32_t replicas_;
+  Federation federation_;
+  int snapshot_ = 0;
+  double messages_ = 0;
+};
+
+/// TIELINE_CENTERS and TIELINE_REPLICAS choose another size. The largest take many minutes.
+int size_or(const char* variable, int usual) {
+  const char* given = std::getenv(variable);
+  return given == nullptr ? usual : std::stoi(given);
+}
+
+TEST(Overload, HalvingTheCpuBreedsFewMessages) {
+  const int centers = size_or("TIELINE_CENTERS", 14);
+  Crowd(centers, size_or("TIELINE_REPLICAS", 3)).expect_graceful({}, &Means::cores, centers > 14 ? 3 : 4);
+}
+
+TEST(Overload, HalvingTheLinksBreedsFewMessages) {
+  const int centers = size_or("TIELINE_CENTERS", 14);
+  Crowd(centers, size_or("TIELINE_REPLICAS", 3)).expect_graceful({}, &Means::mbit_s, centers > 14 ? 3 : 7);
+}
+
+TEST(Overload, FortyCentersPublishOnAnEighthOfACoreEach) {
+  Crowd(40, 3).expect_graceful({.cores = 0.5}, &Means::cores, 2);
+}
+
+/// Counts the messages between centers that `match` accepts, by sender.
+void count_by_sender(Federation& federation, std::map<ReplicaId, int>& counts, Federation::Match match) {
+  federation.peers().drop_if([&counts, match = std::move(match)](ReplicaId from, ReplicaId to, const auto& envelope) {
+    counts[from] += from.center != to.center && match(from, to, envelope.round()) ? 1 : 0;
+    return false;
+  });
+}
+
+int most_of(const std::map<ReplicaId, int>& counts) {
+  return std::ranges::max(counts | std::views::values);
+}
+
+constexpr Federation::Shape many{.centers = 40, .buses = 800, .outages = 200, .ties_per_center = 2, .deadline = 30s};
+
+TEST(Suspicion, OfMostCentersBringsNoMoreProbesThanTheFixedRate) {
+  Federation federation(1, many);
+  spread_out(federation);
+  std::map<ReplicaId, int> probes;
+  bool struck = false;
+  federation.on_first(outages.match(), [&](ReplicaId, ReplicaId, const auto&) {
+    struck = true;
+    for (const Center& center : federation.membership().centers | std::views::drop(5)) {
+      federation.each_replica_of(center.id, &simulation::Machine::pause);
+    }
+    count_by_sender(federation, probes, [](ReplicaId, ReplicaId, const auto& sent) { return sent.has_probe(); });
+  });
+  federation.submit_everywhere(1);
+  ASSERT_TRUE(federation.world().run_until([&] { return struck; }, 10s));
+  constexpr Duration span = 4s;
+  federation.world().run_for(span);
+  const auto of_the_combiner = 2 * (span / Strain::least_allowance);
+  EXPECT_GT(most_of(probes), ProbeQueue::burst);
+  EXPECT_LE(most_of(probes),
+            ProbeQueue::burst + ProbeQueue::probes_per_allowance * (span / Strain::least_allowance) + of_the_combiner);
+}
+
+TEST(Suspicion, OfOneCenterSetsNobodyProbingAllOthers) {
+  Federation federation(1, {.centers = 14, .buses = 280, .outages = 70, .ties_per_center = 2});
+  spread_out(federation);
+  federation.publish(1);
+  std::map<ReplicaId, std::set<ReplicaId>> probed;
+  const CenterId silent{raw(rendezvous_order(SnapshotId{2}, federation.membership()).front().center) % 14 + 1};
+  federation.on_first(base_case.match(), [&](ReplicaId, ReplicaId, const auto&) {
+    federation.each_replica_of(silent, &simulation::Machine::pause);
+    federation.peers().drop_if([&](ReplicaId from, ReplicaId to, const auto& envelope) {
+      if (envelope.round().has_probe() && to.center != silent) {
+        probed[from].insert(to);
+      }
+      return false;
+    });
+  });
+  federation.submit_everywhere(2);
+  federation.world().run_for(2s);
+  EXPECT_GT(federation.counted("silent_replica"), 0);
+  for (const auto& [from, all] : probed) {
+    EXPECT_LT(all.size(), 14);
+  }
+}
+
+TEST(Suspicion, NoReplicaStepsAsideWhileItsSiblingsRunInFitsToo) {
+  Federation federation(1, busy);
+  spread_out(federation);
+  for (const ReplicaId id : federation.membership().replicas_of(CenterId{1})) {
+    for (Duration at = id.index * 10ms; at < 20s; at += 100ms) {
+      federation.world().after(at, [&, id] { federation.machine(id).pause(); });
+      federation.world().after(at + 70ms, [&, id] { federation.machine(id).resume(); });
+    }
+  }
+  federation.publish(1);
+  EXPECT_EQ(federation.counted("sluggish"), 0);
+}
+
+TEST(Suspicion, CombinersThatEachStallAsTheyBeginAreGivenEverLonger) {
+  Federation federation(1, {.centers = 14, .buses = 280, .outages = 70, .ties_per_center = 2, .deadline = 30s});
+  spread_out(federation);
+  federation.publish(1);
+  std::set<ReplicaId> combiners;
+  federation.peers().drop_if([&](ReplicaId from, ReplicaId, const wire::PeerEnvelope& envelope) {
+    const peer::RoundMessage& sent = envelope.round();
+    if (sent.has_request() && sent.request().stamp().base().empty() && combiners.insert(from).second) {
+      federation.world().after({}, [&, from] { federation.machine(from).pause(); });
+      federation.world().after(3s, [&, from] { federation.machine(from).resume(); });
+    }
+    return false;
+  });
+  federation.submit_everywhere(2);
+  EXPECT_TRUE(federation.outcome(2).has_published());
+  EXPECT_THAT(combiners.size(), ::testing::AllOf(::testing::Gt(2), ::testing::Le(8)));
+}
+
+TEST(Retries, OfACallThatIsDeclinedThinOut) {
+  Federation federation(1, {.deadline = 60s});
+  const auto fill = [&](bool full) {
+    for (const ReplicaId id : federation.membership().replicas_of(CenterId{2})) {
+      federation.machine(id).disk().set_full(full);
+    }
+  };
+  federation.on_first(base_solved.match(), [&](ReplicaId, ReplicaId, const auto&) { fill(true); });
+  int asked = 0;
+  const auto count = [&](ReplicaId, ReplicaId to, const peer::Request& request) {
+    asked += to.center == CenterId{2} && request.has_seal() ? 1 : 0;
+    return false;
+  };
+  federation.peers().drop_if(
+      [&](auto from, auto to, const auto& sent) { return count(from, to, sent.round().request()); });
+  federation.siblings().drop_if(
+      [&](auto from, auto to, const auto& sent) { return count(from, to, sent.crew().request().common()); });
+  federation.submit_everywhere(1);
+  federation.world().run_for(5s);
+  const int at_first = std::exchange(asked, 0);
+  federation.world().run_for(5s);
+  EXPECT_THAT(asked, ::testing::AllOf(::testing::Gt(0), ::testing::Lt(at_first / 2)));
+  fill(false);
+  federation.audit(1);
+}
+
+TEST(Retries, ALongQuestionThatProbesPassIsSentOnce) {
+  Federation federation(1, {.buses = 1500, .outages = 1500, .ties_per_center = 60, .deadline = 60s});
+  spread_out(federation);
+  std::set<std::pair<ReplicaId, std::uint64_t>> long_ones;
+  federation.peers().drop_if([&](ReplicaId, ReplicaId to, const wire::PeerEnvelope& envelope) {
+    const peer::Request& request = envelope.round().request();
+    if (std::cmp_greater(request.ByteSizeLong(), overtaken_bytes)) {
+      EXPECT_TRUE(long_ones.emplace(to, request.nonce()).second);
+    }
+    return false;
+  });
+  for (const ReplicaId id : federation.membership().replicas()) {
+    federation.peers().throttle(id, 500'000);
+  }
+  federation.publish(1);
+  EXPECT_FALSE(long_ones.empty());
+}
+
+}  // namespace
+}  // namespace tieline::round::testing
