@@ -193,6 +193,7 @@ Replica::Observer Node::reporter() {
       .refused = [](SnapshotId snapshot) { spdlog::warn("event=refused_here snapshot={}", raw(snapshot)); },
       .finished =
           [this](const round::Timeline& timeline) {
+            transport_->drop_messages_of(timeline.snapshot);
             metrics_.record(timeline);
             if (const auto room = room_at(config_.data_dir)) {
               forecast_.sample(runtime_.now(), *room);

@@ -48,6 +48,28 @@ TEST(Framing, ShortEnvelopesThatSmallFramesBeganAreFinishedByLargeOnes) {
   EXPECT_TRUE(outbox.empty());
 }
 
+TEST(Framing, ADecidedSnapshotsEnvelopesAreDroppedUnlessTheyHaveBegunToLeave) {
+  Outbox outbox;
+  Inbox inbox;
+  const auto push_for = [&](std::uint64_t snapshot, std::string text) {
+    return outbox.push(std::make_shared<const std::string>(std::move(text)), {}, Haste::in_turn, SnapshotId{snapshot});
+  };
+  push_for(1, long_text('a'));
+  EXPECT_TRUE(inbox.take(outbox.next_frame())->empty());
+  push_for(1, long_text('b'));
+  push_for(2, long_text('c'));
+  push(outbox, "vote");
+  while (push_for(1, std::string(piece_bytes, 'q'))) {
+  }
+  outbox.drop_serving(SnapshotId{1});
+  EXPECT_TRUE(push_for(2, "question"));
+  std::vector<std::string> all;
+  while (!outbox.empty()) {
+    std::ranges::move(*inbox.take(outbox.next_frame()), std::back_inserter(all));
+  }
+  EXPECT_THAT(all, ElementsAre("vote", "question", long_text('a'), long_text('c')));
+}
+
 TEST(Framing, SmallFramesTakeHastyEnvelopesFirstAndPatientOnesLast) {
   Outbox outbox;
   outbox.push(std::make_shared<const std::string>(5000, 'p'), {}, Haste::patient);

@@ -19,6 +19,7 @@ Admission::Admission(const NodeConfig& config, std::function<bool(ReplicaId)> co
     : config_(config),
       connected_(std::move(connected)),
       mark_(config.data_dir / "has-left"),
+      crowd_(ledger::crowd_of(config.federation.membership.replicas().size())),
       dismissed_(!read_file_if_there(mark_).empty()) {
   for (const ReplicaId peer : config.federation.membership.replicas()) {
     if (peer.center != config.self.center) {
@@ -42,6 +43,9 @@ void Admission::dismissed_by(ReplicaId peer) {
 
 void Admission::connected(ReplicaId peer) {
   tried(peer);
+  if (peer.center != config_.self.center) {
+    let_in_at_ = std::chrono::steady_clock::now();
+  }
   if (dismissed_ && has_quorum()) {
     dismissed_ = false;
     std::error_code stays;
@@ -51,6 +55,10 @@ void Admission::connected(ReplicaId peer) {
 
 bool Admission::has_quorum() const {
   return ledger::is_quorum(config_.federation.membership, connected_);
+}
+
+bool Admission::is_being_let_in() const {
+  return std::chrono::steady_clock::now() - (crowd_ - 1) * std::chrono::seconds(1) < let_in_at_;
 }
 
 Welcome Admission::welcome() const {

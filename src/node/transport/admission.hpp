@@ -24,6 +24,11 @@ class Admission {
 
   /// A quorum that takes this replica's connections outweighs whoever says otherwise, such as one on a stray disk.
   [[nodiscard]] bool has_quorum() const;
+  /// Other centers have only just taken new connections. In a crowd a quorum takes a while, and knocking at all the
+  /// rest meanwhile would double the handshakes.
+  [[nodiscard]] bool is_being_let_in() const;
+  /// See ledger::crowd_of.
+  [[nodiscard]] int crowd() const { return crowd_; }
   [[nodiscard]] Welcome welcome() const;
 
  private:
@@ -32,6 +37,8 @@ class Admission {
   std::filesystem::path mark_;
   std::set<ReplicaId> untried_;
   Instant began_at_ = std::chrono::steady_clock::now();
+  int crowd_;
+  Instant let_in_at_ = Instant::min();
   bool dismissed_;
 };
 

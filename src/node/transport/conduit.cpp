@@ -47,11 +47,11 @@ void Conduit::close() {
   }
 }
 
-void Conduit::queue(Outbox::Envelope envelope, Haste haste) {
+void Conduit::queue(Outbox::Envelope envelope, Haste haste, SnapshotId serves) {
   if (!session_) {
     drop_stale();
   }
-  if (!outbox_.push(std::move(envelope), std::chrono::steady_clock::now(), haste)) {
+  if (!outbox_.push(std::move(envelope), std::chrono::steady_clock::now(), haste, serves)) {
     events_.dropped(1);
   }
 }

@@ -48,7 +48,8 @@ class Conduit {
   [[nodiscard]] bool far() const { return session_ && session_->far; }
 
   /// Envelopes that come before `flush`, or while a frame is being written, share the next one.
-  void queue(Outbox::Envelope envelope, Haste haste);
+  void queue(Outbox::Envelope envelope, Haste haste, SnapshotId serves);
+  void drop_serving(SnapshotId decided) { outbox_.drop_serving(decided); }
   void flush();
   /// Goes ahead of the envelopes, or nowhere if no connection is open. It merges with a notice that still waits.
   void notify(const wire::Notice& notice);

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <boost/asio/connect.hpp>
-#include <boost/asio/post.hpp>
 #include <vector>
 
 namespace tieline::node {
@@ -20,31 +19,51 @@ constexpr Duration connect_limit = 1800ms;
 constexpr Duration handshake_limit = 5s;
 /// Inside a machine nothing is lost, so a slow handshake waits for a core, and a second one would wait longer.
 constexpr Duration loopback_handshake_limit = 30s;
-constexpr Duration lookup_gap = 1s;
+/// Each failed handshake doubles the next one's limit and the pause before it, up to this many times.
+constexpr int most_doublings = 2;
 /// By then a member has been dialled by those that run.
 constexpr Duration first_knock = 2 * redial_gap;
 constexpr Duration knock_gap = 1s;
 
 }  // namespace
 
-Dialer::Dialer(asio::io_context& loop, Authentication& authentication, Admission& admission, const NodeConfig& config,
-               ReplicaId peer, wire::Service service, Conduit& conduit)
+Dialer::Dialer(asio::io_context& loop, Authentication& authentication, Admission& admission, Gates& gates,
+               const NodeConfig& config, ReplicaId peer, wire::Service service, Conduit& conduit)
     : loop_(loop),
       authentication_(authentication),
       admission_(admission),
+      gates_(gates),
       federation_(config.federation),
+      own_center_(config.self.center),
       peer_(peer),
       log_field_("peer=" + federation_.name_of(peer)),
       only_knocks_(peer < config.self),
       service_(service),
       conduit_(conduit),
-      timer_(loop) {
+      timer_(loop),
+      lookup_(loop, address()) {
   dial_after(asks_for_welcome() ? first_knock : Duration());
 }
 
+void Dialer::end_turn() {
+  if (turn_) {
+    std::exchange(turn_, nullptr)();
+  }
+}
+
+void Dialer::back_off() {
+  failures_ = std::min(failures_ + 1, most_doublings);
+  try_again();
+}
+
+// A replica makes about as many attempts in a second whatever the number of its peers. Those that failed together part.
 void Dialer::try_again() {
+  end_turn();
   admission_.tried(peer_);
-  dial_after(asks_for_welcome() || admission_.welcome() == Welcome::withdrawn ? knock_gap : redial_gap);
+  const bool knocks = asks_for_welcome() || admission_.welcome() == Welcome::withdrawn;
+  const Duration gap = std::max(knocks ? knock_gap : redial_gap, redial_gap * (1 << failures_));
+  const Duration longest = gap * (peer_.center == own_center_ ? 1 : admission_.crowd());
+  dial_after(Duration(std::uniform_int_distribution(longest.count() * 3 / 4, longest.count())(random_)));
 }
 
 void Dialer::dial_after(Duration delay) {
@@ -56,27 +75,17 @@ void Dialer::dial_after(Duration delay) {
   });
 }
 
-// Each lookup has its own thread. Asio's share one, where a lost center's name would hold up all the others.
+bool Dialer::has_no_need_to_knock() const {
+  return only_knocks_ &&
+         (conduit_.connected() || (asks_for_welcome() && (admission_.is_being_let_in() || admission_.has_quorum())));
+}
+
 void Dialer::dial() {
-  if (only_knocks_ && (conduit_.connected() || (asks_for_welcome() && admission_.has_quorum()))) {
-    dial_after(asks_for_welcome() ? knock_gap : redial_gap);
-    return;
+  if (has_no_need_to_knock()) {
+    dial_after(asks_for_welcome() ? knock_gap * admission_.crowd() : redial_gap);
+  } else {
+    lookup_.refresh([this] { in_turn(gates_.tcp, [this] { connect(); }); });
   }
-  if (std::chrono::steady_clock::now() < next_lookup_ || (address().is_loopback() && !endpoints_.empty())) {
-    connect();
-    return;
-  }
-  lookup_ = std::async(std::launch::async, [this] {
-    error_code failed;
-    auto found = Tcp::resolver(loop_).resolve(address().host, std::to_string(address().port), {}, failed);
-    asio::post(loop_, [this, failed, found = std::move(found)] {
-      next_lookup_ = std::chrono::steady_clock::now() + lookup_gap;
-      if (!failed) {
-        endpoints_ = found;
-      }
-      connect();
-    });
-  });
 }
 
 void Dialer::limit(const std::shared_ptr<Connection>& connection, Duration time) {
@@ -93,16 +102,39 @@ void Dialer::connect() {
   const auto connection = std::make_shared<Connection>(loop_, authentication_.tls());
   limit(connection, connect_limit);
   // An address that never answers takes a whole attempt, so the next begins with another.
-  std::vector<Tcp::endpoint> order(endpoints_.begin(), endpoints_.end());
+  std::vector<Tcp::endpoint> order = lookup_.endpoints();
   std::ranges::rotate(order, order.begin() + (order.empty() ? 0 : timeouts_ % std::ssize(order)));
   asio::async_connect(connection->socket(), order, [this, connection](error_code failed, const Tcp::endpoint&) {
     conduit_.set_refused(failed == asio::error::connection_refused);
-    failed || (only_knocks_ && !asks_for_welcome()) ? try_again() : shake_hands(connection);
+    if (conduit_.refused()) {
+      failures_ = 0;  // The next to listen there is another process.
+    }
+    if (failed || (only_knocks_ && !asks_for_welcome())) {
+      try_again();
+    } else {
+      in_turn(gates_.tls, [this, connection] { shake_hands(connection); });
+    }
   });
 }
 
+// A center can do nothing without its own replicas, and they are few.
+void Dialer::in_turn(HandshakeGate& gate, Task step) {
+  timer_.cancel();
+  end_turn();
+  if (peer_.center == own_center_) {
+    step();
+    return;
+  }
+  gate.await_turn([this, step = std::move(step)](HandshakeGate::Done turn) {
+    turn_ = std::move(turn);
+    has_no_need_to_knock() ? try_again() : step();
+  });
+}
+
+// The other end has a gate too, at which all its peers may be waiting.
 void Dialer::shake_hands(const std::shared_ptr<Connection>& connection) {
-  limit(connection, address().is_loopback() ? loopback_handshake_limit : handshake_limit);
+  const Duration least = address().is_loopback() ? loopback_handshake_limit : handshake_limit;
+  limit(connection, std::max(least, handshake_limit * admission_.crowd() * (1 << failures_)));
   connection->handshake(asio::ssl::stream_base::client,
                         [this, connection](bool ok) { ok ? greet(connection) : give_up(*connection); });
 }
@@ -130,12 +162,14 @@ void Dialer::take_reply(const std::shared_ptr<Connection>& connection, const wir
     if (reply.has_left()) {
       admission_.dismissed_by(peer_);
     }
-    try_again();
+    back_off();
   } else if (reply.protocol() != protocol_version) {
     refuse(*connection, fmt::format("it speaks protocol version {}, and this replica version {}", reply.protocol(),
                                     protocol_version));
   } else {
     authentication_.hear(peer_, reply);
+    failures_ = 0;
+    end_turn();
     if (knocked || reply.knocks()) {
       try_again();
       return;
@@ -147,12 +181,12 @@ void Dialer::take_reply(const std::shared_ptr<Connection>& connection, const wir
 
 void Dialer::refuse(Connection& connection, const std::string& cause) {
   authentication_.refuse(log_field_, connection, cause);
-  try_again();
+  back_off();
 }
 
 void Dialer::give_up(const Connection& connection) {
   authentication_.failed(log_field_, connection);
-  try_again();
+  back_off();
 }
 
 }  // namespace tieline::node

@@ -3,13 +3,15 @@
 #include <utility>  // Boost 1.74 uses std::exchange without including it.
 
 #include <boost/asio/steady_timer.hpp>
-#include <future>
 #include <memory>
+#include <random>
 #include <string>
 
 #include "node/transport/admission.hpp"
 #include "node/transport/authentication.hpp"
 #include "node/transport/conduit.hpp"
+#include "node/transport/handshake_gate.hpp"
+#include "node/transport/name_lookup.hpp"
 
 namespace tieline::node {
 
@@ -20,37 +22,54 @@ namespace tieline::node {
 /// its own has left.
 class Dialer {
  public:
-  Dialer(boost::asio::io_context& loop, Authentication& authentication, Admission& admission, const NodeConfig& config,
-         ReplicaId peer, wire::Service service, Conduit& conduit);
+  /// Shared by a replica's dialers. Opening a connection costs little, but hundreds at once overflow queues on the way.
+  struct Gates {
+    Gates(boost::asio::io_context& loop, std::size_t peers)
+        : tcp(loop, 4 * HandshakeGate::width_for(peers)), tls(loop, HandshakeGate::width_for(peers)) {}
+
+    HandshakeGate tcp;
+    HandshakeGate tls;
+  };
+
+  Dialer(boost::asio::io_context& loop, Authentication& authentication, Admission& admission, Gates& gates,
+         const NodeConfig& config, ReplicaId peer, wire::Service service, Conduit& conduit);
 
  private:
   [[nodiscard]] const Address& address() const { return federation_.cards.at(peer_.center).replicas.at(peer_.index); }
   [[nodiscard]] bool asks_for_welcome() const { return only_knocks_ && service_ == wire::SERVICE_PEER; }
+  [[nodiscard]] bool has_no_need_to_knock() const;
   void dial();
   void connect();
   void limit(const std::shared_ptr<Connection>& connection, Duration time);
+  void in_turn(HandshakeGate& gate, Task step);
   void shake_hands(const std::shared_ptr<Connection>& connection);
   void greet(const std::shared_ptr<Connection>& connection);
   void take_reply(const std::shared_ptr<Connection>& connection, const wire::Greeting& reply, bool knocked);
   void refuse(Connection& connection, const std::string& cause);
   void give_up(const Connection& connection);
+  /// After a handshake that came to nothing.
+  void back_off();
   void try_again();
+  void end_turn();
   void dial_after(Duration delay);
 
   boost::asio::io_context& loop_;
   Authentication& authentication_;
   Admission& admission_;
+  Gates& gates_;
   const FederationConfig& federation_;
+  CenterId own_center_;
   ReplicaId peer_;
   std::string log_field_;
   bool only_knocks_;
   wire::Service service_;
   Conduit& conduit_;
   boost::asio::steady_timer timer_;  ///< Limits an attempt, or the pause after one.
-  Tcp::resolver::results_type endpoints_;
+  NameLookup lookup_;
+  HandshakeGate::Done turn_;
   std::int64_t timeouts_ = 0;
-  Instant next_lookup_;
-  std::future<void> lookup_;
+  int failures_ = 0;  ///< Of handshakes, in a row.
+  std::minstd_rand random_{std::random_device()()};
 };
 
 }  // namespace tieline::node

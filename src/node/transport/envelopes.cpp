@@ -35,6 +35,18 @@ Haste haste_of(const wire::PeerEnvelope& envelope, std::size_t bytes) {
   return haste_of(envelope.round(), bytes);
 }
 
+// A receiver that still waits for one of these asks again, and is told of the decision.
+SnapshotId snapshot_served_by(const wire::PeerEnvelope& envelope) {
+  const peer::RoundMessage& message = envelope.round();
+  const bool is_work = message.has_request() || message.has_response() || message.has_base() || message.has_opened();
+  return SnapshotId{is_work ? message.snapshot() : 0};
+}
+
+// A sibling that is behind may still build the seal from them, which spares the link its bytes.
+SnapshotId snapshot_served_by(const wire::CenterEnvelope& /*envelope*/) {
+  return {};
+}
+
 // Details and seals repeat themselves. What goes to other centers is packed to the bit already.
 std::string serialise(const wire::CenterEnvelope& envelope, bool remote) {
   constexpr std::size_t least_bytes = 2048;

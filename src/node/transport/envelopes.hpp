@@ -20,4 +20,8 @@ std::string serialise(const wire::PeerEnvelope& envelope, bool remote);
 bool parse(const std::string& bytes, wire::CenterEnvelope& envelope);
 bool parse(const std::string& bytes, wire::PeerEnvelope& envelope);
 
+/// The snapshot whose decision makes it useless, or zero.
+SnapshotId snapshot_served_by(const wire::PeerEnvelope& envelope);
+SnapshotId snapshot_served_by(const wire::CenterEnvelope& envelope);
+
 }  // namespace tieline::node

@@ -35,7 +35,7 @@ void Outbox::Queue::pop() {
   entries.pop_front();
 }
 
-bool Outbox::push(Envelope envelope, Instant now, Haste haste) {
+bool Outbox::push(Envelope envelope, Instant now, Haste haste, SnapshotId serves) {
   const Lane lane = lane_of(haste, envelope->size());
   const bool is_long = lane >= long_lane;
   Queue& queue = queues_.at(lane);
@@ -47,7 +47,7 @@ bool Outbox::push(Envelope envelope, Instant now, Haste haste) {
     return false;
   }
   queue.bytes += envelope->size() + entry_bytes;
-  queue.entries.push_back({std::move(envelope), now, now + giving_way(haste)});
+  queue.entries.push_back({std::move(envelope), now, now + giving_way(haste), serves});
   return true;
 }
 
@@ -59,6 +59,17 @@ std::size_t Outbox::drop_older(Instant limit) {
     }
   }
   return dropped;
+}
+
+void Outbox::drop_serving(SnapshotId decided) {
+  for (Queue& queue : queues_) {
+    const auto unsent = queue.entries.begin() + (queue.sent_of_first > 0 ? 1 : 0);
+    const auto kept_end = std::remove_if(unsent, queue.entries.end(), [&](const Queue::Entry& entry) {
+      queue.bytes -= entry.serves == decided ? entry.envelope->size() + entry_bytes : 0;
+      return entry.serves == decided;
+    });
+    queue.entries.erase(kept_end, queue.entries.end());
+  }
 }
 
 void Outbox::rewind() {

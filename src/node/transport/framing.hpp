@@ -39,8 +39,10 @@ class Outbox {
   static constexpr std::size_t short_limit_bytes = std::size_t{16} << 20;
   static constexpr std::size_t long_limit_bytes = std::size_t{128} << 20;
 
-  /// False if the envelope was dropped because the peer is too far behind.
-  bool push(Envelope envelope, Instant now, Haste haste = Haste::in_turn);
+  /// False if the envelope was dropped because the peer is too far behind. It is of no use once `serves` is decided.
+  bool push(Envelope envelope, Instant now, Haste haste = Haste::in_turn, SnapshotId serves = {});
+  /// Drops what serves that snapshot, but not an envelope that has begun to leave.
+  void drop_serving(SnapshotId decided);
   /// Drops what was queued before `limit`, and says how many envelopes that was.
   std::size_t drop_older(Instant limit);
   /// For a new stream, which has not seen the pieces sent so far.
@@ -48,7 +50,6 @@ class Outbox {
 
   [[nodiscard]] bool empty() const { return !first_lane(); }
   [[nodiscard]] bool has_hasty() const { return first_lane() == hasty_lane; }
-  [[nodiscard]] bool has_long() const { return first_long_lane().has_value(); }
   /// Of several peers that wait for one link, the one with the earliest turn goes first. Not for an empty outbox.
   [[nodiscard]] Instant turn() const { return queues_.at(*first_lane()).entries.front().turn; }
 
@@ -63,6 +64,7 @@ class Outbox {
       Envelope envelope;
       Instant queued;
       Instant turn;
+      SnapshotId serves{};
     };
     std::deque<Entry> entries;
     std::size_t bytes = 0;

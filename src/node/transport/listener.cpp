@@ -5,6 +5,8 @@
 #include <boost/asio/ip/v6_only.hpp>
 #include <stdexcept>
 
+#include "ledger/quorum.hpp"
+
 namespace tieline::node {
 namespace {
 
@@ -42,7 +44,9 @@ Listener::Listener(asio::io_context& loop, Authentication& authentication, const
       config_(config),
       admitted_(std::move(admitted)),
       acceptor_(loop),
-      pause_(loop) {
+      pause_(loop),
+      peers_(config.federation.membership.replicas().size()),
+      gate_(loop, HandshakeGate::width_for(peers_)) {
   const Address& address = config.card().replicas.at(config.self.index);
   try {
     acceptor_ = listen(loop, address);
@@ -69,12 +73,25 @@ void Listener::accept() {
 }
 
 void Listener::meet(const std::shared_ptr<Connection>& connection) {
-  if (unknown_.size() == most_unknown) {
+  if (unknown_.size() == most_unknown + peers_) {
     unknown_.front()->close();
     unknown_.pop_front();
   }
   unknown_.push_back(connection);
-  connection->handshake(asio::ssl::stream_base::server, [this, connection](bool ok) {
+  close_on_exec(connection->socket().native_handle());
+  // The caller may be waiting for a turn of its own. One that has said nothing takes none here.
+  connection->socket().async_wait(Tcp::socket::wait_read, [this, connection](error_code) {
+    awaiting_turn_.insert(connection.get());
+    gate_.await_turn([this, connection](const HandshakeGate::Done& done) {
+      awaiting_turn_.erase(connection.get());
+      shake_hands(connection, done);
+    });
+  });
+}
+
+void Listener::shake_hands(const std::shared_ptr<Connection>& connection, const HandshakeGate::Done& done) {
+  connection->handshake(asio::ssl::stream_base::server, [this, connection, done](bool ok) {
+    done();
     if (!ok) {
       authentication_.failed(caller_of(*connection), *connection);
       std::erase(unknown_, connection);
@@ -93,7 +110,8 @@ void Listener::meet(const std::shared_ptr<Connection>& connection) {
 
 void Listener::tick() {
   for (const auto& connection : unknown_) {
-    if (connection->tick() >= most_ticks_unknown) {
+    if (!awaiting_turn_.contains(connection.get()) &&
+        connection->tick() >= most_ticks_unknown * ledger::crowd_of(peers_)) {
       connection->close();
     }
   }

@@ -6,9 +6,11 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "node/transport/authentication.hpp"
+#include "node/transport/handshake_gate.hpp"
 
 namespace tieline::node {
 
@@ -20,12 +22,13 @@ class Listener {
   /// Listens before it returns. Throws if the address cannot be used, which may pass.
   Listener(boost::asio::io_context& loop, Authentication& authentication, const NodeConfig& config, Admitted admitted);
 
-  /// Hangs up on callers that have not said who they are for several ticks.
+  /// Hangs up on callers that have not said who they are for several ticks. The wait for their turn does not count.
   void tick();
 
  private:
   void accept();
   void meet(const std::shared_ptr<Connection>& connection);
+  void shake_hands(const std::shared_ptr<Connection>& connection, const HandshakeGate::Done& done);
   void examine(const std::shared_ptr<Connection>& connection, const wire::Greeting& caller);
 
   boost::asio::io_context& loop_;
@@ -34,6 +37,9 @@ class Listener {
   Admitted admitted_;
   Tcp::acceptor acceptor_;
   boost::asio::steady_timer pause_;
+  std::size_t peers_;
+  HandshakeGate gate_;
+  std::set<const Connection*> awaiting_turn_;
   std::deque<std::shared_ptr<Connection>> unknown_;  ///< Oldest first.
 };
 

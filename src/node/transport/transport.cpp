@@ -87,9 +87,10 @@ class ServiceLink final : public Link<Envelope> {
     }
     // On a very slow link, what the kernel has taken is worth seconds.
     const TcpState kernels = found->second.tcp_state();
-    return found->second.outbox().has_long() || kernels.unsent_bytes + kernels.flying_bytes + kernels.lost_bytes > 0;
+    return !found->second.outbox().empty() || kernels.unsent_bytes + kernels.flying_bytes + kernels.lost_bytes > 0;
   }
 
+  [[nodiscard]] Duration backlog() const override { return wiring_.uplink.backlog(); }
   [[nodiscard]] bool reaches_far() const override { return any_far_; }
   [[nodiscard]] Welcome welcome() const override { return wiring_.admission.welcome(); }
 
@@ -100,6 +101,7 @@ class ServiceLink final : public Link<Envelope> {
     std::vector<Conduit*> conduits;
     Outbox::Envelope envelope;
     Haste haste;
+    SnapshotId serves;
   };
 
   // What the tasks now waiting send to one peer shares a frame.
@@ -107,7 +109,7 @@ class ServiceLink final : public Link<Envelope> {
     auto bytes = std::make_shared<const std::string>(serialise(envelope, is_remote(wiring_.config)));
     const Haste haste = haste_of(envelope, bytes->size());
     const std::scoped_lock lock(mutex_);
-    outgoing_.push_back({std::move(conduits), std::move(bytes), haste});
+    outgoing_.push_back({std::move(conduits), std::move(bytes), haste, snapshot_served_by(envelope)});
     if (outgoing_.size() == 1) {
       boost::asio::post(wiring_.loop, [this] { flush(); });
     }
@@ -117,9 +119,9 @@ class ServiceLink final : public Link<Envelope> {
     std::unique_lock lock(mutex_);
     const std::vector<Outgoing> outgoing = std::exchange(outgoing_, {});
     lock.unlock();
-    for (const auto& [conduits, envelope, haste] : outgoing) {
+    for (const auto& [conduits, envelope, haste, serves] : outgoing) {
       for (Conduit* conduit : conduits) {
-        conduit->queue(envelope, haste);
+        conduit->queue(envelope, haste, serves);
       }
     }
     for (const Outgoing& each : outgoing) {
@@ -213,17 +215,18 @@ class TlsTransport final : public Transport {
                   [this](ReplicaId peer, wire::Service service, std::shared_ptr<Connection> connection) {
                     conduits(service).at(peer).open(std::move(connection), [] {});
                   }),
+        dialing_gates_(delivery.loop, peers_.conduits().size()),
         ticker_(delivery.loop),
         stall_watch_(delivery.loop) {
     delivery.clock.set_center(config.center());
     notices_.emplace(config.self, peers_.conduits(), delivery.clock, certificates_, metrics);
     certificates_.subscribe([this, &loop = delivery.loop, own = config.self.center](ReplicaId renewed) {
       // Later, since the news may come from the very conduit that it closes.
-      boost::asio::post(loop, [this, is_own = renewed.center == own] {
+      boost::asio::post(loop, [this, renewed, is_own = renewed.center == own] {
         if (is_own) {
           notices_->announce_certificates();
         }
-        close_retired();
+        close_if_retired(renewed);
       });
     });
     std::vector<Conduit*> all;
@@ -232,7 +235,8 @@ class TlsTransport final : public Transport {
       for (auto& [peer, conduit] : conduits(service)) {
         all.push_back(&conduit);
         if (peer > config.self || peer.center != config.self.center || service == wire::SERVICE_CENTER) {
-          dialers_.emplace_back(delivery.loop, authentication_, admission_, config, peer, service, conduit);
+          dialers_.emplace_back(delivery.loop, authentication_, admission_, dialing_gates_, config, peer, service,
+                                conduit);
         }
       }
     }
@@ -248,6 +252,12 @@ class TlsTransport final : public Transport {
   void trust(const FederationConfig& approved) override { authentication_.trust(approved); }
   std::vector<std::string> disputes() override { return authentication_.founding().disputes(); }
 
+  void drop_messages_of(SnapshotId decided) override {
+    for (auto& [peer, conduit] : peers_.conduits()) {
+      conduit.drop_serving(decided);
+    }
+  }
+
  private:
   static constexpr std::array services{wire::SERVICE_PEER, wire::SERVICE_CENTER};
 
@@ -255,12 +265,13 @@ class TlsTransport final : public Transport {
     return service == wire::SERVICE_PEER ? peers_.conduits() : siblings_.conduits();
   }
 
-  void close_retired() {
+  void close_if_retired(ReplicaId peer) {
     for (const wire::Service service : services) {
-      for (auto& [peer, conduit] : conduits(service)) {
-        const auto standing = conduit.connected() ? certificates_.note(conduit.peer_certificate()) : std::nullopt;
+      if (const auto found = conduits(service).find(peer);
+          found != conduits(service).end() && found->second.connected()) {
+        const auto standing = certificates_.note(found->second.peer_certificate());
         if (standing && standing->retired) {
-          conduit.close();
+          found->second.close();
         }
       }
     }
@@ -268,7 +279,9 @@ class TlsTransport final : public Transport {
 
   void tick() {
     listener_.tick();
-    close_retired();  // One may have been retired between its handshake and its first frame.
+    for (const auto& [peer, conduit] : peers_.conduits()) {
+      close_if_retired(peer);  // One may have been retired between its handshake and its first frame.
+    }
     certificates_.save();
     notices_->tick();
     for (const wire::Service service : services) {
@@ -298,6 +311,7 @@ class TlsTransport final : public Transport {
   ServiceLink<wire::PeerEnvelope> peers_;
   ServiceLink<wire::CenterEnvelope> siblings_;
   Listener listener_;
+  Dialer::Gates dialing_gates_;
   std::list<Dialer> dialers_;
   std::optional<Pinger> pinger_;
   boost::asio::steady_timer ticker_;

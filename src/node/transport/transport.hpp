@@ -44,6 +44,8 @@ class Transport {
   virtual void trust(const FederationConfig& approved) = 0;
   /// See Founding::disputes.
   [[nodiscard]] virtual std::vector<std::string> disputes() = 0;
+  /// Those that still wait to leave would only hold up the next snapshot's.
+  virtual void drop_messages_of(SnapshotId decided) = 0;
 };
 
 }  // namespace tieline::node

@@ -24,6 +24,17 @@ void Uplink::offer(Conduit& conduit) {
   wake_at(free_at_ - slice);
 }
 
+Duration Uplink::backlog() const {
+  const Instant now = std::chrono::steady_clock::now();
+  Instant oldest = now;
+  for (const auto& [conduit, state] : busy_) {
+    if (conduit->can_send() && conduit->outbox().has_hasty()) {
+      oldest = std::min(oldest, conduit->outbox().turn());
+    }
+  }
+  return now - oldest;
+}
+
 void Uplink::wake_at(Instant when) {
   if (alarm_ && *alarm_ <= when) {
     return;
@@ -39,7 +50,9 @@ void Uplink::wake_at(Instant when) {
 }
 
 void Uplink::read_sockets(Instant now) {
-  if (now - totals_.at < slice / 2) {
+  // Each takes a system call, and the fuller the link, the more are busy.
+  constexpr int sockets_per_reading = 64;
+  if (now - totals_.at < (1 + std::ssize(busy_) / sockets_per_reading) * slice / 2) {
     return;
   }
   Duration round_trip{};

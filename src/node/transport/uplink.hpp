@@ -23,6 +23,8 @@ class Uplink {
   /// The conduit has something to send. It must last as long as the loop runs.
   void offer(Conduit& conduit);
   [[nodiscard]] double bytes_per_s() const { return capacity_.bytes_per_s(); }
+  /// For how long the oldest hasty envelope has waited for its turn. One that waits for its receiver does not count.
+  [[nodiscard]] Duration backlog() const;
 
  private:
   void wake_at(Instant when);
