@@ -1,6 +1,5 @@
 #include "node/node.hpp"
 
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/auxv.h>
 #include <sys/resource.h>
@@ -12,6 +11,7 @@
 #include "api/server.hpp"
 #include "base/check.hpp"
 #include "cli/commands.hpp"
+#include "cli/log_sink.hpp"
 #include "cli/processes.hpp"
 #include "cli/restart.hpp"
 #include "cli/stop_signals.hpp"
@@ -22,7 +22,7 @@ namespace tieline::cli {
 namespace {
 
 void log_to_stderr(const std::string& replica) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(replica));
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(replica, std::make_shared<LogSink>()));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %n %v", spdlog::pattern_time_type::utc);
 }
 

@@ -2,7 +2,6 @@
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>
-#include <sched.h>
 
 #include <algorithm>
 #include <array>
@@ -12,6 +11,7 @@
 #include "base/check.hpp"
 #include "base/files.hpp"
 #include "node/certificates.hpp"
+#include "node/cpu_quota.hpp"
 #include "node/layout.hpp"
 #include "node/toml_table.hpp"
 
@@ -96,10 +96,8 @@ unsigned replicas_on_host(const DataConfig& config) {
 // A batch's hard outages stay at its replica, which must therefore be able to fill a small machine alone.
 unsigned default_threads(const DataConfig& config) {
   constexpr unsigned most_shares = 6;
-  cpu_set_t allowed{};
-  sched_getaffinity(0, sizeof allowed, &allowed);
   const unsigned shares = std::min((replicas_on_host(config) + 1) / 2, most_shares);
-  const unsigned cores = CPU_COUNT(&allowed);
+  const unsigned cores = usable_cores();
   return std::max(std::clamp(cores, 2U, 4U), (cores + shares - 1) / shares);
 }
 
