@@ -8,4 +8,4 @@
 
 **Fix.** Cells of any kind are opened by their paths, as that file describes. It costs one listing of them.
 
-**Test.** `test_the_names_of_ten_thousand_buses_are_passed_over`, whose case with structures failed without the fix.
+**Test.** `test_the_names_of_ten_thousand_buses_are_read_quickly`, whose case with structures failed without the fix.

@@ -47,7 +47,7 @@ std::string view_ending(std::string text) {
 
 /// STEM.csv, if the folder has it.
 std::optional<fs::path> named_model_in(const fs::path& folder, const std::string& stem) {
-  const std::optional<fs::path> named = fs::is_directory(folder) ? entry_named(folder, stem + ".csv") : std::nullopt;
+  std::optional<fs::path> named = fs::is_directory(folder) ? entry_named(folder, stem + ".csv") : std::nullopt;
   const fs::path matpower = folder / (stem + ".m");
   if (!named || !is_named_text(read_file(*named))) {
     return std::nullopt;

@@ -56,7 +56,7 @@ def cpu_of_children_s():
 
 
 @pytest.mark.parametrize("in_structures", [False, True])
-def test_the_names_of_ten_thousand_buses_are_passed_over(program, tmp_path, in_structures):
+def test_the_names_of_ten_thousand_buses_are_read_quickly(program, tmp_path, in_structures):
     names = [b"bus %d" % bus for bus in range(BUSES)]
     with_few = program.succeed("check", write_case(tmp_path / "few.mat", names[:10], in_structures))
     before_s = cpu_of_children_s()
@@ -64,4 +64,12 @@ def test_the_names_of_ten_thousand_buses_are_passed_over(program, tmp_path, in_s
     spent_s = cpu_of_children_s() - before_s
     promised(result.returncode == 0, result.stderr)
     promised(spent_s < MOST_CPU_S, f"it took {spent_s:.0f} CPU-s")
-    assert result.stdout == with_few.replace("few.mat", "all.mat")
+    too_few = "  bus_name is passed over, since it is not a list of one text for each bus\n"
+    assert too_few in with_few
+    assert result.stdout == with_few.replace("few.mat", "all.mat").replace(too_few, too_few if in_structures else "")
+
+
+def test_a_mat_file_gives_its_buses_their_names(program, tmp_path):
+    case = write_case(tmp_path / "case.mat", [b"bus %d" % bus for bus in range(BUSES)], in_structures=False)
+    program.succeed("split", case, tmp_path / "federation", "--contingencies", "none")
+    assert "\t'bus 9999';\n};" in (tmp_path / "federation/centers/area-1/model.m").read_text()
