@@ -207,6 +207,9 @@ void print_findings(const Json& area, std::size_t rows) {
   fmt::print("\n{}, {}: slack {} MW, lost load {} MW, {} unrated branches\n", text_of(area.at("center")),
              outage.is_null() ? "base case" : "after outage " + outage_text(outage, "another center", names),
              fixed(area.at("slack_mw"), 1), fixed(area.at("lost_load_mw"), 1), text_of(area.at("unrated_branches")));
+  if (area.at("lost_generation_mw") != 0) {
+    fmt::print("Lost generation: {} MW\n", fixed(area.at("lost_generation_mw"), 1));
+  }
   fmt::print("{}", unsolved_line(area));
   if (area.at("connected") == false) {
     fmt::print("This state is NOT CONNECTED to the base case: it is legal, but the grid may end in another\n");

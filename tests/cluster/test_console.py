@@ -156,15 +156,18 @@ def test_an_outages_dialog_marks_standing_violations(program, tmp_path, browser)
         see(browser, "#outage-violations", "branch 1 (standing)")
 
 
-@pytest.mark.parametrize("load_mw", [74, -10])
-def test_a_dark_island_without_a_tie_has_a_banner(start, browser, load_mw):
+@pytest.mark.parametrize(
+    ("load_mw", "lost", "tile"),
+    [(74, "74.0 MW of load.", "Load"), (-10, "0.0 MW of load and 10.0 MW of generation.", "Generation")],
+)
+def test_a_dark_island_without_a_tie_has_a_banner(start, browser, load_mw, lost, tile):
     buses = [Bus(1, REFERENCE), Bus(2, pd=100), Bus(1, pd=load_mw)]
     run = start(Network(buses, lines=[Line(), Line(1, 3, status=0)]))
     run.publish(1, run.snapshot_files(1))
     browser.get(f"{run.replicas[0].url}/#token={run.replicas[0].token}")
     see(browser, "#solution", "Solution 1,")
-    assert f"DE-ENERGISED HERE: buses with {load_mw}.0 MW" in text(browser, "#alarms .alarm")
-    assert "Load lost now" in text(browser, "#tiles .alarm")
+    assert f"DE-ENERGISED HERE: buses with {lost}" in text(browser, "#alarms .alarm")
+    assert f"{tile} lost now" in text(browser, "#tiles .alarm")
     assert browser.title.startswith("⚠")
 
 

@@ -2,6 +2,7 @@
 
 import { byId, fixed, html, words } from "./dom.js";
 import { explain, presentFailure } from "./snapshots.js";
+import { lostPower } from "./verdicts.js";
 
 /** A solution is normally replaced when it is one cycle old, plus the time that the next one takes. */
 export const staleAfterS = (status) => 1.5 * status.cycle_s;
@@ -15,8 +16,8 @@ function* islandAlarms({ solution: { islands }, area }) {
     const fate = island.status === "de_energised" ? "is de-energised" : `has no solution (${words(island.reason)})`;
     yield ["alarm", `NOT ASSESSED: an island of ${centers(island)} ${fate}.`];
   }
-  if (area.lost_load_mw) {
-    yield ["alarm", `DE-ENERGISED HERE: buses with ${fixed(area.lost_load_mw, 1)} MW of load.`];
+  if (area.lost_load_mw || area.lost_generation_mw) {
+    yield ["alarm", `DE-ENERGISED HERE: buses with ${lostPower(area)}.`];
   }
   if (area.unsolved_buses.length) {
     const load = `${fixed(area.unsolved_load_mw, 1)} MW`;

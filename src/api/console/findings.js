@@ -94,6 +94,8 @@ function showTiles({ solution, area }, previous) {
       `${count(area.unrated_branches)} branches have no rating`, () => tables.violations.visit("Now")),
     tile("Load lost now, MW", Math.round(10 * area.lost_load_mw) / 10, "alarm",
       `Slack taken here: ${fixed(area.slack_mw, 1)} MW`),
+    ...(area.lost_generation_mw
+      ? [tile("Generation lost now, MW", Math.round(10 * area.lost_generation_mw) / 10, "alarm", "At dark buses")] : []),
     tile("Violations after an outage", after.length, "caution", fresh, () => tables.violations.visit("All")),
     tile("Outages without a solution", counts.no_solution, "alarm",
       `${count(area.no_solution.filter(isOwn).length)} here; ${count(counts.total)} listed in all centers${margin}`,

@@ -3,7 +3,7 @@
 import { byId, count, fixed, signed, withName } from "./dom.js";
 import { get } from "./replica.js";
 import { Table } from "./table.js";
-import { meaning, percent } from "./verdicts.js";
+import { lostPower, meaning, percent } from "./verdicts.js";
 import { violationColumns } from "./violations.js";
 
 const dialog = document.querySelector("dialog");
@@ -55,8 +55,7 @@ function showState(after, reading) {
   violations.show(after.violations);
   const loss = after.losses[0];
   const lost = loss
-    ? `It darkens ${count(loss.dark_buses)} of this center's buses, with ${fixed(loss.lost_load_mw, 1)} MW of load`
-      + (loss.lost_generation_mw ? ` and ${fixed(loss.lost_generation_mw, 1)} MW of generation.` : ".")
+    ? `It darkens ${count(loss.dark_buses)} of this center's buses, with ${lostPower(loss)}.`
     : "No bus of this center goes dark.";
   const moved = signed(after.slack_mw - reading.area.slack_mw, 1);
   const doubt = after.connected === false

@@ -18,6 +18,9 @@ export function meaning({ reason, margin, unstudied }) {
   return meanings[unstudied ?? reason] ?? "the grid is not known to survive this outage";
 }
 
+export const lostPower = ({ lost_load_mw: load, lost_generation_mw: generation }) =>
+  `${fixed(load, 1)} MW of load${generation ? ` and ${fixed(generation, 1)} MW of generation` : ""}`;
+
 export function weakBuses({ gave_way }, most = 3) {
   const named = gave_way.slice(0, most).map((weak) => withName(weak.bus, weak)).join(", ");
   return gave_way.length > most ? `${named}, …` : named || "–";
