@@ -58,6 +58,8 @@ therefore pivots before it is refused:
 | `case6470rte` at 1.5 | 130 | 177 | 0.9 | 2.2 |
 | `case9241pegase` at 1.3 | 167 | 198 | 5.9 | 7.9 |
 
+Two tests of the exchanges of a refusal then failed, with 223 for 148 and 859 for 460. So a base case no longer pivots if its curve from no load ends at a steep nose
+before 90% of the load. No kept base case is lost by that. The pivoting search also lacked the flat start that a large network's had, which one test needed.
 In return random network 500000009 with 8,000 idle buses is solved, which was refused.
 
 ## What it loses

@@ -62,6 +62,9 @@ inline constexpr double highest_swell = 1.2;
 /// So does a fall of this much over m - 1/2, where m is the bus's magnification. A load stands about 0.25 / (m - 1/2)
 /// above the nose of its feeder, whatever its power factor.
 inline constexpr double sag_toward_nose_pu = 0.2;
+/// At a weak bus, small residuals can end a case on its way to a nose that it would pass. Its first step goes half of
+/// that way.
+inline constexpr double weak_sag_toward_nose_pu = 0.14;
 /// Below this voltage, so does a fall to this share, since limits that the outage reaches bring the nose nearer.
 inline constexpr double lowest_vm_pu = 0.7;
 inline constexpr double slight_sag = 0.95;

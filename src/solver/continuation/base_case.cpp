@@ -366,7 +366,8 @@ class BaseCase {
                           .attempts = continuation::switching_attempts,
                           .tolerance = base_tolerance,
                           .rank = rank_as_base_case,
-                          .drawing_exchanges = continuation::drawing_exchanges};
+                          .drawing_exchanges = continuation::drawing_exchanges,
+                          .tries_flat_start = true};
       consider(co_await switch_between_solves(coordinator_, search));
     }
     co_return true;

@@ -173,8 +173,10 @@ void Tables::add_voltage_bounds(const LinearLanes& rises) {
     if (base.network.energised[bus] != 0) {
       const double vm = base.state.vm[bus];
       const double magnification = std::abs(rises.steps(solves.position_of[bus], 1, with_set_points));
+      const double sag_pu =
+          magnification > lanes::weak_magnification ? lanes::weak_sag_toward_nose_pu : lanes::sag_toward_nose_pu;
       lowest_vm[bus] =
-          std::max({lanes::deepest_sag * vm, vm - lanes::sag_toward_nose_pu / std::max(magnification - 0.5, 0.0),
+          std::max({lanes::deepest_sag * vm, vm - sag_pu / std::max(magnification - 0.5, 0.0),
                     std::min(lanes::lowest_vm_pu, lanes::slight_sag * vm), continuation::lowest_plausible_vm_pu});
       Arrival& arrival = arrivals[evaluation.arrival_of[bus]];
       arrival.low_squared = squared(std::max(base.thresholds.vm_low[bus], lowest_vm[bus]));
