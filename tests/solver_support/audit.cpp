@@ -12,9 +12,14 @@
 namespace tieline::solver::testing {
 namespace {
 
-constexpr std::array named_lists{
-    &Audit::faults, &Audit::undetermined,     &Audit::missed, &Audit::roots_beyond_a_nose, &Audit::below_another_state,
-    &Audit::stalls, &Audit::roots_round_turns};
+constexpr std::array named_lists{&Audit::faults,
+                                 &Audit::undetermined,
+                                 &Audit::missed,
+                                 &Audit::roots_beyond_a_nose,
+                                 &Audit::below_another_state,
+                                 &Audit::stalls,
+                                 &Audit::roots_round_turns,
+                                 &Audit::refused_models};
 
 /// An outage is studied unless a live element of it is in an unsolved island.
 bool is_studied(const grid::Grid& whole, const grid::Outage& outage, const Islands& islands) {
@@ -100,20 +105,29 @@ Audit survey(const Solve& run, const grid::Grid& whole, std::span<const grid::Ou
       return total;
     }
   }
-  const Islands islands = base ? base->state.islands : base_islands(whole);
-  for (int island = 0; island < std::min(base ? islands.count() : 1, islands.count()); ++island) {
+  const grid::Grid& stored = with_voltages != nullptr ? *with_voltages : whole;
+  if (!base) {
+    record("base case", [&](Audit& one) {
+      one = first_without_fault(permitted_islands(whole, nullptr), [&](const Islands& islands) {
+        return islands.count() == 0 ? Audit()
+                                    : judge_base_island("base case", nullptr, run.base().refusal(), stored,
+                                                        conditions.physics, islands.only(0));
+      });
+    });
+    return total;
+  }
+  const Islands& islands = base->state.islands;
+  for (int island = 0; island < islands.count(); ++island) {
     const std::string name = island == 0 ? "base case" : fmt::format("base case of island {}", island);
     record(name, [&](Audit& one) {
-      one = judge_base_island(name, base && islands.solved[island] ? &*base : nullptr,
-                              base ? peer::REASON_UNDETERMINED : run.base().refusal(),
-                              with_voltages != nullptr ? *with_voltages : whole, conditions.physics,
-                              islands.only(island));
+      one = judge_base_island(name, islands.solved[island] ? &*base : nullptr, peer::REASON_UNDETERMINED, stored,
+                              conditions.physics, islands.only(island));
     });
   }
-  in_parallel(base ? outages.size() : 0, conditions.threads, [&](std::size_t index) {
+  in_parallel(outages.size(), conditions.threads, [&](std::size_t index) {
     const grid::Outage& outage = outages[index];
     record(outage.id, [&](Audit& one) {
-      if (is_studied(whole, outage, base->state.islands)) {
+      if (is_studied(whole, outage, islands)) {
         const grid::Grid after = without(whole, outage);
         const Verdict verdict = read_verdict(run, outage.id, *base, after, conditions.physics);
         one = judge_verdict(outage.id, verdict, *base, after, conditions.physics);

@@ -29,6 +29,7 @@ struct Audit {
   std::vector<std::string> roots_round_turns;    ///< Cases that only the curve round its wide turns solves.
   std::vector<std::string> below_another_state;  ///< Unconnected states that have sunk below one that it finds.
   std::vector<std::string> stalls;               ///< Cases in which its own curve stalls.
+  std::vector<std::string> refused_models;       ///< That a center would not take, with the reason.
 
   Audit& operator+=(const Audit& more);
   /// Makes a fault of every case that is missed or below another state, and of every root beyond a nose but for the

@@ -6,7 +6,9 @@
 #include <fstream>
 #include <set>
 
+#include "base/check.hpp"
 #include "grid/outages.hpp"
+#include "grid/resonance.hpp"
 #include "grid/split.hpp"
 #include "grid/study.hpp"
 #include "solver_support/audit.hpp"
@@ -89,6 +91,7 @@ std::size_t print(const Audit& found) {
   list("ROOT BEYOND A NOSE", found.roots_beyond_a_nose);
   list("ROOT ROUND THE TURNS", found.roots_round_turns);
   list("BELOW ANOTHER STATE", found.below_another_state);
+  list("REFUSED MODEL", found.refused_models);
   list("STALL", found.stalls);
   list("MISSED", found.missed);
   list("FAULT", found.faults);
@@ -188,7 +191,13 @@ int run_random(const Options& options) {
     if (!options.write.empty()) {
       write_study_folder(study, options.write / std::to_string(seed));
     }
-    Audit found = survey_small(std::to_string(seed), std::move(study), options);
+    Audit found;
+    try {
+      grid::refuse_resonant_loops(study.grid, "the case");
+      found = survey_small(std::to_string(seed), std::move(study), options);
+    } catch (const InputError& refusal) {
+      found.refused_models.emplace_back(refusal.what());
+    }
     found.label(fmt::format("seed {}, ", seed));
     return found;
   });
