@@ -23,6 +23,10 @@ Side unload(IslandEquations& equations, const Point& root) {
   if (end == Tracer::End::stalled) {
     return Side::doubtful;
   }
+  // Beside a resonance the last of the way goes as a square root.
+  if (end == Tracer::End::reached && equations.distance_from_flat_pu(tracer.point()) > flat_pu) {
+    tracer.advance(1 - (1 - goal) / 100, 0);
+  }
   if (end == Tracer::End::turned || equations.distance_from_flat_pu(tracer.point()) > flat_pu) {
     return Side::lower;
   }
