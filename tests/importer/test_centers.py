@@ -106,6 +106,9 @@ def test_steady_states_update_the_loaded_network_and_bad_ones_change_nothing(pro
         "notes.txt": (b"Call me", "is not PSS/E RAW"),
         "damaged.xml": (second.replace(b"</cim:EnergyConsumer.q>", b""), "line"),
         "no-load.xml": (re.sub(rb"<cim:EnergyConsumer .*</cim:EnergyConsumer>", b"", second, flags=re.S), "LOAD"),
+        "no-q.xml": (re.sub(rb"<cim:EnergyConsumer.q>.*", b"", second), "EnergyConsumer.q (1): LOAD"),
+        "tap.xml": (re.sub(rb"(<cim:TapChanger.step>)[^<]*", rb"\g<1>99", second), "out of its range"),
+        "no-tap.xml": (re.sub(rb"<cim:TapChanger.step>.*", b"", second), "no longer stated"),
         "new-load.xml": (second.replace(b'"#_LOAD"', b'"#_OTHER"'), "OTHER"),
         "cut.xiidm": ((networks / "bays.xiidm").read_bytes()[:-40], ""),
         "cut.json": ((networks / "multivoltage.json").read_bytes()[:-40], "pandapower cannot read it"),
@@ -128,6 +131,20 @@ def test_steady_states_update_the_loaded_network_and_bad_ones_change_nothing(pro
         assert submitted(watcher.wait_for("submitted")) == (2, version)
         assert_flows(own_flows(centers, 2), networks / "feed2.flows")
         assert replica.get("/v1/solutions/latest")["solution"]["snapshot"] == 2
+
+
+def test_a_list_that_people_keep_is_never_lost(program, networks, tmp_path):
+    network, kept = networks / "bays.xiidm", "id,kind,element\nMine,branch,A\nend,,\n"
+    center, other = tmp_path / "solo/FED/centers/solo", tmp_path / "other.csv"
+    other.write_text(kept.replace("Mine", "Other"))
+    with founded(program, tmp_path, {"solo": network}):
+        (center / "contingencies.csv").write_text(kept)
+        with Watcher(program, network, center, tmp_path / "first") as watcher:
+            assert "--outages" in watcher.wait_for("tieline:", "Watching")
+        with Watcher(program, network, center, tmp_path / "second", "--outages", other) as watcher:
+            watcher.wait_for("Watching")
+    assert (center / "contingencies.csv").read_text() == other.read_text()
+    assert [file.read_text() for file in center.glob("replaced-*/*")] == [kept]
 
 
 def test_each_center_takes_its_own_area_from_a_raw_file(program, tmp_path):

@@ -3,6 +3,7 @@
 import csv
 import gzip
 import io
+import re
 import shutil
 import zipfile
 
@@ -75,17 +76,20 @@ def test_records_that_powsybl_misreads_mean_what_psse_means(program, tmp_path):
     sections = raw_case.raw(33).split("0 / END OF DATA\r\n")
     sections[0] = sections[0].replace("115,1,2", "115,2,2")
     sections[1] += "4,'2',1,2,1,-30,0,0,0,0,0\n3,'2',1,2,1,30,12,0,0,0,12\n3,'3',1,2,1,0,-12,0,0,0,0\n"
-    sections[2] += "3,'2',1,0,-15\n"
+    sections[2] += "3,'2',1,0,-15\n3,'3',1,0,0\n"
     # 7.5 MVAr by a power factor of 0.8, and -7.5 by limits without a range.
     sections[3] += "4,'W',10,0,99,-99,1,0,100,0,1,0,0,1,1,100,10,10,1,1,0,1,0,1,0,1,3,0.8\n"
     sections[3] += "4,'X',-10,0,-7.5,-7.5,1,0,100,0,1,0,0,1,1,100,-10,-10\n"
     sections[4] = sections[4].replace("1,2,'1 ',0.01", "1,-2,'1 ',1.0D-2")
+    sections[4] = re.sub(r"1,3,'B ',0.01,0.2,0.02(.*\n)", 2 * r"1,3,'B ',0.02,0.4,0.01\g<1>", sections[4])
     sections[8] += "'LINK',1,0\n3,1,2,200,1,0,0,0,100,0,1,99,-99,0,100\n4,2,2,-30,1,0,0,0,100,0,1,99,-99,0,100\n"
     sections[16] = sections[16].replace("' ',10,", "' ',13,")
     (tmp_path / "case.raw").write_text("0\n".join(sections))
     program.succeed("import", tmp_path / "case.raw", tmp_path / "study")
     with published(program, tmp_path / "study") as federation:
-        assert flows_in(areas(federation)) == raw_case.flows(program, tmp_path / "matpower")
+        flows = flows_in(areas(federation))
+    flows["L-1-3-B"] = [one + other for one, other in zip(flows["L-1-3-B"], flows.pop("L-1-3-B#2"), strict=True)]
+    assert flows == raw_case.flows(program, tmp_path / "matpower")
 
 
 @pytest.mark.parametrize(
@@ -183,6 +187,33 @@ def test_the_packing_of_cgmes_files_makes_no_difference(program, networks, tmp_p
     program.succeed("import", networks / "cgmes2.zip", tmp_path / "one")
     program.succeed("import", tmp_path / "loose", tmp_path / "other")
     assert (tmp_path / "one/case.csv").read_text() == (tmp_path / "other/case.csv").read_text()
+
+
+def edited_cgmes(source, target, pattern, replacement):
+    with zipfile.ZipFile(source) as archive, zipfile.ZipFile(target, "w") as edited:
+        for name in archive.namelist():
+            edited.writestr(name, re.sub(pattern, replacement, archive.read(name), flags=re.S))
+    return target
+
+
+def test_a_flag_of_1_is_true(program, networks, tmp_path):
+    program.succeed("import", networks / "cgmes3.zip", tmp_path / "words", "--hold-controls")
+    digits = edited_cgmes(networks / "cgmes3.zip", tmp_path / "digits.zip", rb"Switch.open>true", b"Switch.open>1")
+    program.succeed("import", digits, tmp_path / "digits", "--hold-controls")
+    assert (tmp_path / "digits/case.csv").read_text() == (tmp_path / "words/case.csv").read_text()
+
+
+def test_equipment_that_powsybl_would_pass_over_is_refused(program, networks, tmp_path):
+    terminal = rb'<cim:Terminal rdf:ID="[^"]*NHV1_NHV2_1[^"]*2">.*?</cim:Terminal>'
+    broken = edited_cgmes(networks / "cgmes2.zip", tmp_path / "broken.zip", terminal, b"")
+    assert "NHV1_NHV2_1" in refusal(program, broken, tmp_path)
+
+
+def test_buses_that_the_stored_voltages_do_not_balance_are_listed(program, networks, tmp_path):
+    assert "balance" not in program.succeed("import", networks / "open-ends.xiidm", tmp_path / "solved")
+    text = (networks / "open-ends.xiidm").read_text()
+    (tmp_path / "more.xiidm").write_text(re.sub(r'(id="B23-L"[^>]* p0=")[^"]*', r"\g<1>46.3", text))
+    assert "(1): B23 by 40 MVA" in program.succeed("import", tmp_path / "more.xiidm", tmp_path / "more")
 
 
 def test_a_study_is_never_replaced(program, networks, tmp_path):

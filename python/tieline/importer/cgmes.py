@@ -6,11 +6,13 @@ import io
 import re
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
+from urllib.parse import unquote_plus
 from xml.parsers import expat
 
 import pypowsybl
 
 from tieline.importer.archives import zipped
+from tieline.importer.cgmes_values import Ranges, objects, ranges_of, require_sound, with_spelled_flags
 from tieline.importer.powsybl.conversion import Loaded, export_details
 from tieline.importer.refusal import BadInput, listed, refuse
 
@@ -22,6 +24,11 @@ KINDS = {
     "EQ": rb"Equipment(?:Core|Operation)|CoreEquipment|/Operation",
 }
 """By what a file's profiles contain. Diagrams, geography and dynamics have no bearing on the flows."""
+INJECTIONS = rb"EnergyConsumer|(?:Non)?ConformLoad|StationSupply|(?:As|S)ynchronousMachine|ExternalNetworkInjection"
+OTHER_EQUIPMENT = (
+    rb"ACLineSegment|PowerTransformer|SeriesCompensator|Equivalent(?:Branch|Shunt)|EnergySource"
+    rb"|(?:Nonl|L)inearShuntCompensator|StaticVarCompensator|(?:Vs|Cs)Converter|PowerElectronicsConnection"
+)
 HEAD_BYTES = 1 << 16
 CONNECTED = re.compile(
     rb'<cim:Terminal rdf:about="([^"]+)">\s*<cim:ACDCTerminal.connected>true</cim:ACDCTerminal.connected>'
@@ -62,7 +69,9 @@ def profiles_of(members: dict[str, bytes]) -> list[Profile]:
         if head := re.match(rb".*?</\w+:FullModel>", content[:HEAD_BYTES], re.S):
             stated = b" ".join(re.findall(rb"Model\.profile>([^<]+)", head[0]))
             kinds = [kind for kind, pattern in KINDS.items() if re.search(pattern, stated)]
-            profiles += [Profile(name, content, kind, head[0]) for kind in kinds[:1]]
+            if kinds:
+                spelled = with_spelled_flags(content) if kinds[0] in ("EQ", "SSH") else content
+                profiles.append(Profile(name, spelled, kinds[0], head[0]))
         elif name.lower().endswith(".xml"):
             raise BadInput(f"{name} has no CGMES header, or is cut off")
     return profiles
@@ -91,16 +100,16 @@ def _name_the_malformed(profiles: list[Profile]) -> None:
             raise BadInput(f"{profile.name}: {error}") from error
 
 
-def _injections(profiles: list[Profile]) -> set[bytes]:
-    classes = (
-        rb"EnergyConsumer|ConformLoad|NonConformLoad|StationSupply|A?[sS]ynchronousMachine|ExternalNetworkInjection"
-    )
-    pattern = rb"<cim:(?:" + classes + rb")\s+rdf:(?:ID|about)=[\"'](?:#|urn:uuid:)?_?([^\"']+)"
-    return {found for profile in profiles for found in re.findall(pattern, profile.content)}
+def _joined(profiles: list[Profile], kind: str) -> bytes:
+    return b"".join(profile.content for profile in _of(profiles, kind))
 
 
-def _ids(found: set[bytes]) -> list[str]:
-    return sorted(map(bytes.decode, found))
+def _require_all_equipment(profiles: list[Profile], network: pypowsybl.network.Network) -> None:
+    """PowSyBl passes over what it cannot place, as for want of a terminal, a node or the boundary set."""
+    taken = {*network.get_identifiables(attributes=[]).index, *network.get_aliases().alias}
+    stated = sorted(objects(_joined(profiles, "EQ"), INJECTIONS + b"|" + OTHER_EQUIPMENT))
+    lost = (each for each in stated if unquote_plus(each) not in taken and each not in taken)
+    refuse("equipment that PowSyBl cannot place in the network", lost)
 
 
 def _connected(state: list[Profile]) -> set[bytes]:
@@ -117,6 +126,7 @@ class _Live:
 
     def __init__(self, profiles: list[Profile]) -> None:
         network = pypowsybl.network.load_from_binary_buffer(_zipped(profiles))
+        _require_all_equipment(profiles, network)
         self.loaded = Loaded(network, export_details(network))
         self.takes_updates = not _has_mismatches(profiles)
         self.has_only_nodes = bool(
@@ -147,12 +157,14 @@ class Cgmes:
 
     kept: list[Profile] = field(default_factory=list)
     """The boundary set, the equipment and the topology."""
-    injections: set[bytes] = field(default_factory=set)
+    injections: set[str] = field(default_factory=set)
     """The equipment's loads and units."""
-    stated: set[bytes] = field(default_factory=set)
+    stated: set[str] = field(default_factory=set)
     """Those of the last SSH."""
     is_linked: bool = False
     """That SSH names the equipment that it depends on."""
+    ranges: Ranges = field(default_factory=dict)
+    hypothesis: bytes = b""
     live: _Live | None = None
 
     def after(self, profiles: list[Profile]) -> Cgmes:
@@ -162,27 +174,38 @@ class Cgmes:
             raise BadInput("it has no steady state hypothesis (SSH)")
         if not _of(lasting, "EQ"):
             raise BadInput("it has no equipment (EQ)")
-        injections = _injections(_of(profiles, "EQ")) if _of(profiles, "EQ") else self.injections
+        hypothesis, injections, ranges, earlier = (
+            _joined(profiles, "SSH"),
+            self.injections,
+            self.ranges,
+            self.hypothesis,
+        )
+        if not self._same(lasting, "EQ"):
+            equipment = _joined(profiles, "EQ")
+            injections, ranges, earlier = objects(equipment, INJECTIONS), ranges_of(equipment), b""
         is_linked = any(ssh.needs & {eq.id for eq in _of(lasting, "EQ")} for ssh in hypotheses)
-        stated = _injections(hypotheses)
+        stated = objects(hypothesis, INJECTIONS)
         if not _of(profiles, "EQ"):
             if self.is_linked and not is_linked and any(ssh.needs for ssh in hypotheses):
                 raise BadInput("its SSH depends on other equipment than is loaded; export the EQ with it")
             unknown = stated - injections - self.stated
-            refuse("loads and units that the loaded EQ lacks; export the EQ with it", _ids(unknown))
+            refuse("loads and units that the loaded EQ lacks; export the EQ with it", sorted(unknown))
         if injections and not injections & stated:
             raise BadInput("its SSH has none of the loads and units of the EQ")
-        refuse("loads and units that the SSH no longer states", _ids((injections & self.stated) - stated))
+        refuse("loads and units that the SSH no longer states", sorted((injections & self.stated) - stated))
+        require_sound(hypothesis, ranges, earlier)
         try:
             live = self._brought_to(lasting, _of(profiles, "SSH", "SV"))
         except pypowsybl.PyPowsyblError as error:
             _name_the_malformed(profiles)
             lack = "" if _of(lasting, "boundary") else "; it has no boundary set, which may be the cause"
             raise BadInput(f"PowSyBl cannot read it: {error}{lack}") from error
-        return Cgmes(lasting, injections, stated, is_linked, live)
+        return Cgmes(lasting, injections, stated, is_linked, ranges, hypothesis, live)
 
     def remarks(self) -> list[str]:
-        return listed("loads and units that the SSH does not state, taken as idle", _ids(self.injections - self.stated))
+        return listed(
+            "loads and units that the SSH does not state, taken as idle", sorted(self.injections - self.stated)
+        )
 
     def _completed(self, profiles: list[Profile]) -> list[Profile]:
         """An earlier topology does not outlast the equipment that it was made for."""

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import copy
 import re
-import shutil
 import tempfile
 import time
 import tomllib
@@ -14,6 +13,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from tieline.client import Client
+from tieline.importer.center_files import MODEL, OUTAGES, CenterFiles
 from tieline.importer.folders import summary
 from tieline.importer.lists import outage_list
 from tieline.importer.model import Model
@@ -49,7 +49,7 @@ def _keep_start(earlier: Model, state: Model) -> None:
 
 class Feed:
     def __init__(self, center: Path, outages: Path | None, options: Options) -> None:
-        self._center, self._outages = center, outages
+        self._center, self._outages, self._files = center, outages, CenterFiles(center)
         try:
             self._admin, self._submitter = Client.from_folder(center, "admin"), Client.from_folder(center)
         except ValueError as error:
@@ -59,7 +59,10 @@ class Feed:
         self._said: set[str] = set()
 
     def start_from(self, network: Path) -> None:
-        self._bring_up_to_date(self._reader.read(network), network)
+        model = self._reader.read(network)
+        if self._outages is None:
+            self._files.require_default_list(outage_list(None, model, None))
+        self._bring_up_to_date(model, network)
 
     def pass_through(self, export: Path) -> None:
         """Later exports may rest on its equipment."""
@@ -129,13 +132,11 @@ class Feed:
         return self._registered
 
     def _register(self, model: Model) -> str:
-        """The folder's files follow, so that `card` and `up` go by the model in force."""
         with tempfile.TemporaryDirectory(prefix=".import-", dir=self._center) as scratch, warnings.catch_warnings():
             warnings.simplefilter("ignore")  # The center's remarks are those of `tieline check`.
-            case, outages = Path(scratch, "model.csv"), Path(scratch, "contingencies.csv")
+            case, outages = Path(scratch, MODEL), Path(scratch, OUTAGES)
             case.write_text(model.text(), "utf-8")
             outages.write_bytes(outage_list(self._outages, model, self._reader.raw_text))
             version = self._admin.register_model(case, outages)
-            for file in (case, outages):
-                shutil.move(file, self._center / file.name)
+            self._files.replace(Path(scratch), is_default_list=self._outages is None)
         return str(version)

@@ -24,7 +24,7 @@ def write_folder(program: Path, network: Path, folder: Path, outages: Path | Non
     if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
         raise BadInput(f"{folder} exists, and is not replaced")
     reader = Reader(options)
-    model = reader.read(network)
+    model = reader.read(network, check_balance=True)
     listed_outages = outage_list(outages, model, reader.raw_text)
     folder.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix=".import-", dir=folder.parent) as scratch:

@@ -100,6 +100,8 @@ class _Conversion:
             status=buses.in_service.astype(bool),
             hidden=False,
         )
+        grids = self._net.ext_grid[self._net.ext_grid.in_service]
+        self._model["bus"].loc[self._rows(grids.bus), "va_deg"] = grids.va_degree.to_numpy(float)
         couplers = self._net.switch[self._net.switch.et == "b"]
         refuse("switches with an impedance", _names("switch", couplers[_column(couplers, "z_ohm", 0) > 0]))
         self._add_switches(couplers, self._rows(couplers.element))

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from tieline.importer.balance import ratios_and_factors
 from tieline.importer.injections import add_units, choose_reference
 from tieline.importer.model import BASE_MVA, NONE, Model
 from tieline.importer.refusal import BadInput, listed, refuse
@@ -63,11 +64,7 @@ def _midpoint_flow(model: Model) -> Any:
     """From the from end's half into the other, at the file's voltages. It stands in for an absent neighbour."""
     buses, branches = model["bus"], model["branch"]
     voltage = (buses.vm_pu * np.exp(1j * np.radians(buses.va_deg))).to_numpy()
-    ratio = (branches.tap * np.exp(1j * np.radians(branches.shift_deg))).to_numpy()
-    if model.count("tap"):
-        taps, steps = model["tap"], model["tap_step"]
-        now = steps[steps.position == taps.position.to_numpy()[steps.tap]]
-        np.multiply.at(ratio, taps.branch.to_numpy()[now.tap], now.ratio * np.exp(1j * np.radians(now.shift_deg)))
+    ratio, _ = ratios_and_factors(model)
     near = voltage[branches.from_bus] / ratio
     far, impedance = voltage[branches.to_bus], (branches.r_pu + 1j * branches.x_pu).to_numpy()
     current = np.divide(

@@ -175,7 +175,7 @@ class Raw:
 
     def text(self) -> str:
         parts = [self.sections[name] for name, since in SECTIONS.items() if since <= self.revision] + self.substations
-        if "," not in "".join(self.sections["branch"][:1] + self.sections["bus"][:1]):
+        if any("," not in line for line in self.sections["branch"][:1] + self.sections["bus"][:1]):
             parts = [[",".join(_fields(line)) for line in part] for part in parts]
         heading = f"0,{number_in(self.heading, 1, 100)},{self.revision},0,0,{number_in(self.heading, 5, 60)}"
         return "\n".join([heading, "", "", *(line for part in parts for line in [*part, "0"]), "Q", ""])

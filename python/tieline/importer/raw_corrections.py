@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import math
 import re
+from collections import Counter
 
 import numpy as np
 
@@ -12,17 +13,26 @@ from tieline.importer.raw import Raw, Record, number_in, title_of
 from tieline.importer.refusal import listed, refuse
 
 LEAST_LOAD_MW = 1e-5
+ENDS_AND_CIRCUIT = re.compile(r"""\s*(\d+)\s*[\s,]\s*(\d+)\s*[\s,]\s*('[^']*'|"[^"]*"|[^\s,]+)""")
 POWER_CONTROL = 2
 """The TYPE of the voltage source converter that sets a line's flow."""
 
 
 def correct(raw: Raw) -> None:
     _restate_loads(raw)
+    _drop_empty_shunts(raw)
     _restate_units(raw)
     _restate_switching_devices(raw)
     _drop_marks_of_metered_ends(raw)
+    _tell_circuits_apart(raw)
     _restate_vsc_lines(raw)
     _correct_impedances(raw)
+
+
+def _drop_empty_shunts(raw: Raw) -> None:
+    """PowSyBl does so too, and they are not to be missed."""
+    shunts = zip(raw.sections["fixed shunt"], raw.records("fixed shunt"), strict=True)
+    raw.sections["fixed shunt"] = [line for line, shunt in shunts if number_in(shunt, 3) or number_in(shunt, 4)]
 
 
 def _restate_units(raw: Raw) -> None:
@@ -52,6 +62,19 @@ def _drop_marks_of_metered_ends(raw: Raw) -> None:
     """PowSyBl takes the minus for a part of the bus's number."""
     mark = re.compile(r"^(\s*\d+[\s,]+)-")
     raw.sections["branch"] = [mark.sub(r"\1", line) for line in raw.sections["branch"]]
+
+
+def _tell_circuits_apart(raw: Raw) -> None:
+    """Converted cases give parallel branches one circuit identifier, and PowSyBl would keep only one of them."""
+    lines, seen, renamed = raw.sections["branch"], Counter[tuple[str, ...]](), []
+    for index, line in enumerate(lines):
+        if start := ENDS_AND_CIRCUIT.match(line):
+            circuit = start[3].strip("'\" ")
+            seen[key := (*sorted([start[1], start[2]]), circuit)] += 1
+            if seen[key] > 1:
+                lines[index] = f"{start[1]},{start[2]},'{circuit}#{seen[key]}'{line[start.end() :]}"
+                renamed.append(f"L-{start[1]}-{start[2]}-{circuit}#{seen[key]}")
+    raw.remarks += listed("parallel branches that repeat a circuit identifier, kept as", renamed)
 
 
 def _restate_vsc_lines(raw: Raw) -> None:

@@ -11,6 +11,7 @@ import powerio
 import pypowsybl
 
 from tieline.importer.archives import members_of, zipped
+from tieline.importer.balance import unbalanced_buses
 from tieline.importer.cgmes import Cgmes, profiles_of, time_of
 from tieline.importer.controls import Converted, settle_controls
 from tieline.importer.model import Model
@@ -58,11 +59,13 @@ class Reader:
         self.raw_text: str | None = None
         """Of the last file, if that was RAW."""
 
-    def read(self, path: Path) -> Model:
+    def read(self, path: Path, check_balance: bool = False) -> Model:
         try:
             source = self._read(members_of(path))
             if source.model.count("bus") == 0:
                 raise BadInput("it has no bus")
+            if check_balance:
+                source.model.remarks += unbalanced_buses(source.model)
             settle_controls(source, self._options)
             if self._options.area is not None:
                 keep_area(source.model, self._options.area)
