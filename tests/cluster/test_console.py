@@ -10,6 +10,7 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.wait import WebDriverWait
 from steps import publish, with_load_in_kilowatts
+from test_named_models import TWO_STATIONS
 from tiny import Bus, Line, Network, overloaded_with_a_spur
 
 from harness.browser import chromium
@@ -206,3 +207,14 @@ def test_only_the_suspects_console_says_where_to_look(federation, browser):
         browser.get(f"{replica.url}/#token={replica.token}")
         see(browser, "#alarms", "SNAPSHOT 1 WAS REFUSED")
         assert (f"bus {bus}: pd is" in text(browser, "#alarms")) == (center == "area-2")
+
+
+def test_a_violation_shows_its_names_its_ends_and_its_limit(program, browser, tmp_path):
+    model = TWO_STATIONS.replace("South line,400", "T3 low,400").replace("North line", MARKUP)
+    (tmp_path / "case.csv").write_text(model)
+    with split(program, tmp_path / "case.csv", tmp_path / "federation", "--replicas", 1).running() as run:
+        publish(run, 1)
+        browser.get(f"{run.replicas[0].url}/#token={run.replicas[0].token}")
+        see(browser, "#violations", f"branch 1 {MARKUP}")
+        assert "300.0 A (North 20 min, from end; 60 s allowed)" in text(browser, "#violations")
+        assert "Hill A to the border" in text(browser, "#violations")
