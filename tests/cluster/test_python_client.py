@@ -66,7 +66,7 @@ def test_tables_are_the_apis_answers(federation, clients):
         area, answer = client.area(contingency=name), replica.get(f"/v1/solutions/latest/area?{query}")
         for kind in ("generators", "branches", "ties"):
             frame = getattr(area, kind).reset_index().astype(object)
-        assert frame.where(frame.notna(), None).to_dict("records") == answer[kind]
+            assert frame.where(frame.notna(), None).to_dict("records") == answer[kind]
         assert (area.slack_mw, area.unrated_branches) == (answer["slack_mw"], answer["unrated_branches"])
         assert area.buses["vm_pu"].fillna(0).tolist() == [bus["vm_pu"] or 0 for bus in answer["buses"]]
         assert area.violations["value"].tolist() == [violation["value"] for violation in answer["violations"]]
