@@ -142,6 +142,23 @@ TEST_P(NetworkOfAnySize, PublishesNoLowerRootThoughItsTwinIsImplausible) {
   }
 }
 
+// The same pocket lies with the owner of the outage or at a neighbour, and a third area hardly feels it.
+TEST(TheStartOfAnOutage, IsNotUpperWhereverItsPocketLies) {
+  SmallGrid grid(4);
+  grid.unit(1, 150);
+  grid.line(1, 3, 0.59);
+  grid.line(1, 3, 0.02);
+  grid.line(3, 2, 0.01);
+  grid.line(1, 4, 0.05);
+  grid.load(2, 140, 0);
+  grid.bus(2).bs_mvar = 110;
+  grid.load(4, 10, 0);
+  for_every_cut(grid, [](const SmallGrid& cut) {
+    const auto run = Federation(cut, std::vector{branch_outage(2)}).solve();
+    EXPECT_EQ(run->outage("branch-2").no_solution(), peer::REASON_UNDETERMINED);
+  });
+}
+
 // Two pockets that are both below their noses leave the determinant its sign. They pass them at different loads.
 TEST_P(NetworkOfAnySize, LeavesTwoLowerRootsThatHideEachOther) {
   for (const auto& [one_mw, other_mw] : {std::pair(200.0, 480.0), {200.0, 499.0}, {480.0, 499.9}}) {
