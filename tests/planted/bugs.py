@@ -469,7 +469,7 @@ BUGS = (
         "src/solver/continuation/upper_branch.cpp",
         "BoundaryLu(tied, parties.x_count).sign()",
         "1",
-        (gtest("solver", "solver", "*LeavesTheLowerRootThatItsModelStates/0"),),
+        (gtest("solver", "solver", "*FixedReactiveOutputs/0"),),
     ),
     Bug(
         "neighbours-pocket-unseen",
@@ -503,7 +503,7 @@ BUGS = (
         "fast-path-sees-no-near-limit",
         "src/solver/lanes/group.cpp",
         "moved > lanes::near_limit_share * room",
-        "moved > room",
+        "room < 0",
         (gtest("solver", "solver", "FastPath.*ThatNoStepPasses"),),
     ),
     Bug(

@@ -7,6 +7,7 @@
 #include "grid/split.hpp"
 #include "grid/study.hpp"
 #include "solver/constants.hpp"
+#include "solver/side_by_side.hpp"
 #include "solver/small_grids.hpp"
 #include "solver_support/random_grids.hpp"
 #include "solver_support/shocks.hpp"
@@ -132,14 +133,46 @@ TEST_P(NetworkOfAnySize, KeepsAnImplausibleRootThatItsCurveLeadsTo) {
 }
 
 // As after one outage of case13659pegase. The curve ends near 0.9 pu, where reactive support lowers the voltage, and
-// the upper twin stands above 2 pu.
+// the upper twin stands above 1.9 pu.
 TEST_P(NetworkOfAnySize, PublishesNoLowerRootThoughItsTwinIsImplausible) {
-  for (const auto& [load_mw, bs_mvar] : {std::pair(110, 90), {140, 110}}) {
+  for (const auto& [load_mw, bs_mvar] : {std::pair(110, 85), {110, 90}, {140, 110}}) {
     for_every_cut(with_pocket(load_mw, bs_mvar), [](const SmallGrid& cut) {
       const auto run = Federation(enlarged(cut, 1), std::vector{branch_outage(2)}).solve();
       EXPECT_EQ(run->outage("branch-2").no_solution(), peer::REASON_UNDETERMINED) << cut.buses[1].bs_mvar;
     });
   }
+}
+
+// The curve ends at 1.03 pu, where a bus falls by a third of the setpoints' rise.
+TEST_P(NetworkOfAnySize, PassesTheAuditWhereABusFallsBesideACapacitor) {
+  RandomStudy study = random_study(170'098'126);
+  std::erase_if(study.outages, [](const grid::Outage& outage) { return outage.id != "busbar-19"; });
+  enlarge(study.grid, 0, GetParam());
+  const auto run = Federation(study.grid, study.outages, study.conditions).solve();
+  EXPECT_THAT(survey(*run, study.grid, study.outages, study.conditions).faults, ::testing::IsEmpty());
+}
+
+// A large interconnection has dozens of these, and each test of a root has every area send five Jacobians.
+TEST(APocketInALargeNetwork, IsLeftUndeterminedAfterABoundedSearch) {
+  SmallGrid grid = one_line(140, 3);
+  grid.branches[0].circuit.x_pu = 0.6;
+  grid.line(1, 2, 0.02);
+  grid.bus(2).bs_mvar = 110;
+  grid.bus(2).area = grid.bus(1).area;
+  grid.bus(3).area = grid.bus(1).area + 1;
+  grid.load(3, 10, 0);
+  grid.line(1, 3, 0.05);
+  enlarge(grid, 0, continuation::modest_area_buses);
+  std::atomic<int> tests = 0;
+  const Tap tap = [&](CenterId, peer::Question question, const peer::Answer&) {
+    for_each_question(question, [&](const peer::Question& each) {
+      tests += each.path().outage() != 0 && each.path().tests_branch() ? 1 : 0;
+    });
+  };
+  const auto run = Federation(grid, std::vector{branch_outage(2)}, {.tap = &tap}).solve();
+  EXPECT_EQ(run->outage("branch-2").no_solution(), peer::REASON_UNDETERMINED);
+  EXPECT_LE(run->hard_outages.at("branch-2").exchanges, 160) << "it seeks an ordinary root for 141";
+  EXPECT_LE(tests, 3);
 }
 
 // The same pocket lies with the owner of the outage or at a neighbour, and a third area hardly feels it.
