@@ -9,9 +9,10 @@ from tiny import Bus, Line, Network, Unit
 from harness.case import PV, REFERENCE
 
 
-def check_ring(program, folder, idle_buses, breaker):
-    """Idle buses change no flow."""
-    buses = [Bus(1, REFERENCE), Bus(2, pd=100, qd=30), Bus(2, PV), Bus(2, PV), Bus(2), Bus(2), *[Bus(2)] * idle_buses]
+def check_ring(program, folder, idle_buses, breaker, idle_ties=0):
+    """Idle buses change no flow. The first of them lie across idle ties."""
+    buses = [Bus(1, REFERENCE), Bus(2, pd=100, qd=30), Bus(2, PV), Bus(2, PV), Bus(2), Bus(2)]
+    buses += [Bus(1 if each < idle_ties else 2) for each in range(idle_buses)]
     units = [Unit(1, 60), *(Unit(bus, 20, pmax=100, vg=0.98, qmin=-50, qmax=500) for bus in (3, 4))]
     ring = [Line(start, end, **breaker) for start, end in ((3, 4), (4, 5), (5, 6), (6, 3))]
     lines = [Line(), Line(2, 6, 0.08, r=0.02), *ring, *(Line(2, 7 + each) for each in range(idle_buses))]
@@ -28,6 +29,10 @@ def test_it_is_solved_in_a_small_network_or_with_reactances(program, tmp_path, i
     check_ring(program, tmp_path, idle_buses, breaker)
 
 
-@open_bug("ring-of-resistive-breakers-refused")
 def test_it_is_solved_in_a_large_network(program, tmp_path):
     check_ring(program, tmp_path, 1600, {"x": 0, "r": 1e-5})
+
+
+@open_bug("ring-of-resistive-breakers-refused")
+def test_it_is_solved_with_over_100_ties(program, tmp_path):
+    check_ring(program, tmp_path, 1600, {"x": 0, "r": 1e-5}, idle_ties=120)

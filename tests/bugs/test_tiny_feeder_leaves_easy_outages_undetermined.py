@@ -1,7 +1,7 @@
 """A feeder of 200 W loses one of two parallel cables, or the main grid loses a line."""
 
 import numpy as np
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from tiny_feeder import FIRST_CABLE, assessments
 
 OUTAGES = [f"branch-{row}" for row in (1, 2, 3, 4, *range(FIRST_CABLE + 1, FIRST_CABLE + 7))]
@@ -22,6 +22,5 @@ def test_they_are_solved_in_a_small_area(program, tmp_path):
     check_all_are_solved(program, tmp_path, 0)
 
 
-@open_bug("tiny-feeder-leaves-easy-outages-undetermined")
 def test_they_are_solved_in_an_area_of_over_100_buses(program, tmp_path):
     check_all_are_solved(program, tmp_path, 120)

@@ -12,11 +12,11 @@ import pytest
 from deployment import Deployment
 from open_bugs import open_bug, promised
 from steps import publish
-from verdicts import NETWORKS, claims_nothing, collapses_at, is_solved_at, spans
+from verdicts import NETWORKS, claims_nothing, collapses_at, is_solved_at
 
 from harness.checker import Assessment
+from harness.replica import Refused
 
-BASE_SPANS_PU = {65100904: (0.930, 1.040)}
 # Plain Newton ends 0.05 pu higher in the first, where no plant holds a voltage and less load lowers them all.
 OUTAGE_SPANS_PU = {80685945: {"generator-1": (0.941, 1.029)}, 84000248: {"busbar-325": (0.995, 1.086)}}
 MARGINS = {84000273: {"branch-79": 0.779, "branch-82": 0.795, "busbar-163": 0.729}}
@@ -32,8 +32,6 @@ def faults(program, seed, study):
             yield "a solvable base case is refused"
             return
         assessment = Assessment(federation.replicas, 1)
-        if seed in BASE_SPANS_PU and not spans(assessment.areas, BASE_SPANS_PU[seed]):
-            yield "the base case is in another state"
         for is_right, answers in ((is_solved_at, OUTAGE_SPANS_PU), (collapses_at, MARGINS)):
             for outage, answer in answers.get(seed, {}).items():
                 if not claims_nothing(assessment, outage) and not is_right(assessment, outage, answer):
@@ -43,12 +41,19 @@ def faults(program, seed, study):
 SPARED_BY_CHANCE = open_bug("wrong-verdicts-on-random-networks", is_race=True)
 
 
-@pytest.mark.parametrize("seed", [*OUTAGE_SPANS_PU, *MARGINS, pytest.param(*BASE_SPANS_PU, marks=SPARED_BY_CHANCE)])
+@pytest.mark.parametrize("seed", [*OUTAGE_SPANS_PU, *MARGINS])
 def test_no_verdict_is_wrong(program, tmp_path, seed):
     with tarfile.open(NETWORKS / "random.tar.xz") as archive:
         archive.extractall(tmp_path)
     found = list(faults(program, seed, tmp_path / str(seed)))
     promised(not found, found)
+
+
+def test_a_loop_whose_reactances_cancel_is_refused_by_name(program, tmp_path):
+    with tarfile.open(NETWORKS / "random.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    with pytest.raises(Refused, match=r"the reactances of branches 5, 6, 7, .* cancel round a loop"):
+        list(faults(program, 65100904, tmp_path / "65100904"))
 
 
 def is_published_at(program, folder, kept_case, outage, span_pu, judge=is_solved_at):
@@ -72,17 +77,16 @@ def test_no_outage_is_solved_below_a_twin_that_is_implausible(program, tmp_path)
     assert is_published_at(program, tmp_path, kept_case, [19], 1.83, is_twin_or_undetermined)
 
 
-def test_no_outage_is_solved_on_the_lower_branch(program, tmp_path):
-    """A bus at 1.03 pu falls as the setpoints rise, and sinks with less load. Its twin is at 1.75 pu."""
+def test_an_upper_root_is_published_though_a_bus_falls_beside_a_capacitor(program, tmp_path):
+    """A bus at 1.03 pu falls as the setpoints rise, yet the root unloads to flat voltages with no nose."""
     kept_case = "base-case-at-an-overvoltage/170098126.m"
-    promised(not is_published_at(program, tmp_path, kept_case, [9, 11, 14, 17], (1.011, 1.039)), "busbar-19")
+    assert is_published_at(program, tmp_path, kept_case, [9, 11, 14, 17], (1.011, 1.039))
 
 
 @SPARED_BY_CHANCE
 @pytest.mark.parametrize(
     "options",
     [
-        pytest.param("198014168 1 --outages 0", id="a resonant loop carries a current for nothing"),
         pytest.param("2393 1 --narrow-ranges --idle-buses 120", id="a root beyond a nose is missed"),
         pytest.param("320007158 1 --only branch-8", id="an outage ends in another legal state"),
         pytest.param("421041995 1 --only branch-10", id="an outage ends far from its connected state"),
