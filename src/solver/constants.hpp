@@ -225,7 +225,7 @@ inline constexpr double margin_resolution = 0.08;
 inline constexpr double margin_accuracy = 0.05;
 /// The X-nodes move by less across its bracket, so that the same equivalents hold on both sides.
 inline constexpr double nose_width = 0.01;
-/// The last state that held before a collapse has less mismatch at every X-node.
+/// A point that shows where a nose lies has less mismatch at every X-node.
 inline constexpr double held_mismatch_pu = 5e-3;
 /// With more than this, a point past a nose may stand at the wrong limits.
 inline constexpr double beyond_mismatch_pu = 0.1;
@@ -259,6 +259,9 @@ inline constexpr double longest_step_back = 0.25;
 /// the square of this, since the step may have crossed to a branch that passes close by.
 inline constexpr double nose_scale = 1.0 / 16;
 inline constexpr double shortest_lockstep_scale = 1e-5;
+/// The most share for which the distance of a turn's two sides from the curve may stand. Limits that are reached within
+/// so much of each other may be taken in the wrong order.
+inline constexpr double largest_turn_error = 1e-3;
 /// A step ends this far past the slack at which a unit reaches a limit, so that the next has the right slope.
 inline constexpr double past_a_bend = 1e-7;
 /// The last state that held lies this far before a nose, where Newton's method still converges quickly.
@@ -276,13 +279,14 @@ inline constexpr int joint_switching_rounds = 10;
 inline constexpr int most_switching_rounds = 24;
 /// Another limit state carries the curve past a nose only if the voltages jump by less than this.
 inline constexpr double longest_switchback = 0.03;
-/// The limit states that are tried there. A large area tries them only where its tangent is too flat for a collapse.
+/// The limit states that a base case tries there. A large area tries them only where its tangent is too flat for a
+/// nose.
 inline constexpr int switchback_regimes = 12;
 inline constexpr int small_areas_switchback_regimes = 60;
 inline constexpr double flat_tangent = 0.1;
-/// In long steps, a nose with a flatter tangent is probed for a switchback.
+/// A turn with a flatter tangent is searched for a switchback in a network of any size.
 inline constexpr double steep_tangent = 0.25;
-/// A tangent that moves no voltage by this much over the whole outage shows no collapse by itself.
+/// One whose tangent moves no voltage by this much over the whole outage is searched further.
 inline constexpr double least_believed_tangent = 0.02;
 /// Most solves end within this many exchanges, sooner if other areas' plants may go from one limit to the other in one.
 inline constexpr int free_switching_exchanges = 4;
@@ -433,10 +437,10 @@ inline constexpr int modest_group_fill = 8;
 /// A search's points grow with the square of the ties. With more than this in all, a modest area groups as a large one:
 /// outages that are under way together add up their memory, and are all lost when the snapshot's bytes run out.
 inline constexpr std::size_t most_ties_of_wide_groups = 32;
-/// Up to this many buses in each area and ties in all, a network's work does not matter.
+/// Up to this many ties in all, and buses in the conductor's area, the work of a search does not matter.
 inline constexpr int small_area_buses = 100;
 inline constexpr int small_network_ties = 100;
-/// Up to this many buses in each area, it can still afford lockstep at every nose.
+/// Up to this many buses, it can still afford to go from limit to limit.
 inline constexpr int modest_area_buses = 1500;
 /// An area with up to this many buses makes all its factors anew whenever it needs any.
 inline constexpr int cheaply_factored_buses = 500;

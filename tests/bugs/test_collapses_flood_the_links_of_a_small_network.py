@@ -8,7 +8,7 @@ from steps import publish
 from verdicts import PUBLIC_CASES
 
 COLLAPSES = 205, 213, 224, 257, 309
-MOST_BYTES = 6e6
+MOST_BYTES = 5e6
 
 
 def test_a_collapse_behind_series_capacitors_sends_a_few_megabytes_at_most(program, tmp_path):

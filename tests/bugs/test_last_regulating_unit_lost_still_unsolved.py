@@ -1,5 +1,6 @@
 """If the only unit that holds a voltage trips, and another can hold it in an ordinary state, that is the answer."""
 
+import pytest
 from open_bugs import promised
 from small_networks import deploy
 from steps import publish
@@ -55,19 +56,26 @@ SEVEN_BUSES = (
 )
 
 
-def check(program, folder, network, *spans_pu, unit, stubs=0):
-    with deploy(program, folder, *network, outage=unit, stubs=stubs).running() as federation:
-        assessment = publish(federation, 1)
-        promised(any(is_solved_at(assessment, unit, span) for span in spans_pu), assessment.outages[unit])
+# An owner searches less from 100 buses with a load on, and least from 1,500. A watt at each changes no voltage.
+@pytest.fixture(params=[(0, 0), (520, 0), (130, 1e-6), (1600, 1e-6)], ids=["bare", "idle", "thorough", "sparing"])
+def check(program, tmp_path, request):
+    stubs, stub_mw = request.param
+
+    def is_solved(network, *spans_pu, unit):
+        with deploy(program, tmp_path, *network, outage=unit, stubs=stubs, stub_mw=stub_mw).running() as federation:
+            assessment = publish(federation, 1)
+            promised(any(is_solved_at(assessment, unit, span) for span in spans_pu), assessment.outages[unit])
+
+    return is_solved
 
 
-def test_a_root_with_every_unit_at_a_limit_does_not_hide_those_beside_it(program, tmp_path):
-    check(program, tmp_path, FOUR_BUSES, (1.018, 1.039), (0.982, 1.004), unit="generator-3")
+def test_a_root_with_every_unit_at_a_limit_does_not_hide_those_beside_it(check):
+    check(FOUR_BUSES, (1.018, 1.039), (0.982, 1.004), unit="generator-3")
 
 
-def test_a_curve_that_turns_with_no_voltage_held_is_no_collapse(program, tmp_path):
-    check(program, tmp_path, SEVEN_BUSES, (0.971, 0.994), unit="generator-1", stubs=520)
+def test_a_curve_that_turns_with_no_voltage_held_is_no_collapse(check):
+    check(SEVEN_BUSES, (0.971, 0.994), unit="generator-1")
 
 
-def test_idle_buses_do_not_keep_another_unit_from_taking_over(program, tmp_path):
-    check(program, tmp_path, THREE_BUSES, (1.029, 1.033), unit="generator-1", stubs=130)
+def test_another_unit_takes_over(check):
+    check(THREE_BUSES, (1.029, 1.033), unit="generator-1")

@@ -144,13 +144,22 @@ TEST(BaseCase, VectorGroupsInAMeshOnlyTurnTheLowerSideFromAFlatStart) {
   }
 }
 
+/// So many that the owner of that bus does not search beyond every nose.
+void add_small_loads(grid::Grid& grid, int bus) {
+  constexpr int count = continuation::small_area_buses + 1;
+  enlarge(grid, bus, count);
+  for (grid::Bus& added : std::span(grid.buses).last(count)) {
+    added.pd_mw = 0.001;
+  }
+}
+
 constexpr int feeder_count = 40;
 
 /// In area 1, two lines of 0.8 pu lead from the plant to each substation. From there a tie of 0.2 pu feeds a load in
 /// area 2. Each outage takes one of the two lines, and leaves a feeder that delivers 50 MW at most.
 struct Feeders : SmallGrid {
   explicit Feeders(int enlarged_bus = 2, int added = continuation::modest_area_buses)
-      : SmallGrid(2 + 2 * feeder_count) {
+      : SmallGrid(1 + 2 * feeder_count) {
     double total_mw = 0;
     for (int feeder = 0; feeder < feeder_count; ++feeder) {
       const int substation = 2 + 2 * feeder;
@@ -162,13 +171,17 @@ struct Feeders : SmallGrid {
       line(1, substation, 0.8);
       outages.push_back(branch_outage(static_cast<int>(branches.size())));
     }
-    // So many ties make the areas send updates of their Jacobians.
-    buses.back().area = 2;
-    for (int tie = feeder_count; tie <= continuation::small_network_ties; ++tie) {
-      line(1, 2 + 2 * feeder_count, 10);
-    }
     unit(1, total_mw, 2 * total_mw).qmax_mvar = 2 * total_mw;
+    add_small_loads(*this, 0);
     enlarge(*this, enlarged_bus, added);
+  }
+
+  /// So many that the areas send updates of their Jacobians.
+  void add_idle_ties() {
+    buses.push_back({.number = 1000, .area = 2, .base_kv = 380});
+    for (int tie = feeder_count; tie <= continuation::small_network_ties; ++tie) {
+      line(1, static_cast<int>(buses.size()), 10);
+    }
   }
 
   std::vector<grid::Outage> outages;
@@ -191,10 +204,7 @@ TEST(HardOutages, ThatCollapseWithinTheirOwnerTakeTwoExchanges) {
   grid.line(1, 2, 0.1);
   grid.line(1, 2, 0.1);
   grid.line(1, 3, 0.1);
-  enlarge(grid, 0, 2 * continuation::small_area_buses);
-  for (grid::Bus& bus : std::span(grid.buses).subspan(3)) {
-    bus.pd_mw = 0.01;
-  }
+  add_small_loads(grid, 0);
   const std::vector outages{branch_outage(2)};
   const auto run = Federation(grid, outages, {.lanes = false}).solve();
   EXPECT_EQ(run->outage("branch-2").no_solution(), peer::REASON_COLLAPSE);
@@ -355,6 +365,7 @@ TEST(HardOutages, ThatHasteCutsShortAreUndetermined) {
   RandomStudy study =
       read_kept_case(TIELINE_SOURCE_DIR "/tests/solver/cases/base-solution-past-a-fold/5016510.m").study;
   std::erase_if(study.outages, [](const grid::Outage& each) { return !each.id.starts_with("generator-1"); });
+  study.conditions.lanes = false;
   const auto whole = Federation(study.grid, study.outages, study.conditions).solve();
   std::map<Haste, int> cut_short;
   for (const Haste level : {Haste::ends_last_resorts, Haste::ends_searches, Haste::ends_hard_outages}) {
@@ -492,7 +503,8 @@ TEST(Paths, ALargeAreaKeepsThoseOfDozensOfOutages) {
 }
 
 TEST(JacobianUpdates, ComeFromASmallAreaTooIfTheIslandHasManyTies) {
-  const Feeders grid(0, many_buses);
+  Feeders grid(0, 0);
+  grid.add_idle_ties();
   int updates = 0;
   const Tap tap = [&](CenterId, const peer::Question& question, const peer::Answer& answer) {
     EXPECT_FALSE(question.path().outage() != 0 && answer.path().has_jacobian());
@@ -505,7 +517,7 @@ TEST(JacobianUpdates, ComeFromASmallAreaTooIfTheIslandHasManyTies) {
 // The load's part of the nose reaches the owner only through the updates.
 TEST(JacobianUpdates, OfLowRankStandInForWholeJacobiansAndLocateTheNose) {
   Feeders grid;
-  enlarge(grid, 0, many_buses / 2);
+  grid.add_idle_ties();
   int updates = 0;
   int wholes = 0;
   const Tap tap = [&](CenterId, const peer::Question& question, const peer::Answer& answer) {

@@ -113,7 +113,7 @@ TEST(Effort, AnOutagePastCollapseIsMostlyJudgedByItsOwner) {
     }
   }
   EXPECT_GE(collapses, 5);
-  EXPECT_LE(exchanges, 3 * collapses);
+  EXPECT_LE(10 * exchanges, 36 * collapses) << "two for most, and 18 for one whose small owner searches beyond it";
 }
 
 // Most areas answer these by short moves, in which plants switch.

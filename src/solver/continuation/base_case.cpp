@@ -92,10 +92,12 @@ class BaseCase {
     if (best_.reason == peer::REASON_SHORTFALL && !origin_) {
       origin_ = co_await begin(problem_.start(Start::MODEL));  // It tells whose ties the snapshot moves.
     }
-    if (best_.reason == peer::REASON_NONE && !best_.is_concluded()) {
+    if (best_.reason == peer::REASON_NONE && !best_.point.is_concluded()) {
       best_.point = co_await coordinator_.conclude(best_.point);
     }
-    if (best_.reason != peer::REASON_NONE || !has_concluded(best_, base_tolerance)) {
+    // A replica that has taken over follows the path for itself, and may end elsewhere.
+    if (best_.reason != peer::REASON_NONE || !best_.point.is_concluded() ||
+        !(best_.point.mismatch_pu() < 2 * base_tolerance.mismatch_pu)) {
       co_return refusal();
     }
     co_return best_;

@@ -19,7 +19,8 @@ constexpr double largest_mismatch_pu = 1e-3;
 constexpr double widest_turn_pu = 0.01;
 
 bool has_no_headroom(const CheckedPoint& point) {
-  return point->at.area.value().slack_range().is_spent_at(point->at.boundary.rbegin()[1]);
+  const SlackRange& range = point->at.area.value().slack_range();
+  return range.least == range.most || range.excess(point->at.boundary.rbegin()[1]) != 0;
 }
 
 /// At most, or 1 if it cannot be told. A voltage that falls ever faster is gone before its tangent says.
@@ -57,19 +58,20 @@ bool shows_turn(const CheckedPoint& last, const CurveEnd& end) {
   if (!end.has_turn() || end.last->sign != last->sign) {
     return false;
   }
-  double error = 1;
+  const double latest = last->at.parameter + continuation::margin_accuracy;
+  const double error = end.beyond ? end.error() : share_to_zero_voltage(*last.point, *end.last.point);
   if (end.beyond) {
-    const bool is_close = distance_between(end.last->at, end.beyond->at) < widest_turn_pu;
-    error = end.error();
+    // On a flat curve, twins lie close together long before their turn.
+    const double gap_pu = distance_between(end.last->at, end.beyond->at);
+    const bool is_close =
+        gap_pu < widest_turn_pu && end.last->at.parameter + share_moving(gap_pu, end.last->top_speed()) < latest;
     if (end.beyond->sign == last->sign || !is_close || !(error < continuation::largest_turn_error)) {
       return false;
     }
-  } else {
-    error = share_to_zero_voltage(*last.point, *end.last.point);
   }
-  return end.share() >= last->at.parameter &&
-         end.share() + error <= last->at.parameter + continuation::margin_accuracy &&
-         end.share() + error < 1 - continuation::doubtful_share;
+  const double share = end.furthest()->nearest_parameter();
+  return share > last->at.parameter - continuation::largest_turn_error && share + error <= latest &&
+         share + error < 1 - continuation::doubtful_share;
 }
 
 Task<bool> ClosingCheck::starts_on_upper_branch(Coordinator& coordinator) {

@@ -13,14 +13,6 @@ namespace {
 
 using Answer = peer::PathAnswer;
 
-/// The X-nodes' rows of the step from one point to another.
-std::vector<double> step_between(const Linearisation& from, const Linearisation& to) {
-  std::vector<double> step(from.at.boundary.size() - 2);
-  std::transform(to.at.boundary.begin(), to.at.boundary.end() - 2, from.at.boundary.begin(), step.begin(),
-                 std::minus{});
-  return step;
-}
-
 class Continuation {
  public:
   Continuation(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance)
@@ -35,8 +27,8 @@ class Continuation {
     bool may_go_on = here_->distance < continuation::longest_step;
     while (may_go_on && !is_decided() && coordinator_->has_budget()) {
       may_go_on = co_await advance();
-      const int idle = may_go_on && !is_decided() && held_ ? idle_exchanges() : 0;
-      const bool cycles = idle > 0 && is_repeated_;
+      const bool has_advanced = here_.point == held_.point && here_->at.parameter < 1;
+      const bool cycles = may_go_on && !is_decided() && held_ && is_repeated_ && !has_advanced;
       may_go_on = cycles ? back_off(here_->at.parameter, true) : may_go_on;
     }
     Candidate candidate;
@@ -52,18 +44,6 @@ class Continuation {
 
  private:
   [[nodiscard]] bool is_decided() const { return tolerance_.is_met_at(here_) || has_shown_nose(); }
-
-  /// Since the last progress, which is a state that holds further on, or a point that is far nearer to the curve than
-  /// any since that.
-  int idle_exchanges() {
-    const double reached = held_->nearest_parameter();
-    if (reached > best_.reached + resolution_at(reached) / 8) {
-      best_ = {reached, std::numeric_limits<double>::infinity(), coordinator_->exchanges()};
-    } else if ((here_.point != held_.point || here_->at.parameter == 1) && here_->distance < best_.distance / 2) {
-      best_ = {best_.reached, here_->distance, coordinator_->exchanges()};
-    }
-    return coordinator_->exchanges() - best_.exchanges;
-  }
 
   /// On the curve, but for the limit rules of another area.
   [[nodiscard]] static bool is_unsettled(const CheckedPoint& point) {
@@ -126,16 +106,6 @@ class Continuation {
                     from + continuation::approach_share * std::min(continuation::margin_resolution, (1 - from) / 2));
   }
 
-  /// The part of the last step that the next one would take back.
-  [[nodiscard]] double reversal() const {
-    if (!previous_ || previous_->at.parameter != here_->at.parameter) {
-      return 0;
-    }
-    const std::vector<double> last = step_between(*previous_, *here_.point);
-    return -std::transform_reduce(last.begin(), last.end(), here_->corrector.boundary.begin(), 0.0) /
-           std::transform_reduce(last.begin(), last.end(), last.begin(), 0.0);
-  }
-
   [[nodiscard]] Leg trace_from(const CurvePoint& point, int sign, double share) const {
     return trace(point, {sign, share, radius_, radius_, continuation::conductor_refactor_distance, true});
   }
@@ -144,7 +114,8 @@ class Continuation {
   // back and forth. A plant beside a stiff tie crosses its whole range within a small move of the X-node, so first the
   // areas stop such leaps at the setpoint, as a central solver does. If they go on, the step is bisected.
   Task<bool> advance() {
-    if (const double back = reversal(); back > 0.5 && ++reversals_ > 2) {
+    const bool has_stayed = previous_ && previous_->at.parameter == here_->at.parameter;
+    if (const double back = has_stayed ? reversal_at(*previous_, *here_.point) : 0; back > 0.5 && ++reversals_ > 2) {
       Position between = here_->after(0, std::max(0.5 / back, 0.25));
       if (evaluate(between)) {
         const CheckedPoint checked = co_await coordinator_->check(std::move(between));
@@ -154,12 +125,7 @@ class Continuation {
     if (reversals_ > 0 || coordinator_->exchanges() >= first_exchange_ + continuation::free_switching_exchanges) {
       coordinator_->stop_at_set_points();
     }
-    // The newest equivalents are the best, even from past a nose, if that lies in the conductor's own area.
-    Leg leg = retreat_from_ ? trace_from(std::exchange(retreat_from_, nullptr), sign_, next_share()) : Leg{};
-    const bool retreats = leg.end == Leg::nose;
-    if (!retreats) {
-      leg = trace_from(here_.point, here_->sign, next_share());
-    }
+    Leg leg = trace_from(here_.point, here_->sign, next_share());
     if (!leg.last || (leg.end == Leg::lost && leg.last == here_.point)) {
       co_return back_off(here_->at.parameter);
     }
@@ -177,9 +143,6 @@ class Continuation {
     }
     const CurvePoint next = bounds_nose ? leg.beyond : leg.last;
     const CheckedPoint checked = co_await coordinator_->check(next->at);
-    if (retreats && !bounds_nose && checked && checked->sign != sign_) {
-      may_retreat_ = false;
-    }
     co_return take(checked, next->at.parameter, leg.end == Leg::nose || beyond_ || suspected_nose_);
   }
 
@@ -294,7 +257,6 @@ class Continuation {
     beyond_ = checked.point;
     beyond_after_ = held_.point;
     beyond_mismatch_pu_ = checked.mismatch_pu();
-    retreat_from_ = checked->at.area && may_retreat_ ? checked.point : nullptr;
     double suspected = was_onward ? std::min(estimate, share) : estimate;
     // The tangents misjudge a nose at another area's limit, so each further miss goes back from where it landed.
     const bool is_repeated = std::exchange(missed_from_, here_.point) == here_.point;
@@ -351,12 +313,6 @@ class Continuation {
   int reversals_ = 0;
   std::vector<double> distances_;  ///< Of the points checked. One that comes again shows a cycle.
   bool is_repeated_ = false;
-  struct Progress {
-    double reached = 0;
-    double distance = std::numeric_limits<double>::infinity();
-    int exchanges = 0;
-  };
-  Progress best_{.exchanges = first_exchange_};
   CheckedPoint held_;   ///< The last that was on the curve.
   CheckedPoint exact_;  ///< The last one before that which was exact.
   CurvePoint failed_from_;
@@ -365,8 +321,6 @@ class Continuation {
   CurvePoint beyond_;        ///< The newest point that is past a nose.
   CurvePoint beyond_after_;  ///< The state that held when that was checked.
   double beyond_mismatch_pu_ = 0;
-  CurvePoint retreat_from_;
-  bool may_retreat_ = true;  ///< Until a retreat ends past the nose, which then is not in the conductor's area alone.
   double folds_before_ = std::numeric_limits<double>::infinity();
   std::optional<double> suspected_nose_;
   double radius_ = continuation::longest_step;

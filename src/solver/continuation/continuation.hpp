@@ -16,6 +16,7 @@ enum class Standing : std::uint8_t {
   sound
 };
 
+/// What a search has found. For an outage, only closing_check.hpp makes a verdict of it.
 struct Candidate {
   peer::Reason reason = peer::REASON_UNDETERMINED;
   /// The solution or, before a nose, the last state that held.
@@ -26,8 +27,6 @@ struct Candidate {
   int exchanges = 0;  ///< That a search has taken which ran ahead.
   Standing standing = Standing::untested;
 
-  /// The other areas have kept their states at that point.
-  [[nodiscard]] bool is_concluded() const { return point.is_concluded(); }
   /// A solution of the equations, with or without headroom.
   [[nodiscard]] bool is_root() const { return point && point->at.parameter == 1; }
   [[nodiscard]] bool is_sound() const { return standing == Standing::sound; }

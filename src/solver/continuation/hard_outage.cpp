@@ -106,12 +106,13 @@ class SearchOffCurve {
     const bool has_capacitor = effort_ == Effort::thorough && has_series_capacitor(start_->at.area.value().network());
     const bool is_flat = is_collapse_ && end_.last->top_speed() < continuation::steep_tangent;
     const bool runs_upward = is_collapse_ && is_rising(*end_.last.point);
+    const bool is_below = is_at_root() && !starts_upper_;
     const bool is_in_doubt = is_astray || has_capacitor || is_flat || effort_ == Effort::exhaustive;
     std::vector<Job<Candidate>> jobs;
     if (is_in_doubt && !is_at_root()) {
       jobs.emplace_back([this](Coordinator& each) { return pass_switchbacks(each); });
     }
-    if (is_at_root() && !starts_upper_) {
+    if (is_below) {
       jobs.emplace_back(
           [this](Coordinator& each) { return solve_from_above(each, end_.last, start_, outage_tolerance); });
     }
@@ -122,7 +123,7 @@ class SearchOffCurve {
       }
     }
     if (is_astray || runs_upward || (is_in_doubt && !is_at_root())) {
-      const bool goes_on = is_astray || has_capacitor;
+      const bool goes_on = (is_astray && (effort_ != Effort::sparing || !is_below)) || has_capacitor;
       jobs.emplace_back([this, goes_on](Coordinator& each) { return start_anew(each, goes_on); });
     }
     return jobs;

@@ -6,10 +6,27 @@
 
 #include "solver/algebra/vectors.hpp"
 #include "solver/constants.hpp"
-#include "solver/continuation/controls.hpp"
 
 namespace tieline::solver {
 namespace {
+
+/// The piece of each control's law in which a step is linear.
+struct Regime {
+  std::vector<Mode> modes;
+  double slack = 0;  ///< Where the units' response to the slack is linearised.
+
+  bool operator==(const Regime&) const = default;
+};
+
+/// The area after a linear step.
+struct PredictedState {
+  std::vector<double> vm;        ///< By bus: what its regulator sees.
+  std::vector<double> reactive;  ///< By bus: what the network draws from its plant.
+  double slack = 0;
+};
+
+/// Switching all together is quick, but can cycle.
+enum class Switching : std::uint8_t { together, worst_alone };
 
 LinearStep longest_step(CurvePoint point, Aim aim, const StepBounds& bounds) {
   const bool leads_forward = point->sign == bounds.sign;
@@ -41,8 +58,24 @@ PredictedState predict(const LinearStep& step) {
 
 Regime regime_after(const LinearStep& step, Switching switching, Regime regime) {
   const PredictedState predicted = predict(step);
-  for (const Control* control : controls()) {
-    control->adjust(*step.point->at.area, predicted, switching, regime);
+  const Interior& area = step.point->at.area.value();
+  std::vector<Breach> breaches = area.breaches(regime.modes, predicted.vm, predicted.reactive);
+  if (switching == Switching::worst_alone && !breaches.empty()) {
+    breaches = {std::ranges::max(breaches, {}, &Breach::size)};
+  }
+  for (const Breach& breach : breaches) {
+    regime.modes[breach.bus] = breach.wanted;
+  }
+  const SlackRange& range = area.slack_range();
+  double error_pu = 0;
+  for (const Unit& unit : area.packed().sharing_units) {
+    const double linear =
+        range.move(unit, regime.slack) + range.slope(unit, regime.slack) * (predicted.slack - regime.slack);
+    error_pu += std::abs(range.move(unit, predicted.slack) - linear);
+  }
+  if (error_pu > continuation::negligible_generation_pu && switching == Switching::together) {
+    // Generation flattens on both sides of zero, so steps away from zero fall short and steps across it can cycle.
+    regime.slack = regime.slack * predicted.slack < 0 ? 0 : predicted.slack;
   }
   return regime;
 }

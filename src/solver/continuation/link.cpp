@@ -6,8 +6,8 @@
 
 #include "base/malformed.hpp"
 #include "solver/algebra/boundary_system.hpp"
+#include "solver/area/plant_response.hpp"
 #include "solver/continuation/path_code.hpp"
-#include "solver/continuation/switching_plants.hpp"
 #include "solver/continuation/tracer.hpp"
 
 namespace tieline::solver {
@@ -172,16 +172,20 @@ class Link {
     return has_moved;
   }
 
-  [[nodiscard]] bool limits_allow_one_state(std::span<const peer::LinkAnswer> answers) const {
+  [[nodiscard]] bool limits_allow_one_state(const Parties& parties, std::span<const peer::LinkAnswer> answers) const {
     const Position& from = ends_[0].point.at;
     const Position& to = ends_[1].point.at;
     const auto own = responses_of(from.area.value(), to.area.value(), from.own_part(steps_[0]), to.own_part(steps_[1]));
     return std::ranges::all_of(std::array{0, 1}, [&](int end) {
-      std::vector<peer::PlantResponse> others;
-      for (const peer::LinkAnswer& answer : answers) {
-        others.push_back(answer.ends(end).plants());
+      std::vector<AreaResponse> areas{{parties.own_x_nodes, &own[end]}};
+      bool has_ties = !parties.own_x_nodes.empty();
+      for (std::size_t party = 0; party < answers.size(); ++party) {
+        areas.push_back({parties.others[party].x_nodes, &answers[party].ends(end).plants()});
+        has_ties = has_ties || !areas.back().x_nodes.empty();
       }
-      return solver::limits_allow_one_state(ends_[end].point, own[end], others);
+      const Position& at = ends_[end].point.at;
+      return solver::limits_allow_one_state(areas, has_ties ? parties.x_count : 0,
+                                            [&](Matrix& sides) { equivalents_at(at).solve_sides(at, sides); });
     });
   }
 
@@ -212,7 +216,7 @@ Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint 
     co_return false;
   }
   const bool has_moved = link.complete_misses(parties, *answers);
-  if (!link.is_straight_in_own_area() || !link.limits_allow_one_state(*answers)) {
+  if (!link.is_straight_in_own_area() || !link.limits_allow_one_state(parties, *answers)) {
     co_return false;
   }
   if (!has_moved && is_straight(*answers)) {

@@ -8,12 +8,6 @@
 
 namespace tieline::solver {
 
-namespace continuation {
-/// The most share for which the distance of a turn's two sides from the curve may stand. Limits that are reached within
-/// so much of each other may be taken in the wrong order.
-inline constexpr double largest_turn_error = 1e-3;
-}  // namespace continuation
-
 /// Where a search has left the curve: at a root, before a turn, or where it has stalled.
 struct CurveEnd {
   CheckedPoint last;         ///< The last point that leads forward. Like the next, it need only be near the curve.

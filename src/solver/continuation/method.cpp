@@ -11,11 +11,6 @@ double rank_of(const Candidate& candidate) {
          (candidate.is_sound() ? 0 : 2) - (candidate.reason == peer::REASON_NONE ? 0 : 4);
 }
 
-bool has_concluded(const Candidate& candidate, Tolerance tolerance) {
-  return candidate.is_concluded() &&
-         (candidate.reason == peer::REASON_COLLAPSE || candidate.point.mismatch_pu() < 2 * tolerance.mismatch_pu);
-}
-
 Task<PerCenter<peer::Answer>> leave_to_one_area(Channel& channel, const PerCenter<peer::Scope>& scopes, OutageKey key) {
   for (const auto& [center, scope] : scopes) {
     peer::PathQuestion& question = *channel.questions[center].mutable_path();

@@ -1,6 +1,6 @@
 #pragma once
 
-// The order in which a base case and a hard outage use the continuation and its fallback.
+// What the searches of a base case and of a hard outage share.
 
 #include <functional>
 #include <limits>
@@ -35,9 +35,6 @@ inline constexpr Tolerance rough_tolerance{std::numeric_limits<double>::infinity
 /// Limits can allow several roots. One with headroom comes first, then a sound one, then the one whose
 /// voltages are most ordinary. At 1 or more, it leaves nothing to be desired.
 double rank_of(const Candidate& candidate);
-
-/// A replica that has taken over follows the path for itself, and may end elsewhere.
-bool has_concluded(const Candidate& candidate, Tolerance tolerance);
 
 /// A solution is concluded. A refusal names in `suspects` the areas whose data led to it.
 Task<Candidate> solve_base_case(Channel& channel, const IslandProblem& problem);

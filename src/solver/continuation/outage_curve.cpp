@@ -7,6 +7,7 @@
 #include "solver/continuation/closing_check.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/plan.hpp"
+#include "solver/continuation/tracer.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -27,6 +28,7 @@ constexpr double waypoint_spacing_pu = 0.04;
 constexpr Tolerance waypoint_tolerance{1e-4, 1e-5};
 constexpr int most_steps_alone = 80;
 constexpr int most_tries_alone = 3;
+constexpr double clearance_of_fold_pu = 0.003;
 
 /// From the last point of `way` before that share, or from `from` if that is later.
 Task<CheckedPoint> state_on(Coordinator& coordinator, const Stretch& way, CheckedPoint from, double share) {
@@ -49,6 +51,18 @@ double halfway_on(const Stretch& way, double from, double until) {
   }
   const std::size_t middle = shares.size() / 2;
   return middle == 0 ? std::midpoint(from, until) : std::midpoint(shares[middle - 1], shares[middle]);
+}
+
+/// The true fold lies a little beside that of the equivalents, so each side moves away from it along its tangent.
+Position clear_of_fold(const Linearisation& side) {
+  Position position = side.after(
+      side.nearest_step - std::min(clearance_of_fold_pu / side.top_speed(), continuation::largest_turn_error), 1);
+  position.condition->settle(position);
+  if (!evaluate(position)) {
+    return side.at;
+  }
+  position.area->refactor();
+  return position;
 }
 
 /// Runs the jobs side by side, and gives their states up to the first that has none.
@@ -115,7 +129,7 @@ class OutageCurve {
     } else if (!is_borne_out) {
       end_ = {};
       note_failure(plan.waypoints[states.size()]->at.parameter);
-    } else if (ends_at_turn || (plan.meets_turn ? !end_.has_turn() : plan.is_lost || chain_.share() == from)) {
+    } else if (ends_at_turn || !passed.back() || plan.is_lost || (chain_.share() == from && !end_.has_turn())) {
       note_failure(chain_.share());
     } else if (failure_ <= chain_.share()) {
       failure_.reset();
@@ -123,7 +137,8 @@ class OutageCurve {
     co_return true;
   }
 
-  /// The owner goes from limit to limit against the equivalents, and has both sides of the turn checked.
+  /// The owner goes from limit to limit against the equivalents, and has both sides of the turn checked. False
+  /// unless that shows a turn, or that there is none.
   Task<bool> seek_turn_alone(Coordinator& coordinator, CheckedPoint from) {
     const double until = std::min(1.0, from->at.parameter + 2 * continuation::margin_accuracy);
     const int sign = from->sign;
@@ -132,10 +147,14 @@ class OutageCurve {
       Coordinator alone = coordinator.alone(most_steps_alone);
       const Stretch stretch = co_await follow_in_lockstep(alone, from, rough_tolerance, until);
       if (!stretch.end.beyond) {
-        break;
+        co_return stretch.has_arrived&& tries == 0;
       }
-      std::vector<Job<CheckedPoint>> jobs{[&](Coordinator& each) { return each.check(stretch.end.last->at); },
-                                          [&](Coordinator& each) { return each.check(stretch.end.beyond->at); }};
+      std::vector<Job<CheckedPoint>> jobs;
+      for (const CheckedPoint& side : {stretch.end.last, stretch.end.beyond}) {
+        jobs.emplace_back([at = stretch.end.is_at_limit ? side->at : clear_of_fold(*side.point)](Coordinator& each) {
+          return each.check(at);
+        });
+      }
       const std::vector<CheckedPoint> sides = co_await states_of(coordinator, std::move(jobs));
       if (sides.size() < 2 || sides[0]->sign != sign || sides[1]->sign == sign) {
         break;
@@ -147,7 +166,7 @@ class OutageCurve {
       }
       from = sides[0];
     }
-    co_return true;
+    co_return end_.has_turn();
   }
 
   /// False if there is no way on.

@@ -18,6 +18,9 @@ constexpr double largest_bend = 0.9;
 constexpr double first_reach_pu = 0.06;
 /// A step that had to be cut to this part of its reach is creeping toward limits that do not settle.
 constexpr double least_part_of_reach = 0.125;
+/// A plan ends within this share of a nose that a tangent of this speed foretells.
+constexpr double near_nose_share = 0.024;
+constexpr double steep_tangent = 0.5;
 constexpr int most_legs = 32;
 /// Short of its goal by less than this share, a plan has as good as reached it.
 constexpr double negligible_share = 0.005;
@@ -32,13 +35,13 @@ Course course_to(const Linearisation& from, double until, double reach = continu
           .refactor_distance = continuation::conductor_refactor_distance};
 }
 
-/// The part of the step from `before` that the next one would take back.
-double reversal_at(const Linearisation& before, const Linearisation& here) {
-  std::vector<double> last(here.at.boundary.size() - 2);
-  std::transform(here.at.boundary.begin(), here.at.boundary.end() - 2, before.at.boundary.begin(), last.begin(),
-                 std::minus{});
-  return -std::transform_reduce(last.begin(), last.end(), here.corrector.boundary.begin(), 0.0) /
-         std::transform_reduce(last.begin(), last.end(), last.begin(), 0.0);
+/// Toward a nose, the tangent grows as one over the square root of the share that is left. Limits make a flat one grow
+/// too, so that gives none.
+double nose_ahead(const CurvePoint& before, const CurvePoint& here) {
+  const double growth = std::pow(here->top_speed() / before->top_speed(), 2) - 1;
+  return here->top_speed() > steep_tangent && growth > 0
+             ? here->at.parameter + (here->at.parameter - before->at.parameter) / growth
+             : std::numeric_limits<double>::infinity();
 }
 
 }  // namespace
@@ -54,8 +57,14 @@ Plan plan_curve(CurvePoint from, double until, double widest_share) {
     if (x_node_distance(from->at.boundary, here->at.boundary) > continuation::longest_step) {
       break;
     }
+    const double nose = nose_ahead(plan.waypoints.size() > 1 ? plan.waypoints.rbegin()[1] : from, here);
+    if (nose < until && nose < here->at.parameter + near_nose_share) {
+      plan.meets_turn = true;
+      return plan;
+    }
     const bool is_last_leg = until - here->at.parameter < 1.25 * widest_share;
-    Course course = course_to(*here, is_last_leg ? until : here->at.parameter + widest_share, reach);
+    const double goal = is_last_leg ? until : here->at.parameter + widest_share;
+    Course course = course_to(*here, nose < goal ? nose - near_nose_share / 2 : goal, reach);
     course.ends_after_one_step = true;
     const Leg leg = trace(here, course);
     if (leg.end == Leg::nose) {

@@ -295,6 +295,14 @@ bool turns_back(const Linearisation& before, const Linearisation& beyond) {
   return std::transform_reduce(one.begin(), one.end(), beyond.tangent.coordinates.begin(), 0.0) < 0;
 }
 
+double reversal_at(const Linearisation& before, const Linearisation& here) {
+  std::vector<double> last(here.at.boundary.size() - 2);
+  std::transform(here.at.boundary.begin(), here.at.boundary.end() - 2, before.at.boundary.begin(), last.begin(),
+                 std::minus{});
+  return -std::transform_reduce(last.begin(), last.end(), here.corrector.boundary.begin(), 0.0) /
+         std::transform_reduce(last.begin(), last.end(), last.begin(), 0.0);
+}
+
 bool evaluate(Position& position) {
   if (position.area) {
     position.area->place(position.own_part(position.boundary));

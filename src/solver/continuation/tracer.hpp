@@ -55,6 +55,9 @@ struct Leg {
 
 Leg trace(const CurvePoint& from, const Course& course);
 
+/// The part of the X-nodes' step from `before` that the next one would take back.
+double reversal_at(const Linearisation& before, const Linearisation& here);
+
 /// Places the area at the position's boundary, and evaluates it. False if its voltages have lost all meaning.
 bool evaluate(Position& position);
 
