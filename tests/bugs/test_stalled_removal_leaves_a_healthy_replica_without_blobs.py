@@ -1,5 +1,6 @@
-"""D11. A replica copies back the blobs that a removal takes after its restart, with no call to prompt it."""
+"""D11. Once a replica whose folder was removed is healthy again, a sibling's disk may be lost."""
 
+import time
 from pathlib import Path
 
 from deployment import Deployment
@@ -28,8 +29,9 @@ def test_a_solution_outlives_the_next_lost_disk(program, tmp_path):
 
         for blob in emptied.blobs():
             blob.unlink(missing_ok=True)
-        assert within(60, lambda: names(emptied) >= names(lost)), "it copies nothing back"
-        wait_until(emptied.is_healthy, "it has synced them")
+        time.sleep(3)
+        assert within(30, emptied.is_healthy)
+        assert names(emptied) >= names(lost), "it is healthy without its blobs"
 
         federation.wipe(lost)
         federation.restart([lost, absent])
