@@ -93,7 +93,9 @@ def test_records_that_powsybl_misreads_mean_what_psse_means(program, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("old", "new", "name"), [("\n4,'1 ',1,2", "\n2,'1 ',1,2", "B2-L1"), ("\n1,3,'B '", "\n1,9,'B '", "L-1-9-B")]
+    ("old", "new", "name"),
+    [("\n4,'1 ',1,2", "\n2,'1 ',1,2", "B2-L1"), ("\n1,3,'B '", "\n1,9,'B '", "L-1-9-B")],
+    ids=["repeated", "at no bus"],
 )
 def test_a_record_that_powsybl_would_pass_over_is_refused(program, tmp_path, old, new, name):
     (tmp_path / "case.raw").write_text(raw_case.raw(33).replace(old, new))
