@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numbers>
+
 #include "solver/small_grids.hpp"
 #include "solver_support/island_outage.hpp"
 #include "solver_support/root_search.hpp"
@@ -236,6 +238,17 @@ TEST(Audit, FaultsTheLowerBranchThoughTheCurveRunsAlongIt) {
               ::testing::ThrowsMessage<std::runtime_error>(HasSubstr("on the lower branch")));
 }
 
+// The condenser makes nothing, so its loss moves no voltage. But it alone held bus 2 on the upper branch.
+TEST(Audit, FaultsTheLowerBranchThoughNoVoltageMoves) {
+  SmallGrid grid = two_lines(400);
+  const Phasor low = end_of_line(400, -1, 0.1);
+  grid.unit(2, 0, 0).vg_pu = grid.bus(2).vm_pu = std::abs(low);
+  grid.bus(2).va_deg = std::arg(low) * 180 / std::numbers::pi;
+  const Scene scene(grid, unit_outage(2));
+  EXPECT_THAT(scene.fault(scene.solved(scene.root({1, low}), true)), HasSubstr("on the lower branch"));
+  EXPECT_EQ(scene.fault(scene.solved(scene.root({1, end_of_line(400, 1, 0.1)}), false)), "");
+}
+
 TEST(Audit, FaultsABaseCaseThatIsRefusedOrInexact) {
   const SmallGrid grid = two_lines(200);
   Reported base = Scene::reported(grid, solve_centrally(grid, {}).value());
@@ -304,9 +317,9 @@ TEST(Audit, DemandsTheStateBeyondATurn) {
 }
 
 TEST(Audit, DemandsEveryRootOfPlainNewtonThatIsNotListed) {
-  Audit found{.roots_beyond_a_nose = {"listed", "other"}, .below_another_state = {"sunk"}};
+  Audit found{.roots_beyond_a_nose = {"listed", "other"}, .below_another_state = {"sunk"}, .stalls = {"stalled"}};
   found.demand_solutions(std::vector<std::string>{"listed"});
-  EXPECT_THAT(found.faults, ElementsAre("sunk", HasSubstr("other: its curve ends")));
+  EXPECT_THAT(found.faults, ElementsAre("stalled", "sunk", HasSubstr("other: its curve ends")));
 }
 
 // A capacitor bank lifts the end of one line to 1 / (1 - x b) = 1.67 pu.

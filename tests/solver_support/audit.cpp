@@ -54,8 +54,9 @@ Audit& Audit::operator+=(const Audit& more) {
   for (const auto list : named_lists) {
     (this->*list).insert((this->*list).end(), (more.*list).begin(), (more.*list).end());
   }
-  for (const auto count : {&Audit::both_solved, &Audit::neither_solved, &Audit::only_federation_solved,
-                           &Audit::unconnected, &Audit::collapses, &Audit::by_finest_steps, &Audit::unstudied}) {
+  for (const auto count :
+       {&Audit::both_solved, &Audit::neither_solved, &Audit::only_federation_solved, &Audit::unconnected,
+        &Audit::doubtful, &Audit::collapses, &Audit::by_finest_steps, &Audit::unstudied}) {
     this->*count += more.*count;
   }
   largest_difference_pu = std::max(largest_difference_pu, more.largest_difference_pu);
@@ -67,6 +68,7 @@ void Audit::demand_solutions(std::span<const std::string> may_collapse) {
   for (const std::string& name : missed) {
     faults.push_back(name + ": undetermined, but a central solver solves it");
   }
+  faults.insert(faults.end(), stalls.begin(), stalls.end());
   faults.insert(faults.end(), below_another_state.begin(), below_another_state.end());
   for (const std::string& name : roots_beyond_a_nose) {
     if (std::ranges::count(may_collapse, name) == 0) {

@@ -18,6 +18,7 @@ struct Audit {
   int neither_solved = 0;
   int only_federation_solved = 0;
   int unconnected = 0;               ///< Solved outages that say so.
+  int doubtful = 0;                  ///< Solved states whose branch the oracle cannot tell.
   int collapses = 0;                 ///< That the curve confirms.
   int by_finest_steps = 0;           ///< Results that the usual steps contradict, and the finest confirm.
   int unstudied = 0;                 ///< Outages in an island that is not solved.
@@ -32,8 +33,8 @@ struct Audit {
   std::vector<std::string> refused_models;       ///< That a center would not take, with the reason.
 
   Audit& operator+=(const Audit& more);
-  /// Makes a fault of every case that is missed or below another state, and of every root beyond a nose but for the
-  /// outages named.
+  /// Makes a fault of every case that is missed, stalled or below another state, and of every root beyond a nose but
+  /// for the outages named.
   void demand_solutions(std::span<const std::string> may_collapse = {});
   /// Puts `label` before every case that is named.
   void label(const std::string& label);

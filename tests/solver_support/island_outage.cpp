@@ -75,7 +75,7 @@ const std::vector<IslandOutage::Found>& IslandOutage::roots() {
     return *roots_;
   }
   roots_.emplace();
-  if (is_complete() && (is_unchanged() || last_root().side == Side::upper)) {
+  if (is_complete() && last_root().side >= (is_unchanged() ? Side::doubtful : Side::upper)) {
     roots_->push_back({last_root(), Way::curve});
     if (last_root().has_headroom && (is_unchanged() || last_root().is_ordinary())) {
       return *roots_;

@@ -30,7 +30,7 @@ class IslandOutage {
 
   [[nodiscard]] bool is_complete() const { return end == Tracer::End::reached; }
   [[nodiscard]] bool has_stalled() const { return end == Tracer::End::stalled && share < 1 - share_tolerance; }
-  /// Whether the outage leaves this island as it was.
+  /// Whether the outage leaves this island's voltages as they were.
   [[nodiscard]] bool is_unchanged() const;
   [[nodiscard]] bool has_event_at_end();
   [[nodiscard]] const Root& last_root();

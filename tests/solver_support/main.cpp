@@ -77,10 +77,10 @@ std::size_t print(const Audit& found) {
              found.unconnected, found.faults.size());
   fmt::print(
       "  collapses {} (margins within {:.3f}, a root beyond {}), undetermined {} (of them solved centrally {}), "
-      "unstudied {}, by the finest steps {}, stalls of the oracle {}\n",
+      "unstudied {}, by the finest steps {}, stalls of the oracle {}, on a doubtful branch {}\n",
       found.collapses, found.largest_margin_error, found.roots_beyond_a_nose.size(),
       found.undetermined.size() + found.missed.size(), found.missed.size(), found.unstudied, found.by_finest_steps,
-      found.stalls.size());
+      found.stalls.size(), found.doubtful);
   const auto list = [](std::string_view label, std::vector<std::string> cases) {
     std::ranges::sort(cases);
     for (const std::string& each : cases) {

@@ -141,9 +141,8 @@ class Judge {
       const double distance_pu = each.island.distance_pu(verdict_.solved->state, each.state);
       const bool is_at_end = each.is_complete() && distance_pu < outage_tolerance_pu;
       audit_.largest_difference_pu = std::max(audit_.largest_difference_pu, is_at_end ? distance_pu : 0);
-      if (!is_at_end || !each.is_unchanged()) {
-        verdict_.connected ? judge_connected(each, distance_pu) : judge_unconnected(each, is_at_end);
-      }
+      verdict_.connected ? judge_connected(each, distance_pu) : judge_unconnected(each, is_at_end);
+      audit_.doubtful += is_at_end && each.last_root().side == Side::doubtful ? 1 : 0;
       is_found = is_found && (is_at_end || each.solution() != nullptr);
     }
     if (!verdict_.connected) {
@@ -155,8 +154,8 @@ class Judge {
   }
 
   static bool leads_unbroken_to_ordinary(IslandOutage& each) {
-    return each.is_complete() && each.turns.empty() && !each.headroom_end &&
-           (each.is_unchanged() || each.last_root().is_ordinary()) && !each.has_event_at_end();
+    return each.is_complete() && each.turns.empty() && !each.headroom_end && each.last_root().side == Side::upper &&
+           (each.is_unchanged() || each.last_root().is_usual()) && !each.has_event_at_end();
   }
 
   void require_exact_root(IslandOutage& each) const {
@@ -193,9 +192,11 @@ class Judge {
       require(!leads_unbroken_to_ordinary(each), "it is not connected, and {}, but {}", ours.description(),
               course_of(each));
       require_exact_root(each);
+      audit_.doubtful += ours.side == Side::doubtful ? 1 : 0;
     }
-    require(ours.side != Side::lower && ours.is_usual(), "it is not connected, and no ordinary state: {}; {}",
-            ours.description(), course_of(each));
+    const bool is_bystander = is_at_end && islands_.size() > 1 && each.is_unchanged();
+    require(ours.side != Side::lower && (ours.is_usual() || is_bystander),
+            "it is not connected, and no ordinary state: {}; {}", ours.description(), course_of(each));
     for (const auto& [root, way] : each.roots()) {
       if (root.is_ordinary() && root.has_headroom && way != Way::wide_turns && is_below(each.island, ours, root)) {
         audit_.below_another_state.push_back(fmt::format("{}: it is {}, and below the state that {} finds, {}", name_,
@@ -351,7 +352,11 @@ Audit judge_verdict(const std::string& name, const Verdict& verdict, const Repor
   } catch (const std::runtime_error&) {
     // A step can hide a smooth turn that is shorter. And from a plant that is at its setpoint and at its limit, two
     // curves can lead forward: this takes the other.
-    return judge(base, finest_step_pu);
+    Audit audit = judge(base, finest_step_pu);
+    if (!audit.stalls.empty()) {
+      throw;
+    }
+    return audit;
   }
 }
 
@@ -391,6 +396,7 @@ Audit judge_base_island(const std::string& name, const Reported* ours, peer::Rea
     require(!root.is_plausible || !is_below(island, *own, root), "it is {}, and below the oracle's state, {}",
             own->description(), root.description());
   }
+  audit.doubtful = own->side == Side::doubtful ? 1 : 0;
   ++(roots.empty() ? audit.only_federation_solved : audit.both_solved);
   return audit;
 }
