@@ -2,6 +2,7 @@
 // the tunnels from 1. The first is the client's, which has no delay and no limit. What the others send to each other
 // leaves at their link's rate, behind a buffer that overflows, and then takes half a round trip.
 
+#include <stdio.h>
 #include <string.h>
 #include <sys/epoll.h>
 
@@ -9,6 +10,7 @@
 
 enum { most_hosts = 1024, client = 1, longest_packet = 1 << 16, packets_per_turn = 64, destination_at = 18 };
 static const int64_t buffer_ns = NS_PER_S / 10;
+static const int64_t longest_lag_ns = NS_PER_S / 2;
 
 struct Packet {
   struct Packet* next;
@@ -52,7 +54,8 @@ static void carry(struct Host* from, int to, const unsigned char* bytes, size_t 
   from->last = packet;
 }
 
-static void take_from(int from) {
+// Whether that was all that the tunnel had.
+static int take_from(int from) {
   static unsigned char bytes[longest_packet];
   ssize_t size = 0;
   for (int turn = 0; turn < packets_per_turn && (size = read(hosts[from].tunnel, bytes, sizeof bytes)) > 0; ++turn) {
@@ -62,6 +65,16 @@ static void take_from(int from) {
     }
     from == client || to == client ? deliver(to, bytes, size) : carry(&hosts[from], to, bytes, size);
   }
+  return size <= 0;
+}
+
+// A switch that lacks CPU delays packets as no link of that speed would, and the step's figures are then its own.
+static void note_caught_up(int64_t now) {
+  static int64_t last_ns;
+  if (last_ns != 0 && now - last_ns > longest_lag_ns) {
+    fprintf(stderr, "the switch was behind for %.1f s\n", (double)(now - last_ns) / NS_PER_S);
+  }
+  last_ns = now;
 }
 
 static void deliver_due(struct Host* from, int64_t now) {
@@ -83,10 +96,14 @@ int main(int count, char** words) {
   for (;;) {
     struct epoll_event ready[most_hosts];
     const int ready_count = epoll_wait(poller, ready, most_hosts, 0);
+    int caught_up = 1;
     for (int index = 0; index < ready_count; ++index) {
-      take_from((int)ready[index].data.u32);
+      caught_up &= take_from((int)ready[index].data.u32);
     }
     const int64_t now = now_ns();
+    if (caught_up) {
+      note_caught_up(now);
+    }
     for (int host = client; host <= host_count; ++host) {
       deliver_due(&hosts[host], now);
     }
