@@ -9,6 +9,7 @@ the day of the decision; [docs/](../docs) has the current ones. Designs that los
 | Entry | Question |
 |---|---|
 | [Area factors and equivalents](area-factors-and-equivalents.md) | Why a bordered block LU, and not KLU? |
+| [One closing check for outages](one-closing-check.md) | What shows that a state is connected, or where a curve first turns, and what does that cost? |
 | [Five signs for the upper branch](five-signs-for-the-upper-branch.md) | How is a root shown to be upper, whatever the borders, and what does it lose? |
 | [Plants that switch](plants-that-switch.md) | How is dQ/dV of all areas' plants tested, if no area may list them? |
 | [Every island](every-island.md) | How are many islands, and DC lines between them, solved by a solver of one? |

@@ -1,4 +1,4 @@
-"""A margin is that of the curve's nose, whatever the size of the area.
+"""A margin is that of the curve's first turn, whatever the size of the area.
 
 The network is that of `solve_study --random 84000273 1 --more-buses 250 --write`.
 """
@@ -13,11 +13,11 @@ from verdicts import NETWORKS, collapses_at, with_idle_buses
 
 from harness.case import read_case, write_case
 
-MARGINS = {"branch-79": 0.779, "branch-82": 0.795}
+MARGINS = {"branch-79": 0.713, "branch-82": 0.795}
 
 
 @pytest.mark.parametrize("idle_buses", [0, 1500])
-def test_a_margin_lies_past_a_steep_switchback(program, tmp_path, idle_buses):
+def test_a_margin_is_that_of_the_first_turn(program, tmp_path, idle_buses):
     with tarfile.open(NETWORKS / "random.tar.xz") as archive:
         archive.extractall(tmp_path)
     study = tmp_path / "84000273"

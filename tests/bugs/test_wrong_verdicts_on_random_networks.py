@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from steps import publish
 from verdicts import NETWORKS, claims_nothing, collapses_at, is_solved_at
 
@@ -19,7 +19,7 @@ from harness.replica import Refused
 
 # Plain Newton ends 0.05 pu higher in the first, where no plant holds a voltage and less load lowers them all.
 OUTAGE_SPANS_PU = {80685945: {"generator-1": (0.941, 1.029)}, 84000248: {"busbar-325": (0.995, 1.086)}}
-MARGINS = {84000273: {"branch-79": 0.779, "branch-82": 0.795, "busbar-163": 0.729}}
+MARGINS = {84000273: {"branch-79": 0.713, "branch-82": 0.795, "busbar-163": 0.599}}
 
 
 def faults(program, seed, study):
@@ -36,9 +36,6 @@ def faults(program, seed, study):
             for outage, answer in answers.get(seed, {}).items():
                 if not claims_nothing(assessment, outage) and not is_right(assessment, outage, answer):
                     yield f"{outage} should give {answer}, not {assessment.outages[outage]}"
-
-
-SPARED_BY_CHANCE = open_bug("wrong-verdicts-on-random-networks", is_race=True)
 
 
 @pytest.mark.parametrize("seed", [*OUTAGE_SPANS_PU, *MARGINS])
@@ -83,7 +80,6 @@ def test_an_upper_root_is_published_though_a_bus_falls_beside_a_capacitor(progra
     assert is_published_at(program, tmp_path, kept_case, [9, 11, 14, 17], (1.011, 1.039))
 
 
-@SPARED_BY_CHANCE
 @pytest.mark.parametrize(
     "options",
     [
@@ -95,7 +91,6 @@ def test_an_upper_root_is_published_though_a_bus_falls_beside_a_capacitor(progra
     ],
 )
 def test_the_audit_finds_no_fault(program, options):
-    """The processor's rounding may spare any one of these."""
     command = [program.path.with_name("solve_study"), "--random", *options.split()]
     audit = subprocess.run(command, capture_output=True, text=True, check=False)
     assert "solved by both" in audit.stdout, audit.stderr

@@ -1,8 +1,10 @@
 // Each condition of the closing check, against a proposal that meets all the others. tests/planted takes them away.
 
 #include "solver/continuation/link.hpp"
+#include "solver/continuation/tracer.hpp"
 #include "solver/load_ramp.hpp"
 #include "solver/small_grids.hpp"
+#include "solver_support/random_grids.hpp"
 
 namespace tieline::solver::testing {
 namespace {
@@ -56,9 +58,9 @@ TEST(ALink, MissesByHalfItsLengthAtMost) {
 TEST(ALink, HasOneSignAtBothEnds) {
   SmallGrid grid(2);
   grid.set_areas({1, 1});
-  grid.unit(1, 0, 100);
-  grid.unit(2, 100, 110).pmax_mw = 200;
-  grid.load(1, 100, 0);
+  grid.unit(1, 250, 300);
+  grid.unit(2, 100, 200);
+  grid.load(1, 250, 0);
   grid.line(1, 2, 0.01).r_pu = 0.2;
   LoadRamp ramp(grid);
   const CurveEnd turn = ramp.stretch_to(1).end;
@@ -214,6 +216,13 @@ TEST(TheClosingCheck, GivesNoMarginPastTheHeadroom) {
   EXPECT_EQ(decide(ramp, check, end).reason(), peer::REASON_SHORTFALL);
 }
 
+// Past the headroom all units share the slack, and that turns the curve of these equations at once.
+TEST(TheClosingCheck, GivesNoMarginWhereTheHeadroomEnds) {
+  const RandomStudy study = random_study(421'171'542);
+  const auto run = Federation(study.grid, std::vector{branch_outage(13)}, study.conditions).solve();
+  EXPECT_EQ(run->outage("branch-13").no_solution(), peer::REASON_SHORTFALL);
+}
+
 class ACollapse : public ::testing::Test {
  protected:
   peer::Reason reason_at(const CurveEnd& turn) { return decide(ramp_, check_, turn).reason(); }
@@ -232,6 +241,22 @@ TEST_F(ACollapse, HasAChainAndATurn) {
 TEST_F(ACollapse, NeedsAChainThatEndsNearTheTurn) {
   check_.chain().cut_at(0.44);
   EXPECT_EQ(reason_at(turn_), peer::REASON_UNDETERMINED);
+}
+
+// Operators read that state, so its ties must balance more closely than a waypoint's.
+TEST_F(ACollapse, NeedsALastStateThatHolds) {
+  LoadRamp ramp(feeder(1000, {1, 2, 2}));
+  ClosingCheck check(ramp.start);
+  const CurveEnd turn = follow(ramp, check);
+  ASSERT_EQ(decide(ramp, check, turn).reason(), peer::REASON_COLLAPSE);
+  Position beside = check.chain().end()->at;
+  beside.boundary[1] += 1e-6;
+  ASSERT_TRUE(evaluate(beside));
+  ASSERT_TRUE(beside.area->converge());
+  ASSERT_TRUE(offer(ramp, check, {ramp.run([&](Coordinator& each) {
+                      return each.check_before_nose(std::make_shared<const Linearisation>(beside));
+                    })}));
+  EXPECT_EQ(decide(ramp, check, turn).reason(), peer::REASON_UNDETERMINED);
 }
 
 TEST_F(ACollapse, NeedsAPointOfTheOtherSign) {
@@ -255,10 +280,10 @@ TEST_F(ACollapse, NeedsATurnThatLiesOnTheCurve) {
   ClosingCheck check(ramp.start);
   const CurveEnd turn = follow(ramp, check);
   ASSERT_EQ(decide(ramp, check, turn).reason(), peer::REASON_COLLAPSE);
-  // The plant holds its voltage, but where that is far from the setpoint.
+  // The plant holds its voltage, but where that is still short of the setpoint.
   peer::NewtonStep release;
   release.set_releases(true);
-  const CheckedPoint last = ramp.state_at(check.chain().share() - 0.1);
+  const CheckedPoint last = ramp.state_at(check.chain().share() - 0.015);
   ClosingCheck sooner(ramp.start);
   ASSERT_TRUE(offer(ramp, sooner, {last}));
   const CheckedPoint held = ramp.step(last, last->at.parameter, release);

@@ -391,7 +391,38 @@ TEST(HardOutages, ThatHasteCutsShortAreUndetermined) {
   EXPECT_GT(cut_short[Haste::ends_hard_outages], cut_short[Haste::ends_searches]);
 }
 
-TEST(HardOutages, InLongStepsAreNoCollapseAtTheWholeOutage) {
+// The answers about links, or about roots, are those of a replica that could not follow its sibling's path.
+TEST(HardOutages, WhosePathAReplicaLosesAreUndetermined) {
+  RandomStudy study =
+      read_kept_case(TIELINE_SOURCE_DIR "/tests/solver/cases/base-solution-past-a-fold/5016510.m").study;
+  std::erase_if(study.outages, [](const grid::Outage& each) { return each.id != "generator-10"; });
+  study.conditions.lanes = false;
+  ASSERT_EQ(Federation(study.grid, study.outages, study.conditions).solve()->outage("generator-10").no_solution(),
+            peer::REASON_NONE);
+  for (const bool of_links : {false, true}) {
+    bool is_armed = false;
+    const std::function<void(peer::Answer&)> fail = [&](peer::Answer& answer) {
+      for (int each = 0; each < answer.several().each_size(); ++each) {
+        fail(*answer.mutable_several()->mutable_each(each));
+      }
+      if (is_armed && (of_links ? answer.path().has_link() : !answer.path().blends().empty())) {
+        answer.mutable_path()->set_failed(true);
+      }
+    };
+    const Tamper tamper = [&](google::protobuf::Message& message) {
+      if (auto* answer = dynamic_cast<peer::Answer*>(&message)) {
+        fail(*answer);
+      }
+    };
+    study.conditions.tamper = &tamper;
+    const auto run = Federation(study.grid, study.outages, study.conditions).solve_base();
+    is_armed = true;
+    run->solve_outages();
+    EXPECT_EQ(run->outage("generator-10").no_solution(), peer::REASON_UNDETERMINED) << of_links;
+  }
+}
+
+TEST(HardOutages, AreNoCollapseAtTheWholeOutage) {
   const RandomStudy study = one_outage_of(84'000'457, "branch-269", 0);
   const auto run = Federation(study.grid, study.outages, study.conditions).solve();
   EXPECT_NE(run->outage("branch-269").no_solution(), peer::REASON_COLLAPSE);

@@ -39,7 +39,6 @@ class LoadRamp {
     }
     position.condition = std::make_shared<const Equivalents>(parties, std::move(others), nullptr);
     coordinator_.emplace(channel_, parties, OutageKey{1});
-    coordinator_->set_budget(std::numeric_limits<int>::max());
     do {
       start = run([&](Coordinator& each) { return each.begin(position); });
       // The slack's range must be known closely from the outset, since no state here is sought again.
@@ -54,6 +53,7 @@ class LoadRamp {
   auto run(Job job) -> decltype(job(coordinator()).await_resume()) {
     Script<decltype(job(coordinator()).await_resume())> script;
     coordinator_ = coordinator_->on(script.channel);
+    coordinator_->set_budget(std::numeric_limits<int>::max());
     for (PerCenter<peer::Answer> answers;;) {
       if (auto value = script.advance(answers, [&] { return job(*coordinator_); })) {
         return std::move(*value);

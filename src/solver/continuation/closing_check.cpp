@@ -17,6 +17,9 @@ constexpr double largest_share_error = 2.5e-3;
 constexpr double largest_mismatch_pu = 1e-3;
 /// The points on both sides of a turn lie this close together.
 constexpr double widest_turn_pu = 0.01;
+/// The most share for which their distance from the curve may stand. Searches aim closer, but a conductor that hardly
+/// sees the buses that give way cannot steer so well.
+constexpr double roughest_turn = 0.01;
 
 bool has_no_headroom(const CheckedPoint& point) {
   const SlackRange& range = point->at.area.value().slack_range();
@@ -65,7 +68,7 @@ bool shows_turn(const CheckedPoint& last, const CurveEnd& end) {
     const double gap_pu = distance_between(end.last->at, end.beyond->at);
     const bool is_close =
         gap_pu < widest_turn_pu && end.last->at.parameter + share_moving(gap_pu, end.last->top_speed()) < latest;
-    if (end.beyond->sign == last->sign || !is_close || !(error < continuation::largest_turn_error)) {
+    if (end.beyond->sign == last->sign || !is_close || !(error < roughest_turn)) {
       return false;
     }
   }

@@ -396,6 +396,7 @@ Task<std::optional<std::vector<peer::LinkAnswer>>> Coordinator::ask_about_link(
   for (const Parties::Party& party : parties_->others) {
     const Answer& answer = answers.at(party.center).path();
     if (answer.failed()) {
+      traffic_->was_cut_short = true;
       co_return std::nullopt;
     }
     require(answer.link().ends_size() == 2, "an answer about a link has both its ends");
@@ -505,6 +506,8 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
       },
       parties_->x_count >= least_shared_x_nodes);
   if (const std::optional<CheckedPoint> failure = failure_among(own, areas)) {
+    // With no new move, only a replica that has taken over can fail, on a path that its sibling had followed.
+    traffic_->was_cut_short = traffic_->was_cut_short || !request.move;
     co_return *failure;
   }
   if (asks_any || request.relieves) {

@@ -11,6 +11,13 @@ namespace {
 
 using Answer = peer::PathAnswer;
 
+/// Where the voltages run away faster, no other limit states carry the curve on at the same voltages.
+constexpr double steepest_switchback_tangent = 1;
+
+bool is_steeper(const CurveEnd& end, double tangent) {
+  return end.has_turn() && end.last->top_speed() > tangent;
+}
+
 /// Limit states to try never run out, so what can be afforded decides. The owner judges that by the ties, which are
 /// public, and by its own area, in which idle buses do not count.
 enum class Effort : std::uint8_t {
@@ -154,7 +161,8 @@ class SearchOffCurve {
           end.furthest()->at.parameter < share - continuation::margin_resolution / 4) {
         co_return Candidate{};
       }
-      const CheckedPoint past = co_await pass_in_lockstep(coordinator, end, effort_ != Effort::sparing);
+      const bool searches = effort_ != Effort::sparing && !is_steeper(end, steepest_switchback_tangent);
+      const CheckedPoint past = co_await pass_in_lockstep(coordinator, end, searches);
       if (!past) {
         co_return Candidate{};
       }
@@ -199,7 +207,9 @@ class SearchOffCurve {
         .tries_flat_start = is_in_doubt};
     coordinator.set_budget(coordinator.exchanges() + (is_in_doubt ? 2 : 1) * continuation::search_exchanges);
     if (!is_in_doubt) {
-      coordinator.limit_search(continuation::search_extent);
+      // Nearly all the roots that this finds lie beyond flat turns.
+      const auto [buses, bytes] = continuation::search_extent;
+      coordinator.limit_search({is_steeper(end_, continuation::steep_tangent) ? buses / 2 : buses, bytes});
     }
     if (!is_at_root() && !has_run_away(end_)) {
       search.starts.insert(search.starts.begin(), end_.last);

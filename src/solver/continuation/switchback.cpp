@@ -117,7 +117,9 @@ Task<CheckedPoint> pass_in_lockstep(Coordinator& coordinator, CurveEnd end, bool
   const Job<Stretch> search = [&](Coordinator& each) -> Task<Stretch> {
     if (searches) {
       const bool is_flat = turn->top_speed() < continuation::least_believed_tangent;
-      each.limit_search(is_flat ? continuation::flat_switchback_extent : continuation::switchback_extent);
+      const bool is_steep = end.last->top_speed() > continuation::steep_tangent;
+      const Extent usual = is_steep ? continuation::search_extent : continuation::switchback_extent;
+      each.limit_search(is_flat ? continuation::flat_switchback_extent : usual);
       Switchback switchback(each, turn, share);
       nearest = co_await switchback.run();
     }
