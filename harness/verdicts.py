@@ -23,8 +23,8 @@ def check_reason(entry: Any) -> None:
     expect(fits, f"the margin does not fit {entry}")
 
 
-def unstudied(case: Case, outages: dict[str, Outage], base: State) -> set[str]:
-    """The outages with a live element in an unsolved island."""
+def _live_elements(case: Case, base: State) -> tuple[dict[str, Any], dict[str, Any]]:
+    """By kind and row: whether an element is live, and whether it is so in an unsolved island."""
     ends = {
         "branch": np.stack(branch_ends(case)),
         "generator": case.positions(case.gen["bus"])[None],
@@ -33,6 +33,12 @@ def unstudied(case: Case, outages: dict[str, Outage], base: State) -> set[str]:
     alive = base.islands.of_bus != DARK
     live = {kind: (case.table(kind)["status"] > 0) & alive[buses].all(axis=0) for kind, buses in ends.items()}
     in_failed = {kind: live[kind] & ~base.live[buses].all(axis=0) for kind, buses in ends.items()}
+    return live, in_failed
+
+
+def unstudied(case: Case, outages: dict[str, Outage], base: State) -> set[str]:
+    """The outages with a live element in an unsolved island."""
+    _, in_failed = _live_elements(case, base)
     return {name for name, lost in outages.items() if any(in_failed[kind][row - 1] for kind, row in lost)}
 
 
@@ -44,6 +50,15 @@ def check_outage_verdicts(entries: dict[str, Any], case: Case, outages: dict[str
         name for name in unstudied(case, outages, base) & entries.keys() if entries[name]["reason"] != "undetermined"
     )
     expect(not wrong, f"outages in an unsolved island have a verdict: {wrong[:5]}")
+    live, _ = _live_elements(case, base)
+    # A tie that is open at one end still charges, and a DC line's owner cannot see that its far end is dark.
+    idle = (
+        name
+        for name, lost in outages.items()
+        if all(kind == "generator" and not live[kind][row - 1] for kind, row in lost)
+    )
+    unsolved = sorted(name for name in idle if name in entries and entries[name]["status"] != "solved")
+    expect(not unsolved, f"outages of idle equipment are not solved: {unsolved[:5]}")
 
 
 def check_islands(listed: Sequence[Any], base: State, centers: Sequence[str]) -> None:

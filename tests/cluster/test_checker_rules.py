@@ -78,7 +78,7 @@ def test_a_hidden_island_is_refused(published):
 @pytest.mark.parametrize(
     ("name", "forged", "complaint"),
     [
-        ("generator-3", {"status": "solved", "reason": None}, "dark or unsolved part"),
+        ("generator-3", {"status": "no_solution", "reason": "undetermined"}, "idle equipment"),
         ("branch-1", {"status": "no_solution", "reason": "collapse", "margin": None}, "margin does not fit"),
         ("branch-1", {"status": "no_solution", "reason": "late"}, "reason does not fit"),
     ],

@@ -1,6 +1,7 @@
 """A center that has lost solutions at every replica goes on working, and says what it has lost."""
 
 import os
+import re
 import shutil
 import signal
 
@@ -30,7 +31,11 @@ def await_count(center, count):
 
 
 def told_of_losses(replica):
-    return [warning for warning in replica.get("/v1/status")["warnings"] if "has lost" in warning]
+    return [
+        warning
+        for warning in replica.get("/v1/status")["warnings"]
+        if re.search(r"has lost (its part|\d+ of)", warning)
+    ]
 
 
 def assert_lost(replica, path):
