@@ -36,8 +36,9 @@ The fourth row has more bytes than the third because its precision followed the 
 
 **The tangent is never seen at the other areas.** They are asked at the owner's solution, where its own plants have switched. In kept case 17561 a neighbour's plant
 reaches its setpoint only while the owner's, across a capacitor, still holds. Sending the tangent too would add to every question. Instead a plant near a capacitor, or in an area with few plants,
-is tested if it has moved by an eighth of its distance from a limit. That hands on nothing more in the four studies. On the fast path of 6,000 random networks,
-four states off the curve became none.
+is tested if it has moved by a quarter of its distance from a limit. At an eighth, that handed on nothing more in the four studies. On the fast path of 6,000 random networks,
+four states off the curve became none. But an eighth handed on 108 of the 204 outages of one test network, and a half lets the test of two areas' plants fail.
+A quarter passes both, and 1,000 random networks audited in full show no fault with it.
 
 **The old guard** handed on, in an area of up to 100 buses with a capacitor, a plant that crossed its range, or a switch with a move of 0.05 pu. Idle buses turned it off.
 

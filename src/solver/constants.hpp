@@ -72,7 +72,7 @@ inline constexpr double slight_sag = 0.95;
 /// capacitor. A watched plant counts as switching if it moves by this share of its distance from a limit.
 inline constexpr int few_plants = 32;
 inline constexpr int lines_to_a_capacitor = 2;
-inline constexpr double near_limit_share = 0.125;
+inline constexpr double near_limit_share = 0.25;
 /// In an area with few plants and a series capacitor, the general path takes a move of this much once one has switched.
 inline constexpr double far_among_limits_pu = 0.05;
 /// A dark island drifts with the steps. Its lost line's current is added to the live end's and taken out again, which
