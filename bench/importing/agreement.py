@@ -154,19 +154,14 @@ def compare(federation: Federation, places: Places, expected: Any, base: Tally, 
             outages.add(name, places, result["instant"], None if key in unsolved else read(f"?contingency={key}"), key)
 
 
-RESTATE = """import sys, pathlib
-from tieline.importer.reader import Options, Reader
-reader = Reader(Options(hold_controls=True))
-reader.read(pathlib.Path(sys.argv[1]))
-pathlib.Path(sys.argv[2]).write_text(reader.raw_text)"""
-
-
 def expectation(given: argparse.Namespace, file: Path) -> Any:
     saved = given.out / f"{file.name}.json"
     if not saved.exists():
         python = Program(given.tieline).importers_python
         if given.restate_raw and file.suffix.lower() == ".raw":
-            subprocess.run([python, "-c", RESTATE, file, given.out / file.name], check=True)
+            subprocess.run(
+                [python, Path(__file__).with_name("restate_raw.py"), file, given.out / file.name], check=True
+            )
             file = given.out / file.name
         subprocess.run([python, given.reference, file, saved], capture_output=True, check=False)
     return json.loads(saved.read_text()) if saved.exists() else None

@@ -33,7 +33,8 @@ def _time_format(program: Program, form: str, cycles: int, scratch: Path) -> dic
     first, federation, exports = scratch / f"{form}-0{suffix}", Federation(program, own / "FED"), own / "exports"
     program.succeed("import", first, own / "model", "--own")
     # The solve is not timed, and a whole list would take the cores from the next cycle.
-    (own / "one.csv").write_text("id,kind,element\none,branch,1\nend,,\n")
+    header, outage, *_, end = (own / "model/contingencies.csv").read_text().splitlines(keepends=True)
+    (own / "one.csv").write_text(header + outage + end)
     model = "--model", own / "model/model.csv", "--contingencies", own / "one.csv"
     replicas = (f"--replica=127.0.0.1:{port}" for port in (21000, 21002, 21004))
     program.succeed("init", federation.folder, "--name", "own", "--id", 1, *model, *replicas)

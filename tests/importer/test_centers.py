@@ -147,6 +147,24 @@ def test_a_list_that_people_keep_is_never_lost(program, networks, tmp_path):
     assert [file.read_text() for file in center.glob("replaced-*/*")] == [kept]
 
 
+def test_a_kept_list_takes_the_same_elements_after_the_equipment_changes(program, tmp_path):
+    (file := tmp_path / "case.raw").write_text(raw_case.raw(33))
+    center, kept, numbered = tmp_path / "solo/FED/centers/solo", tmp_path / "kept.csv", tmp_path / "numbered.csv"
+    numbered.write_text("Kind;ID;Element\nbranch;Transformer;4\n;end;\n")
+    with founded(program, tmp_path, {"solo": file}) as centers:
+        header, *rows, end = (center / "contingencies.csv").read_text().splitlines(keepends=True)
+        kept.write_text("".join([header, *(row for row in rows if row.startswith("T-3-4-1")), end]))
+        with Watcher(program, file, center, tmp_path / "first", "--outages", numbered) as watcher:
+            assert "(1): Transformer" in watcher.wait_for("tieline:", "Watching")
+        with Watcher(program, file, center, tmp_path / "second", "--outages", kept) as watcher:
+            submitted(
+                watcher.take("1.raw", raw_case.raw(33).replace("\n1,3,'B '", "\n1,3,'N',0,0.3\n1,3,'B '").encode())
+            )
+        assert "L-1-3-N" in own_flows(centers, 1)
+        [loss] = centers["solo"][0].get("/v1/solutions/1/area")["losses"]
+    assert loss["lost_load_mw"] == pytest.approx(30)
+
+
 def test_each_center_takes_its_own_area_from_a_raw_file(program, tmp_path):
     """With bus 3 in the west, the tie is the transformer."""
     (file := tmp_path / "case.raw").write_text(raw_case.raw(35).replace("230,1,2,", "230,1,1,"))
@@ -184,6 +202,17 @@ def test_ucte_files_meet_at_their_x_node(program, tmp_path):
     with founded(program, tmp_path, files) as centers:
         be, fr = centers["be"][1], centers["fr"][1]
         assert "cut off" in be.take("7.uct", ucte("BE", 100, 160).partition("##T")[0].encode())
+        good, line = ucte("BE", 100, 160), "BBBBBB11 XBORDE11 1"
+        for old, new, cause in (
+            ("##T", f"{line} 0 0.0000 9.0000 0.000000   1000\n##T", f"used twice (1): {line}"),
+            ("0.000000   1000", "0.000000    1000", f"not in their columns (1): {line}"),
+            ("  100.0", " " * 7, "without an active load (1): BBBBBB21"),
+            ("400.00", " " * 6, "without a voltage (1): BBBBBB11"),
+            ("BBBBBB21 1 0", "BBBBBB22 1 0", "lacks (1): BBBBBB11 BBBBBB22 1"),
+            ("2000\n", "2000\n##R\nBBBBBB11 BBBBBB21 2\n", "lacks (1): BBBBBB11 BBBBBB21 2"),
+            ("2000\n", "2000\n##TT\nBBBBBB11 BBBBBB21 1\n", "##TT"),
+        ):
+            assert cause in be.take(f"{100 + len(be.said)}.uct", good.replace(old, new).encode())
         submitted(be.take("7.uct", ucte("BE", 100, 160).encode()))
         submitted(fr.take("7.uct", ucte("FR", 160, 100).encode()))
         flows = own_flows(centers, 7)

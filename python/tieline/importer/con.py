@@ -65,11 +65,11 @@ def _cases(path: Path, raw_text: str | None) -> list[Any]:
     return list(parsed["value"]["data"].get("cases", []))
 
 
-def con_list(path: Path, model: Model, raw_text: str | None) -> str:
-    known: dict[str, list[tuple[str, int]]] = {}
+def con_list(path: Path, model: Model, raw_text: str | None, by_name: bool) -> str:
+    known: dict[str, list[tuple[str, int, str]]] = {}
     for rows in (*single_outages(model).values(), rows_of(model, "bus", model["bus"].name)):
-        for name, kind, element in rows.itertuples(index=False):
-            known.setdefault(_key(name), []).append((kind, element))
+        for outage, kind, element, name in rows.itertuples(index=False):
+            known.setdefault(_key(outage), []).append((kind, element, name))
     try:
         cases = _cases(path, raw_text)
         refuse(
@@ -90,4 +90,4 @@ def con_list(path: Path, model: Model, raw_text: str | None) -> str:
         refuse("outages that do more than take out branches, units and buses", unmodelled)
     except (BadInput, powerio.PowerIOError, UnicodeDecodeError) as error:
         raise BadInput(f"{path}: {error}") from error
-    return list_text(pd.DataFrame(outages, columns=["id", "kind", "element"]).drop_duplicates())
+    return list_text(pd.DataFrame(outages, columns=["id", "kind", "element", "name"]).drop_duplicates(), by_name)

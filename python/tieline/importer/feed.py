@@ -15,7 +15,7 @@ from pathlib import Path
 from tieline.client import Client
 from tieline.importer.center_files import MODEL, OUTAGES, CenterFiles
 from tieline.importer.folders import summary
-from tieline.importer.lists import outage_list
+from tieline.importer.lists import outage_list, require_names
 from tieline.importer.model import Model
 from tieline.importer.options import Options
 from tieline.importer.outages import traced_outages
@@ -61,7 +61,7 @@ class Feed:
     def start_from(self, network: Path) -> None:
         model = self._reader.read(network)
         if self._outages is None:
-            self._files.require_default_list(outage_list(None, model, None))
+            self._files.require_default_list(outage_list(None, model, None, by_name=True))
         self._bring_up_to_date(model, network)
 
     def pass_through(self, export: Path) -> None:
@@ -136,7 +136,9 @@ class Feed:
             warnings.simplefilter("ignore")  # The center's remarks are those of `tieline check`.
             case, outages = Path(scratch, MODEL), Path(scratch, OUTAGES)
             case.write_text(model.text(), "utf-8")
-            outages.write_bytes(outage_list(self._outages, model, self._reader.raw_text))
+            outages.write_bytes(listed := outage_list(self._outages, model, self._reader.raw_text, by_name=True))
+            if self._outages:
+                require_names(self._outages, listed, model)
             version = self._admin.register_model(case, outages)
             self._files.replace(Path(scratch), is_default_list=self._outages is None)
         return str(version)

@@ -14,10 +14,12 @@ KINDS = {"branch": "branch", "gen": "generator", "dc_terminal": "dcline", "switc
 
 
 def rows_of(model: Model, table: str, ids: object) -> pd.DataFrame:
-    return pd.DataFrame({"id": ids, "kind": KINDS[table], "element": model.numbers(table)})
+    return pd.DataFrame({"id": ids, "kind": KINDS[table], "element": model.numbers(table), "name": model[table].name})
 
 
-def list_text(rows: pd.DataFrame) -> str:
+def list_text(rows: pd.DataFrame, by_name: bool) -> str:
+    """Numbers also fit a study's MATPOWER view. Names also fit a center's later models."""
+    rows = rows.assign(element=rows.name) if by_name else rows
     return f"{rows[['id', 'kind', 'element']].to_csv(index=False)}end,,\n"
 
 
@@ -31,11 +33,11 @@ def single_outages(model: Model) -> dict[str, pd.DataFrame]:
     return {table: rows_of(model, table, names) for table, names in ids.items()}
 
 
-def default_list(model: Model) -> str:
+def default_list(model: Model, by_name: bool) -> str:
     parts = [rows for rows in (*single_outages(model).values(), traced_outages(model)) if len(rows)]
     if not parts:
         raise BadInput("the network has neither branches nor units")
-    return list_text(pd.concat(parts, ignore_index=True).drop_duplicates())
+    return list_text(pd.concat(parts, ignore_index=True).drop_duplicates(), by_name)
 
 
 def _terminals(model: Model, singles: dict[str, pd.DataFrame]) -> pd.DataFrame:
@@ -43,7 +45,7 @@ def _terminals(model: Model, singles: dict[str, pd.DataFrame]) -> pd.DataFrame:
     parts = [singles["branch"].assign(bus=model["branch"][end]) for end in ("from_bus", "to_bus")]
     parts += [rows.assign(bus=model[table].bus) for table, rows in singles.items() if table != "branch"]
     passive = np.concatenate([model["load"].bus, model["shunt"].bus, np.flatnonzero(model["bus"].busbar)])
-    parts.append(pd.DataFrame({"id": "", "kind": "", "element": 0, "bus": passive.astype(int)}))
+    parts.append(pd.DataFrame({"id": "", "kind": "", "element": 0, "name": "", "bus": passive.astype(int)}))
     terminals = pd.concat([part for part in parts if len(part)], ignore_index=True)
     at_node = model.detailed & ~model["bus"].hidden.to_numpy()
     return terminals[(terminals.bus != NONE) & at_node[terminals.bus]]
@@ -77,4 +79,4 @@ def traced_outages(model: Model) -> pd.DataFrame:
     names = names[names.index.isin(zone[is_shared])]
     rows = pd.concat([terminals[terminals.kind != ""], breakers[is_shared[breakers.bay]]], ignore_index=True)
     rows["id"] = names.reindex(zone[rows.bay]).to_numpy()
-    return rows.dropna(subset="id").sort_values("id", kind="stable")[["id", "kind", "element"]]
+    return rows.dropna(subset="id").sort_values("id", kind="stable")[["id", "kind", "element", "name"]]

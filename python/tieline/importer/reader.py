@@ -29,6 +29,7 @@ from tieline.importer.raw_extras import (
     require_every_record,
 )
 from tieline.importer.refusal import BadInput
+from tieline.importer.ucte import Ucte
 
 FORMATS = "PSS/E RAW, CGMES, UCTE-DEF, IIDM or pandapower's JSON"
 
@@ -55,7 +56,7 @@ class Reader:
     def __init__(self, options: Options) -> None:
         self._options = options
         self._cgmes = Cgmes()
-        self._ucte_records: list[str] = []
+        self._ucte_outline: list[str] = []
         self.raw_text: str | None = None
         """Of the last file, if that was RAW."""
 
@@ -127,19 +128,8 @@ class Reader:
         return replace(source, other_controls=[*source.other_controls, *estimated_dc_lines(raw)])
 
     def _read_ucte(self, content: bytes) -> Converted:
-        """The format has no last line, so only the file before shows a clean cut."""
-        lines = content.removeprefix(b"\xef\xbb\xbf").decode("latin-1").splitlines()
-        if not content.endswith(b"\n") and not lines[-1].startswith("##"):
-            raise BadInput("its last record has no line end, so it may be cut off")
-        block, records = "", []
-        for line in filter(str.strip, lines):
-            block = line.split()[0] if line.startswith("##") else block
-            if block != "##C":
-                records.append(block if line.startswith("##") else line[: 8 if block.startswith("##Z") else 19])
-        if "##L" not in records and "##T" not in records:
-            raise BadInput("it is cut off: it has neither lines nor transformers")
-        if len(records) < len(self._ucte_records) and records == self._ucte_records[: len(records)]:
-            raise BadInput("it is only the beginning of the file before, so it may be cut off")
-        network = _load("case.uct", "\n".join([*lines, ""]).encode("latin-1"))
-        self._ucte_records = records
-        return convert(Loaded(network, Details()), self._options.own)
+        ucte = Ucte.of(content, self._ucte_outline)
+        source = convert(Loaded(_load("case.uct", ucte.content()), Details()), self._options.own)
+        source.model.remarks += ucte.remarks()
+        self._ucte_outline = ucte.outline
+        return source

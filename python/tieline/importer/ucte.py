@@ -1,0 +1,98 @@
+"""UCTE-DEF records that PowSyBl would drop or fill in without a word. The format has fixed columns."""
+
+from __future__ import annotations
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+
+from tieline.importer.refusal import BadInput, listed, refuse
+
+NODE, ELEMENT = slice(0, 8), slice(0, 19)
+NODE_TYPE, SETPOINT, LOAD, OUTPUT, MOST_OUTPUT = (
+    slice(24, 25),
+    slice(26, 32),
+    slice(33, 40),
+    slice(49, 56),
+    slice(73, 80),
+)
+GAPS = {
+    "##Z": (8, 21, 23, 25, 32, 40, 48, 56),
+    "##L": (8, 17, 19, 21, 28, 35, 44, 51),
+    "##T": (8, 17, 19, 21, 27, 33, 39, 46, 53, 62, 69, 76),
+}
+"""By block, the columns between its fields."""
+
+
+@dataclass
+class Ucte:
+    lines: list[str]
+    blocks: dict[str, list[str]]
+    outline: list[str]
+    """The headings and the records' identifiers, in their order."""
+
+    @classmethod
+    def of(cls, content: bytes, earlier_outline: list[str]) -> Ucte:
+        """The format has no last line, so only the file before shows a clean cut."""
+        lines = content.removeprefix(b"\xef\xbb\xbf").decode("latin-1").replace("\r\n", "\n").split("\n")
+        if lines[-1].strip() and not lines[-1].startswith("##"):
+            raise BadInput("its last record has no line end, so it may be cut off")
+        ucte, block = cls(lines, defaultdict(list), []), ""
+        for line in filter(str.strip, lines):
+            if line.startswith("##"):
+                ucte.outline.append(heading := line.split()[0])
+                block = heading[:3] if heading[:3] in ("##Z", "##C") else heading
+            elif block != "##C":
+                ucte.blocks[block].append(line)
+                ucte.outline.append(line[NODE if block == "##Z" else ELEMENT])
+        if "##L" not in ucte.outline and "##T" not in ucte.outline:
+            raise BadInput("it is cut off: it has neither lines nor transformers")
+        if len(ucte.outline) < len(earlier_outline) and ucte.outline == earlier_outline[: len(ucte.outline)]:
+            raise BadInput("it is only the beginning of the file before, so it may be cut off")
+        ucte._check()
+        return ucte
+
+    def _check(self) -> None:
+        nodes, branches = self.blocks["##Z"], self.blocks["##L"] + self.blocks["##T"]
+        shifted = (
+            line[NODE if block == "##Z" else ELEMENT]
+            for block, gaps in GAPS.items()
+            for line in self.blocks[block]
+            if any(line[gap : gap + 1].strip() for gap in gaps)
+        )
+        refuse("records whose fields are not in their columns", shifted)
+        for codes in (
+            [line[NODE] for line in nodes],
+            *([line[ELEMENT] for line in each] for each in (branches, self.blocks["##R"])),
+        ):
+            refuse("codes that are used twice", (code for code, count in Counter(codes).items() if count > 1))
+        known = {line[NODE] for line in nodes}
+        refuse(
+            "branches at a node that the file lacks",
+            (line[ELEMENT] for line in branches if {line[NODE], line[9:17]} - known),
+        )
+        transformers = {line[ELEMENT] for line in self.blocks["##T"]}
+        refuse(
+            "taps of a transformer that the file lacks",
+            (line[ELEMENT] for line in self.blocks["##R"] if line[ELEMENT] not in transformers),
+        )
+        refuse(
+            "transformers with a table by tap (##TT), which PowSyBl does not read",
+            (line[ELEMENT] for line in self.blocks["##TT"]),
+        )
+        own = [line for line in nodes if not line.startswith("X")]
+        refuse("nodes without an active load", (line[NODE] for line in own if not line[LOAD].strip()))
+        regulating = (line for line in own if line[NODE_TYPE] in ("2", "3"))
+        refuse("regulating nodes without a voltage", (line[NODE] for line in regulating if not _number(line[SETPOINT])))
+
+    def remarks(self) -> list[str]:
+        unlimited = (
+            line[NODE] for line in self.blocks["##Z"] if _number(line[OUTPUT]) < 0 and not line[MOST_OUTPUT].strip()
+        )
+        return listed("units without a PMAX, which share the slack as if it were 9999 MW", unlimited)
+
+    def content(self) -> bytes:
+        return "\n".join(self.lines).encode("latin-1")
+
+
+def _number(field: str) -> float:
+    return float(field.strip() or 0)
