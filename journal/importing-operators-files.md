@@ -63,6 +63,9 @@ model. Now the shares are those of the tangent at 1 pu, and only the load's size
 
 ## Outages
 
+A center's list first gave elements by number, as a study's does. One that an operator had pruned then took other elements after the next new line, and
+without `--outages` it was overwritten. Now it has names, the running importer refuses numbers, and it moves aside what it did not write.
+
 An outage could keep its element's name and take all that protection clears, or be listed twice. It is listed twice, where the two differ: a
 name then means the same in a default list, a user's list and another tool. That adds 24 outages to Espheim's 233, and 79 to Svedala's 191.
 
