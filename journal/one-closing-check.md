@@ -28,9 +28,12 @@ Searches give a `Candidate`. Only `ClosingCheck` can construct a `Verdict`, and 
 - **Two sides within 0.01 pu** show no turn on a flat curve: in 84000056 they were 0.11 of the share before it. Their gap now counts against the margin's accuracy.
 - **The plants that either tangent would switch** are too few. In 500000038 one plant left its limit at once, so the start's tangent told nothing, and the link reached
   another legal state 0.0014 pu away. Each tangent is now also tried from the other end.
+- **Three digits of the plants' response** hid a turn between the last regulating plant and the next, in 720001973. An area in which no other plant holds a voltage now gives five.
 - **Halving** does not part two plants that hand over across no impedance. Lockstep's own points now choose the middle, and states within 1e-4 pu and 1e-4 of the share are one.
 - **Deleting the tracer's jump past a switchback** changed none of 8,900 base cases and minor islands, but lost the base case of 81000074. It stays, for base cases alone.
 - **A voltage that falls to nothing** was taken to fall as a square root. In 500001534 it decays, and the margin was 0.25 for 0.34. That is now `undetermined`.
+- **A leap from a vertical start** to the setpoints counted as connected. In 720002968 the curve runs the other way. What follows such a leap is now only a search.
+- **The estimate of work** charged every question for reducing the boundary system, which updates spare. With five times the questions, the bound on a snapshot cut short a dozen outages of `continent-250k`.
 - **A plan crept up to a smooth nose** in ever shorter steps. It now stops where the growth of its tangent foretells one.
 
 Gone are doubtful, flat and contested noses, probes, paired brackets, the second walk of a root, the search for a last state, and the three flags.
@@ -44,7 +47,7 @@ The hard outages of one snapshot, by `solve_study STUDY --snapshots 1 --threads 
 | `stitched-62k` | 3 | 9 | 11 | 0.2 | 1.1 | 0.3 | 0.8 | 5.5 |
 | `west-10k` | 13, now 14 | 101 | 158 | 7.7 | 17.6 | 2.0 | 4.4 | 5.6 |
 | `europe-13k` | 11 | 126 | 155 | 17.7 | 66.5 | 8.5 | 17.0 | 5.4 |
-| `strained-62k` | 50 | 106 | 225 | 3.5 | 43 | 8.5 | 24 | 7.4 |
+| `strained-62k` | 50, now 51 | 106 | 231 | 3.5 | 43 | 8.5 | 28 | 7.4 |
 | `case300` in five areas | 87, now 111 | 4,729 | 4,680 | 239 | 157 | 22 | 11 | |
 
 So a large network's hard outages cost two to three times as much, and the aim of a quarter more in all is missed wherever they are many. A third of that on `europe-13k` and `strained-62k` is the search

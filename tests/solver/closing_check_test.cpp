@@ -4,6 +4,7 @@
 #include "solver/continuation/tracer.hpp"
 #include "solver/load_ramp.hpp"
 #include "solver/small_grids.hpp"
+#include "solver_support/narrow_ranges.hpp"
 #include "solver_support/random_grids.hpp"
 
 namespace tieline::solver::testing {
@@ -108,6 +109,20 @@ TEST(ALink, PassesNoLimitsThatAllowSeveralStates) {
     ASSERT_EQ(root->sign, ramp.start->sign);
     EXPECT_FALSE(links(ramp, ramp.start, root));
   }
+}
+
+// One plant reaches QMAX, and the curve turns back with no voltage held until another leaves QMIN.
+TEST(ALink, PassesNoTurnBetweenTheLastPlantAndTheNext) {
+  const RandomStudy study = narrow_range_study(720'001'973);
+  const peer::OutageResult result = Federation(study.grid, std::vector{branch_outage(7)}).solve()->outage("branch-7");
+  EXPECT_EQ(result.no_solution(), peer::REASON_NONE);
+  EXPECT_FALSE(result.connected());
+}
+
+// No voltage is held at the start, and the curve runs down, away from the setpoint.
+TEST(ALink, DoesNotStandForALeapFromAVerticalStart) {
+  const RandomStudy study = narrow_range_study(720'002'968);
+  EXPECT_FALSE(Federation(study.grid, std::vector{unit_outage(2)}).solve()->outage("unit-2").connected());
 }
 
 /// Never finds a state, so that no link is halved.

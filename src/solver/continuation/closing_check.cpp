@@ -62,15 +62,16 @@ bool shows_turn(const CheckedPoint& last, const CurveEnd& end) {
     return false;
   }
   const double latest = last->at.parameter + continuation::margin_accuracy;
-  const double error = end.beyond ? end.error() : share_to_zero_voltage(*last.point, *end.last.point);
+  double error = end.beyond ? end.error() : share_to_zero_voltage(*last.point, *end.last.point);
   if (end.beyond) {
     // On a flat curve, twins lie close together long before their turn.
     const double gap_pu = distance_between(end.last->at, end.beyond->at);
-    const bool is_close =
-        gap_pu < widest_turn_pu && end.last->at.parameter + share_moving(gap_pu, end.last->top_speed()) < latest;
+    const double gap = share_moving(gap_pu, end.last->top_speed());
+    const bool is_close = gap_pu < widest_turn_pu && end.last->at.parameter + gap < latest;
     if (end.beyond->sign == last->sign || !is_close || !(error < roughest_turn)) {
       return false;
     }
+    error += end.is_at_limit ? 0 : gap;
   }
   const double share = end.furthest()->nearest_parameter();
   return share > last->at.parameter - continuation::largest_turn_error && share + error <= latest &&

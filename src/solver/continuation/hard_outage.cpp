@@ -244,14 +244,17 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
   Coordinator coordinator(channel, problem.parties, key, problem.handover.budget);
   coordinator.heed(problem.handover.haste, Haste::ends_hard_outages, Haste::ends_searches);
   coordinator.set_budget(continuation::curve_exchanges);
-  CheckedPoint start = co_await coordinator.begin(problem.start(peer::PathStart::LAST_SOLUTION));
+  const CheckedPoint start = co_await coordinator.begin(problem.start(peer::PathStart::LAST_SOLUTION));
   if (!start) {
     co_return Verdict();
   }
-  start = co_await leave_vertical_start(coordinator, start);
+  // No link leads along a vertical curve, so what lies beyond it is only a search.
+  const CheckedPoint released = co_await leave_vertical_start(coordinator, start);
+  Chain beyond_leap(released);
   const Effort effort = effort_for(*problem.parties);
   ClosingCheck check(start);
-  const CurveEnd end = co_await follow_outage_curve(coordinator, check.chain(), effort != Effort::sparing);
+  Chain& chain = released.point == start.point ? check.chain() : beyond_leap;
+  const CurveEnd end = co_await follow_outage_curve(coordinator, chain, effort != Effort::sparing);
   const Candidate own = co_await check.root_of_chain(coordinator);
   Candidate other;
   if (!own.is_root() && outage_tolerance.is_met_at(end.last)) {
@@ -259,7 +262,7 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
   }
   if (!is_solution(own) && !is_solution(other)) {
     const bool starts_upper = co_await check.starts_on_upper_branch(coordinator);
-    SearchOffCurve search(check.chain(), end, effort, starts_upper);
+    SearchOffCurve search(chain, end, effort, starts_upper);
     const Candidate found = co_await search.run(coordinator);
     other = found.point ? found : other;
   }

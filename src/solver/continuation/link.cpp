@@ -98,7 +98,12 @@ std::array<peer::PlantResponse, 2> responses_of(const Interior& from, const Inte
     return {};
   }
   const std::vector<Node> plants = plants_switching(from, to, step_from, step_to);
-  return {plant_response(from, plants), plant_response(to, plants)};
+  // If these are all that hold a voltage, the level may be all but free between them, and its sign lost in rounding.
+  const auto holds_throughout = [&](const PackedNetwork::Regulator& each) {
+    return is_held(from.state(), each.bus) && !std::ranges::binary_search(plants, each.bus);
+  };
+  const Fineness fineness = std::ranges::any_of(from.packed().regulators, holds_throughout) ? Fineness{} : Fineness{18};
+  return {told(held_response(from, plants), fineness), told(held_response(to, plants), fineness)};
 }
 
 /// The conductor's view of one end.

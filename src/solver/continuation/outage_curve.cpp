@@ -92,7 +92,13 @@ class OutageCurve {
 
  private:
   [[nodiscard]] bool has_ended() const {
-    return chain_.share() == 1 || (holds(chain_.end()) && shows_turn(chain_.end(), end_));
+    if (chain_.share() == 1 || !holds(chain_.end()) || !shows_turn(chain_.end(), end_)) {
+      return chain_.share() == 1;
+    }
+    // A nearer last state tells operators more, and a small network hardly feels the exchanges.
+    const bool is_small =
+        lockstep_is_cheap_ && coordinator_.parties()->own_active_buses <= continuation::small_area_buses;
+    return !is_small || end_.share() - chain_.share() < 2 * continuation::last_state_clearance;
   }
 
   void note_failure(double share) {
@@ -104,7 +110,7 @@ class OutageCurve {
     const bool ends_at_turn = end_.has_turn();
     double until = failure_.value_or(1);
     if (ends_at_turn) {
-      until = std::max(0.0, end_.share() - 2 * continuation::last_state_clearance);
+      until = std::max(0.0, end_.share() - 1.5 * continuation::last_state_clearance);
       chain_.cut_at(until - continuation::last_state_clearance);
     }
     const double from = chain_.share();
