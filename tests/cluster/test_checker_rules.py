@@ -88,3 +88,11 @@ def test_a_forged_verdict_is_refused(published, name, forged, complaint):
     entries = assessment.outages | {name: assessment.outages[name] | forged}
     with pytest.raises(WrongAnswer, match=complaint):
         check_outage_verdicts(entries, case, single_outages(case), checked_state(case, assessment.areas, Rules()))
+
+
+def test_a_verdict_in_an_unsolved_island_is_refused(published):
+    case, assessment = published
+    base = checked_state(case, assessment.areas, Rules())
+    unsolved = replace(base, voltage=np.where(np.isin(case.bus["number"], (3, 4)), 0, base.voltage))
+    with pytest.raises(WrongAnswer, match=r"in an unsolved island have a verdict: .*branch-3"):
+        check_outage_verdicts(assessment.outages, case, single_outages(case), unsolved)
