@@ -167,6 +167,7 @@ void Liveness::send_probe(ReplicaId replica, std::span<const std::uint64_t> nonc
   peer::RoundMessage message;
   message.mutable_probe()->set_sent_us(std::chrono::ceil<microseconds>(peer.probed_at.time_since_epoch()).count());
   message.mutable_probe()->mutable_nonces()->Add(nonces.begin(), nonces.end());
+  // In a probe the flag says only that this replica has been held up, which is for its siblings alone.
   message.mutable_probe()->set_stranded(replica.center == context_.self.center && strain_.held_up());
   for (const auto& [center, loss] : lost_) {
     if (!loss.vouched && replica.center == context_.self.center) {

@@ -61,7 +61,7 @@ TEST_F(Crowd, AllRegisterTheirModelsAtOnceWithFewBallotsEach) {
   ASSERT_TRUE(cluster.world().run_until([&] { return cluster.history().size() >= slots; }, 120s));
   RecordProperty("ballots", static_cast<int>(counted("ledger_ballot")));
   RecordProperty("ms", static_cast<int>(cluster.world().elapsed() / 1ms));
-  EXPECT_LT(counted("ledger_ballot"), replicas + 5 * std::uint64_t{centers});
+  EXPECT_LT(counted("ledger_ballot"), replicas + 4 * std::uint64_t{centers});
   EXPECT_LT(votes, 4 * replicas * centers);
 }
 
