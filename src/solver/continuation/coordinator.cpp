@@ -175,8 +175,10 @@ void Coordinator::charge_question(const Position& position, const EquivalentList
     }
   }
   traffic_->questions += has_left_curve_ ? 1 : 0;
-  // With updates, the boundary system is not reduced again.
-  const double pairs = std::pow(parties_->x_count, 2) / (parties_->send_updates && !wants_whole_jacobians_ ? 16 : 1);
+  // With updates the boundary system is not reduced again, and most areas keep their factors.
+  const bool is_light = parties_->send_updates && !wants_whole_jacobians_;
+  const double pairs = std::pow(parties_->x_count, 2) / (is_light ? 16 : 1);
+  buses /= is_light ? 3 : 1;
   spend({.cpu_us = std::llround(areas * continuation::area_cpu_us + buses * continuation::bus_cpu_us +
                                 continuation::x_node_pair_cpu_us * pairs)});
 }

@@ -168,9 +168,9 @@ class Link {
   bool complete_misses(const Parties& parties, std::span<const peer::LinkAnswer> answers) {
     bool has_moved = false;
     for (int end = 0; end < 2 && !answers.empty(); ++end) {
-      std::vector<std::vector<double>> remainders;
+      std::vector<std::vector<double>> remainders(answers.size());
       for (std::size_t party = 0; party < answers.size(); ++party) {
-        remainders.push_back(restore(answers[party].ends(end).remainder(), 2 * parties.others[party].x_nodes.size()));
+        remainders[party] = restore(answers[party].ends(end).remainder(), 2 * parties.others[party].x_nodes.size());
       }
       has_moved = !(ends_[end].complete_miss(remainders) < negligible_part * allowed_) || has_moved;
     }

@@ -44,9 +44,18 @@ double nose_ahead(const CurvePoint& before, const CurvePoint& here) {
              : std::numeric_limits<double>::infinity();
 }
 
+/// Of the next step, after one that `moved` so far with that bend.
+double reach_after(double reach, double moved, double bend) {
+  const double fitting = moved * std::clamp(std::sqrt(aimed_bend / bend), 0.25, 2.0);
+  if (!(bend < largest_bend)) {
+    return std::min(fitting, aimed_bend * moved);
+  }
+  return std::min(continuation::longest_step, bend < aimed_bend ? std::max(fitting, reach) : fitting);
+}
+
 }  // namespace
 
-Plan plan_curve(CurvePoint from, double until, double widest_share) {
+Plan plan_curve(const CurvePoint& from, double until, double widest_share) {
   Plan plan;
   double reach = first_reach_pu;
   for (int legs = 0; legs < most_legs && reach > continuation::shortest_radius; ++legs) {
@@ -80,12 +89,9 @@ Plan plan_curve(CurvePoint from, double until, double widest_share) {
       break;
     }
     const double bend = own_bend_between(*here, *leg.last);
-    const double fitting = moved * std::clamp(std::sqrt(aimed_bend / bend), 0.25, 2.0);
+    reach = reach_after(reach, moved, bend);
     if (bend < largest_bend) {
       plan.waypoints.push_back(leg.last);
-      reach = std::min(continuation::longest_step, bend < aimed_bend ? std::max(fitting, reach) : fitting);
-    } else {
-      reach = std::min(fitting, aimed_bend * moved);
     }
   }
   plan.meets_turn = false;

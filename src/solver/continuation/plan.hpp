@@ -16,7 +16,7 @@ struct Plan {
 
 /// It takes no exchange. It ends at the share `until`, before a turn, or where the equivalents are no longer trusted.
 /// No two waypoints lie over `widest_share` apart.
-Plan plan_curve(CurvePoint from, double until, double widest_share);
+Plan plan_curve(const CurvePoint& from, double until, double widest_share);
 
 /// Has the other areas follow to a waypoint, and corrects it until it is on the curve. Gives nothing if that fails. The
 /// areas conclude at a root, and at a waypoint that `is_last` before a turn, which is also corrected more closely.

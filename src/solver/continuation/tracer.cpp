@@ -55,10 +55,6 @@ class Tracer {
       }
       step_toward(before, is_at_nose ? course_.until : nose.upper);
       has_moved = true;
-      if (course_.ends_after_one_step && !beyond_ &&
-          passed_.back()->nearest_parameter() > before->nearest_parameter()) {
-        bounds_.until = course_.until = std::min(course_.until, passed_.back()->at.parameter);
-      }
     }
     return {Leg::lost, last_passed()};
   }
@@ -95,6 +91,9 @@ class Tracer {
     const double approach = std::lerp(from->at.parameter, nose, continuation::approach_share);
     bounds_.until = nose < course_.until ? approach : course_.until;
     note(step(from, Aim::onward));
+    if (course_.ends_after_one_step && !beyond_ && passed_.back()->nearest_parameter() > from->nearest_parameter()) {
+      course_.until = std::min(course_.until, passed_.back()->at.parameter);
+    }
     bounds_.until = course_.until;
   }
 
