@@ -1,0 +1,30 @@
+"""Verdicts on random networks that the oracle's exact curve contradicts."""
+
+import subprocess
+
+from open_bugs import open_bug, promised
+
+
+def audit(program, seed, *options):
+    command = [program.path.with_name("solve_study"), "--random", str(seed), "1", *options]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert "solved by both" in result.stdout, result.stderr
+    promised("FAULT" not in result.stdout, result.stdout)
+
+
+@open_bug("margin-passes-a-turn-in-another-island")
+def test_a_margin_is_the_first_turn_in_any_island(program):
+    """One island turns at 0.029 and has another state beyond. The other collapses at 0.149."""
+    audit(program, 710010581, "--only", "busbar-1")
+
+
+@open_bug("connected-state-beside-the-curve")
+def test_a_connected_state_is_the_curves_end(program):
+    """Five plants switch on the way, and the published state is 0.0012 pu from the end."""
+    audit(program, 710013682, "--only", "branch-29")
+
+
+@open_bug("unbroken-curve-is-not-connected")
+def test_a_curve_is_linked_where_one_plant_hands_over_to_another(program):
+    """Between the two no plant regulates, and the voltages fall by 0.01 pu in 0.0001 of the outage."""
+    audit(program, 710000992, "--only", "generator-2")
