@@ -53,7 +53,7 @@ The hard outages of one snapshot, by `solve_study STUDY --snapshots 1 --threads 
 
 So a large network's hard outages cost two to three times as much, and the aim of a quarter more in all is missed wherever they are many. A third of that on `europe-13k` and `strained-62k` is the search
 for an upper root in the four outages that end on the lower branch. Most of the rest is the other areas' work: every area answers at every waypoint and about every link, however little it moves.
-On `continent-250k`, 21 outages that were solved and one collapse became `undetermined`. Some were cut short by the bound on one owner's work, whose estimate was lowered after that run.
+On `continent-250k`, 21 outages that were solved and one collapse became `undetermined`. Most end on the lower branch, and the search for their twins took 18 CPU-s and 65 MB each, which starved at least three ordinary outages of their owners' bound on work. So with over 1,000 ties that search no longer runs, and the estimate of work is lower. The table's rows predate both.
 Letting a distant area answer for a whole chain at once is the next step. In 2,000 small random networks a solved hard outage takes 4.8 exchanges for 10.3.
 
-The folder `solver/continuation` was to end shorter than its 7,771 lines, and has about 7,850.
+The folder `solver/continuation` was to end shorter than its 7,771 lines, and has about 7,880.

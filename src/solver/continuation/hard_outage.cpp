@@ -14,6 +14,10 @@ using Answer = peer::PathAnswer;
 /// Where the voltages run away faster, no other limit states carry the curve on at the same voltages.
 constexpr double steepest_switchback_tangent = 1;
 
+/// With more, each search for the twin of a lower root takes as much as ten collapses. A few pockets would use up their
+/// owner's bound on work, and leave its other outages undetermined.
+constexpr int most_ties_to_seek_a_twin = 1000;
+
 bool is_steeper(const CurveEnd& end, double tangent) {
   return end.has_turn() && end.last->top_speed() > tangent;
 }
@@ -88,7 +92,8 @@ class SearchOffCurve {
     coordinator.conclude_only_on_demand();
     // A root that the curve leads to past a narrow turn comes before any other.
     const std::function<bool(const Candidate&)> is_nearest = [this](const Candidate&) { return nearest_.has_value(); };
-    const std::vector<Candidate> found = co_await in_parallel(coordinator, searches(), is_nearest);
+    const std::vector<Candidate> found =
+        co_await in_parallel(coordinator, searches(coordinator.parties()->x_count), is_nearest);
     Candidate best;
     for (const Candidate& each : found) {
       best = each.is_sound() && (!best.point || rank(each) > rank(best)) ? each : best;
@@ -107,7 +112,7 @@ class SearchOffCurve {
  private:
   /// A steep turn on the upper branch, or the end of the headroom at usual voltages, hardly ever hides a root unless a
   /// series capacitor sets plants against each other. Only an exhaustive search allows for one in another area.
-  std::vector<Job<Candidate>> searches() {
+  std::vector<Job<Candidate>> searches(int x_count) {
     const bool is_astray = !starts_upper_ || !(is_short_ || is_collapse_) ||
                            !end_.furthest().any(&Answer::holds_voltage) || end_.last.any(&Answer::implausible);
     const bool has_capacitor = effort_ == Effort::thorough && has_series_capacitor(start_->at.area.value().network());
@@ -116,6 +121,9 @@ class SearchOffCurve {
     const bool is_below = is_at_root() && !starts_upper_;
     const bool is_in_doubt = is_astray || has_capacitor || is_flat || effort_ == Effort::exhaustive;
     std::vector<Job<Candidate>> jobs;
+    if (is_below && x_count > most_ties_to_seek_a_twin) {
+      return jobs;
+    }
     if (is_in_doubt && !is_at_root()) {
       jobs.emplace_back([this](Coordinator& each) { return pass_switchbacks(each); });
     }
