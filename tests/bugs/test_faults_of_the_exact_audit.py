@@ -12,7 +12,6 @@ def audit(program, seed, *options):
     promised("FAULT" not in result.stdout, result.stdout)
 
 
-@open_bug("margin-passes-a-turn-in-another-island")
 def test_a_margin_is_the_first_turn_in_any_island(program):
     """One island turns at 0.029 and has another state beyond. The other collapses at 0.149."""
     audit(program, 710010581, "--only", "busbar-1")

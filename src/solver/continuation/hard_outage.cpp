@@ -264,6 +264,10 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
   Chain& chain = released.point == start.point ? check.chain() : beyond_leap;
   const CurveEnd end = co_await follow_outage_curve(coordinator, chain, effort != Effort::sparing);
   const Candidate own = co_await check.root_of_chain(coordinator);
+  // Only part of the outage is asked for once another island has collapsed. Its margin is the first turn in any.
+  if (start->at.area.value().problem().scope.has_share() && shows_turn(chain.end(), end)) {
+    co_return co_await check.decide(coordinator, end, {});
+  }
   Candidate other;
   if (!own.is_root() && outage_tolerance.is_met_at(end.last)) {
     other = co_await with_standing(coordinator, candidate_at_root(end.last));
