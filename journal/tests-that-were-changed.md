@@ -502,3 +502,53 @@ from 1.5 pu was tried: it still faulted that outage, and also one of 9915666 whe
 The reader changed one test itself. `test_a_backup_taken_at_any_moment_restores_whole` erased a data folder that a replica, killed as it started,
 had not yet made. It now allows for that, and asserts what it did.
 `Federation.kill` now waits until the process has ended, and not only until its command line is gone. That is no looser: a test that restarts a replica had raced with its lock.
+
+## From version 0.6.0 (7dbb7d4) to the closing check
+
+A second reader, a model that wrote none of these changes, read every change to an existing test, checker or harness.
+
+| Change | Why | As strict? |
+|---|---|---|
+| Tied rivals get 409, in the tests, the store's workload and the history checker | 410 is gone | Yes. No content that got 409 may ever be saved, a solved snapshot must have a winner, and 410 is a false error. |
+| The checker follows the chain of event IDs | They are opaque | Yes |
+| A `superseded` refusal need not name an absent center | It may name nobody | Yes. Naming any is now the fault. |
+| Registrations in tests send a rank, and two tests of abandoned ones are replaced | A call without a rank reorders nothing | Yes. The pause now comes at 40 moments, with and without a rank. |
+| Dead equipment is `solved`, unsolved powers are null, negative load is generation | Intended breaks | Yes. The checker's rule for unsolved islands had lost its forgery, which is back. |
+| The stalled removal: the replica is killed, where it restarted itself | That part was a race, and has its own tests | It waited 60 s for the copies, and no longer held health to them. The old 3 s are back, and 0.6.0 fails it. The old scene also passed 6 runs in 6. |
+| The Python client's tables take NaN for null | New columns | A slip had left two of the three tables uncompared. Mended. |
+| Four spared fields of malformed messages, the skips for a missing scene, 6 MB for collapses | They were weaker than they looked | Stricter: none is spared or skipped, and the limit is 5 MB again. |
+| Margins of 84000273: 0.713 and 0.600, from 0.779 and 0.729 | A margin is the first turn | Yes, and the audit now checks them. |
+| Pockets at 0.88, 1.92 and 2.06 pu must be `undetermined` | The first is a lower root, and the others are unconnected and not ordinary | Yes. Three scenes had been dropped, and are back. |
+| `busbar-19` of 170098126 must be published, where that was forbidden | The old rule of falls was wrong | Yes. The oracle unloads that root to flat voltages with no turn. |
+| 65100904 and 198014168 are refused | Their reactances cancel | Yes. Both were expected failures. |
+| Tests of hard outages use tiny loads or idle ties where they had idle buses, and one has no lanes | Idle buses no longer choose the method | Yes. The assertions are the same. |
+| A collapse within its owner takes 2 exchanges, from 1, and the mean is 3.6, from 3 | Links cost an exchange | **No.** Both limits are the measured values. |
+| The large network's pocket may take 160 exchanges, from 5 | Its lower root is no longer published, so another is sought | **No.** It takes 141. |
+| The base case of 11768218 may be refused | It fails the test of signs | **No.** When it is, its outages are not tried. |
+| `api` may include `grid` and `solver` | It renders their types | **No,** for the check of layers. |
+
+### The new oracle
+
+It includes no header or constant of the solver. It tells the upper branch by unloading to flat voltages, where the solver uses five signs, and it
+follows the curve from limit to limit, where the solver tests links. It faults a connected state over 1e-4 pu from the curve's end, a turn of over 0.01 pu before
+a connected state or a margin, a margin over 0.05 from a turn up to the first such, and an unconnected state on an unbroken curve. Each has a planted verdict.
+
+As first written it was **not** as strict as the old one. These are cured:
+
+- It did not grade a state that the outage had not moved. After the loss of an idle condenser it passed the lower root, and faulted the upper.
+- No test looked at its stalls, which excuse most verdicts. They are now faults in tests, kept cases and studies. A `--random` run only counts them.
+- A fault was dropped if the second try, in finer steps, stalled.
+
+One rule is common to both, since the table of verdicts has it: a curve is upper if either end is. The reader took it out, and demanded an upper end.
+That found no fault, stall or doubtful branch in the kept cases or in 600 networks from seed 777000000.
+
+It stays looser than the old one in these ways:
+
+| Passes now | Ground |
+|---|---|
+| Any ordinary upper state after a real turn, if it says `connected: false`. One that lies below another is only listed in a `--random` run | The interface |
+| Any verdict with an event within 0.005 of the whole outage | Rounding decides those |
+| A missed root that is not ordinary, and a connected state with a line past a right angle | The interface |
+| Either main part or reference, where centers are within 2 in 64 | Privacy, though the interface says 1 in 64. `islands_test` holds loads 2% apart, and `test_reports.py` the public order |
+| A root that unloads only by way of turns. These are counted | The oracle cannot tell |
+| From 1,000 buses on, a low base case is not compared with the curve from lighter loads. Nor does `central_states` grade a root within 0.02 pu of the base case | Time alone |
