@@ -48,12 +48,12 @@ The hard outages of one snapshot, by `solve_study STUDY --snapshots 1 --threads 
 | `west-10k` | 13, now 14 | 101 | 158 | 7.7 | 17.6 | 2.0 | 4.4 | 5.6 |
 | `europe-13k` | 11 | 126 | 155 | 17.7 | 66.5 | 8.5 | 17.0 | 5.4 |
 | `strained-62k` | 50, now 51 | 106 | 231 | 3.5 | 43 | 8.5 | 28 | 7.4 |
-| `continent-250k` | 112 | 277 | 467 | 43 | 761 | 62 | 336 | 134 |
+| `continent-250k` | 112 | 277 | 405 | 43 | 468 | 62 | 217 | 134 |
 | `case300` in five areas | 87, now 111 | 4,729 | 4,680 | 239 | 157 | 22 | 11 | |
 
 So a large network's hard outages cost two to three times as much, and the aim of a quarter more in all is missed wherever they are many. A third of that on `europe-13k` and `strained-62k` is the search
 for an upper root in the four outages that end on the lower branch. Most of the rest is the other areas' work: every area answers at every waypoint and about every link, however little it moves.
-On `continent-250k`, 21 outages that were solved and one collapse became `undetermined`. Most end on the lower branch, and the search for their twins took 18 CPU-s and 65 MB each, which starved at least three ordinary outages of their owners' bound on work. So with over 1,000 ties that search no longer runs, and the estimate of work is lower. The table's rows predate both.
+On `continent-250k`, 19 outages that were solved fail the test of the upper branch, and are `undetermined`. The search for their twins took 18 CPU-s and 65 MB each, which starved at least three ordinary outages of their owners' bound on work. So with over 1,000 ties that search no longer runs, and the estimate of work is lower. Only that study's row was measured after both changes.
 Letting a distant area answer for a whole chain at once is the next step. In 2,000 small random networks a solved hard outage takes 4.8 exchanges for 10.3.
 
 The folder `solver/continuation` was to end shorter than its 7,771 lines, and has about 7,880.
