@@ -140,6 +140,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 | [a-blob-takes-the-reserve](a-blob-takes-the-reserve.md) | A blob took the rows' reserve |
 | [a-coupler-on-a-feeder](a-coupler-on-a-feeder.md) | A state that was stored whole kept the error of a coupler's rounding |
 | [idle-equipment-and-negative-load](idle-equipment-and-negative-load.md) | Dead equipment raised an alarm, and a lost infeed was lost load |
+| [batches-that-waited-behind-hard-outages](batches-that-waited-behind-hard-outages.md) | Large snapshots were late, though their hard outages were cut short |
 | [abandoned-work-locks-out-submissions](abandoned-work-locks-out-submissions.md) | Work for refused snapshots locked out submissions |
 | [absent-sibling-seconds-a-fast-clock](absent-sibling-seconds-a-fast-clock.md) | An absent sibling seconds a fast clock |
 | [amendment-beside-damage-ends-the-replica](amendment-beside-damage-ends-the-replica.md) | A replica that lost its database at an amendment took itself for replaced |

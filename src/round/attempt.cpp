@@ -115,6 +115,13 @@ void Attempt::review_batches() {
   lead_.dispatch();
 }
 
+void Attempt::pass_fast_path(const center::FinishedBatch& batch) {
+  if (same(batch.stamp(), solve_.stamp())) {
+    batches_.pass_fast_path(batch.batch());
+    lead_.dispatch();
+  }
+}
+
 void Attempt::keep(ReplicaId from, center::FinishedBatch finished) {
   if (same(finished.stamp(), solve_.stamp())) {
     batches_.offer(finished.batch(), share(std::move(*finished.mutable_manifest())), from);

@@ -23,6 +23,7 @@ class Attempt {
   void serve(const Duty& duty);
   void review_batches();
   void keep(ReplicaId from, center::FinishedBatch finished);
+  void pass_fast_path(const center::FinishedBatch& batch);
   void keep(center::RelayedManifest relayed);
   void rebuild(store::Rebuilt done) { copyist_.rebuild(std::move(done)); }
 
@@ -37,7 +38,7 @@ class Attempt {
   Later<Equivalents::All> others_;
   Later<solver::OutageOwner> owner_;
   Equivalents equivalents_{solve_};
-  Batches batches_{solve_, owner_};
+  Batches batches_{solve_, owner_, [this] { lead_.dispatch(); }};
   Lead lead_{solve_, batches_};
   WholeResult whole_{solve_};
   Sealer sealer_{solve_, whole_};

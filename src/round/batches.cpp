@@ -12,6 +12,9 @@ namespace {
 constexpr int first_batch_head_start = 2;
 /// After this they are more likely lost on the way than queued, and the sealer will fetch them.
 constexpr Duration details_awaited_for = std::chrono::milliseconds(400);
+/// Hard outages go first, since their chains are the longest. But only they can be cut short, so after this part of the
+/// time they wait for the fast path.
+constexpr double share_of_the_head_start = 0.5;
 
 }  // namespace
 
@@ -33,6 +36,7 @@ void Batches::serve(const Duty& duty) {
           [this, batch](auto conductor) {
             batches_[batch].own_conductor = conductor;
             batches_[batch].conductors = 1;
+            batches_[batch].is_on_fast_path = true;
             conduct(batch, std::move(conductor), false);
           },
           solve_.refusing("a request for a batch"));
@@ -70,6 +74,7 @@ void Batches::review_offers() {
 
 void Batches::keep(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest) {
   batches_[batch].scope.reset();
+  batches_[batch].is_on_fast_path = false;
   running_offshoots_ -= std::exchange(batches_[batch].running_offshoots, 0);
   std::erase_if(waiting_, [batch](const Offshoot& offshoot) { return offshoot.batch == batch; });
   start_offshoots();
@@ -112,9 +117,11 @@ void Batches::stepped(std::uint32_t batch, bool is_offshoot, solver::Step& step)
     --running.running_offshoots;
     --running_offshoots_;
   }
+  bool leaves_fast_path = step.questions.empty() && !is_offshoot;
   for (auto& offshoot : step.offshoots) {
     ++running.conductors;
     if (offshoot == running.own_conductor.lock()) {
+      leaves_fast_path = false;
       conduct(batch, std::move(offshoot), false);
     } else {
       solve_.site.post.count("hard_outage");
@@ -124,29 +131,46 @@ void Batches::stepped(std::uint32_t batch, bool is_offshoot, solver::Step& step)
       }
     }
   }
+  running.is_on_fast_path = running.is_on_fast_path && !leaves_fast_path;
   start_offshoots();
   if (step.questions.empty() && --running.conductors == 0) {
     running.scope->compute(
         Urgency::critical, [parts = std::move(running.parts)] { return share(merged(parts)); },
         [this, batch](auto manifest) { finish(batch, std::move(manifest)); }, solve_.refusing("an outage's result"));
+  } else if (leaves_fast_path) {
+    pass_fast_path(batch);
+    tell_siblings(batch, nullptr);
+    room_made_();
   }
 }
 
+bool Batches::holds_back_offshoots() const {
+  return solve_.site.runtime.now() - began_at_ > share_of_the_head_start * (solve_.deadline - began_at_) &&
+         std::ranges::any_of(batches_, [](const auto& each) { return each.second.is_on_fast_path; });
+}
+
 void Batches::start_offshoots() {
-  for (; !waiting_.empty() && running_offshoots_ < offshoot_window; waiting_.pop_front()) {
+  for (; !waiting_.empty() && running_offshoots_ < offshoot_window && !holds_back_offshoots(); waiting_.pop_front()) {
     ++running_offshoots_;
     ++batches_[waiting_.front().batch].running_offshoots;
     conduct(waiting_.front().batch, std::move(waiting_.front().conductor), true);
   }
 }
 
-void Batches::finish(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest) {
+void Batches::tell_siblings(std::uint32_t batch, const peer::Manifest* manifest) {
   center::CrewMessage message;
   message.set_snapshot(raw(solve_.snapshot()));
-  *message.mutable_finished()->mutable_stamp() = solve_.stamp();
-  message.mutable_finished()->set_batch(batch);
-  *message.mutable_finished()->mutable_manifest() = *manifest;
+  center::FinishedBatch& news = manifest != nullptr ? *message.mutable_finished() : *message.mutable_past_fast_path();
+  *news.mutable_stamp() = solve_.stamp();
+  news.set_batch(batch);
+  if (manifest != nullptr) {
+    *news.mutable_manifest() = *manifest;
+  }
   solve_.site.post.tell(solve_.site.post.siblings(), std::move(message));
+}
+
+void Batches::finish(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest) {
+  tell_siblings(batch, manifest.get());
   keep(batch, std::move(manifest));
 }
 

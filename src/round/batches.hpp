@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "round/exchange.hpp"
@@ -26,13 +27,17 @@ inline constexpr int offshoot_window = 8;
 /// Conducts the batches of this center's outages that a lead gives to this replica, each at most once.
 class Batches {
  public:
-  Batches(const Solve& solve, Later<solver::OutageOwner>& owner) : solve_(solve), owner_(owner) {}
+  Batches(const Solve& solve, Later<solver::OutageOwner>& owner, Task room_made)
+      : solve_(solve), owner_(owner), room_made_(std::move(room_made)) {}
 
   void serve(const Duty& duty);
   /// That replica has finished it. It counts once this center's details for it have come, and not if the worker fails
   /// first: solving it again at once is far cheaper than finding the loss at the seal.
   void offer(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest, ReplicaId worker);
   void review_offers();
+  /// Only hard outages are left of it, at some replica. The next batch need not wait for them.
+  void pass_fast_path(std::uint32_t batch) { past_fast_path_.insert(batch); }
+  [[nodiscard]] bool is_past_fast_path(std::uint32_t batch) const { return past_fast_path_.contains(batch); }
   /// Keeps the finished batches of an earlier attempt from the same base, unless they used an answer that is lost.
   void inherit(const Batches& earlier);
   [[nodiscard]] bool offered(std::uint32_t batch) const { return offers_.contains(batch); }
@@ -46,6 +51,7 @@ class Batches {
     std::weak_ptr<solver::Conductor> own_conductor;
     int conductors = 0;  ///< Running or waiting.
     int running_offshoots = 0;
+    bool is_on_fast_path = false;
     std::unique_ptr<Scope> scope;  ///< Ends as soon as any replica has finished the batch.
   };
 
@@ -63,11 +69,16 @@ class Batches {
   void keep(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest);
   void conduct(std::uint32_t batch, std::shared_ptr<solver::Conductor> conductor, bool is_offshoot);
   void stepped(std::uint32_t batch, bool is_offshoot, solver::Step& step);
+  [[nodiscard]] bool holds_back_offshoots() const;
   void start_offshoots();
+  void tell_siblings(std::uint32_t batch, const peer::Manifest* manifest);
   void finish(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest);
 
   const Solve& solve_;
   Later<solver::OutageOwner>& owner_;
+  Task room_made_;
+  Instant began_at_ = solve_.site.runtime.now();
+  std::set<std::uint32_t> past_fast_path_;
   std::map<std::uint32_t, Batch> batches_;
   std::map<std::uint32_t, Offered> offers_;
   std::deque<Offshoot> waiting_;

@@ -39,8 +39,10 @@ void Countdown::tick(Instant deadline, std::optional<Instant> next_deadline) {
   const Seconds yielded =
       next_deadline ? std::max<Seconds>(Seconds(), endings_of_a_snapshot * ending - (*next_deadline - deadline))
                     : Seconds();
+  // On a crowded machine, the questions that are under way when the searches stop take a while to drain.
+  const Seconds draining = share_of_an_ending * whole * std::clamp(site_.runtime.load() - 1, 0.0, 1.0);
   for (const Mark& mark : marks) {
-    const Seconds reserve = mark.endings * ending + (mark.yields ? yielded : Seconds());
+    const Seconds reserve = draining + mark.endings * ending + (mark.yields ? yielded : Seconds());
     if (*haste_ < mark.haste && deadline - now < std::min(reserve, mark.most_share * whole)) {
       *haste_ = mark.haste;
       if (mark.haste == Haste::ends_searches) {

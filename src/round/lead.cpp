@@ -37,6 +37,7 @@ void Lead::start(std::shared_ptr<const solver::AreaSolver> solver) {
   solver_ = std::move(solver);
   running_.resize(solve_.site.center().replicas);
   given_.resize(solver_->batch_count());
+  places_.resize(given_.size());
   if (solver_->batch_count() > batch_window * running_.size() && !solve_.site.peers.reaches_far()) {
     window_ = least_window_ = least_batch_window;
   }
@@ -57,6 +58,9 @@ void Lead::dispatch() {
   std::vector<std::deque<std::uint32_t>> waiting(running_.size());
   finished_ = true;
   for (std::uint32_t batch = 0; batch < given_.size(); ++batch) {
+    if (batches_.is_past_fast_path(batch)) {
+      free_place(batch);
+    }
     if (!batches_.finished(batch)) {
       finished_ = false;
       if (given_[batch] == 0 && !batches_.offered(batch)) {
@@ -89,19 +93,25 @@ void Lead::dispatch() {
 void Lead::give(std::uint32_t replica, std::uint32_t batch) {
   ++given_[batch];
   ++running_[replica];
+  places_[batch] = replica;
   Calls::Call call{.center = solve_.site.self.center,
                    .preferred = replica,
                    .errand = Errand::batch,
-                   .done = [this, replica, batch](const Result& result) {
+                   .done = [this, batch](const Result& result) {
                      batches_.offer(batch, result.keep(result->batch()), result.from());
                      --given_[batch];
-                     --running_[replica];
-                     window_ =
-                         std::clamp(window_ + (solve_.site.runtime.load() < 1 ? 1 : -1), least_window_, batch_window);
+                     free_place(batch);
                      dispatch();
                    }};
   call.request.set_batch(batch);
   solve_.call(std::move(call));
+}
+
+void Lead::free_place(std::uint32_t batch) {
+  if (const std::optional<std::uint32_t> replica = std::exchange(places_[batch], std::nullopt)) {
+    --running_[*replica];
+    window_ = std::clamp(window_ + (solve_.site.runtime.load() < 1 ? 1 : -1), least_window_, batch_window);
+  }
 }
 
 void Lead::finish() {

@@ -28,13 +28,15 @@ class Lead {
   void start(std::shared_ptr<const solver::AreaSolver> solver);
   [[nodiscard]] bool has_room(std::uint32_t index) const;
   void give(std::uint32_t replica, std::uint32_t batch);
+  void free_place(std::uint32_t batch);
   void finish();
 
   const Solve& solve_;
   Batches& batches_;
   std::shared_ptr<const solver::AreaSolver> solver_;
-  std::vector<int> running_;  ///< For each replica, the batches that it has under way.
-  std::vector<int> given_;    ///< For each batch, the calls that are open.
+  std::vector<int> running_;                          ///< For each replica, the batches that it has on the fast path.
+  std::vector<std::optional<std::uint32_t>> places_;  ///< For each of those batches, its replica.
+  std::vector<int> given_;                            ///< For each batch, the calls that are open.
   bool finished_ = false;
   int window_ = batch_window;
   int least_window_ = batch_window;

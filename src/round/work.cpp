@@ -309,6 +309,8 @@ void Work::receive(ReplicaId from, center::CrewMessage message) {
     whole_results_[digest_of(*whole)].set(whole);
   } else if (attempt_ && message.has_finished()) {
     attempt_->keep(from, std::move(*message.mutable_finished()));
+  } else if (attempt_ && message.has_past_fast_path()) {
+    attempt_->pass_fast_path(message.past_fast_path());
   } else if (attempt_ && message.has_relayed()) {
     attempt_->keep(std::move(*message.mutable_relayed()));
   }

@@ -4,6 +4,7 @@
 
 #include "round/batches.hpp"
 #include "round/phases.hpp"
+#include "solver/constants.hpp"
 
 namespace tieline::round::testing {
 namespace {
@@ -11,13 +12,13 @@ namespace {
 constexpr CenterId owner{1};
 
 /// Gives the owner a long list of outages that each part it from all its neighbours.
-void list_hard_outages(Federation& federation) {
+void list_hard_outages(Federation& federation, int count = 700) {
   grid::Model model = federation.inputs().models().at(owner);
   grid::Outage parting;
   for (std::int32_t tie = 0; tie < std::ssize(model.grid.ties); ++tie) {
     parting.ties.push_back(tie);
   }
-  for (int copy = 0; copy < 700; ++copy) {
+  for (int copy = 0; copy < count; ++copy) {
     parting.id = std::to_string(copy);
     model.outages.push_back(parting);
   }
@@ -47,6 +48,21 @@ TEST(BackPressure, AnOwnerKeepsNoMoreQuestionsOpenThanItsWindows) {
   ASSERT_TRUE(federation.outcome(1).has_published());
   EXPECT_GT(federation.counted("hard_outage_waited"), 0);
   EXPECT_THAT(most_open, ::testing::AllOf(::testing::Gt(1), ::testing::Le(offshoot_window)));
+}
+
+// Otherwise batches would still be waiting when the hard outages are cut short, and the snapshot would be late.
+TEST(BackPressure, NoBatchWaitsForTheHardOutagesOfAnother) {
+  for (const std::uint32_t replicas : {1U, 3U}) {
+    Federation federation(1, {.replicas = replicas, .deadline = 60s});
+    list_hard_outages(federation, 3000 * static_cast<int>(replicas));
+    federation.peers().drop_if(
+        [](ReplicaId, ReplicaId, const auto& envelope) { return about_hard_outage(envelope.round().request()); });
+    federation.submit_everywhere(1);
+    federation.world().run_for(2s);
+    // A batch hands on its hard outages in so many groups.
+    EXPECT_GT(federation.counted("hard_outage"),
+              (batch_window + 1) * replicas * solver::continuation::hard_outage_groups);
+  }
 }
 
 TEST(BackPressure, WaitingHardOutagesOutlastTheLossOfTheirReplica) {
