@@ -530,6 +530,9 @@ A second reader, a model that wrote none of these changes, read every change to 
 One later change had no second reader. The last state of a collapse in `test_islands.py` must lie between 0.48 and the nose at 0.5, as in its C++ twin.
 It had to be within 0.005 of 0.49, and a chain now ends at 0.485. That is less strict.
 
+The test of an archive that hangs removed each file before it made a pipe of that name. A replica that looked in between rightly counted a
+damaged blob, which the test forbids. The pipe now replaces the file in one step, and the assertions are the same.
+
 ### The new oracle
 
 It includes no header or constant of the solver. It tells the upper branch by unloading to flat voltages, where the solver uses five signs, and it

@@ -134,8 +134,9 @@ def test_an_archive_that_hangs_holds_up_no_solution(federation, solutions):
     archive(federation, replica)
     for name, path in blobs(archive_of(federation, replica)).items():
         if name not in blobs(replica.data_dir):
-            path.unlink()
-            os.mkfifo(path)  # Opening it never returns, as on a network share whose server is gone.
+            # Opening it never returns, as on a network share whose server is gone. The name is never absent meanwhile.
+            os.mkfifo(pipe := federation.folder / "pipe")
+            pipe.replace(path)
     try:
         with ThreadPoolExecutor() as pool:
             read = pool.map(lambda number: replica.get(f"/v1/solutions/{number}")["solution"], (1, 2, 3))
